@@ -1,0 +1,1 @@
+//! The model checker for Pavane role programs.

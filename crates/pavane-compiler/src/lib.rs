@@ -1,0 +1,1 @@
+//! The compiler from Pavane choreographies to role programs.

@@ -1,0 +1,1 @@
+//! The deterministic node that runs Pavane role programs.

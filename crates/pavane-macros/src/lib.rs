@@ -1,0 +1,1 @@
+//! The choreography! macro of Pavane.

@@ -1,0 +1,1 @@
+//! Sockets, disks and timers for Pavane role programs.

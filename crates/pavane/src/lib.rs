@@ -1,0 +1,1 @@
+//! Choreographic programming with quorums, durable restart, a model checker and a cluster runtime.

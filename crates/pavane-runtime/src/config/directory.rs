@@ -1,0 +1,121 @@
+//! The layout of a cluster's data directory.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use serde::Deserialize;
+
+use super::{ConfigError, MANIFEST_VERSION, Manifest, Topology};
+use crate::tls;
+
+/// A cluster's data directory: `cluster.json`, `tls/`, and `nodes/NAME/` for each node.
+#[derive(Clone, Debug)]
+pub struct ClusterDirectory {
+    root: PathBuf,
+}
+
+impl ClusterDirectory {
+    /// Names the directory at `root`, which need not exist.
+    pub fn new(root: impl Into<PathBuf>) -> Self {
+        Self { root: root.into() }
+    }
+
+    /// Returns the directory itself.
+    pub fn get_root(&self) -> &Path {
+        &self.root
+    }
+
+    /// Returns the path of the manifest.
+    pub fn get_manifest_path(&self) -> PathBuf {
+        self.root.join("cluster.json")
+    }
+
+    /// Returns the directory of the certificates.
+    pub fn get_tls_directory(&self) -> PathBuf {
+        self.root.join("tls")
+    }
+
+    /// Returns the directory that holds the stored data of the node called `name`, and nothing else.
+    pub fn get_node_directory(&self, name: &str) -> PathBuf {
+        self.root.join("nodes").join(name)
+    }
+
+    /// Creates the cluster of `topology`, or updates the parameters, settings and hosts of the one
+    /// that is stored here. Generates the certificates if they are needed and missing.
+    pub fn apply_topology(&self, topology: &Topology) -> Result<Manifest, ConfigError> {
+        let previous = self
+            .get_manifest_path()
+            .exists()
+            .then(|| self.load_manifest())
+            .transpose()?;
+        let manifest = Manifest::resolve_topology(topology, previous.as_ref())?;
+        fs::create_dir_all(&self.root).map_err(|error| ConfigError::from_io(&self.root, error))?;
+        if manifest.tls && !self.get_tls_directory().exists() {
+            let hosts: Vec<_> = manifest
+                .nodes
+                .iter()
+                .map(|node| tls::get_host(&node.address))
+                .collect();
+            tls::generate_certificates(&self.get_tls_directory(), &hosts)?;
+        }
+        if previous.as_ref() != Some(&manifest) {
+            self.save_manifest(&manifest)?;
+        }
+        Ok(manifest)
+    }
+
+    /// Reads the manifest.
+    pub fn load_manifest(&self) -> Result<Manifest, ConfigError> {
+        #[derive(Deserialize)]
+        struct Header {
+            version: u32,
+        }
+
+        let path = self.get_manifest_path();
+        let bytes = fs::read(&path).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => ConfigError::from_message(
+                &self.root,
+                "no cluster is stored here; create one with `pavane cluster up`",
+            ),
+            _ => ConfigError::from_io(&path, error),
+        })?;
+        let create_error = |error| ConfigError::from_message(&path, error);
+        let Header { version } = serde_json::from_slice(&bytes).map_err(create_error)?;
+        if version != MANIFEST_VERSION {
+            let message =
+                format!("manifest version {version} is not supported; expected {MANIFEST_VERSION}");
+            return Err(ConfigError::from_message(&path, message));
+        }
+        serde_json::from_slice(&bytes).map_err(create_error)
+    }
+
+    /// Replaces the manifest atomically.
+    pub fn save_manifest(&self, manifest: &Manifest) -> Result<(), ConfigError> {
+        let bytes = serde_json::to_vec_pretty(manifest).expect("a manifest has only string keys");
+        write_file_atomically(&self.get_manifest_path(), &bytes, 0o644)
+    }
+}
+
+/// Replaces the file at `path` and syncs it, so that a power loss leaves the old or the new one.
+pub(crate) fn write_file_atomically(
+    path: &Path,
+    bytes: &[u8],
+    mode: u32,
+) -> Result<(), ConfigError> {
+    let write_file = || {
+        let temporary_path = path.with_added_extension("tmp");
+        let mut file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .mode(mode)
+            .open(&temporary_path)?;
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, path)?;
+        File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
+    };
+    write_file().map_err(|error| ConfigError::from_io(path, error))
+}

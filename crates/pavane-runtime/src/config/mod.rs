@@ -1,0 +1,59 @@
+//! What a cluster consists of: the topology that a user writes, and the manifest resolved from it.
+
+mod directory;
+mod manifest;
+mod placement;
+mod settings;
+mod topology;
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+pub use directory::ClusterDirectory;
+pub(crate) use directory::write_file_atomically;
+pub use manifest::{ClusterId, MANIFEST_VERSION, Manifest, NodeEntry};
+pub use settings::{Settings, SettingsOverrides};
+pub use topology::{GroupSpec, MAX_NODE_COUNT, MachineSpec, ParameterValue, Topology};
+
+/// A topology, manifest or certificate that cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    /// A file could not be read or written.
+    #[error("{}: {error}", path.display())]
+    Io {
+        /// The file.
+        path: PathBuf,
+        /// The cause.
+        error: io::Error,
+    },
+    /// A file has a mistake at a known line.
+    #[error("{}:{line}: {message}", path.display())]
+    InvalidLine {
+        /// The file.
+        path: PathBuf,
+        /// The line, from 1.
+        line: usize,
+        /// The cause.
+        message: String,
+    },
+    /// A file cannot be used as a whole.
+    #[error("{}: {message}", path.display())]
+    InvalidFile {
+        /// The file.
+        path: PathBuf,
+        /// The cause.
+        message: String,
+    },
+}
+
+impl ConfigError {
+    pub(crate) fn from_io(path: &Path, error: io::Error) -> Self {
+        let path = path.to_owned();
+        Self::Io { path, error }
+    }
+
+    pub(crate) fn from_message(path: &Path, message: impl ToString) -> Self {
+        let (path, message) = (path.to_owned(), message.to_string());
+        Self::InvalidFile { path, message }
+    }
+}

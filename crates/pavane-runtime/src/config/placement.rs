@@ -1,0 +1,110 @@
+//! Assigns each node of a topology a name, a machine and a port.
+
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, Ipv6Addr, TcpListener};
+use std::ops::Range;
+
+use super::{ConfigError, MachineSpec, NodeEntry, Topology};
+
+const DEFAULT_FIRST_PORT: u16 = 7000;
+/// Below Linux's default ephemeral range, so that no outgoing connection takes the port of a node
+/// that is down.
+const LOOPBACK_PORTS: Range<u16> = 10_000..32_768;
+
+/// Lists the nodes of `topology` in index order, with empty addresses.
+///
+/// Each node goes to the machine with the fewest nodes of its kind, then the fewest nodes, among
+/// those whose failure domain holds no replica of its group yet.
+pub(super) fn place_nodes(topology: &Topology) -> Vec<NodeEntry> {
+    let machines = &topology.machines;
+    let mut total_counts = vec![0_u32; machines.len()];
+    let mut nodes = Vec::new();
+    for spec in &topology.groups {
+        let mut kind_counts = vec![0_u32; machines.len()];
+        for index in 0..spec.count {
+            let prefix = format!("{}-{index}", spec.kind);
+            let mut used_domains = BTreeSet::new();
+            for replica_index in 0..spec.replicas.unwrap_or(1) {
+                let chosen = (0..machines.len())
+                    .filter(|&i| {
+                        machines[i].accepts_kind(&spec.kind)
+                            && !used_domains.contains(machines[i].get_domain())
+                    })
+                    .min_by_key(|&i| (kind_counts[i], total_counts[i]));
+                if let Some(i) = chosen {
+                    kind_counts[i] += 1;
+                    total_counts[i] += 1;
+                    used_domains.insert(machines[i].get_domain());
+                }
+                nodes.push(NodeEntry {
+                    name: match spec.replicas {
+                        Some(_) => format!("{prefix}-{replica_index}"),
+                        None => prefix.clone(),
+                    },
+                    kind: spec.kind.clone(),
+                    group: spec.replicas.map(|_| prefix.clone()),
+                    machine: chosen.map(|i| machines[i].name.clone()),
+                    domain: chosen.map(|i| machines[i].get_domain().to_owned()),
+                    address: String::new(),
+                });
+            }
+        }
+    }
+    nodes
+}
+
+/// Gives each of `nodes` an address. A node whose port the topology leaves open keeps its
+/// loopback port from `previous_nodes`, or gets one that is free now.
+pub(super) fn assign_addresses(
+    topology: &Topology,
+    nodes: &mut [NodeEntry],
+    previous_nodes: &[NodeEntry],
+) -> Result<(), ConfigError> {
+    let create_error = |message: String| ConfigError::from_message(&topology.path, message);
+    let first_candidate = rand::random_range(LOOPBACK_PORTS);
+    let mut free_ports = (first_candidate..LOOPBACK_PORTS.end)
+        .chain(LOOPBACK_PORTS.start..first_candidate)
+        .filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
+    let mut port_counts = vec![0_u16; topology.machines.len()];
+    let mut addresses = BTreeSet::new();
+    for (index, node) in nodes.iter_mut().enumerate() {
+        let machine_index = topology
+            .machines
+            .iter()
+            .position(|machine| Some(&machine.name) == node.machine.as_ref());
+        let machine = machine_index.map(|i| &topology.machines[i]);
+        let host = machine.map_or("127.0.0.1", MachineSpec::get_host);
+        let host = match host.parse::<Ipv6Addr>() {
+            Ok(_) => format!("[{host}]"),
+            Err(_) => host.to_owned(),
+        };
+        let first_port = machine.and_then(|machine| {
+            machine
+                .first_port
+                .or((!machine.is_loopback()).then_some(DEFAULT_FIRST_PORT))
+        });
+        let port = match first_port.zip(machine_index) {
+            Some((first_port, i)) => {
+                port_counts[i] += 1;
+                first_port.checked_add(port_counts[i] - 1)
+            }
+            None => (previous_nodes.get(index))
+                .and_then(|previous| previous.address.rsplit_once(':')?.1.parse().ok())
+                .or_else(|| free_ports.next()),
+        };
+        let port = port.ok_or_else(|| {
+            create_error(format!(
+                "no port is left for node `{}` on {host}",
+                node.name
+            ))
+        })?;
+        node.address = format!("{host}:{port}");
+        if !addresses.insert(node.address.clone()) {
+            return Err(create_error(format!(
+                "two nodes have the address {}; give their machines different `first_port` values",
+                node.address
+            )));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,63 @@
+//! The `[runtime]` table of a topology.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Declares each setting once, for both its resolved and its optional form.
+macro_rules! declare_settings {
+    ($($(#[doc = $doc:literal])* $(#[serde($option:meta)])? $name:ident: $type:ty = $default:expr,)*) => {
+        /// The runtime settings of one node.
+        #[derive(Clone, Debug, PartialEq, Eq)]
+        pub struct Settings {
+            $($(#[doc = $doc])* pub $name: $type,)*
+        }
+
+        /// The settings that a topology names. The others keep their defaults.
+        #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        #[serde(default, deny_unknown_fields)]
+        pub struct SettingsOverrides {
+            $(
+                $(#[doc = $doc])*
+                $(#[serde($option)])?
+                #[serde(skip_serializing_if = "Option::is_none")]
+                pub $name: Option<$type>,
+            )*
+        }
+
+        impl Default for Settings {
+            fn default() -> Self {
+                Self { $($name: $default,)* }
+            }
+        }
+
+        impl Settings {
+            /// Replaces the settings that `overrides` names.
+            pub fn apply_overrides(&mut self, overrides: &SettingsOverrides) {
+                $(self.$name = overrides.$name.unwrap_or(self.$name);)*
+            }
+        }
+    };
+}
+
+declare_settings! {
+    /// The longest time for which a loaded node holds output to batch it. Zero disables pacing.
+    #[serde(with = "humantime_serde")]
+    max_flush_interval: Duration = Duration::from_millis(3),
+    /// The bytes queued for one connection, past which messages to a peer are dropped and a
+    /// client's requests are no longer read.
+    max_queue_bytes: usize = 64 << 20,
+    /// The client requests in progress at one node, past which requests are refused.
+    max_pending_requests: usize = 262_144,
+    /// The accepted connections of one node, past which connections are closed.
+    max_connections: usize = 16_384,
+    /// The time without an answer from a group's leader after which the group is probed.
+    #[serde(with = "humantime_serde")]
+    probe_timeout: Duration = Duration::from_millis(100),
+    /// The longest time for which SIGTERM waits for durable instances to end.
+    #[serde(with = "humantime_serde")]
+    drain_timeout: Duration = Duration::from_secs(5),
+    /// Whether clients may cut the node off from its peers. Off by default, because any client
+    /// could stop the cluster; turn it on for fault tests only (journal/transport.md).
+    allow_fault_injection: bool = false,
+}

@@ -1,0 +1,284 @@
+//! The topology file.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use toml::Spanned;
+
+use super::{ConfigError, SettingsOverrides};
+
+/// The largest number of nodes in a topology.
+pub const MAX_NODE_COUNT: usize = 16_384;
+const TOPOLOGY_VERSION: u32 = 1;
+
+/// A validated topology: which nodes exist, and on which machines they may run.
+#[derive(Clone, Debug)]
+pub struct Topology {
+    /// The file that it came from, for error messages.
+    pub path: PathBuf,
+    /// The `[[group]]` tables, at most one per node kind.
+    pub groups: Vec<GroupSpec>,
+    /// The `[[machine]]` tables. Without any, all nodes run on loopback.
+    pub machines: Vec<MachineSpec>,
+    /// Overrides of the roles' `parameter` fields, by dotted name.
+    pub parameters: BTreeMap<String, ParameterValue>,
+    /// The `[runtime]` table.
+    pub runtime: SettingsOverrides,
+    /// Whether connections use mutual TLS. Always true if a machine is not on loopback.
+    pub tls: bool,
+}
+
+/// The nodes of one kind.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GroupSpec {
+    /// The name of a `node` item of the protocol.
+    pub kind: String,
+    /// The number of replica groups or, without `replicas`, of nodes.
+    #[serde(default = "get_default_count")]
+    pub count: u32,
+    /// The nodes in each replica group. Absent for nodes that belong to no group.
+    pub replicas: Option<u32>,
+    /// Runtime settings for this kind, on top of `[runtime]`.
+    #[serde(default)]
+    pub runtime: SettingsOverrides,
+}
+
+/// A machine that hosts nodes.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MachineSpec {
+    /// The machine's name in commands.
+    pub name: String,
+    /// Its IP address or host name. Defaults to `name`.
+    pub host: Option<String>,
+    /// Its failure domain. Defaults to `name`.
+    pub domain: Option<String>,
+    /// The port of its first node; the others follow. Defaults to 7000, or to free ports on
+    /// loopback.
+    pub first_port: Option<u16>,
+    /// The node kinds that it may host. Defaults to all.
+    pub kinds: Option<Vec<String>>,
+}
+
+/// The value of a role's `parameter` field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum ParameterValue {
+    /// `true` or `false`.
+    Bool(bool),
+    /// A whole number.
+    Integer(i64),
+    /// A string with a unit, such as `"250ms"`.
+    Duration(#[serde(with = "humantime_serde")] Duration),
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TopologyFile {
+    version: Option<Spanned<u32>>,
+    tls: Option<Spanned<bool>>,
+    #[serde(default)]
+    group: Vec<Spanned<GroupSpec>>,
+    #[serde(default)]
+    machine: Vec<Spanned<MachineSpec>>,
+    #[serde(default)]
+    parameters: BTreeMap<Spanned<String>, toml::Value>,
+    #[serde(default)]
+    runtime: SettingsOverrides,
+}
+
+/// A mistake and the bytes of the file that hold it.
+type Mistake = (Range<usize>, String);
+
+fn get_default_count() -> u32 {
+    1
+}
+
+impl MachineSpec {
+    /// Returns the IP address or host name.
+    pub fn get_host(&self) -> &str {
+        self.host.as_deref().unwrap_or(&self.name)
+    }
+
+    /// Returns the failure domain.
+    pub fn get_domain(&self) -> &str {
+        self.domain.as_deref().unwrap_or(&self.name)
+    }
+
+    /// Returns whether the machine may host nodes of `kind`.
+    pub fn accepts_kind(&self, kind: &str) -> bool {
+        self.kinds
+            .as_ref()
+            .is_none_or(|kinds| kinds.iter().any(|accepted| accepted == kind))
+    }
+
+    pub(super) fn is_loopback(&self) -> bool {
+        let host = self.get_host();
+        host == "localhost"
+            || host
+                .parse::<std::net::IpAddr>()
+                .is_ok_and(|ip| ip.is_loopback())
+    }
+}
+
+impl Topology {
+    /// Reads and validates the topology at `path`.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let text =
+            std::fs::read_to_string(path).map_err(|error| ConfigError::from_io(path, error))?;
+        Self::parse(&text, path)
+    }
+
+    /// Validates the topology in `text`. Errors name `path`.
+    pub fn parse(text: &str, path: &Path) -> Result<Self, ConfigError> {
+        let text = text.strip_prefix('\u{feff}').unwrap_or(text);
+        toml::from_str(text)
+            .map_err(|error| (error.span().unwrap_or_default(), error.message().to_owned()))
+            .and_then(|file| Self::validate_file(file, path))
+            .map_err(|(span, message)| ConfigError::InvalidLine {
+                path: path.to_owned(),
+                line: 1 + text
+                    .bytes()
+                    .take(span.start)
+                    .filter(|&byte| byte == b'\n')
+                    .count(),
+                message,
+            })
+    }
+
+    fn validate_file(file: TopologyFile, path: &Path) -> Result<Self, Mistake> {
+        if let Some(version) = file
+            .version
+            .filter(|version| *version.get_ref() != TOPOLOGY_VERSION)
+        {
+            let message =
+                format!("topology version {version} is not supported; expected {TOPOLOGY_VERSION}");
+            return Err((version.span(), message));
+        }
+        validate_machines(&file.machine, &file.group)?;
+        validate_groups(&file.group, &file.machine)?;
+        let remote = file
+            .machine
+            .iter()
+            .map(Spanned::get_ref)
+            .find(|machine| !machine.is_loopback());
+        let tls = match (file.tls, remote) {
+            (Some(tls), Some(machine)) if !tls.get_ref() => {
+                let host = machine.get_host();
+                return Err((
+                    tls.span(),
+                    format!("`tls` cannot be false: host `{host}` is not on loopback"),
+                ));
+            }
+            (Some(tls), _) => tls.into_inner(),
+            (None, remote) => remote.is_some(),
+        };
+        let mut parameters = BTreeMap::new();
+        for (name, value) in &file.parameters {
+            flatten_parameter(name.get_ref().clone(), value, &mut parameters)
+                .map_err(|message| (name.span(), message))?;
+        }
+        Ok(Self {
+            path: path.to_owned(),
+            groups: file.group.into_iter().map(Spanned::into_inner).collect(),
+            machines: file.machine.into_iter().map(Spanned::into_inner).collect(),
+            parameters,
+            runtime: file.runtime,
+            tls,
+        })
+    }
+}
+
+fn validate_groups(
+    groups: &[Spanned<GroupSpec>],
+    machines: &[Spanned<MachineSpec>],
+) -> Result<(), Mistake> {
+    if groups.is_empty() {
+        return Err((0..0, "the topology has no `[[group]]` table".to_owned()));
+    }
+    let mut kinds = BTreeSet::new();
+    let mut node_count = 0_u64;
+    for spanned in groups {
+        let GroupSpec {
+            kind,
+            count,
+            replicas,
+            ..
+        } = spanned.get_ref();
+        let replica_count = replicas.unwrap_or(1);
+        node_count += u64::from(*count) * u64::from(replica_count);
+        let domains: BTreeSet<_> = (machines.iter().map(Spanned::get_ref))
+            .filter(|machine| machine.accepts_kind(kind))
+            .map(MachineSpec::get_domain)
+            .collect();
+        let message = if kind.is_empty() || !kind.chars().all(|c| c.is_alphanumeric() || c == '_') {
+            format!("`kind` must be the name of a `node` item, but is {kind:?}")
+        } else if !kinds.insert(kind) {
+            format!("kind `{kind}` has more than one `[[group]]` table")
+        } else if replica_count == 0 {
+            format!("`replicas` of kind `{kind}` must be at least 1")
+        } else if node_count > MAX_NODE_COUNT as u64 {
+            format!(
+                "kind `{kind}` raises the node count to {node_count}; the limit is {MAX_NODE_COUNT}"
+            )
+        } else if !machines.is_empty() && domains.len() < replica_count as usize {
+            format!(
+                "kind `{kind}` needs {replica_count} failure domains, but its machines are in {}",
+                domains.len()
+            )
+        } else {
+            continue;
+        };
+        return Err((spanned.span(), message));
+    }
+    Ok(())
+}
+
+fn validate_machines(
+    machines: &[Spanned<MachineSpec>],
+    groups: &[Spanned<GroupSpec>],
+) -> Result<(), Mistake> {
+    let mut names = BTreeSet::new();
+    for spanned in machines {
+        let machine = spanned.get_ref();
+        let name = &machine.name;
+        let is_unknown = |kind: &&String| groups.iter().all(|group| group.get_ref().kind != **kind);
+        let message = if !names.insert(name) {
+            format!("machine `{name}` is declared twice")
+        } else if let Some(kind) = machine.kinds.iter().flatten().find(is_unknown) {
+            format!("machine `{name}` lists kind `{kind}`, which has no `[[group]]` table")
+        } else if machine.first_port == Some(0) {
+            format!("`first_port` of machine `{name}` must be at least 1")
+        } else if machine.is_loopback() != machines[0].get_ref().is_loopback() {
+            format!(
+                "machine `{name}` mixes loopback and other hosts, which cannot reach each other"
+            )
+        } else {
+            continue;
+        };
+        return Err((spanned.span(), message));
+    }
+    Ok(())
+}
+
+/// TOML reads `Role.field = 1` as a nested table, so nested tables become dotted names.
+fn flatten_parameter(
+    name: String,
+    value: &toml::Value,
+    output: &mut BTreeMap<String, ParameterValue>,
+) -> Result<(), String> {
+    if let toml::Value::Table(table) = value {
+        return table.iter().try_for_each(|(key, value)| {
+            flatten_parameter(format!("{name}.{key}"), value, output)
+        });
+    }
+    let parsed = value.clone().try_into().map_err(|_| {
+        format!("parameter `{name}` is {value}; expected an integer, a boolean or a duration such as \"250ms\"")
+    })?;
+    output.insert(name, parsed);
+    Ok(())
+}

@@ -1,0 +1,110 @@
+//! The batch, the records of one write: their bytes, then a table of their lengths.
+
+use bytes::Bytes;
+
+use crate::block::{BODY, BODY_BYTES, BatchHeader, Block, BlockBuffer, seal_block};
+
+/// The length of the longest record, 256 MiB.
+pub const MAX_RECORD_BYTES: usize = 256 << 20;
+const LENGTH_BYTES: usize = 4;
+/// Bounds the memory of recovery, which holds one batch at a time.
+pub(crate) const MAX_BATCH_BYTES: usize = MAX_RECORD_BYTES + LENGTH_BYTES;
+
+impl BatchHeader {
+    pub fn get_encoded_bytes(&self) -> usize {
+        self.payload_bytes as usize + self.record_count as usize * LENGTH_BYTES
+    }
+
+    pub fn get_block_count(&self) -> u32 {
+        self.get_encoded_bytes().div_ceil(BODY_BYTES) as u32
+    }
+}
+
+/// Returns the header of the longest prefix of `records` that fits one batch, without a position.
+pub(crate) fn plan_batch(offset: u64, records: &[impl AsRef<[u8]>]) -> BatchHeader {
+    let mut header = BatchHeader {
+        offset,
+        ..BatchHeader::default()
+    };
+    for record in records {
+        let length = record.as_ref().len();
+        if header.get_encoded_bytes() + length + LENGTH_BYTES > MAX_BATCH_BYTES {
+            break;
+        }
+        header.payload_bytes += length as u32;
+        header.record_count += 1;
+    }
+    header
+}
+
+/// Encodes the records that `header` describes as sealed blocks.
+pub(crate) fn encode_batch<'a>(
+    buffer: &'a mut BlockBuffer,
+    salt: u64,
+    header: BatchHeader,
+    records: &[impl AsRef<[u8]>],
+) -> &'a [Block] {
+    let blocks = buffer.get_blocks(header.get_block_count() as usize);
+    blocks.last_mut().expect("a batch has a record").fill(0);
+    let mut position = 0;
+    let mut append_bytes = |mut bytes: &[u8]| {
+        while !bytes.is_empty() {
+            let space = &mut blocks[position / BODY_BYTES][BODY][position % BODY_BYTES..];
+            let length = space.len().min(bytes.len());
+            space[..length].copy_from_slice(&bytes[..length]);
+            bytes = &bytes[length..];
+            position += length;
+        }
+    };
+    for record in records {
+        append_bytes(record.as_ref());
+    }
+    for record in records {
+        append_bytes(&(record.as_ref().len() as u32).to_le_bytes());
+    }
+    for (block, block_index) in blocks.iter_mut().zip(header.first_block_index..) {
+        seal_block(block, salt, block_index, header);
+    }
+    blocks
+}
+
+/// Iterates over the offsets and records of a batch.
+#[derive(Default)]
+pub(crate) struct Records {
+    offset: u64,
+    payload: Bytes,
+    length_table: Bytes,
+}
+
+impl Records {
+    /// Splits the concatenated block bodies. Returns `None` if the lengths are inconsistent.
+    pub fn decode_batch(header: BatchHeader, mut bodies: Bytes) -> Option<Self> {
+        if header.record_count == 0 || bodies.len() < header.get_encoded_bytes() {
+            return None;
+        }
+        bodies.truncate(header.get_encoded_bytes());
+        let payload = bodies.split_to(header.payload_bytes as usize);
+        let mut remaining_bytes = header.payload_bytes;
+        for &length in bodies.as_chunks().0 {
+            let length = std::num::NonZeroU32::new(u32::from_le_bytes(length))?;
+            remaining_bytes = remaining_bytes.checked_sub(length.get())?;
+        }
+        header.offset.checked_add(header.payload_bytes.into())?;
+        (remaining_bytes == 0).then_some(Self {
+            offset: header.offset,
+            payload,
+            length_table: bodies,
+        })
+    }
+}
+
+impl Iterator for Records {
+    type Item = (u64, Bytes);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let length = bytes::Buf::try_get_u32_le(&mut self.length_table).ok()?;
+        let offset = self.offset;
+        self.offset += u64::from(length);
+        Some((offset, self.payload.split_to(length as usize)))
+    }
+}

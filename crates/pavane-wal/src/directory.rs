@@ -1,0 +1,137 @@
+//! The data directory: its lock, its owner, and setting corrupt files aside.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crate::error::IoContext;
+use crate::manifest::{MANIFEST_NAME, Manifest};
+use crate::segment::parse_segment_sequence;
+use crate::{Error, Identity, Options, Recovery, Result};
+
+/// Holds the lock, which is on the directory itself so that no file can go stale or be copied.
+pub(crate) struct LockedDirectory {
+    pub path: PathBuf,
+    handle: File,
+}
+
+impl LockedDirectory {
+    pub fn sync_entries(&self) -> Result<()> {
+        self.handle.sync_all().add_context("sync", &self.path)
+    }
+
+    /// Returns the sequence number and path of every segment file, in no particular order.
+    pub fn list_segments(&self) -> Result<Vec<(u64, PathBuf)>> {
+        let mut segments = Vec::new();
+        for entry in fs::read_dir(&self.path).add_context("list", &self.path)? {
+            let path = entry.add_context("list", &self.path)?.path();
+            segments.extend(parse_segment_sequence(&path).map(|sequence| (sequence, path)));
+        }
+        Ok(segments)
+    }
+}
+
+/// An exclusively locked data directory.
+///
+/// The lock lasts until this value and the [`Recovery`] or [`Writer`](crate::Writer) made from it
+/// are dropped, or the process exits.
+pub struct Directory {
+    locked: Arc<LockedDirectory>,
+    identity: Identity,
+}
+
+impl Directory {
+    /// Locks the directory at `path` for the node `identity`, and creates it if it is missing.
+    pub fn lock(path: &Path, identity: Identity) -> Result<Self> {
+        let path = std::path::absolute(path).add_context("resolve", path)?;
+        create_directory(&path)?;
+        let handle = File::open(&path).add_context("open", &path)?;
+        match handle.try_lock() {
+            Err(TryLockError::WouldBlock) => return Err(Error::Locked { path }),
+            result => result.map_err(io::Error::from).add_context("lock", &path)?,
+        }
+        Ok(Self {
+            locked: Arc::new(LockedDirectory { path, handle }),
+            identity,
+        })
+    }
+
+    /// Verifies the owner of the directory and starts reading its records.
+    pub fn recover(&self, options: Options) -> Result<Recovery> {
+        self.verify_unused()?;
+        let manifest = match Manifest::load(&self.locked)? {
+            Some(manifest) => manifest,
+            None if self.locked.list_segments()?.is_empty() => {
+                let manifest = Manifest::new(self.identity.clone());
+                manifest.store(&self.locked)?;
+                manifest
+            }
+            None => {
+                let path = self.locked.path.join(MANIFEST_NAME);
+                return Err(Error::new_corruption(&path, "the manifest is missing"));
+            }
+        };
+        if manifest.identity != self.identity {
+            return Err(Error::WrongIdentity {
+                path: self.locked.path.clone(),
+                stored: manifest.identity,
+                expected: self.identity.clone(),
+            });
+        }
+        Ok(Recovery::new(self.locked.clone(), manifest, options))
+    }
+
+    /// Moves the log's files to a new subdirectory `corrupt-N` and returns its path. The next
+    /// recovery finds an empty log, so call this only if peers hold the data.
+    ///
+    /// The failed [`Recovery`] must be dropped first.
+    pub fn set_aside_files(&self) -> Result<PathBuf> {
+        self.verify_unused()?;
+        let destination = (1..)
+            .map(|number| self.locked.path.join(format!("corrupt-{number}")))
+            .find(|path| !path.exists())
+            .expect("the range is unbounded");
+        create_directory(&destination)?;
+        // A crash in between leaves segments without a manifest, which is corruption again.
+        let mut paths = vec![self.locked.path.join(MANIFEST_NAME)];
+        paths.extend(
+            self.locked
+                .list_segments()?
+                .into_iter()
+                .map(|(_, path)| path),
+        );
+        for path in paths.iter().filter(|path| path.exists()) {
+            let name = path.file_name().expect("a directory entry has a name");
+            fs::rename(path, destination.join(name)).add_context("rename", path)?;
+        }
+        sync_directory(&destination)?;
+        self.locked.sync_entries()?;
+        Ok(destination)
+    }
+
+    fn verify_unused(&self) -> Result<()> {
+        if Arc::strong_count(&self.locked) > 1 {
+            return Err(Error::Locked {
+                path: self.locked.path.clone(),
+            });
+        }
+        Ok(())
+    }
+}
+
+fn sync_directory(path: &Path) -> Result<()> {
+    File::open(path)
+        .and_then(|handle| handle.sync_all())
+        .add_context("sync", path)
+}
+
+/// Creates `path` and its missing ancestors, and syncs their entries.
+fn create_directory(path: &Path) -> Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else {
+        return Ok(());
+    };
+    create_directory(parent)?;
+    fs::create_dir_all(path).add_context("create", path)?;
+    sync_directory(parent)
+}

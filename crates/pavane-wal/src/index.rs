@@ -1,0 +1,146 @@
+//! Maps logical offsets to blocks, with 16 bytes of memory for each batch.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use crate::block::BatchHeader;
+use crate::manifest::LogStart;
+use crate::{Error, Result};
+
+struct BatchEntry {
+    offset: u64,
+    first_block_index: u32,
+    payload_bytes: u32,
+}
+
+/// A segment with at least one synced batch.
+struct SegmentEntry {
+    sequence: u64,
+    end_block_index: u32,
+    batches: Vec<BatchEntry>,
+}
+
+impl SegmentEntry {
+    fn get_offset(&self) -> u64 {
+        self.batches[0].offset
+    }
+}
+
+/// The position of a synced batch.
+pub(crate) struct BatchLocation {
+    pub sequence: u64,
+    /// The end of the synced blocks of the segment.
+    pub end_block_index: u32,
+    pub first_block_index: u32,
+    pub offset: u64,
+    pub end_offset: u64,
+}
+
+pub(crate) struct Index {
+    segments: VecDeque<SegmentEntry>,
+    retained_offset: u64,
+    pub end_offset: u64,
+}
+
+impl Index {
+    pub fn new(start: LogStart) -> Self {
+        Self {
+            segments: VecDeque::new(),
+            retained_offset: start.retained_offset,
+            end_offset: start.segment_offset,
+        }
+    }
+
+    pub fn get_last_sequence(&self) -> Option<u64> {
+        self.segments.back().map(|segment| segment.sequence)
+    }
+
+    pub fn add_batch(&mut self, sequence: u64, header: BatchHeader) {
+        let BatchHeader {
+            offset,
+            payload_bytes,
+            first_block_index,
+            ..
+        } = header;
+        if self.get_last_sequence() != Some(sequence) {
+            self.segments.push_back(SegmentEntry {
+                sequence,
+                end_block_index: 0,
+                batches: Vec::new(),
+            });
+        }
+        let segment = self.segments.back_mut().expect("a segment was just added");
+        segment.batches.push(BatchEntry {
+            offset,
+            first_block_index,
+            payload_bytes,
+        });
+        segment.end_block_index = first_block_index + header.get_block_count();
+        self.end_offset = offset + u64::from(payload_bytes);
+    }
+
+    /// Returns the new start of the log if whole segments became unnecessary.
+    pub fn delete_prefix(&mut self, offset: u64) -> Option<LogStart> {
+        self.retained_offset = offset.min(self.end_offset).max(self.retained_offset);
+        let deleted_count = self
+            .find_segment(self.retained_offset)
+            .filter(|&index| index > 0)?;
+        self.segments.drain(..deleted_count);
+        Some(LogStart {
+            sequence: self.segments[0].sequence,
+            segment_offset: self.segments[0].get_offset(),
+            retained_offset: self.retained_offset,
+        })
+    }
+
+    fn find_segment(&self, offset: u64) -> Option<usize> {
+        self.segments
+            .partition_point(|segment| segment.get_offset() <= offset)
+            .checked_sub(1)
+    }
+
+    /// Verifies that a range is synced and retained.
+    pub fn verify_range(&self, offset: u64, length: usize) -> Result<()> {
+        let (start_offset, end_offset) = (self.retained_offset, self.end_offset);
+        if offset < start_offset || offset.saturating_add(length as u64) > end_offset {
+            return Err(Error::OutOfRange {
+                offset,
+                length,
+                start_offset,
+                end_offset,
+            });
+        }
+        Ok(())
+    }
+
+    /// Returns the batch that holds the byte at `offset`.
+    pub fn find_batch(&self, offset: u64) -> Result<BatchLocation> {
+        self.verify_range(offset, 1)?;
+        let segment = &self.segments[self.find_segment(offset).expect("the offset is retained")];
+        let batches = &segment.batches;
+        let batch = &batches[batches.partition_point(|batch| batch.offset <= offset) - 1];
+        Ok(BatchLocation {
+            sequence: segment.sequence,
+            end_block_index: segment.end_block_index,
+            first_block_index: batch.first_block_index,
+            offset: batch.offset,
+            end_offset: batch.offset + u64::from(batch.payload_bytes),
+        })
+    }
+}
+
+/// The index as the writer and the readers share it. It is never locked during I/O.
+#[derive(Clone)]
+pub(crate) struct SharedIndex(Arc<Mutex<Index>>);
+
+impl SharedIndex {
+    pub fn new(index: Index) -> Self {
+        Self(Arc::new(Mutex::new(index)))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Index> {
+        self.0
+            .lock()
+            .expect("no thread panics while it holds the index")
+    }
+}

@@ -1,0 +1,161 @@
+//! The thread that prepares and recycles segments, so that an append changes no metadata.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::thread::{self, JoinHandle};
+
+use crate::directory::LockedDirectory;
+use crate::error::IoContext;
+use crate::manifest::{LogStart, Manifest};
+use crate::segment::{Segment, get_segment_path};
+use crate::{Error, Result};
+
+/// Free files are kept up to the number of live segments plus this count: a checkpoint frees about
+/// half of the log at once, and the log then grows back to the same size.
+const EXTRA_FREE_SEGMENT_COUNT: u64 = 2;
+
+/// The queue is bounded by the segment count: each segment causes at most one of each command.
+pub(crate) enum Command {
+    PrepareSegment { block_count: u32, prewrite: bool },
+    MoveStart(LogStart),
+}
+
+struct Worker {
+    directory: Arc<LockedDirectory>,
+    manifest: Manifest,
+    free_paths: Vec<PathBuf>,
+}
+
+impl Worker {
+    fn run_commands(
+        &mut self,
+        commands: Receiver<Command>,
+        results: &Sender<Result<Segment>>,
+    ) -> Result<()> {
+        for command in commands {
+            match command {
+                Command::PrepareSegment {
+                    block_count,
+                    prewrite,
+                } => {
+                    let segment = self.prepare_segment(block_count, prewrite)?;
+                    results
+                        .send(Ok(segment))
+                        .expect("the receiver outlives the thread");
+                }
+                Command::MoveStart(start) => self.move_start(start)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn prepare_segment(&mut self, block_count: u32, prewrite: bool) -> Result<Segment> {
+        let directory = &self.directory.path;
+        let sequence = self.manifest.end_sequence;
+        if let Some(path) = self.free_paths.pop() {
+            fs::rename(&path, get_segment_path(directory, sequence))
+                .add_context("rename", &path)?;
+        }
+        let segment = Segment::create(
+            directory,
+            self.manifest.log_id,
+            sequence,
+            block_count,
+            prewrite,
+        )?;
+        // The file must be durable before the manifest lists it.
+        self.directory.sync_entries()?;
+        self.manifest.end_sequence += 1;
+        self.manifest.store(&self.directory)?;
+        Ok(segment)
+    }
+
+    fn move_start(&mut self, start: LogStart) -> Result<()> {
+        let freed_sequences = self.manifest.start.sequence..start.sequence;
+        self.manifest.start = start;
+        self.manifest.store(&self.directory)?;
+        self.free_paths.extend(
+            freed_sequences.map(|sequence| get_segment_path(&self.directory.path, sequence)),
+        );
+        let max_free_count = self.manifest.end_sequence - start.sequence + EXTRA_FREE_SEGMENT_COUNT;
+        let excess_count = self
+            .free_paths
+            .len()
+            .saturating_sub(max_free_count as usize);
+        for path in self.free_paths.drain(..excess_count) {
+            fs::remove_file(&path).add_context("delete", &path)?;
+        }
+        Ok(())
+    }
+}
+
+/// The writer's handle to the thread. Dropping it waits for the queued commands.
+pub(crate) struct Maintenance {
+    commands: Option<Sender<Command>>,
+    results: Receiver<Result<Segment>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Maintenance {
+    pub fn spawn(directory: Arc<LockedDirectory>, manifest: Manifest) -> Result<Self> {
+        let (commands, command_receiver) = mpsc::channel();
+        let (result_sender, results) = mpsc::channel();
+        let mut worker = Worker {
+            directory: directory.clone(),
+            manifest,
+            free_paths: Vec::new(),
+        };
+        let thread = thread::Builder::new()
+            .name("wal-maintenance".into())
+            .spawn(move || {
+                if let Err(error) = worker.run_commands(command_receiver, &result_sender) {
+                    result_sender
+                        .send(Err(error))
+                        .expect("the receiver outlives the thread");
+                }
+            })
+            .add_context("start the maintenance thread of", &directory.path)?;
+        Ok(Self {
+            commands: Some(commands),
+            results,
+            thread: Some(thread),
+        })
+    }
+
+    pub fn send_command(&self, command: Command) {
+        // The thread exits only after a failure, which `take_segment` reports.
+        let _ = self
+            .commands
+            .as_ref()
+            .expect("set until drop")
+            .send(command);
+    }
+
+    /// Returns the prepared segment, or the failure of any command.
+    pub fn take_segment(&self, should_wait: bool) -> Result<Option<Segment>> {
+        let received = if should_wait {
+            self.results.recv().map_err(TryRecvError::from)
+        } else {
+            self.results.try_recv()
+        };
+        match received {
+            Ok(result) => result.map(Some),
+            Err(TryRecvError::Empty) => Ok(None),
+            Err(TryRecvError::Disconnected) => Err(Error::Poisoned {
+                cause: "the maintenance thread panicked".into(),
+            }),
+        }
+    }
+}
+
+impl Drop for Maintenance {
+    fn drop(&mut self) {
+        self.commands = None;
+        if let Some(thread) = self.thread.take() {
+            // A panic was already printed, and must not become a second one here.
+            let _ = thread.join();
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! The manifest: who owns the directory, and which segments make up the log.
+
+use std::fmt;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::directory::LockedDirectory;
+use crate::error::IoContext;
+use crate::{Error, FORMAT_VERSION, Result};
+
+pub(crate) const MANIFEST_NAME: &str = "manifest";
+const TEMPORARY_NAME: &str = "manifest.new";
+const MAGIC: [u8; 8] = *b"PAVANMAN";
+const MAX_MANIFEST_BYTES: u64 = 64 << 10;
+
+/// The owner of a data directory.
+#[derive(BorshSerialize, BorshDeserialize, Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    /// The identifier of the cluster.
+    pub cluster: String,
+    /// The name of the node.
+    pub node: String,
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "node `{}` of cluster `{}`",
+            self.node, self.cluster
+        )
+    }
+}
+
+/// The start of the log.
+#[derive(BorshSerialize, BorshDeserialize, Clone, Copy, Debug, Default)]
+pub(crate) struct LogStart {
+    pub sequence: u64,
+    /// The offset of the first record in the segment `sequence`.
+    pub segment_offset: u64,
+    /// Records that end at or before this offset are deleted.
+    pub retained_offset: u64,
+}
+
+#[derive(BorshSerialize, BorshDeserialize, Clone, Debug)]
+pub(crate) struct Manifest {
+    pub identity: Identity,
+    /// Repeated in each segment, so that a segment of another log is refused.
+    pub log_id: u64,
+    pub start: LogStart,
+    /// A segment is listed before its first batch is written, so its absence is corruption.
+    pub end_sequence: u64,
+}
+
+impl Manifest {
+    pub fn new(identity: Identity) -> Self {
+        Self {
+            identity,
+            log_id: rand::random(),
+            start: LogStart::default(),
+            end_sequence: 0,
+        }
+    }
+
+    pub fn get_sequences(&self) -> Range<u64> {
+        self.start.sequence..self.end_sequence
+    }
+
+    pub fn load(directory: &LockedDirectory) -> Result<Option<Self>> {
+        let path = directory.path.join(MANIFEST_NAME);
+        let file = match File::open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result.add_context("open", &path)?,
+        };
+        let mut bytes = Vec::new();
+        file.take(MAX_MANIFEST_BYTES)
+            .read_to_end(&mut bytes)
+            .add_context("read", &path)?;
+        let create_error =
+            || Error::new_corruption(&path, "the manifest is malformed or fails its checksum");
+        let (contents, checksum) = bytes.split_last_chunk().ok_or_else(create_error)?;
+        if crc32c::crc32c(contents).to_le_bytes() != *checksum {
+            return Err(create_error());
+        }
+        let contents = contents.strip_prefix(&MAGIC).ok_or_else(create_error)?;
+        let (version, body) = contents.split_first_chunk().ok_or_else(create_error)?;
+        let version = u32::from_le_bytes(*version);
+        if version != FORMAT_VERSION {
+            return Err(Error::UnsupportedVersion { path, version });
+        }
+        borsh::from_slice(body)
+            .map(Some)
+            .map_err(|_| create_error())
+    }
+
+    /// Replaces the stored manifest atomically and durably.
+    pub fn store(&self, directory: &LockedDirectory) -> Result<()> {
+        let mut bytes = borsh::to_vec(&(MAGIC, FORMAT_VERSION, self)).expect("encoding to memory");
+        bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+        let path = directory.path.join(TEMPORARY_NAME);
+        let mut file = File::create(&path).add_context("create", &path)?;
+        file.write_all(&bytes).add_context("write", &path)?;
+        file.sync_data().add_context("sync", &path)?;
+        fs::rename(&path, directory.path.join(MANIFEST_NAME)).add_context("rename", &path)?;
+        directory.sync_entries()
+    }
+}

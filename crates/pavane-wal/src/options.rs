@@ -1,0 +1,39 @@
+//! The tunable parameters of the log.
+
+/// How a new segment file gets its disk space. A recycled file needs none of these.
+///
+/// The measurements are in `journal/write-ahead-log.md`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Allocation {
+    /// Prewrites while batches are small and reserves while they are large.
+    #[default]
+    Adaptive,
+    /// Writes zeros ahead, so that a sync needs no metadata update. Not the default because it
+    /// doubles the bytes written while the log grows; select it if disk bandwidth is plentiful.
+    Prewrite,
+    /// Reserves extents without writing them, which saves the zeros. Not the default because
+    /// every sync then commits the file system's journal; select it on a copy-on-write file
+    /// system, where prewriting gains nothing.
+    Reserve,
+}
+
+/// The parameters of a log. They may differ between runs on one directory.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// The size of the first segment after recovery. Each later segment doubles it.
+    pub initial_segment_bytes: u64,
+    /// The size at which the doubling stops.
+    pub max_segment_bytes: u64,
+    /// How new segment files get their disk space.
+    pub allocation: Allocation,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            initial_segment_bytes: 256 << 10,
+            max_segment_bytes: 16 << 20,
+            allocation: Allocation::default(),
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Reading synced ranges while the writer runs.
+
+use std::path::PathBuf;
+use std::sync::Mutex;
+
+use bytes::Bytes;
+
+use crate::block::{BODY_BYTES, BlockState};
+use crate::index::SharedIndex;
+use crate::segment::{BlockReader, Segment};
+use crate::{Error, Result};
+
+/// Readers are mostly sequential: a follower that catches up, or a client that follows the log.
+const READ_AHEAD_BLOCK_COUNT: u32 = 32;
+
+/// Reads synced ranges of the log and verifies their checksums. Each clone has its own buffer.
+pub struct Reader {
+    directory: PathBuf,
+    log_id: u64,
+    index: SharedIndex,
+    blocks: Mutex<Option<BlockReader>>,
+}
+
+impl Clone for Reader {
+    fn clone(&self) -> Self {
+        Self::new(self.directory.clone(), self.log_id, self.index.clone())
+    }
+}
+
+impl Reader {
+    pub(crate) fn new(directory: PathBuf, log_id: u64, index: SharedIndex) -> Self {
+        Self {
+            directory,
+            log_id,
+            index,
+            blocks: Mutex::new(None),
+        }
+    }
+
+    /// Returns the `length` bytes at `offset`. The range may span records.
+    pub fn read_range(&self, offset: u64, length: usize) -> Result<Bytes> {
+        self.index.lock().verify_range(offset, length)?;
+        let mut cached = self.blocks.lock().expect("no thread panics during a read");
+        let mut output = Vec::with_capacity(length);
+        let end_offset = offset + length as u64;
+        while output.len() < length {
+            let next_offset = offset + output.len() as u64;
+            if let Err(error) =
+                self.read_from_batch(&mut cached, next_offset, end_offset, &mut output)
+            {
+                *cached = None;
+                // A segment that was deleted during the read only looks corrupt.
+                self.index.lock().verify_range(offset, length)?;
+                return Err(error);
+            }
+        }
+        Ok(output.into())
+    }
+
+    /// Appends the bytes from `offset` up to `end_offset` or the end of their batch to `output`.
+    fn read_from_batch(
+        &self,
+        cached: &mut Option<BlockReader>,
+        offset: u64,
+        end_offset: u64,
+        output: &mut Vec<u8>,
+    ) -> Result<()> {
+        let batch = self.index.lock().find_batch(offset)?;
+        let blocks = match cached {
+            Some(blocks) if blocks.segment.sequence == batch.sequence => blocks,
+            _ => {
+                let segment = Segment::open(&self.directory, self.log_id, batch.sequence)?;
+                cached.insert(BlockReader::new(segment, READ_AHEAD_BLOCK_COUNT))
+            }
+        };
+        let mut position = (offset - batch.offset) as usize;
+        let end_position = (end_offset.min(batch.end_offset) - batch.offset) as usize;
+        while position < end_position {
+            let block_index = batch.first_block_index + (position / BODY_BYTES) as u32;
+            let (state, body) = blocks.read_block(block_index, batch.end_block_index)?;
+            if !matches!(state, BlockState::Valid(header) if header.offset == batch.offset) {
+                let cause = format!("block {block_index} fails its checksum");
+                return Err(Error::new_corruption(&blocks.segment.path, cause));
+            }
+            let bytes = &body[position % BODY_BYTES..];
+            let length = bytes.len().min(end_position - position);
+            output.extend_from_slice(&bytes[..length]);
+            position += length;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,268 @@
+//! Appending: one write and one sync for each batch.
+
+use std::sync::Arc;
+
+use crate::batch::{encode_batch, plan_batch};
+use crate::block::{BLOCK_BYTES, BlockBuffer};
+use crate::directory::LockedDirectory;
+use crate::index::{Index, SharedIndex};
+use crate::maintenance::{Command, Maintenance};
+use crate::manifest::Manifest;
+use crate::segment::{FIRST_DATA_BLOCK, Segment};
+use crate::{Allocation, Error, MAX_RECORD_BYTES, Options, Reader, Result};
+
+const MAX_RETAINED_BUFFER_BYTES: usize = 4 << 20;
+/// Above this mean batch size, zeros cost more than the metadata update that they save.
+const MAX_PREWRITE_BATCH_BLOCK_COUNT: u32 = 16;
+/// Keeps block indices far from overflow.
+const MAX_SEGMENT_BYTES: u64 = 1 << 40;
+
+fn convert_to_block_count(segment_bytes: u64) -> u32 {
+    ((segment_bytes.min(MAX_SEGMENT_BYTES) / BLOCK_BYTES as u64) as u32).max(FIRST_DATA_BLOCK + 1)
+}
+
+/// The segment that receives appends.
+struct ActiveSegment {
+    segment: Segment,
+    next_block_index: u32,
+    batch_count: u32,
+    is_successor_requested: bool,
+    successor: Option<Segment>,
+}
+
+impl ActiveSegment {
+    fn new(segment: Segment) -> Self {
+        Self {
+            segment,
+            next_block_index: FIRST_DATA_BLOCK,
+            batch_count: 0,
+            is_successor_requested: false,
+            successor: None,
+        }
+    }
+
+    fn request_successor(&mut self, maintenance: &Maintenance, options: &Options) {
+        if !std::mem::replace(&mut self.is_successor_requested, true) {
+            let max_block_count = convert_to_block_count(options.max_segment_bytes);
+            let block_count = self
+                .segment
+                .block_count
+                .saturating_mul(2)
+                .min(max_block_count);
+            let mean_batch_block_count = self.next_block_index / self.batch_count;
+            maintenance.send_command(create_request(options, block_count, mean_batch_block_count));
+        }
+    }
+
+    /// Switches to the successor if a batch of `block_count` blocks does not fit. While the
+    /// successor is not ready the file grows instead, by a bounded amount: slower than a
+    /// prewritten file, but faster than waiting.
+    fn reserve_blocks(
+        &mut self,
+        block_count: u32,
+        maintenance: &Maintenance,
+        options: &Options,
+    ) -> Result<()> {
+        let excess_block_count =
+            (self.next_block_index + block_count).saturating_sub(self.segment.block_count);
+        let is_full = excess_block_count > 0 && self.batch_count > 0;
+        if is_full {
+            self.request_successor(maintenance, options);
+        }
+        let should_wait = is_full
+            && self.successor.is_none()
+            && excess_block_count > convert_to_block_count(options.max_segment_bytes);
+        if let Some(successor) = maintenance.take_segment(should_wait)? {
+            self.successor = Some(successor);
+        }
+        if let Some(successor) = self.successor.take_if(|_| is_full) {
+            *self = Self::new(successor);
+        }
+        Ok(())
+    }
+}
+
+fn create_request(options: &Options, block_count: u32, mean_batch_block_count: u32) -> Command {
+    let prewrite = match options.allocation {
+        Allocation::Adaptive => mean_batch_block_count <= MAX_PREWRITE_BATCH_BLOCK_COUNT,
+        Allocation::Prewrite => true,
+        Allocation::Reserve => false,
+    };
+    Command::PrepareSegment {
+        block_count,
+        prewrite,
+    }
+}
+
+/// Appends to the log. The calls block, so an event loop makes them from another thread.
+pub struct Writer {
+    options: Options,
+    index: SharedIndex,
+    reader: Reader,
+    buffer: BlockBuffer,
+    /// `None` until the first append, so that a node that never writes has no segment.
+    active: Option<ActiveSegment>,
+    maintenance: Maintenance,
+    failure: Option<String>,
+    /// Holds the lock even if the maintenance thread exits after a failure.
+    _directory: Arc<LockedDirectory>,
+}
+
+impl Writer {
+    pub(crate) fn new(
+        directory: Arc<LockedDirectory>,
+        manifest: Manifest,
+        index: Index,
+        options: Options,
+    ) -> Result<Self> {
+        let index = SharedIndex::new(index);
+        Ok(Self {
+            options,
+            reader: Reader::new(directory.path.clone(), manifest.log_id, index.clone()),
+            index,
+            buffer: BlockBuffer::default(),
+            active: None,
+            maintenance: Maintenance::spawn(directory.clone(), manifest)?,
+            failure: None,
+            _directory: directory,
+        })
+    }
+
+    /// Returns the offset at which the next record starts. Everything before it is synced.
+    pub fn get_end_offset(&self) -> u64 {
+        self.index.lock().end_offset
+    }
+
+    /// Returns a handle that reads synced ranges from any thread.
+    pub fn create_reader(&self) -> Reader {
+        self.reader.clone()
+    }
+
+    /// Appends `records` at `offset`, which must be the end of the log, and returns the new end
+    /// offset once they are durable.
+    ///
+    /// This takes one write and one sync for up to 256 MiB. After a crash, recovery returns a
+    /// prefix of `records`, each whole. After a failed write or sync, every later call fails: the
+    /// kernel may have dropped the data, so a retry that succeeds would prove nothing.
+    pub fn append(&mut self, offset: u64, mut records: &[impl AsRef<[u8]>]) -> Result<u64> {
+        if let Some(cause) = self.failure.clone() {
+            return Err(Error::Poisoned { cause });
+        }
+        let end_offset = self.get_end_offset();
+        if offset != end_offset {
+            return Err(Error::WrongOffset { offset, end_offset });
+        }
+        let mut lengths = records.iter().map(|record| record.as_ref().len());
+        if let Some(length) = lengths.find(|length| !(1..=MAX_RECORD_BYTES).contains(length)) {
+            return Err(Error::InvalidRecordLength { length });
+        }
+        while !records.is_empty() {
+            let record_count = self.append_batch(records).inspect_err(|error| {
+                self.failure = Some(error.to_string());
+            })?;
+            records = &records[record_count..];
+        }
+        Ok(self.get_end_offset())
+    }
+
+    /// Writes and syncs the longest prefix of `records` that fits a batch, and returns its length.
+    fn append_batch(&mut self, records: &[impl AsRef<[u8]>]) -> Result<usize> {
+        let mut header = plan_batch(self.get_end_offset(), records);
+        let records = &records[..header.record_count as usize];
+        let block_count = header.get_block_count();
+        let active = match &mut self.active {
+            Some(active) => active,
+            None => {
+                let initial_block_count =
+                    convert_to_block_count(self.options.initial_segment_bytes);
+                self.maintenance.send_command(create_request(
+                    &self.options,
+                    initial_block_count,
+                    block_count,
+                ));
+                let segment = self
+                    .maintenance
+                    .take_segment(true)?
+                    .expect("the call waits");
+                self.active.insert(ActiveSegment::new(segment))
+            }
+        };
+        active.reserve_blocks(block_count, &self.maintenance, &self.options)?;
+
+        header.first_block_index = active.next_block_index;
+        let blocks = encode_batch(&mut self.buffer, active.segment.salt, header, records);
+        active
+            .segment
+            .write_blocks(header.first_block_index, blocks)?;
+        active.segment.sync_data()?;
+        self.index.lock().add_batch(active.segment.sequence, header);
+
+        active.next_block_index += block_count;
+        active.batch_count += 1;
+        if active.next_block_index > active.segment.block_count / 2 {
+            active.request_successor(&self.maintenance, &self.options);
+        }
+        self.buffer.limit_capacity(MAX_RETAINED_BUFFER_BYTES);
+        Ok(records.len())
+    }
+
+    /// Deletes the records that end at or before `offset`, without blocking.
+    ///
+    /// Space is freed in whole segments, so a later recovery may start at the `offset` of an
+    /// earlier call, or at 0. A failure is reported by a later [`append`](Self::append).
+    pub fn delete_prefix(&mut self, offset: u64) {
+        if let Some(start) = self.index.lock().delete_prefix(offset) {
+            self.maintenance.send_command(Command::MoveStart(start));
+        }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use crate::{Directory, Identity};
+
+    /// Case S4. `/dev/full` fails writes with ENOSPC; `/dev/null` accepts writes and fails syncs.
+    #[test]
+    fn failed_write_or_sync_poisons_the_log() {
+        for (device, expected_operation) in [("/dev/full", "write"), ("/dev/null", "sync")] {
+            let temporary = tempfile::tempdir().unwrap();
+            let identity = Identity {
+                cluster: "a".into(),
+                node: "b".into(),
+            };
+            let directory = Directory::lock(temporary.path(), identity).unwrap();
+            let open_writer = || {
+                directory
+                    .recover(Options::default())
+                    .unwrap()
+                    .finish()
+                    .unwrap()
+            };
+            let mut writer = open_writer();
+            writer.append(0, &["synced"]).unwrap();
+
+            let faulty_file = std::fs::File::options().write(true).open(device).unwrap();
+            let file = std::mem::replace(
+                &mut writer.active.as_mut().unwrap().segment.file,
+                faulty_file,
+            );
+            let error = writer.append(6, &["failed"]).unwrap_err();
+            assert!(
+                matches!(error, Error::Io { operation, .. } if operation == expected_operation)
+            );
+
+            writer.active.as_mut().unwrap().segment.file = file;
+            assert!(matches!(
+                writer.append(6, &["failed"]),
+                Err(Error::Poisoned { .. })
+            ));
+            assert!(matches!(
+                writer.create_reader().read_range(6, 1),
+                Err(Error::OutOfRange { .. })
+            ));
+            drop(writer);
+            assert_eq!(open_writer().get_end_offset(), 6);
+        }
+    }
+}

@@ -1,1 +1,57 @@
 //! The deterministic node that runs Pavane role programs.
+//!
+//! The compiler emits [`Frame`] state machines and the tables of [`PartInfo`]. A [`Node`] runs them:
+//! it keeps instances, mailboxes and timers, logs durable state, and holds outputs until that state
+//! is stored. It has no sockets, files, clocks or threads, and knows no protocol. The runtime and the
+//! checker drive the same node.
+
+#![warn(missing_docs)]
+
+mod address;
+mod codec;
+mod context;
+mod durable;
+mod environment;
+mod gather;
+mod host;
+mod member;
+mod member_map;
+mod membership;
+mod message;
+mod node;
+mod parameters;
+mod port;
+mod program;
+mod request;
+mod role;
+mod settings;
+mod signal;
+mod storage;
+mod system;
+mod timer;
+
+pub use address::{FrameId, GroupName, Name, PartId, RoleId};
+pub use codec::{Codec, Data, Value, decode, encode, encode_into, read_slice};
+pub use context::Context;
+pub use durable::{Cell, Changeable, Durable, Logged, Sequence, SpillSequence, Table};
+pub use environment::{Disk, Mode, NodeConfig, Observations};
+pub use gather::{Join, JoinFunction, Joined, Max, Min, Replies, join_encoded};
+pub use host::{Action, ActionKind, FrameStatus, Rejection};
+pub use member::{Member, find_members, rename_members};
+pub use member_map::{MemberMap, MemberSet};
+pub use membership::{Group, Membership};
+pub use message::{Delivery, Event, Header, Iteration, Message, Output, SequenceNumber};
+pub use node::{Node, Write};
+pub use parameters::{Parameter, ParameterInfo, ParameterValue, Parameters};
+pub use port::Port;
+pub use program::{
+    Arrival, Frame, FrameDecoder, GatherStatus, HeaderExpression, PartInfo, PointInfo,
+    ProcedureInfo, Readiness, SiteInfo, SiteKind, TriggerInfo, TriggerKind, Wait, Wake,
+    decode_frame,
+};
+pub use request::{Call, Refusal, RefusalKind, RequestInfo};
+pub use role::{Family, Field, Ordered, Protocol, ProtocolInfo, Role, RoleInfo, RoleState};
+pub use signal::{Condition, Signal};
+pub use system::{HostedRole, KindInfo, NodeKind, RoleProgram, System};
+pub use timer::{Timer, TimerSource, Timers};
+pub use {borsh, bytes, serde};

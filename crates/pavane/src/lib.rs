@@ -1,1 +1,33 @@
 //! Choreographic programming with quorums, durable restart, a model checker and a cluster runtime.
+//!
+//! A protocol crate depends on this crate only, and imports [`prelude`].
+
+#![warn(missing_docs)]
+
+pub use pavane_checker as checker;
+pub use pavane_core::{
+    Call, Cell, Changeable, Condition, Context, Data, Durable, Event, Join, Joined, Logged, Max,
+    Member, MemberMap, MemberSet, Min, NodeKind, Ordered, Port, Refusal, RefusalKind, Replies,
+    Role, Sequence, Signal, SpillSequence, System, Table, Timer, Timers, borsh, bytes, decode,
+    encode, encode_into, read_slice, serde,
+};
+#[allow(unused_imports)]
+pub use pavane_macros::*;
+pub use pavane_runtime as runtime;
+
+/// The items that generated code uses.
+#[doc(hidden)]
+pub use pavane_core as __private;
+
+/// The items that a choreography and its local code use.
+pub mod prelude {
+    pub use pavane_core::bytes::Bytes;
+    pub use pavane_core::{
+        Cell, Changeable, Condition, Context, Durable, Join, Joined, Logged, Max, Member,
+        MemberMap, MemberSet, Min, Refusal, RefusalKind, Replies, Sequence, Signal, SpillSequence,
+        Table, Timer, Timers,
+    };
+    #[allow(unused_imports)]
+    pub use pavane_macros::*;
+    pub use std::time::Duration;
+}

@@ -1,0 +1,203 @@
+//! The ids by which messages find roles, parts and frames.
+
+use crate::{Member, MemberSet};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{cmp::Ordering, fmt, hash::Hash, hash::Hasher};
+use xxhash_rust::{const_xxh3, xxh3};
+
+const fn hash_name(name: &str) -> u32 {
+    const_xxh3::xxh3_64(name.as_bytes()) as u32
+}
+
+/// Identifies a role by its name, which is unique in a system.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct RoleId(pub u32);
+
+impl RoleId {
+    /// Returns the id of the role `name`.
+    pub const fn new(name: &str) -> Self {
+        Self(hash_name(name))
+    }
+}
+
+/// Identifies one version of one part: the program of one name in one procedure.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct PartId(pub u64);
+
+impl PartId {
+    /// Addresses no part. The broadcast projection sends its surplus labels here.
+    pub const NONE: Self = Self(0);
+
+    /// `procedure` is `Protocol::procedure`; `fingerprint` covers its program points and types.
+    pub const fn new(procedure: &str, fingerprint: u64, part_index: u8) -> Self {
+        let procedure_bits = (hash_name(procedure) as u64) << 40;
+        Self(procedure_bits | (fingerprint as u32 as u64) << 8 | part_index as u64)
+    }
+
+    /// Whether both ids belong to procedures of one name, in any version.
+    pub fn has_same_procedure(self, other: Self) -> bool {
+        self.0 >> 40 == other.0 >> 40
+    }
+}
+
+/// The address of a frame within a member. The members of a group name share one address.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FrameId {
+    /// The member that started the instance.
+    pub origin: Member,
+    /// The boot nonce of `origin`, or its term if it is replicated.
+    pub nonce: u64,
+    /// The number of earlier instances of the procedure under `nonce`.
+    pub counter: u64,
+    /// A hash of the procedure, calls, loop indices and name, above two flag bits.
+    pub path: u64,
+}
+
+impl FrameId {
+    const DURABLE_BIT: u64 = 1;
+    const SHARED_BIT: u64 = 2;
+    const FLAG_MASK: u64 = 3;
+
+    pub(crate) fn create_root(
+        origin: Member,
+        nonce: u64,
+        counter: u64,
+        part: PartId,
+        is_durable: bool,
+    ) -> Self {
+        let path = xxh3::xxh3_64(&part.0.to_le_bytes()) & !Self::FLAG_MASK | u64::from(is_durable);
+        Self {
+            origin,
+            nonce,
+            counter,
+            path,
+        }
+    }
+
+    /// Returns the address that belongs to the call or binding at `site` in `iteration`. All names
+    /// of a procedure derive the same addresses, so a call needs no message.
+    pub fn derive_child(self, site: u32, iteration: &[u64]) -> Self {
+        let mix = |seed, word: u64| xxh3::xxh3_64_with_seed(&word.to_le_bytes(), seed);
+        let hash = iteration
+            .iter()
+            .copied()
+            .fold(mix(self.path, site.into()), mix);
+        Self {
+            path: hash & !Self::FLAG_MASK | self.path & Self::FLAG_MASK,
+            ..self
+        }
+    }
+
+    /// Whether the frame is logged and its messages are retransmitted.
+    pub fn is_durable(self) -> bool {
+        self.path & Self::DURABLE_BIT != 0
+    }
+
+    /// Whether several members may have a frame with this address.
+    pub(crate) fn is_shared(self) -> bool {
+        self.path & Self::SHARED_BIT != 0
+    }
+
+    pub(crate) fn mark_shared(self) -> Self {
+        Self {
+            path: self.path | Self::SHARED_BIT,
+            ..self
+        }
+    }
+
+    fn to_tuple(self) -> (u64, u64, u64, u32) {
+        (self.path, self.counter, self.nonce, self.origin.to_bits())
+    }
+}
+
+impl Hash for FrameId {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.to_tuple().hash(hasher);
+    }
+}
+
+impl Ord for FrameId {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.to_tuple().cmp(&other.to_tuple())
+    }
+}
+
+impl PartialOrd for FrameId {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl fmt::Debug for FrameId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self {
+            origin,
+            nonce,
+            counter,
+            path,
+        } = self;
+        write!(formatter, "{origin:?}.{nonce}.{counter}.{:04x}", path >> 48)
+    }
+}
+
+/// The binding of a name to one member.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Name {
+    /// The member that runs the name's part.
+    pub member: Member,
+    /// The address of the name's frame at `member`.
+    pub frame: FrameId,
+}
+
+impl Name {
+    /// Returns the same member's name inside the call at `site` in `iteration`.
+    pub fn derive_child(self, site: u32, iteration: &[u64]) -> Self {
+        Self {
+            frame: self.frame.derive_child(site, iteration),
+            ..self
+        }
+    }
+}
+
+impl fmt::Debug for Name {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.member.fmt(formatter)
+    }
+}
+
+/// The binding of a name to a group of members.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GroupName {
+    /// The members that run the name's part.
+    pub members: MemberSet,
+    /// The address of the name's frame at each member.
+    pub frame: FrameId,
+}
+
+impl GroupName {
+    /// Returns the same members' name inside the call at `site` in `iteration`.
+    pub fn derive_child(&self, site: u32, iteration: &[u64]) -> Self {
+        Self {
+            members: self.members.clone(),
+            frame: self.frame.derive_child(site, iteration),
+        }
+    }
+
+    /// Lists the name of each member, for a scatter.
+    pub fn list_names(&self) -> impl Iterator<Item = Name> {
+        self.members.iter_by_id().map(|member| Name {
+            member,
+            frame: self.frame,
+        })
+    }
+}
+
+impl fmt::Debug for GroupName {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.members.fmt(formatter)
+    }
+}

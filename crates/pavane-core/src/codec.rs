@@ -1,0 +1,90 @@
+//! The canonical encoding (Borsh), and type-erased access to it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{fmt::Debug, io};
+
+/// The bounds on every field, variable and message.
+pub trait Data: Debug + BorshSerialize + BorshDeserialize + 'static {}
+
+impl<T: Debug + BorshSerialize + BorshDeserialize + 'static> Data for T {}
+
+/// The object-safe form of [`Data`].
+pub trait Value: Debug {
+    /// Appends the canonical encoding to `output`.
+    fn encode_value(&self, output: &mut Vec<u8>);
+    /// Replaces the value with the one at the start of `input`, and advances `input`.
+    fn decode_value(&mut self, input: &mut &[u8]) -> io::Result<()>;
+}
+
+impl<T: Data> Value for T {
+    fn encode_value(&self, output: &mut Vec<u8>) {
+        encode_into(self, output);
+    }
+
+    fn decode_value(&mut self, input: &mut &[u8]) -> io::Result<()> {
+        *self = T::deserialize(input)?;
+        Ok(())
+    }
+}
+
+/// Appends the encoding of `value` to `output`.
+///
+/// # Panics
+/// If `value` has no encoding, such as a NaN.
+pub fn encode_into<T: BorshSerialize + ?Sized>(value: &T, output: &mut impl io::Write) {
+    value
+        .serialize(output)
+        .expect("the value has a Borsh encoding");
+}
+
+/// Returns the encoding of `value`.
+pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut output = Vec::new();
+    encode_into(value, &mut output);
+    output
+}
+
+/// Decodes a value that fills `bytes`.
+pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> io::Result<T> {
+    T::try_from_slice(bytes)
+}
+
+pub(crate) fn create_error(message: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message.into())
+}
+
+/// Splits a slice that is preceded by its `u32` length off the start of `input`, without copying.
+pub fn read_slice<'a>(input: &mut &'a [u8]) -> io::Result<&'a [u8]> {
+    let length = u32::deserialize(input)? as usize;
+    let slice = input.split_off(..length);
+    slice.ok_or_else(|| create_error(format!("length {length} exceeds the remaining input")))
+}
+
+/// Appends what `write` produces, preceded by its `u32` length.
+pub(crate) fn write_slice<R>(output: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> R) -> R {
+    output.extend_from_slice(&[0; 4]);
+    let start = output.len();
+    let result = write(output);
+    let length = u32::try_from(output.len() - start).expect("a section is shorter than 4 GiB");
+    output[start - 4..start].copy_from_slice(&length.to_le_bytes());
+    result
+}
+
+/// Operations on the encoding of one type.
+#[derive(Clone, Copy, Debug)]
+pub struct Codec {
+    /// Returns the `Debug` text of an encoded value.
+    pub describe: fn(&[u8]) -> io::Result<String>,
+    /// Decodes and encodes again, which makes renamed bytes canonical.
+    pub canonicalize: fn(&[u8]) -> io::Result<Vec<u8>>,
+}
+
+impl Codec {
+    /// Returns the codec of `T`.
+    pub const fn of<T: Data>() -> Self {
+        Self {
+            describe: |bytes| Ok(format!("{:?}", decode::<T>(bytes)?)),
+            canonicalize: |bytes| Ok(encode(&decode::<T>(bytes)?)),
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Types that log their changes instead of their contents.
+//!
+//! A role's stored form is a stream of changes, interleaved with *checkpoint passes* that write
+//! each field in chunks while it keeps changing. To rebuild a field, the node takes a default
+//! value, calls [`Durable::begin_rebuild`], and applies all changes and chunks from the start of a
+//! complete pass in their logged order. Changes must therefore apply to a partial value: "set key
+//! to 5", not "increment key". [`Logged`] lifts that restriction for small values.
+
+mod cell;
+mod logged;
+mod sequence;
+mod spill_sequence;
+mod table;
+
+pub use cell::Cell;
+pub use logged::{Changeable, Logged};
+pub use sequence::Sequence;
+pub use spill_sequence::SpillSequence;
+pub use table::Table;
+
+use crate::Value;
+use std::io;
+
+/// The type of a `durable` field. Its Borsh encoding is the whole value, without pending changes.
+pub trait Durable: Value {
+    /// Whether `take_changes` has something to write.
+    fn has_changes(&self) -> bool;
+
+    /// Appends the changes since the last call to `output`. If `output` becomes part of the node's
+    /// write-ahead log, `offset` is the position of `output[0]` there.
+    fn take_changes(&mut self, output: &mut Vec<u8>, offset: Option<u64>);
+
+    /// Applies what one `take_changes` call wrote, without recording it as a change. `offset` is
+    /// the position of `changes[0]` in the write-ahead log.
+    fn apply_changes(&mut self, changes: &[u8], offset: Option<u64>) -> io::Result<()>;
+
+    /// Appends the next chunk of the current contents, of about `byte_limit` bytes and at least one
+    /// element, and returns whether it is the last. `cursor` is empty for the first chunk and keeps
+    /// what this function stores in it. The value has no pending changes.
+    fn write_chunk(&self, cursor: &mut Vec<u8>, byte_limit: usize, output: &mut Vec<u8>) -> bool;
+
+    /// Applies what one `write_chunk` call wrote. It is called only during a rebuild.
+    fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()>;
+
+    /// Announces that this default value is about to be rebuilt from a checkpoint pass.
+    fn begin_rebuild(&mut self) {}
+
+    /// Returns the least offset in the write-ahead log that the value may still read.
+    fn get_retained_offset(&self) -> Option<u64> {
+        None
+    }
+
+    /// Announces that the write-ahead log is synced, and readable, below `end_offset`.
+    fn handle_synced(&mut self, _end_offset: u64) {}
+}

@@ -1,0 +1,200 @@
+//! A durable sequence whose payloads stay in the write-ahead log instead of in memory.
+
+use crate::codec::read_slice;
+use crate::{Context, Data, Durable, Sequence, encode_into};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use std::{fmt, io, ops::Range};
+
+/// The synced payloads that stay in memory, for the readers that follow the end closely.
+const CACHE_BYTES: usize = 1 << 20;
+const CACHE_ELEMENT_COUNT: usize = 4;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Element<M> {
+    metadata: M,
+    length: u32,
+    /// The position of the payload in the write-ahead log, once it has one.
+    offset: Option<u64>,
+    /// Always present while `offset` is absent or not synced.
+    payload: Option<Bytes>,
+}
+
+/// A [`Sequence`] of metadata `M`, in memory, and a payload each, on disk.
+///
+/// A payload is written once: compaction keeps the write-ahead log from the first retained element.
+/// In a replicated role and in the checker, payloads stay in memory.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct SpillSequence<M> {
+    elements: Sequence<Element<M>>,
+    /// No element before this index has both an offset and a payload in memory.
+    #[borsh(skip)]
+    cached_from: u64,
+}
+
+impl<M> SpillSequence<M> {
+    /// Returns the indices of the retained elements.
+    pub fn get_range(&self) -> Range<u64> {
+        self.elements.get_range()
+    }
+
+    /// Returns the metadata at `index`, if it is retained.
+    pub fn get_metadata(&self, index: u64) -> Option<&M> {
+        Some(&self.elements.get(index)?.metadata)
+    }
+
+    /// Returns the payload length at `index`, if it is retained.
+    pub fn get_payload_length(&self, index: u64) -> Option<usize> {
+        Some(self.elements.get(index)?.length as usize)
+    }
+
+    /// Returns the index of the first element for which `predicate` is false, by binary search.
+    pub fn find_partition_point(&self, mut predicate: impl FnMut(&M) -> bool) -> u64 {
+        self.elements
+            .find_partition_point(|element| predicate(&element.metadata))
+    }
+
+    /// Returns the payload at `index`, if it is retained.
+    ///
+    /// # Panics
+    /// If the disk fails to return it intact, which stops the node.
+    pub fn read_payload(&self, index: u64, context: &Context) -> Option<Bytes> {
+        let element = self.elements.get(index)?;
+        if element.payload.is_some() || element.length == 0 {
+            return Some(element.payload.clone().unwrap_or_default());
+        }
+        let offset = element.offset.expect("an evicted payload has an offset");
+        let disk = context
+            .environment
+            .disk
+            .as_ref()
+            .expect("a node that evicts payloads has a disk");
+        let payload = disk.read(offset, element.length as usize);
+        Some(payload.unwrap_or_else(|error| {
+            panic!("cannot read element {index} at offset {offset}: {error}")
+        }))
+    }
+
+    /// Appends an element and returns its index.
+    pub fn push(&mut self, metadata: M, payload: Bytes) -> u64 {
+        let length = u32::try_from(payload.len()).expect("a payload is shorter than 4 GiB");
+        let index = self.elements.push(Element {
+            metadata,
+            length,
+            offset: None,
+            payload: Some(payload),
+        });
+        self.cached_from = self.cached_from.min(index);
+        index
+    }
+
+    /// Removes the elements from index `end` on.
+    pub fn truncate(&mut self, end: u64) {
+        self.elements.truncate(end);
+    }
+
+    /// Drops the elements before index `start`.
+    pub fn drop_prefix(&mut self, start: u64) {
+        self.elements.drop_prefix(start);
+    }
+
+    /// Removes all elements. The next one gets the index `start`.
+    pub fn reset(&mut self, start: u64) {
+        self.elements.reset(start);
+    }
+}
+
+impl<M> Default for SpillSequence<M> {
+    fn default() -> Self {
+        Self {
+            elements: Sequence::default(),
+            cached_from: 0,
+        }
+    }
+}
+
+impl<M: fmt::Debug> fmt::Debug for SpillSequence<M> {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let describe =
+            |element: &Element<M>| format!("{:?} + {} bytes", element.metadata, element.length);
+        let texts = self.elements.iter_from(0).map(describe);
+        let mut map = formatter.debug_map();
+        for (index, text) in self.get_range().zip(texts) {
+            map.entry(&index, &format_args!("{text}"));
+        }
+        map.finish()
+    }
+}
+
+impl<M: Data> Durable for SpillSequence<M> {
+    fn has_changes(&self) -> bool {
+        self.elements.is_changed()
+    }
+
+    fn take_changes(&mut self, output: &mut Vec<u8>, offset: Option<u64>) {
+        self.elements.write_changes(output, |element, output| {
+            let payload = element
+                .payload
+                .as_deref()
+                .expect("a new element holds its payload");
+            encode_into(&(&element.metadata, payload), output);
+            element.offset = offset.map(|offset| offset + (output.len() - payload.len()) as u64);
+        });
+    }
+
+    fn apply_changes(&mut self, changes: &[u8], offset: Option<u64>) -> io::Result<()> {
+        self.elements.read_changes(changes, |input| {
+            let metadata = M::deserialize(input)?;
+            let payload = read_slice(input)?;
+            Ok(Element {
+                metadata,
+                length: payload.len() as u32,
+                offset: offset
+                    .map(|offset| offset + (changes.len() - input.len() - payload.len()) as u64),
+                payload: offset.is_none().then(|| Bytes::copy_from_slice(payload)),
+            })
+        })
+    }
+
+    fn write_chunk(&self, cursor: &mut Vec<u8>, byte_limit: usize, output: &mut Vec<u8>) -> bool {
+        self.elements
+            .write_elements(cursor, byte_limit, output, |element, output| {
+                let payload = element
+                    .payload
+                    .as_ref()
+                    .filter(|_| element.offset.is_none());
+                encode_into(
+                    &(&element.metadata, element.length, element.offset, payload),
+                    output,
+                );
+            })
+    }
+
+    fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+        self.elements.read_elements(chunk, Element::deserialize)
+    }
+
+    fn get_retained_offset(&self) -> Option<u64> {
+        self.elements.get_first()?.offset
+    }
+
+    fn handle_synced(&mut self, end_offset: u64) {
+        let range = self.get_range();
+        self.cached_from = self.cached_from.clamp(range.start, range.end);
+        let evictable_count =
+            ((range.end - self.cached_from) as usize).saturating_sub(CACHE_ELEMENT_COUNT);
+        for element in self
+            .elements
+            .iter_mut_from(self.cached_from)
+            .take(evictable_count)
+        {
+            let is_recent =
+                |offset| offset + u64::from(element.length) + CACHE_BYTES as u64 > end_offset;
+            if element.offset.is_none_or(is_recent) {
+                break;
+            }
+            element.payload = None;
+            self.cached_from += 1;
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! What all roles of a node share: configuration, time, randomness and observation.
+
+use crate::settings::Settings;
+use crate::{Membership, Parameters, ProcedureInfo};
+use bytes::{BufMut, Bytes, BytesMut};
+use std::{cell::Cell, io, sync::Arc, time::Duration};
+
+/// The driver of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// The runtime. Enabled actions run by themselves, and writes go through `take_write`.
+    Production,
+    /// The checker. Each action runs only through `run_action`, and syncs are immediate.
+    Checked {
+        /// Whether the simulated network delivers each durable message exactly once. If so, the
+        /// node does not sequence, acknowledge or retransmit them.
+        assume_reliable_delivery: bool,
+    },
+}
+
+/// Read access to the synced part of the node's write-ahead log.
+pub trait Disk {
+    /// Reads `length` bytes at the logical `offset`. The range lies within one record.
+    fn read(&self, offset: u64, length: usize) -> io::Result<Bytes>;
+}
+
+/// Everything that a node needs besides its code.
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    /// The nodes of the cluster.
+    pub membership: Arc<Membership>,
+    /// The index of this node in `membership`.
+    pub node_index: usize,
+    /// Overrides, already checked by `System::validate_parameters`.
+    pub parameters: Arc<Parameters>,
+    /// The seed of choices and jitter in production.
+    pub seed: u64,
+    /// The driver.
+    pub mode: Mode,
+    /// Durable fields, as `Role.field`, that a mutation makes volatile. Only the checker sets it.
+    pub volatile_fields: Vec<String>,
+}
+
+/// What the steps since the last `Node::take_observations` did, for the checker.
+#[derive(Debug, Default)]
+pub struct Observations {
+    /// The executed sites, in order.
+    pub sites: Vec<(&'static ProcedureInfo, u32)>,
+    /// The number of options of each choice, in order.
+    pub option_counts: Vec<usize>,
+    /// The `Debug` text of each emitted event.
+    pub event_texts: Vec<String>,
+}
+
+/// The arena from which payloads are split, so that a small message allocates nothing.
+const ARENA_BYTES: usize = 16 << 10;
+const ARENA_RESERVE_BYTES: usize = 1 << 10;
+
+pub(crate) struct Environment {
+    pub config: NodeConfig,
+    pub settings: Settings,
+    pub group_index: usize,
+    pub now: Duration,
+    pub disk: Option<Box<dyn Disk>>,
+    pub is_voting: Option<bool>,
+    pub problem: Option<String>,
+    /// The options to take in checked mode; choices past its end take option 0.
+    pub choices: Vec<usize>,
+    pub observations: Observations,
+    random_state: Cell<u64>,
+    arena: BytesMut,
+}
+
+impl Environment {
+    pub fn new(config: NodeConfig) -> Self {
+        Self {
+            settings: Settings::new(&config.parameters, config.mode),
+            group_index: config.membership.get_group_index(config.node_index),
+            now: Duration::ZERO,
+            disk: None,
+            is_voting: None,
+            problem: None,
+            choices: Vec::new(),
+            observations: Observations::default(),
+            random_state: Cell::new(config.seed),
+            arena: BytesMut::new(),
+            config,
+        }
+    }
+
+    pub fn is_checked(&self) -> bool {
+        self.config.mode != Mode::Production
+    }
+
+    /// Returns a pseudorandom number below `bound`.
+    pub fn draw_number(&self, bound: u64) -> u64 {
+        self.random_state
+            .set(self.random_state.get().wrapping_add(1));
+        let word = xxhash_rust::xxh3::xxh3_64(&self.random_state.get().to_le_bytes());
+        ((u128::from(word) * u128::from(bound)) >> 64) as u64
+    }
+
+    pub fn encode_payload<T: borsh::BorshSerialize + ?Sized>(&mut self, value: &T) -> Bytes {
+        if self.arena.capacity() < ARENA_RESERVE_BYTES && !self.arena.try_reclaim(ARENA_BYTES) {
+            self.arena = BytesMut::with_capacity(ARENA_BYTES);
+        }
+        crate::encode_into(value, &mut (&mut self.arena).writer());
+        self.arena.split().freeze()
+    }
+}

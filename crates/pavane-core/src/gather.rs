@@ -1,0 +1,167 @@
+//! The results of gathers. A frame holds one as its accumulator while it waits.
+
+use crate::codec::{Data, decode, encode};
+use crate::{Member, MemberMap};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{io, ops::Deref};
+
+/// A commutative, associative and idempotent combination of replies.
+pub trait Join {
+    /// Combines two replies.
+    fn join(self, other: Self) -> Self;
+}
+
+impl Join for () {
+    fn join(self, (): Self) {}
+}
+
+impl<T: Join> Join for Option<T> {
+    fn join(self, other: Self) -> Self {
+        self.into_iter().chain(other).reduce(T::join)
+    }
+}
+
+impl<A: Join, B: Join> Join for (A, B) {
+    fn join(self, other: Self) -> Self {
+        (self.0.join(other.0), self.1.join(other.1))
+    }
+}
+
+/// A reply whose join is the maximum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Max<T>(pub T);
+
+impl<T: Ord> Join for Max<T> {
+    fn join(self, other: Self) -> Self {
+        self.max(other)
+    }
+}
+
+/// A reply whose join is the minimum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Min<T>(pub T);
+
+impl<T: Ord> Join for Min<T> {
+    fn join(self, other: Self) -> Self {
+        self.min(other)
+    }
+}
+
+/// Joins two encoded replies.
+pub type JoinFunction = fn(&[u8], &[u8]) -> io::Result<Vec<u8>>;
+
+/// The [`JoinFunction`] of `T`.
+pub fn join_encoded<T: Data + Join>(left: &[u8], right: &[u8]) -> io::Result<Vec<u8>> {
+    Ok(encode(&decode::<T>(left)?.join(decode(right)?)))
+}
+
+/// The result of a join gather.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Joined<T> {
+    value: Option<T>,
+    missing_count: u32,
+}
+
+impl<T> Joined<T> {
+    /// Whether the threshold was met. It is false after a timeout.
+    pub fn is_met(&self) -> bool {
+        self.missing_count == 0
+    }
+
+    /// Returns the join of the replies, or `None` after a timeout or without any reply.
+    pub fn get_value(&self) -> Option<&T> {
+        self.value.as_ref()
+    }
+
+    /// Like [`Self::get_value`], by value.
+    pub fn into_value(self) -> Option<T> {
+        self.value
+    }
+}
+
+/// The accumulator, for generated code.
+#[doc(hidden)]
+impl<T: Join> Joined<T> {
+    pub fn new(threshold: usize) -> Self {
+        Self {
+            value: None,
+            missing_count: threshold as u32,
+        }
+    }
+
+    pub fn add_reply(&mut self, reply: T) {
+        self.value = self.value.take().join(Some(reply));
+        self.missing_count = self.missing_count.saturating_sub(1);
+    }
+
+    /// Discards the replies, so that the outcome of a timeout does not depend on them.
+    pub fn expire(&mut self) {
+        *self = Self::new(1);
+    }
+
+    pub fn get_missing_count(&self) -> usize {
+        self.missing_count as usize
+    }
+}
+
+/// The result of a gather without a join: the replies by member.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Replies<T> {
+    replies: MemberMap<T>,
+    member_count: u32,
+}
+
+impl<T> Replies<T> {
+    #[doc(hidden)]
+    pub fn new(member_count: usize) -> Self {
+        Self {
+            replies: MemberMap::new(),
+            member_count: member_count as u32,
+        }
+    }
+
+    #[doc(hidden)]
+    pub fn add_reply(&mut self, member: Member, reply: T) {
+        self.replies.insert(member, reply);
+    }
+
+    /// Returns the size of the group that was asked.
+    pub fn get_member_count(&self) -> usize {
+        self.member_count as usize
+    }
+
+    /// Whether every member replied.
+    pub fn is_complete(&self) -> bool {
+        self.replies.len() == self.get_member_count()
+    }
+
+    /// Returns the replies.
+    pub fn into_map(self) -> MemberMap<T> {
+        self.replies
+    }
+}
+
+impl<T: PartialEq> Replies<T> {
+    /// Whether every member replied with `expected`.
+    pub fn has_all(&self, expected: T) -> bool {
+        self.count_values(|reply| *reply == expected) == self.get_member_count()
+    }
+
+    /// Whether a majority of the group replied with `expected`.
+    pub fn has_majority(&self, expected: T) -> bool {
+        self.count_values(|reply| *reply == expected) > self.get_member_count() / 2
+    }
+
+    /// Whether some member replied with `expected`.
+    pub fn has_any(&self, expected: T) -> bool {
+        self.count_values(|reply| *reply == expected) > 0
+    }
+}
+
+impl<T> Deref for Replies<T> {
+    type Target = MemberMap<T>;
+
+    fn deref(&self) -> &MemberMap<T> {
+        &self.replies
+    }
+}

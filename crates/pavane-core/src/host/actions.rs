@@ -1,0 +1,235 @@
+//! The steps that a role can take by itself, for the checker to choose from.
+
+use super::{Host, Surroundings};
+use crate::{Frame, FrameId, PartInfo, Readiness, SiteInfo, TriggerKind, Wait, Wake};
+
+/// The class of an [`Action`], by which the checker applies budgets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum ActionKind {
+    /// An `on condition` procedure starts.
+    StartOnCondition,
+    /// An `on timer` procedure starts.
+    StartOnTimer,
+    /// A frame takes a timeout arm.
+    Timeout,
+    /// A volatile frame stops waiting for a message.
+    Abandon,
+    /// A frame continues after a `sleep`.
+    Sleep,
+    /// A frame continues after a `yield`, or because its condition holds.
+    Wake,
+    /// A frame consumes a buffered message.
+    Receive,
+    /// A role sends its unacknowledged durable messages again.
+    Retransmit,
+}
+
+#[derive(Clone, Debug)]
+enum Target {
+    Trigger { index: usize, key: Vec<u8> },
+    Timeout { slot: usize, timeout_slot: u8 },
+    Frame { slot: usize, wake: Wake<'static> },
+    Message { slot: usize, index: usize },
+    Channels,
+}
+
+/// An enabled step. It is valid for the state that listed it, and after that state is decoded again.
+#[derive(Clone, Debug)]
+pub struct Action {
+    /// The class.
+    pub kind: ActionKind,
+    /// The part that runs; `None` for a retransmission.
+    pub part: Option<&'static PartInfo>,
+    /// The frame that runs, unless the action creates it.
+    pub frame: Option<FrameId>,
+    /// The statement at which that frame is blocked.
+    pub site: Option<u32>,
+    pub(crate) host_index: usize,
+    target: Target,
+}
+
+/// A frame, for status reports and for the checker.
+#[derive(Clone, Copy, Debug)]
+pub struct FrameStatus<'a> {
+    /// The address.
+    pub id: FrameId,
+    /// The part.
+    pub part: &'static PartInfo,
+    /// What the frame waits for.
+    pub wait: Wait,
+    /// The state; `None` if only messages that overtook its start are here.
+    pub frame: Option<&'a dyn Frame>,
+}
+
+impl FrameStatus<'_> {
+    /// Returns the statement at which the frame is blocked.
+    pub fn get_site(&self) -> Option<&'static SiteInfo> {
+        self.part
+            .procedure
+            .sites
+            .get(self.frame?.get_site() as usize)
+    }
+}
+
+impl Host {
+    pub fn list_frames(&self) -> impl Iterator<Item = FrameStatus<'_>> {
+        self.entries.list_sorted_slots().into_iter().map(|slot| {
+            let entry = &self.entries.slots[slot];
+            FrameStatus {
+                id: entry.id,
+                part: entry.part,
+                wait: entry.wait,
+                frame: entry.frame.as_deref(),
+            }
+        })
+    }
+
+    pub fn list_actions(
+        &mut self,
+        surroundings: &mut Surroundings,
+        host_index: usize,
+        actions: &mut Vec<Action>,
+    ) {
+        if !self.is_running {
+            return;
+        }
+        for slot in self.entries.list_sorted_slots() {
+            let is_condition_ready = self.evaluate_condition(surroundings, slot).is_ready();
+            let entry = &self.entries.slots[slot];
+            let site = entry.frame.as_ref().map(|frame| frame.get_site());
+            let mut add_action = |kind, target| {
+                actions.push(Action {
+                    kind,
+                    part: Some(entry.part),
+                    frame: Some(entry.id),
+                    site,
+                    host_index,
+                    target,
+                });
+            };
+            if is_condition_ready {
+                add_action(
+                    ActionKind::Wake,
+                    Target::Frame {
+                        slot,
+                        wake: Wake::Condition,
+                    },
+                );
+            }
+            if entry.wait == Wait::Yield {
+                add_action(
+                    ActionKind::Wake,
+                    Target::Frame {
+                        slot,
+                        wake: Wake::Continue,
+                    },
+                );
+            }
+            for (index, message) in entry.list_mailbox().iter().enumerate() {
+                if entry.classify(message) == Readiness::Ready {
+                    add_action(ActionKind::Receive, Target::Message { slot, index });
+                }
+            }
+            for (index, timeout) in entry.timeouts.iter().enumerate() {
+                let is_sleep = entry.wait == Wait::Sleep && index + 1 == entry.timeouts.len();
+                let kind = if is_sleep {
+                    ActionKind::Sleep
+                } else {
+                    ActionKind::Timeout
+                };
+                add_action(
+                    kind,
+                    Target::Timeout {
+                        slot,
+                        timeout_slot: timeout.slot,
+                    },
+                );
+            }
+            if entry.is_abandonable() {
+                add_action(
+                    ActionKind::Abandon,
+                    Target::Frame {
+                        slot,
+                        wake: Wake::Abandon,
+                    },
+                );
+            }
+        }
+        for index in 0..self.triggers.len() {
+            if self.get_trigger_deadline(surroundings, index).is_none() {
+                continue;
+            }
+            let trigger = &self.triggers[index];
+            let is_condition = matches!(trigger.info.kind, TriggerKind::Condition(_));
+            let kind = if is_condition {
+                ActionKind::StartOnCondition
+            } else {
+                ActionKind::StartOnTimer
+            };
+            let part = Some(trigger.part);
+            for key in self.list_trigger_keys(index, usize::MAX) {
+                actions.push(Action {
+                    kind,
+                    part,
+                    frame: None,
+                    site: None,
+                    host_index,
+                    target: Target::Trigger { index, key },
+                });
+            }
+        }
+        if self.services.channels.has_unacknowledged() {
+            let (kind, target) = (ActionKind::Retransmit, Target::Channels);
+            actions.push(Action {
+                kind,
+                part: None,
+                frame: None,
+                site: None,
+                host_index,
+                target,
+            });
+        }
+    }
+
+    pub fn run_action(&mut self, surroundings: &mut Surroundings, action: &Action) {
+        match action.target {
+            Target::Trigger { index, ref key } => self.fire_trigger(surroundings, index, key),
+            Target::Timeout { slot, timeout_slot } => {
+                self.fire_timeout(surroundings, slot, timeout_slot)
+            }
+            Target::Frame { slot, wake } => self.wake_frame(surroundings, slot, wake),
+            Target::Message { slot, index } => {
+                self.consume_buffered_message(surroundings, slot, index)
+            }
+            Target::Channels => self
+                .services
+                .channels
+                .retransmit_messages(&mut self.services.outputs),
+        }
+    }
+
+    /// Indexes the notified frames again, and panics if a frame was not notified although its
+    /// condition now holds: the checker would wake it, but the runtime would not.
+    pub fn verify_notifications(&mut self, surroundings: &mut Surroundings) {
+        for slot in Vec::from_iter(self.services.waiters.indexed.values().copied()) {
+            if self.evaluate_condition(surroundings, slot).is_ready() {
+                let entry = &self.entries.slots[slot];
+                let procedure = entry.part.procedure;
+                let line = entry
+                    .frame
+                    .as_ref()
+                    .map_or(0, |frame| procedure.sites[frame.get_site() as usize].line);
+                panic!(
+                    "the condition at {}:{line} now holds, but its signal was not notified",
+                    procedure.file
+                );
+            }
+        }
+        self.services.waiters.yielded.clear();
+        while let Some(slot) = self.services.waiters.ready.pop_front() {
+            if self.entries.slots.contains(slot) {
+                self.register_condition(surroundings, slot);
+            }
+        }
+    }
+}

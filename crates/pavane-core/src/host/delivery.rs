@@ -1,0 +1,171 @@
+//! The delivery of messages to frames.
+
+use super::channels::create_acknowledgement;
+use super::entry::Entry;
+use super::{Host, Surroundings};
+use crate::{Arrival, Delivery, Message, PartInfo, Readiness, Wait, Wake};
+use std::io;
+
+/// The reason for which a node dropped a message.
+#[derive(Debug, thiserror::Error)]
+pub enum Rejection {
+    /// The message is for a replicated role that does not run here.
+    #[error("this node does not lead its group")]
+    NotLeader,
+    /// The message would start an instance, and the role is past `backlog_bytes` or `frame_limit`.
+    #[error("the role is overloaded")]
+    Overloaded,
+    /// The node has another version of the procedure.
+    #[error("the sender runs another version of procedure `{0}`")]
+    OtherVersion(String),
+    /// The node has no such procedure or role.
+    #[error("this node runs no part with the id {0:#018x}")]
+    UnknownPart(u64),
+    /// The message does not fit its part.
+    #[error("malformed message for procedure `{procedure}`: {cause}")]
+    Malformed {
+        /// The name of the procedure.
+        procedure: &'static str,
+        /// What did not fit.
+        cause: io::Error,
+    },
+}
+
+impl Host {
+    pub(super) fn is_overloaded(&self) -> bool {
+        self.held.get_backlog_bytes() >= self.settings.backlog_bytes
+            || self.entries.slots.len() >= self.settings.frame_limit
+    }
+
+    /// Returns whether delivering `message` now would run a step. Its point is valid for `part`.
+    pub fn classify_message(&self, part: &PartInfo, message: &Message) -> Readiness {
+        if message.header.delivery != Delivery::Once {
+            return Readiness::Ready;
+        }
+        let entry = self
+            .entries
+            .find_slot(message.header.frame)
+            .map(|slot| &self.entries.slots[slot]);
+        match (
+            entry.filter(|entry| entry.frame.is_some()),
+            part.points[usize::from(message.header.point)].arrival,
+        ) {
+            (Some(entry), _) => entry.classify(message),
+            (None, Arrival::Starts) => Readiness::Ready,
+            (None, Arrival::Overtakes) => Readiness::Later,
+            (None, Arrival::Follows) => Readiness::Never,
+        }
+    }
+
+    pub fn handle_acknowledgement(&mut self, message: &Message, number: &crate::SequenceNumber) {
+        self.has_stepped = true;
+        self.services
+            .channels
+            .handle_acknowledgement(&message.header, number);
+    }
+
+    /// Delivers `message`, whose point is valid for `part`.
+    pub fn handle_message(
+        &mut self,
+        surroundings: &mut Surroundings,
+        part: &'static PartInfo,
+        message: Message,
+    ) -> Result<(), Rejection> {
+        let Delivery::Sequenced(number) = &message.header.delivery else {
+            return self.deliver_message(surroundings, part, message);
+        };
+        let (header, number) = (message.header.clone(), **number);
+        if !self.services.channels.is_duplicate(&header, &number) {
+            let mut message = message;
+            message.header.delivery = Delivery::Once;
+            self.deliver_message(surroundings, part, message)?;
+            self.services.channels.record_delivery(&header, &number);
+            self.has_stepped = true;
+        }
+        self.services
+            .outputs
+            .push(create_acknowledgement(&header, &number));
+        Ok(())
+    }
+
+    fn deliver_message(
+        &mut self,
+        surroundings: &mut Surroundings,
+        part: &'static PartInfo,
+        message: Message,
+    ) -> Result<(), Rejection> {
+        let create_rejection = |cause| Rejection::Malformed {
+            procedure: part.procedure.name,
+            cause,
+        };
+        let point = &part.points[usize::from(message.header.point)];
+        let existing_slot = self.entries.find_slot(message.header.frame);
+        let slot = match existing_slot {
+            Some(slot) if self.entries.slots[slot].part.id == part.id => slot,
+            Some(_) => {
+                return Err(create_rejection(io::Error::other(
+                    "the frame belongs to another part",
+                )));
+            }
+            None if point.arrival == Arrival::Follows => return Ok(()),
+            None if self.is_overloaded() => return Err(Rejection::Overloaded),
+            None => {
+                self.entries
+                    .insert(Entry::new(message.header.frame, part, None, Wait::Message))
+            }
+        };
+        if !surroundings.environment.is_checked() {
+            self.held.add_backlog_bytes(message.payload.len());
+        }
+        let entry = &mut self.entries.slots[slot];
+        if entry.frame.is_none() && point.arrival == Arrival::Starts {
+            entry.frame = part.create.map(|create| create());
+        }
+        let result = match entry.classify(&message) {
+            Readiness::Ready => self.consume_message(surroundings, slot, &message),
+            Readiness::Never if existing_slot.is_some() => Ok(()),
+            Readiness::Never => Err(io::Error::other("the message cannot start its part")),
+            // The payload is validated now, while the message can still be rejected.
+            Readiness::Later => (point.codec.canonicalize)(&message.payload).map(|payload| {
+                self.entries.slots[slot].get_links().mailbox.push(Message {
+                    payload: payload.into(),
+                    ..message
+                });
+                self.block_frame(surroundings, slot);
+                self.store_frame(surroundings, slot);
+            }),
+        };
+        if result.is_err() && existing_slot.is_none() {
+            self.entries.remove(slot);
+        }
+        result.map_err(create_rejection)
+    }
+
+    fn consume_message(
+        &mut self,
+        surroundings: &mut Surroundings,
+        slot: usize,
+        message: &Message,
+    ) -> io::Result<()> {
+        let Message { header, payload } = message;
+        let wake = Wake::Message {
+            point: header.point,
+            sender: header.sender,
+            iteration: &header.iteration,
+            payload,
+        };
+        self.run_step(surroundings, slot, wake)
+    }
+
+    /// Runs the frame at `slot` with the message at `index` of its mailbox.
+    pub(super) fn consume_buffered_message(
+        &mut self,
+        surroundings: &mut Surroundings,
+        slot: usize,
+        index: usize,
+    ) {
+        let message = self.entries.slots[slot].get_links().mailbox.remove(index);
+        self.consume_message(surroundings, slot, &message)
+            .expect("the payload was validated on arrival");
+    }
+}

@@ -1,0 +1,249 @@
+//! One hosted role: its fields, its frames and its held outputs.
+
+mod actions;
+mod channels;
+mod delivery;
+mod entry;
+mod outputs;
+mod schedule;
+mod services;
+mod state;
+mod step;
+mod triggers;
+mod waiters;
+
+pub use actions::{Action, ActionKind, FrameStatus};
+pub use delivery::Rejection;
+pub(crate) use services::{Effect, Services};
+
+use crate::environment::Environment;
+use crate::settings::Settings;
+use crate::storage::{DurableFields, Storage};
+use crate::{
+    Context, Durable, Field, FrameId, Member, Output, Parameters, PartInfo, Port, RoleProgram,
+    RoleState, Table,
+};
+use entry::Entries;
+use std::{any::Any, collections::VecDeque, io, sync::Arc, time::Duration};
+
+/// What a step can reach outside its own role.
+pub(crate) struct Surroundings<'a> {
+    pub environment: &'a mut Environment,
+    pub port: Option<&'a mut Port>,
+}
+
+impl Surroundings<'_> {
+    fn create_context<'a>(
+        &'a mut self,
+        services: &'a mut Services,
+        part: &'static PartInfo,
+        frame: FrameId,
+    ) -> Context<'a> {
+        Context {
+            environment: self.environment,
+            services,
+            port: self.port.as_deref_mut(),
+            part,
+            frame,
+        }
+    }
+}
+
+/// A role's fields, and the means to create them again.
+pub(crate) struct RoleFields {
+    pub state: Box<dyn RoleState>,
+    program: RoleProgram,
+    parameters: Arc<Parameters>,
+}
+
+impl RoleFields {
+    fn create_state(&self) -> Box<dyn RoleState> {
+        (self.program.create)(&self.parameters)
+    }
+
+    fn get_role(&mut self, part: &PartInfo) -> &mut dyn Any {
+        self.state.find_role(part.role).unwrap_or_else(|| {
+            let (procedure, name) = (part.procedure.name, part.name);
+            panic!(
+                "role {} does not include the role of `{name}` in `{procedure}`",
+                self.program.role.info.name
+            )
+        })
+    }
+}
+
+pub(crate) struct Host {
+    pub role: RoleFields,
+    pub services: Services,
+    pub storage: Storage,
+    pub is_running: bool,
+    /// Whether the fields had unlogged changes at the last `note_changes`.
+    pub has_changes: bool,
+    /// Whether a step has run since the last `note_changes`.
+    has_stepped: bool,
+    pub released: VecDeque<Output>,
+    settings: Settings,
+    entries: Entries,
+    /// The encoded durable frames, which `start` loads.
+    stored_frames: Table<FrameId, Vec<u8>>,
+    triggers: Vec<triggers::Trigger>,
+    tasks: VecDeque<step::Task>,
+    held: outputs::HeldOutputs,
+    /// No timeout of a frame expires before this time.
+    next_timeout: Duration,
+    /// Frames are not scanned for expired timeouts before this time.
+    next_scan: Duration,
+}
+
+/// The durable fields of a role, with those that the node adds to it.
+struct AllFields<'a> {
+    role: &'a mut RoleFields,
+    stored_frames: &'a mut Table<FrameId, Vec<u8>>,
+    channels: &'a mut channels::Channels,
+}
+
+impl DurableFields for AllFields<'_> {
+    fn visit_durable(&mut self, visit: &mut dyn FnMut(&'static str, &mut dyn Durable)) {
+        self.role.state.visit_fields(&mut |name, field| {
+            if let Field::Durable(field) = field {
+                visit(name, field);
+            }
+        });
+        visit("Node.frames", self.stored_frames);
+        self.channels.visit_durable(visit);
+    }
+
+    fn reset_fields(&mut self) {
+        self.role.state = self.role.create_state();
+        *self.stored_frames = Table::default();
+        *self.channels = Default::default();
+    }
+}
+
+impl Host {
+    pub fn new(program: RoleProgram, member: Member, environment: &Environment) -> Self {
+        let parameters = environment.config.parameters.clone();
+        Self {
+            services: Services::new(member, program.role.info.id),
+            triggers: triggers::create_triggers(&program.parts),
+            role: RoleFields {
+                state: (program.create)(&parameters),
+                program,
+                parameters,
+            },
+            storage: Storage::default(),
+            is_running: false,
+            has_changes: false,
+            has_stepped: false,
+            released: VecDeque::new(),
+            settings: environment.settings,
+            entries: Entries::default(),
+            stored_frames: Table::default(),
+            tasks: VecDeque::new(),
+            held: Default::default(),
+            next_timeout: Duration::MAX,
+            next_scan: Duration::ZERO,
+        }
+    }
+
+    pub fn get_program(&self) -> &RoleProgram {
+        &self.role.program
+    }
+
+    fn split_storage(&mut self) -> (&mut Storage, AllFields<'_>) {
+        let Self {
+            role,
+            stored_frames,
+            services,
+            storage,
+            ..
+        } = self;
+        (
+            storage,
+            AllFields {
+                role,
+                stored_frames,
+                channels: &mut services.channels,
+            },
+        )
+    }
+
+    /// Brings `has_changes` up to date.
+    pub fn note_changes(&mut self) {
+        if std::mem::take(&mut self.has_stepped) && !self.has_changes {
+            self.has_changes = self.split_storage().1.has_changes();
+        }
+    }
+
+    /// Returns the role to its state on an empty disk. It is not running.
+    pub fn reset_storage(&mut self) {
+        self.split_storage().1.reset_fields();
+        self.storage = Storage::default();
+        self.has_changes = false;
+    }
+
+    pub fn apply_record(
+        &mut self,
+        record: &[u8],
+        position: u64,
+        offset: Option<u64>,
+    ) -> io::Result<()> {
+        let settings = self.settings;
+        let (storage, mut fields) = self.split_storage();
+        storage.apply_record(&mut fields, &settings, record, position, offset)
+    }
+
+    /// Resumes the durable frames and runs the `on start` procedures. `services.nonce` is set.
+    pub fn start(&mut self, surroundings: &mut Surroundings) -> io::Result<()> {
+        self.is_running = true;
+        let volatile_fields = &surroundings.environment.config.volatile_fields;
+        if !volatile_fields.is_empty() {
+            self.restore_defaults(|name, _| volatile_fields.iter().any(|listed| listed == name));
+        }
+        self.load_stored_frames(surroundings)?;
+        self.start_triggers(surroundings);
+        Ok(())
+    }
+
+    /// Drops everything volatile, and refuses the requests that were not answered.
+    pub fn stop(&mut self) {
+        self.is_running = false;
+        self.refuse_held_requests();
+        self.clear_volatile_state();
+        self.storage.abort_pass();
+        self.restore_defaults(|_, field| matches!(field, Field::Volatile(_)));
+    }
+
+    fn clear_volatile_state(&mut self) {
+        self.entries.clear();
+        self.services.clear_volatile_state();
+        self.triggers.iter_mut().for_each(triggers::Trigger::reset);
+        self.tasks.clear();
+        self.held = Default::default();
+    }
+
+    /// Sets the fields that satisfy `is_selected` to their initial values.
+    fn restore_defaults(&mut self, is_selected: impl Fn(&str, &Field) -> bool) {
+        let mut defaults = Vec::new();
+        self.role.create_state().visit_fields(&mut |name, field| {
+            if is_selected(name, &field) {
+                field.into_value().encode_value(&mut defaults);
+            }
+        });
+        let mut input = defaults.as_slice();
+        self.role.state.visit_fields(&mut |name, field| {
+            if is_selected(name, &field) {
+                field
+                    .into_value()
+                    .decode_value(&mut input)
+                    .expect("a field decodes its own encoding");
+            }
+        });
+    }
+
+    /// Whether a durable instance runs here or has an unacknowledged message.
+    pub fn has_durable_work(&self) -> bool {
+        self.is_running
+            && (!self.stored_frames.is_empty() || self.services.channels.has_unacknowledged())
+    }
+}

@@ -1,0 +1,197 @@
+//! The rule that nothing leaves a role until its earlier durable writes are stored.
+
+use super::Host;
+use crate::storage::{self, DurableFields, Markers};
+use crate::{Output, Refusal, RefusalKind};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::VecDeque;
+
+/// The outputs that wait for one record, or for one majority round.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct SealedBatch {
+    outputs: Vec<Output>,
+    markers: Option<Markers>,
+    /// The offset of the record in the write-ahead log.
+    offset: u64,
+    /// The least offset that the fields still read once the record is stored.
+    retained_offset: Option<u64>,
+    backlog_bytes: usize,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct HeldOutputs {
+    sealed: VecDeque<SealedBatch>,
+    /// The payload bytes accepted since the last batch, and in all unreleased batches.
+    unsealed_bytes: usize,
+    sealed_bytes: usize,
+    retained_offset: Option<u64>,
+}
+
+impl HeldOutputs {
+    pub fn add_backlog_bytes(&mut self, byte_count: usize) {
+        self.unsealed_bytes += byte_count;
+    }
+
+    pub fn get_backlog_bytes(&self) -> usize {
+        self.unsealed_bytes + self.sealed_bytes
+    }
+
+    pub fn list_outputs(&self) -> impl Iterator<Item = &Output> {
+        self.sealed.iter().flat_map(|batch| &batch.outputs)
+    }
+}
+
+impl Host {
+    pub fn has_unsealed_outputs(&self) -> bool {
+        !self.services.outputs.is_empty()
+    }
+
+    /// Whether the fields differ from what the stored records would rebuild.
+    pub fn has_unstored_changes(&mut self) -> bool {
+        self.note_changes();
+        self.has_changes || self.held.sealed.iter().any(|batch| batch.markers.is_some())
+    }
+
+    /// Appends a record with the pending changes to `output`, and holds the outputs so far for it.
+    pub fn write_record(
+        &mut self,
+        output: &mut Vec<u8>,
+        offset: Option<u64>,
+        foreign_bytes: usize,
+    ) {
+        let settings = self.settings;
+        let (storage, mut fields) = self.split_storage();
+        let markers =
+            Some(storage.write_record(&mut fields, &settings, output, offset, foreign_bytes));
+        let retained_offset = storage::get_retained_offset(&mut fields);
+        self.has_changes = false;
+        self.seal_batch(SealedBatch {
+            markers,
+            offset: offset.unwrap_or(0),
+            retained_offset,
+            ..Default::default()
+        });
+    }
+
+    /// Holds the outputs so far for a round without a record.
+    pub fn seal_outputs(&mut self) {
+        self.seal_batch(SealedBatch::default());
+    }
+
+    fn seal_batch(&mut self, batch: SealedBatch) {
+        let capacity = self.services.outputs.len();
+        let outputs = std::mem::replace(&mut self.services.outputs, Vec::with_capacity(capacity));
+        let backlog_bytes = std::mem::take(&mut self.held.unsealed_bytes);
+        self.held.sealed_bytes += backlog_bytes;
+        self.held.sealed.push_back(SealedBatch {
+            outputs,
+            backlog_bytes,
+            ..batch
+        });
+    }
+
+    /// Releases the oldest batch, whose record is stored at `position`.
+    pub fn release_oldest(&mut self, position: u64) {
+        let batch = self
+            .held
+            .sealed
+            .pop_front()
+            .expect("a batch was taken before it is committed");
+        if let Some(markers) = batch.markers {
+            self.storage.confirm_record(markers, position);
+            self.held.retained_offset = batch.retained_offset;
+        }
+        self.held.sealed_bytes -= batch.backlog_bytes;
+        if self.released.is_empty() {
+            self.released = batch.outputs.into();
+        } else {
+            self.released.extend(batch.outputs);
+        }
+    }
+
+    /// Releases the batches of a role on the write-ahead log whose records end at or before `end_offset`.
+    pub fn handle_synced(&mut self, end_offset: u64) {
+        while let Some(batch) = self
+            .held
+            .sealed
+            .front()
+            .filter(|batch| batch.offset < end_offset)
+        {
+            self.release_oldest(batch.offset);
+        }
+        self.split_storage()
+            .1
+            .visit_durable(&mut |_, field| field.handle_synced(end_offset));
+    }
+
+    /// Lets the outputs of a role on the write-ahead log without pending changes follow its last record.
+    pub fn forward_outputs(&mut self) {
+        self.note_changes();
+        if self.has_changes {
+            return;
+        }
+        self.held.unsealed_bytes = 0;
+        match self.held.sealed.back_mut() {
+            Some(batch) => batch.outputs.append(&mut self.services.outputs),
+            None => self.released.extend(self.services.outputs.drain(..)),
+        }
+    }
+
+    /// Takes the pending changes out of the fields, so that the state can be encoded. They are kept
+    /// for the next record if the role is replicated, and count as synced otherwise.
+    pub fn settle_changes(&mut self, is_replicated: bool) {
+        self.note_changes();
+        if self.has_changes {
+            let (storage, mut fields) = self.split_storage();
+            storage.stage_changes(&mut fields);
+        }
+        if !is_replicated {
+            self.storage.discard_staged_changes();
+            self.has_changes = false;
+            self.forward_outputs();
+        }
+    }
+
+    /// Notes which part of the write-ahead log the recovered fields read.
+    pub fn finish_recovery(&mut self) {
+        self.held.retained_offset = storage::get_retained_offset(&mut self.split_storage().1);
+    }
+
+    /// Returns the least offset in the write-ahead log that a recovery of this role needs.
+    pub fn get_retained_offset(&self) -> Option<u64> {
+        let first_unsynced = self.held.sealed.front().map(|batch| batch.offset);
+        [
+            self.storage.get_checkpoint_position(),
+            self.held.retained_offset,
+            first_unsynced,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+    }
+
+    /// Tells the clients of a role that stops that their requests have an unknown outcome.
+    pub(super) fn refuse_held_requests(&mut self) {
+        let held_tokens = self
+            .held
+            .list_outputs()
+            .chain(&self.services.outputs)
+            .filter_map(|output| match output {
+                Output::Response { token, .. } => Some(*token),
+                _ => None,
+            });
+        let mut tokens: Vec<_> = held_tokens
+            .chain(self.entries.slots.iter().filter_map(|pair| pair.1.token))
+            .collect();
+        tokens.sort_unstable();
+        let refusal = Refusal::new(
+            RefusalKind::Unknown,
+            "this node stopped leading before the request was committed",
+        );
+        self.released
+            .extend(tokens.into_iter().map(|token| Output::Response {
+                token,
+                result: Err(refusal.clone()),
+            }));
+    }
+}

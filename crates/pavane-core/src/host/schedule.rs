@@ -1,0 +1,153 @@
+//! The production scheduler: it runs, in one fixed order, the actions that the checker permutes.
+
+use super::services::AwaitedGroups;
+use super::{Host, Surroundings};
+use crate::{Member, Readiness, TriggerKind, Wait, Wake};
+use std::time::Duration;
+
+/// The least time between two scans for expired timeouts, per frame. Most timeouts are cancelled,
+/// so a rare scan is cheaper than a priority queue; this keeps scans below a tenth of the time.
+const SCAN_PAUSE_PER_FRAME: Duration = Duration::from_nanos(200);
+/// The number of expired keys of one timer field that start in one round.
+const TIMER_BATCH_SIZE: usize = 256;
+
+impl Host {
+    /// Runs the frames whose condition was notified or whose buffered message has become ready.
+    pub fn run_woken_frames(&mut self, surroundings: &mut Surroundings) {
+        while let Some(slot) = self.services.waiters.ready.pop_front() {
+            if !self.entries.slots.contains(slot) {
+                continue;
+            }
+            if self.register_condition(surroundings, slot) {
+                self.wake_frame(surroundings, slot, Wake::Condition);
+                continue;
+            }
+            let entry = &self.entries.slots[slot];
+            if let Some(index) = entry
+                .list_mailbox()
+                .iter()
+                .position(|message| entry.classify(message) == Readiness::Ready)
+            {
+                self.consume_buffered_message(surroundings, slot, index);
+            }
+        }
+    }
+
+    /// Runs everything that is due once. Returns when to call again: now, if anything ran.
+    pub fn run_round(&mut self, surroundings: &mut Surroundings) -> Duration {
+        if !self.is_running {
+            return Duration::MAX;
+        }
+        self.note_changes();
+        for slot in std::mem::take(&mut self.services.waiters.yielded) {
+            if self
+                .entries
+                .slots
+                .get(slot)
+                .is_some_and(|entry| entry.wait == Wait::Yield)
+            {
+                self.wake_frame(surroundings, slot, Wake::Continue);
+            }
+        }
+        let waiters = &mut self.services.waiters;
+        waiters.ready.extend(&waiters.polled);
+        self.run_woken_frames(surroundings);
+        let deadlines = [
+            self.fire_expired_timeouts(surroundings),
+            self.fire_due_triggers(surroundings),
+            self.retransmit_if_due(surroundings),
+        ];
+        self.run_woken_frames(surroundings);
+        if self.has_stepped {
+            surroundings.environment.now
+        } else {
+            deadlines.into_iter().fold(Duration::MAX, Duration::min)
+        }
+    }
+
+    fn fire_expired_timeouts(&mut self, surroundings: &mut Surroundings) -> Duration {
+        let now = surroundings.environment.now;
+        if now >= self.next_timeout.max(self.next_scan) {
+            self.next_scan = now + SCAN_PAUSE_PER_FRAME * self.entries.slots.len() as u32;
+            self.next_timeout = Duration::MAX;
+            let mut expired_slots = Vec::new();
+            for (slot, entry) in &self.entries.slots {
+                match entry.get_deadline() {
+                    deadline if deadline <= now => expired_slots.push((deadline, slot)),
+                    deadline => self.next_timeout = self.next_timeout.min(deadline),
+                }
+            }
+            expired_slots.sort_unstable();
+            for (_, slot) in expired_slots {
+                let Some(entry) = self
+                    .entries
+                    .slots
+                    .get(slot)
+                    .filter(|entry| entry.get_deadline() <= now)
+                else {
+                    continue;
+                };
+                match entry.timeouts.iter().min_by_key(|timeout| timeout.deadline) {
+                    Some(timeout) => self.fire_timeout(surroundings, slot, timeout.slot),
+                    None => self.wake_frame(surroundings, slot, Wake::Abandon),
+                }
+            }
+        }
+        self.next_timeout.max(self.next_scan)
+    }
+
+    fn fire_due_triggers(&mut self, surroundings: &mut Surroundings) -> Duration {
+        let mut next_deadline = Duration::MAX;
+        for index in 0..self.triggers.len() {
+            let is_timer = matches!(self.triggers[index].info.kind, TriggerKind::Timer(_));
+            for _ in 0..if is_timer { TIMER_BATCH_SIZE } else { 1 } {
+                let deadline = self
+                    .get_trigger_deadline(surroundings, index)
+                    .unwrap_or(Duration::MAX);
+                if deadline > surroundings.environment.now {
+                    next_deadline = next_deadline.min(deadline);
+                    break;
+                }
+                for key in self.list_trigger_keys(index, 1) {
+                    self.fire_trigger(surroundings, index, &key);
+                }
+            }
+        }
+        next_deadline
+    }
+
+    fn retransmit_if_due(&mut self, surroundings: &mut Surroundings) -> Duration {
+        let (now, channels) = (surroundings.environment.now, &mut self.services.channels);
+        if !channels.has_unacknowledged() {
+            channels.next_retransmission = None;
+            return Duration::MAX;
+        }
+        if channels
+            .next_retransmission
+            .take_if(|deadline| *deadline <= now)
+            .is_some()
+        {
+            channels.retransmit_messages(&mut self.services.outputs);
+        }
+        *channels
+            .next_retransmission
+            .get_or_insert(now + self.settings.retransmit_interval)
+    }
+
+    /// Expires the innermost timeout of each frame that waits for an answer from `group`.
+    pub fn expire_timeouts_for(&mut self, group: Member, now: Duration) {
+        self.services.channels.next_retransmission = Some(now);
+        for (_, entry) in &mut self.entries.slots {
+            let is_awaiting =
+                [AwaitedGroups::One(group), AwaitedGroups::Several].contains(&entry.awaited_groups);
+            if let Some(timeout) = entry
+                .timeouts
+                .last_mut()
+                .filter(|_| is_awaiting && entry.wait == Wait::Message)
+            {
+                timeout.deadline = now;
+                self.next_timeout = now;
+            }
+        }
+    }
+}

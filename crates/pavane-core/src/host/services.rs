@@ -1,0 +1,118 @@
+//! The part of a hosted role that a running step writes to.
+
+use super::{channels::Channels, waiters::Waiters};
+use crate::environment::Environment;
+use crate::{Frame, FrameId, Member, Message, Mode, Output, PartId, PartInfo, Refusal, RoleId};
+use bytes::Bytes;
+use std::time::Duration;
+
+/// A request of a step that the host carries out once the frame has returned.
+pub(crate) enum Effect {
+    StartTimeout(u8, Duration),
+    CancelTimeout(u8),
+    Call {
+        part: &'static PartInfo,
+        frame: Box<dyn Frame>,
+        id: FrameId,
+        branch: u8,
+    },
+    CallKeyed {
+        part: &'static PartInfo,
+        frame: Box<dyn Frame>,
+        key: Vec<u8>,
+    },
+    Spawn {
+        part: &'static PartInfo,
+        frame: Box<dyn Frame>,
+    },
+    CancelChildren,
+}
+
+/// The replicated roles to which a frame last sent. A leader change there may have lost the message.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum AwaitedGroups {
+    #[default]
+    None,
+    One(Member),
+    Several,
+}
+
+pub(crate) struct Services {
+    pub member: Member,
+    pub nonce: u64,
+    /// The outputs that no record covers yet.
+    pub outputs: Vec<Output>,
+    pub effects: Vec<Effect>,
+    pub result: Option<Result<Bytes, Refusal>>,
+    pub waiters: Waiters,
+    pub(super) role: RoleId,
+    /// The number of instances of each procedure under `nonce`, sorted. Separate counters keep the
+    /// state independent of the order in which different procedures started.
+    pub(super) counters: Vec<(PartId, u64)>,
+    pub(super) channels: Channels,
+    pub(super) awaited_groups: AwaitedGroups,
+}
+
+impl Services {
+    pub(super) fn new(member: Member, role: RoleId) -> Self {
+        Self {
+            member,
+            nonce: 0,
+            outputs: Vec::new(),
+            effects: Vec::new(),
+            result: None,
+            waiters: Waiters::default(),
+            role,
+            counters: Vec::new(),
+            channels: Channels::default(),
+            awaited_groups: AwaitedGroups::None,
+        }
+    }
+
+    /// Also discards what a step that panicked has left behind.
+    pub(super) fn clear_volatile_state(&mut self) {
+        let mut channels = std::mem::take(&mut self.channels);
+        channels.clear_volatile_state();
+        *self = Self {
+            channels,
+            ..Self::new(self.member, self.role)
+        };
+    }
+
+    /// Returns the address of a new instance that `part` starts.
+    pub fn allocate_root(&mut self, part: &PartInfo, is_durable: bool) -> FrameId {
+        let index = self
+            .counters
+            .binary_search_by_key(&part.id, |entry| entry.0)
+            .unwrap_or_else(|index| {
+                self.counters.insert(index, (part.id, 0));
+                index
+            });
+        let counter = self.counters[index].1;
+        self.counters[index].1 += 1;
+        FrameId::create_root(self.member, self.nonce, counter, part.id, is_durable)
+    }
+
+    pub fn send_message(&mut self, mut message: Message, environment: &Environment) {
+        let receiver = message.header.receiver;
+        if receiver.get_group_index().is_some() {
+            self.awaited_groups = match self.awaited_groups {
+                AwaitedGroups::None => AwaitedGroups::One(receiver),
+                AwaitedGroups::One(group) if group == receiver => AwaitedGroups::One(group),
+                _ => AwaitedGroups::Several,
+            };
+        }
+        let is_network_reliable = environment.config.mode
+            == Mode::Checked {
+                assume_reliable_delivery: true,
+            };
+        if message.header.frame.is_durable()
+            && message.header.part != PartId::NONE
+            && !is_network_reliable
+        {
+            self.channels
+                .add_message(&mut message, self.role, self.nonce);
+        }
+        self.outputs.push(Output::Message(message));
+    }
+}

@@ -1,0 +1,205 @@
+//! The start of instances: on start, on requests, on conditions and on timers.
+
+use super::{Host, Surroundings};
+use crate::{
+    FrameId, HeaderExpression, Output, PartInfo, Refusal, RefusalKind, TriggerInfo, TriggerKind,
+    Wake,
+};
+use std::{io, time::Duration};
+
+pub(super) struct Trigger {
+    pub part: &'static PartInfo,
+    pub info: &'static TriggerInfo,
+    pub running_count: usize,
+    /// The earliest next start of a paced or periodic procedure.
+    next_start: Duration,
+}
+
+impl Trigger {
+    pub fn reset(&mut self) {
+        (self.running_count, self.next_start) = (0, Duration::ZERO);
+    }
+}
+
+pub(super) fn create_triggers(parts: &[&'static PartInfo]) -> Vec<Trigger> {
+    let create = |part: &&'static PartInfo| {
+        Some(Trigger {
+            part,
+            info: part.trigger.as_ref()?,
+            running_count: 0,
+            next_start: Duration::ZERO,
+        })
+    };
+    parts.iter().filter_map(create).collect()
+}
+
+impl Host {
+    /// Lists the index and description of each `on request` trigger.
+    pub fn list_request_triggers(&self) -> impl Iterator<Item = (usize, crate::RequestInfo)> {
+        self.triggers
+            .iter()
+            .enumerate()
+            .filter_map(|(index, trigger)| match trigger.info.kind {
+                TriggerKind::Request(info) => Some((index, info)),
+                _ => None,
+            })
+    }
+
+    fn evaluate_header<T>(
+        &mut self,
+        surroundings: &mut Surroundings,
+        index: usize,
+        expression: HeaderExpression<T>,
+    ) -> T {
+        let part = self.triggers[index].part;
+        let frame = FrameId {
+            origin: self.services.member,
+            nonce: 0,
+            counter: 0,
+            path: 0,
+        };
+        expression(
+            self.role.get_role(part),
+            &surroundings.create_context(&mut self.services, part, frame),
+        )
+    }
+
+    fn is_guard_true(&mut self, surroundings: &mut Surroundings, index: usize) -> bool {
+        self.evaluate_header(surroundings, index, self.triggers[index].info.guard)
+    }
+
+    fn is_below_limit(&mut self, surroundings: &mut Surroundings, index: usize) -> bool {
+        self.triggers[index].running_count
+            < self.evaluate_header(surroundings, index, self.triggers[index].info.limit)
+    }
+
+    /// Returns the time from which the trigger at `index` starts an instance by itself, if any.
+    pub(super) fn get_trigger_deadline(
+        &mut self,
+        surroundings: &mut Surroundings,
+        index: usize,
+    ) -> Option<Duration> {
+        let trigger = &self.triggers[index];
+        let deadline = match trigger.info.kind {
+            TriggerKind::Start | TriggerKind::Request(_) => return None,
+            TriggerKind::Condition(_) | TriggerKind::Periodic(_) => trigger.next_start,
+            TriggerKind::Timer(get_source) => {
+                get_source(self.role.get_role(trigger.part)).get_deadline()?
+            }
+        };
+        (self.is_below_limit(surroundings, index) && self.is_guard_true(surroundings, index))
+            .then_some(deadline)
+    }
+
+    /// Lists the arguments of at most `limit` instances that the enabled trigger at `index` can start.
+    pub(super) fn list_trigger_keys(&mut self, index: usize, limit: usize) -> Vec<Vec<u8>> {
+        let trigger = &self.triggers[index];
+        match trigger.info.kind {
+            TriggerKind::Timer(get_source) => {
+                get_source(self.role.get_role(trigger.part)).list_keys(limit)
+            }
+            _ => vec![Vec::new()],
+        }
+    }
+
+    pub(super) fn start_triggers(&mut self, surroundings: &mut Surroundings) {
+        for index in 0..self.triggers.len() {
+            match self.triggers[index].info.kind {
+                TriggerKind::Start => self.fire_trigger(surroundings, index, &[]),
+                TriggerKind::Periodic(period) => self.delay_trigger(surroundings, index, period),
+                _ => {}
+            }
+        }
+    }
+
+    fn delay_trigger(
+        &mut self,
+        surroundings: &mut Surroundings,
+        index: usize,
+        delay: HeaderExpression<Duration>,
+    ) {
+        let delay = self.evaluate_header(surroundings, index, delay);
+        self.triggers[index].next_start = surroundings.environment.now.saturating_add(delay);
+    }
+
+    /// Starts an instance with a key that `list_trigger_keys` returned.
+    pub(super) fn fire_trigger(
+        &mut self,
+        surroundings: &mut Surroundings,
+        index: usize,
+        key: &[u8],
+    ) {
+        let trigger = &self.triggers[index];
+        match trigger.info.kind {
+            TriggerKind::Condition(delay) | TriggerKind::Periodic(delay) => {
+                self.delay_trigger(surroundings, index, delay)
+            }
+            TriggerKind::Timer(get_source) => {
+                get_source(self.role.get_role(trigger.part)).disarm_key(key)
+            }
+            TriggerKind::Start | TriggerKind::Request(_) => {}
+        }
+        self.start_instance(surroundings, index, key, None)
+            .expect("a trigger decodes the key of its own timer");
+    }
+
+    fn start_instance(
+        &mut self,
+        surroundings: &mut Surroundings,
+        index: usize,
+        arguments: &[u8],
+        token: Option<u64>,
+    ) -> io::Result<()> {
+        let Trigger { part, info, .. } = self.triggers[index];
+        let mut entry =
+            self.create_root_entry(part, (info.create)(arguments)?, part.procedure.is_durable);
+        (entry.token, entry.trigger_index) = (token, Some(index as u16));
+        self.triggers[index].running_count += 1;
+        let slot = self.entries.insert(entry);
+        self.wake_frame(surroundings, slot, Wake::Continue);
+        Ok(())
+    }
+
+    /// Starts the request procedure of the trigger at `index`, or refuses it.
+    pub fn handle_request(
+        &mut self,
+        surroundings: &mut Surroundings,
+        index: usize,
+        token: u64,
+        payload: &[u8],
+    ) {
+        let name = self.triggers[index].part.procedure.name;
+        let refusal = if !self.is_running {
+            Refusal::new(
+                RefusalKind::Unavailable,
+                format!("`{name}` is served by the leader, which is not this node"),
+            )
+        } else if !self.is_guard_true(surroundings, index) {
+            Refusal::new(
+                RefusalKind::Unavailable,
+                format!("this node does not serve `{name}` now"),
+            )
+        } else if self.is_overloaded() || !self.is_below_limit(surroundings, index) {
+            Refusal::new(
+                RefusalKind::Overloaded,
+                format!("too many `{name}` requests are running on this node"),
+            )
+        } else {
+            if !surroundings.environment.is_checked() {
+                self.held.add_backlog_bytes(payload.len());
+            }
+            let Err(error) = self.start_instance(surroundings, index, payload, Some(token)) else {
+                return;
+            };
+            Refusal::new(
+                RefusalKind::Invalid,
+                format!("malformed parameters of `{name}`: {error}"),
+            )
+        };
+        // These refusals promise nothing about the state, so they need not wait for a sync.
+        self.released.push_back(Output::Response {
+            token,
+            result: Err(refusal),
+        });
+    }
+}

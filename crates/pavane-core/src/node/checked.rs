@@ -1,0 +1,118 @@
+//! The half of the node that the checker drives: single actions, and state as canonical bytes.
+//!
+//! Drain [`Node::poll_output`] after each input and before encoding the state. Decoding also
+//! repairs a node whose last step panicked.
+
+use super::Node;
+use crate::{Action, Message, Observations, PartId, Readiness, Rejection, encode_into};
+use borsh::BorshDeserialize;
+use std::io;
+
+impl Node {
+    /// Lists the steps that the node can take without an input, in an order that depends only on the state.
+    pub fn list_actions(&mut self) -> Vec<Action> {
+        let mut actions = Vec::new();
+        for host_index in 0..self.count_hosts() {
+            let (host, mut surroundings) = self.get_host(host_index);
+            host.list_actions(&mut surroundings, host_index, &mut actions);
+        }
+        actions
+    }
+
+    /// Runs one action that [`Node::list_actions`] returned for the current state.
+    pub fn run_action(&mut self, action: &Action) {
+        self.run_input(action.host_index, |host, surroundings| {
+            host.run_action(surroundings, action)
+        });
+    }
+
+    /// Returns whether delivering `message` now would run a step. Delivering it earlier only buffers
+    /// it, which is equivalent to delaying it. A message that the node would reject as unknown or
+    /// malformed is ready, so that the rejection is found.
+    pub fn classify_message(&self, message: &Message) -> Readiness {
+        match self.find_target(message) {
+            _ if message.header.part == PartId::NONE => Readiness::Never,
+            Ok((host_index, Some(part))) => self
+                .list_hosts()
+                .nth(host_index)
+                .expect("a part has a host")
+                .classify_message(part, message),
+            Err(Rejection::NotLeader) => Readiness::Later,
+            Ok((_, None)) | Err(_) => Readiness::Ready,
+        }
+    }
+
+    /// Sets the options that the choices of the next input take, and clears the observations.
+    pub fn set_choices(&mut self, choices: &[usize]) {
+        choices.clone_into(&mut self.environment.choices);
+        self.take_observations();
+    }
+
+    /// Returns what the inputs since the last call did.
+    pub fn take_observations(&mut self) -> Observations {
+        std::mem::take(&mut self.environment.observations)
+    }
+
+    /// Completes a step: syncs are immediate, and pending changes move out of the fields.
+    pub(super) fn settle_state(&mut self) {
+        for host_index in 0..self.count_hosts() {
+            let is_replicated = host_index == self.hosts.len();
+            let (host, mut surroundings) = self.get_host(host_index);
+            host.settle_changes(is_replicated);
+            host.verify_notifications(&mut surroundings);
+        }
+    }
+
+    /// Appends the state. It omits deadlines, arrival order and the node's own index, except where a
+    /// field or frame holds its member.
+    pub fn encode_state(&mut self, output: &mut Vec<u8>) {
+        if let Some(port) = &mut self.port {
+            encode_into(&port.applied_index, output);
+            port.host.encode_state(output);
+        }
+        self.hosts
+            .iter_mut()
+            .for_each(|host| host.encode_state(output));
+    }
+
+    /// Replaces the state with the output of [`Node::encode_state`] on a node of the same kind.
+    pub fn decode_state(&mut self, mut input: &[u8]) -> io::Result<()> {
+        if let Some(port) = &mut self.port {
+            (port.applied_index, port.is_start_pending) = (u64::deserialize(&mut input)?, false);
+        }
+        // The port comes first, because the conditions of the other roles may read it.
+        for host_index in (self.hosts.len()..self.count_hosts()).chain(0..self.hosts.len()) {
+            let (host, mut surroundings) = self.get_host(host_index);
+            host.decode_state(&mut surroundings, &mut input)?;
+        }
+        Ok(())
+    }
+
+    /// Appends what survives a crash.
+    pub fn encode_disk(&mut self, output: &mut Vec<u8>) {
+        self.hosts
+            .iter_mut()
+            .for_each(|host| host.encode_disk(output));
+    }
+
+    /// Replaces the state with that of a crashed node, which [`Node::start`] restarts. `disk` is the
+    /// output of [`Node::encode_disk`], or `None` for an empty disk.
+    pub fn decode_disk(&mut self, mut disk: Option<&[u8]>) -> io::Result<()> {
+        if let Some(port) = &mut self.port {
+            (port.applied_index, port.is_start_pending) = (0, false);
+            port.host.decode_disk(None)?;
+        }
+        self.hosts
+            .iter_mut()
+            .try_for_each(|host| host.decode_disk(disk.as_mut()))
+    }
+
+    /// Lists the name and `Debug` text of each field and frame, for traces and reports.
+    pub fn describe_state(&mut self) -> Vec<(String, String)> {
+        let mut lines = Vec::new();
+        for host_index in 0..self.count_hosts() {
+            self.get_host(host_index).0.describe_state(&mut lines);
+        }
+        lines
+    }
+}

@@ -1,0 +1,294 @@
+//! The node: the roles of one process, as a pure state machine.
+
+mod checked;
+mod production;
+
+pub use production::Write;
+
+use crate::environment::Environment;
+use crate::host::{Host, Surroundings};
+use crate::{
+    Delivery, FrameStatus, Member, Message, NodeConfig, NodeKind, Output, PartId, PartInfo, Port,
+    Rejection, RequestInfo, Role,
+};
+use std::{collections::HashMap, io, time::Duration};
+
+/// The roles of one process. It performs no I/O and reads no clock: the runtime and the checker
+/// pass it inputs (`handle_*`) and collect its outputs ([`Node::poll_output`]).
+pub struct Node {
+    environment: Environment,
+    /// The roles on the write-ahead log. The replicated role has the index after the last of them.
+    hosts: Vec<Host>,
+    port: Option<Port>,
+    parts: HashMap<PartId, (usize, &'static PartInfo), foldhash::fast::FixedState>,
+    requests: Vec<RequestInfo>,
+    /// The host and trigger index of each request.
+    request_targets: Vec<(usize, usize)>,
+    production: production::ProductionState,
+}
+
+impl Node {
+    /// Creates a node with an empty disk. It does nothing until [`Node::start`].
+    ///
+    /// # Panics
+    /// If `kind` has several replicated roles, or hosts one role twice.
+    pub fn new(kind: &NodeKind, config: NodeConfig) -> Self {
+        let environment = Environment::new(config);
+        let (replicated, mut local): (Vec<_>, Vec<_>) = kind
+            .programs
+            .iter()
+            .partition(|program| program.role.is_replicated);
+        assert!(
+            replicated.len() <= 1,
+            "node kind `{}` has {} replicated roles, expected at most 1",
+            kind.name,
+            replicated.len()
+        );
+        let mut replicated = replicated.first().copied();
+        if let Some(program) =
+            replicated.take_if(|_| !environment.config.membership.is_replication_enabled())
+        {
+            local = vec![program];
+        }
+        let member = Member::from_node(environment.config.node_index);
+        let hosts: Vec<_> = local
+            .into_iter()
+            .map(|program| Host::new(program.clone(), member, &environment))
+            .collect();
+        let group = Member::from_group(environment.group_index);
+        let port =
+            replicated.map(|program| Port::new(Host::new(program.clone(), group, &environment)));
+        let (mut parts, mut requests, mut request_targets) =
+            (HashMap::default(), Vec::new(), Vec::new());
+        for (host_index, host) in hosts
+            .iter()
+            .chain(port.iter().map(|port| &port.host))
+            .enumerate()
+        {
+            for &part in &host.get_program().parts {
+                let is_new = parts.insert(part.id, (host_index, part)).is_none();
+                assert!(
+                    is_new,
+                    "node kind `{}` hosts `{}` of `{}` twice",
+                    kind.name, part.name, part.procedure.name
+                );
+            }
+            for (trigger_index, info) in host.list_request_triggers() {
+                requests.push(info);
+                request_targets.push((host_index, trigger_index));
+            }
+        }
+        Self {
+            environment,
+            hosts,
+            port,
+            parts,
+            requests,
+            request_targets,
+            production: Default::default(),
+        }
+    }
+
+    /// Starts the roles, once the disk is recovered. `boot_nonce` differs from that of every earlier
+    /// start of this node, even on another disk.
+    ///
+    /// # Errors
+    /// If the stored data is incomplete, or holds a durable instance that this build cannot resume.
+    pub fn start(&mut self, boot_nonce: u64) -> io::Result<()> {
+        for host_index in 0..self.hosts.len() {
+            let host = &mut self.hosts[host_index];
+            if !host.storage.is_whole() {
+                let name = host.get_program().role.info.name;
+                return Err(crate::codec::create_error(format!(
+                    "the write-ahead log holds no whole checkpoint of role `{name}`"
+                )));
+            }
+            host.finish_recovery();
+            host.services.nonce = boot_nonce;
+            self.run_input(host_index, |host, surroundings| host.start(surroundings))?;
+        }
+        Ok(())
+    }
+
+    fn count_hosts(&self) -> usize {
+        self.hosts.len() + usize::from(self.port.is_some())
+    }
+
+    fn list_hosts(&self) -> impl Iterator<Item = &Host> {
+        self.hosts
+            .iter()
+            .chain(self.port.iter().map(|port| &port.host))
+    }
+
+    fn get_host(&mut self, host_index: usize) -> (&mut Host, Surroundings<'_>) {
+        let environment = &mut self.environment;
+        match (self.hosts.get_mut(host_index), self.port.as_mut()) {
+            (Some(host), mut port) => {
+                if let Some(port) = &mut port {
+                    port.host.note_changes();
+                }
+                (host, Surroundings { environment, port })
+            }
+            (None, port) => (
+                &mut port.expect("the last host is replicated").host,
+                Surroundings {
+                    environment,
+                    port: None,
+                },
+            ),
+        }
+    }
+
+    /// Runs `input` on one host, and then everything that must follow it at once.
+    fn run_input<R>(
+        &mut self,
+        host_index: usize,
+        input: impl FnOnce(&mut Host, &mut Surroundings) -> R,
+    ) -> R {
+        let (host, mut surroundings) = self.get_host(host_index);
+        let result = input(host, &mut surroundings);
+        if !surroundings.environment.is_checked() {
+            host.run_woken_frames(&mut surroundings);
+        }
+        if self
+            .port
+            .as_mut()
+            .is_some_and(|port| std::mem::take(&mut port.is_start_pending))
+        {
+            let (host, mut surroundings) = self.get_host(self.hosts.len());
+            host.start(&mut surroundings)
+                .unwrap_or_else(|error| panic!("cannot start the replicated role: {error}"));
+        }
+        if self.environment.is_checked() {
+            self.settle_state();
+        }
+        self.production.next_deadline = Duration::ZERO;
+        result
+    }
+
+    /// Returns the host and the part to which `message` is addressed; acknowledgements have no part.
+    fn find_target(
+        &self,
+        message: &Message,
+    ) -> Result<(usize, Option<&'static PartInfo>), Rejection> {
+        let header = &message.header;
+        let (host_index, part) = if let Delivery::Acknowledgement(number) = &header.delivery {
+            let host_index = self
+                .list_hosts()
+                .position(|host| host.get_program().role.info.id == number.role);
+            (
+                host_index.ok_or(Rejection::UnknownPart(header.part.0))?,
+                None,
+            )
+        } else {
+            let &(host_index, part) = self
+                .parts
+                .get(&header.part)
+                .ok_or_else(|| self.describe_unknown_part(header.part))?;
+            if usize::from(header.point) >= part.points.len() {
+                let cause = io::Error::other(format!("point {} is out of range", header.point));
+                return Err(Rejection::Malformed {
+                    procedure: part.procedure.name,
+                    cause,
+                });
+            }
+            (host_index, Some(part))
+        };
+        if host_index == self.hosts.len() && self.get_leadership().is_none() {
+            return Err(Rejection::NotLeader);
+        }
+        Ok((host_index, part))
+    }
+
+    fn describe_unknown_part(&self, id: PartId) -> Rejection {
+        let is_other_version =
+            |part: &&PartInfo| part.id.has_same_procedure(id) && part.id.0 >> 8 != id.0 >> 8;
+        match self
+            .parts
+            .values()
+            .map(|entry| entry.1)
+            .find(is_other_version)
+        {
+            Some(part) => Rejection::OtherVersion(format!(
+                "{}::{}",
+                part.procedure.protocol, part.procedure.name
+            )),
+            None => Rejection::UnknownPart(id.0),
+        }
+    }
+
+    /// Delivers `message`. One for a frame that has ended is discarded without an error.
+    ///
+    /// # Errors
+    /// If the message was dropped and left the node unchanged.
+    pub fn handle_message(&mut self, message: Message) -> Result<(), Rejection> {
+        if message.header.part == PartId::NONE {
+            return Ok(());
+        }
+        let (host_index, part) = self.find_target(&message)?;
+        self.run_input(host_index, |host, surroundings| {
+            match (part, &message.header.delivery) {
+                (Some(part), _) => host.handle_message(surroundings, part, message),
+                (None, Delivery::Acknowledgement(number)) => {
+                    host.handle_acknowledgement(&message, number);
+                    Ok(())
+                }
+                (None, _) => unreachable!("only an acknowledgement has no part"),
+            }
+        })
+    }
+
+    /// Returns the `on request` procedures of this node.
+    pub fn list_requests(&self) -> &[RequestInfo] {
+        &self.requests
+    }
+
+    /// Starts the procedure at `request_index` in [`Node::list_requests`] with encoded parameters.
+    /// The answer is an [`Output::Response`] with `token`.
+    pub fn handle_request(&mut self, token: u64, request_index: usize, payload: &[u8]) {
+        let (host_index, trigger_index) = self.request_targets[request_index];
+        self.run_input(host_index, |host, surroundings| {
+            host.handle_request(surroundings, trigger_index, token, payload)
+        });
+    }
+
+    /// Returns the next output whose durable writes are stored.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        for host in &mut self.hosts {
+            if host.released.is_empty() {
+                host.forward_outputs();
+            }
+            if let Some(output) = host.released.pop_front() {
+                return Some(output);
+            }
+        }
+        self.port.as_mut()?.host.released.pop_front()
+    }
+
+    /// Returns the term in which this node runs its group's replicated role.
+    pub fn get_leadership(&self) -> Option<u64> {
+        self.port.as_ref()?.get_term()
+    }
+
+    /// Returns the replicated role of this node.
+    pub fn get_port(&self) -> Option<&Port> {
+        self.port.as_ref()
+    }
+
+    /// Returns the state of the role `R`, if this node hosts it. On a follower, a replicated role
+    /// holds the entries applied so far.
+    pub fn get_role<R: Role>(&mut self) -> Option<&R> {
+        let mut hosts = self
+            .hosts
+            .iter_mut()
+            .chain(self.port.iter_mut().map(|port| &mut port.host));
+        hosts
+            .find_map(|host| host.role.state.find_role(R::INFO.id))?
+            .downcast_ref()
+    }
+
+    /// Lists the frames of all roles, in an order that depends only on the state.
+    pub fn list_frames(&self) -> impl Iterator<Item = FrameStatus<'_>> {
+        self.list_hosts().flat_map(Host::list_frames)
+    }
+}

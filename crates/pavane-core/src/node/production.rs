@@ -1,0 +1,150 @@
+//! The half of the node that the runtime drives: time, the write-ahead log and status.
+
+use super::Node;
+use crate::codec::{read_slice, write_slice};
+use crate::host::Host;
+use crate::storage::refuse_unknown_name;
+use crate::{Disk, Member, encode_into};
+use std::{io, time::Duration};
+
+/// The rounds of one `run_ready`. The bound returns control to the runtime while work remains.
+const ROUND_COUNT: usize = 4;
+
+/// One atomic record for the write-ahead log.
+#[derive(Debug)]
+pub struct Write {
+    /// The logical offset of the first byte: the end of the previous record.
+    pub offset: u64,
+    /// The contents: for each role with changes, its name and a record of its storage.
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Default)]
+pub(super) struct ProductionState {
+    pub next_deadline: Duration,
+    end_offset: u64,
+    last_write_length: usize,
+}
+
+impl Node {
+    /// Gives the node read access to its write-ahead log, before [`Node::start`].
+    pub fn set_disk(&mut self, disk: Box<dyn Disk>) {
+        self.environment.disk = Some(disk);
+    }
+
+    /// Replays one retained record of the write-ahead log, before [`Node::start`].
+    ///
+    /// # Errors
+    /// If the record does not fit the roles of this build.
+    pub fn recover(&mut self, offset: u64, record: &[u8]) -> io::Result<()> {
+        let mut input = record;
+        while !input.is_empty() {
+            let (name, section) = (read_slice(&mut input)?, read_slice(&mut input)?);
+            let section_offset = offset + (record.len() - input.len() - section.len()) as u64;
+            match self
+                .hosts
+                .iter_mut()
+                .find(|host| host.get_program().role.info.name.as_bytes() == name)
+            {
+                Some(host) => host.apply_record(section, offset, Some(section_offset))?,
+                None => refuse_unknown_name(name, &self.environment.settings)?,
+            }
+        }
+        self.production.end_offset = offset + record.len() as u64;
+        Ok(())
+    }
+
+    /// Advances the node's monotonic time, before inputs and before [`Node::run_ready`].
+    pub fn set_time(&mut self, now: Duration) {
+        self.environment.now = self.environment.now.max(now);
+    }
+
+    /// Runs the conditions, timers and timeouts that are due. Call it after each batch of inputs.
+    pub fn run_ready(&mut self) {
+        for _ in 0..ROUND_COUNT {
+            let deadlines = (0..self.count_hosts())
+                .map(|host_index| self.run_input(host_index, Host::run_round));
+            self.production.next_deadline = deadlines.fold(Duration::MAX, Duration::min);
+            if self.production.next_deadline > self.environment.now {
+                return;
+            }
+        }
+    }
+
+    /// Returns the time at which [`Node::run_ready`] has work. It is in the past after any input.
+    pub fn get_next_deadline(&self) -> Option<Duration> {
+        Some(self.production.next_deadline).filter(|&deadline| deadline != Duration::MAX)
+    }
+
+    /// Returns the durable changes since the last write. Outputs that depend on them are held until
+    /// [`Node::handle_synced`]. Changes accumulate while the runtime does not call this.
+    pub fn take_write(&mut self) -> Option<Write> {
+        self.hosts.iter_mut().for_each(Host::note_changes);
+        if !self.hosts.iter().any(|host| host.has_changes) {
+            return None;
+        }
+        let (offset, settings) = (self.production.end_offset, &self.environment.settings);
+        let last_length = self.production.last_write_length;
+        let mut bytes = Vec::with_capacity(last_length + last_length / 4);
+        for host in self
+            .hosts
+            .iter_mut()
+            .filter(|host| host.has_changes || !host.storage.is_empty())
+        {
+            // An idle role also needs passes, or its old records would keep the log for ever.
+            let foreign_bytes = if host.has_changes { 0 } else { last_length };
+            host.storage.count_logged_bytes(foreign_bytes, settings);
+            if host.has_changes || host.storage.is_pass_due(settings) {
+                encode_into(host.get_program().role.info.name, &mut bytes);
+                write_slice(&mut bytes, |bytes| {
+                    host.write_record(bytes, Some(offset), foreign_bytes)
+                });
+            }
+        }
+        self.production.end_offset += bytes.len() as u64;
+        self.production.last_write_length = bytes.len();
+        Some(Write { offset, bytes })
+    }
+
+    /// Announces that every record that ends at or before `end_offset` is synced.
+    pub fn handle_synced(&mut self, end_offset: u64) {
+        self.hosts
+            .iter_mut()
+            .for_each(|host| host.handle_synced(end_offset));
+    }
+
+    /// Returns the offset before which the write-ahead log may be deleted. It never decreases, and
+    /// may lie inside a record, which must then be kept.
+    pub fn get_retained_offset(&self) -> u64 {
+        self.hosts
+            .iter()
+            .filter_map(Host::get_retained_offset)
+            .min()
+            .unwrap_or(0)
+    }
+
+    /// Announces that `group` has a new leader. Messages to the old one may be lost, so the frames
+    /// that wait for an answer from it time out at once.
+    pub fn handle_leader_change(&mut self, group: Member) {
+        for host_index in 0..self.count_hosts() {
+            self.run_input(host_index, |host, surroundings| {
+                host.expire_timeouts_for(group, surroundings.environment.now)
+            });
+        }
+    }
+
+    /// Whether a durable instance runs here or awaits an acknowledgement. A graceful stop waits for none.
+    pub fn has_durable_work(&self) -> bool {
+        self.list_hosts().any(Host::has_durable_work)
+    }
+
+    /// Returns what the roles last passed to `Context::set_voting`.
+    pub fn get_voting(&self) -> Option<bool> {
+        self.environment.is_voting
+    }
+
+    /// Returns what the roles last passed to `Context::set_problem`.
+    pub fn get_problem(&self) -> Option<&str> {
+        self.environment.problem.as_deref()
+    }
+}

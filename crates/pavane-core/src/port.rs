@@ -1,0 +1,136 @@
+//! The interface through which a replicated log drives the role that it stores.
+
+use crate::host::Host;
+use bytes::Bytes;
+
+/// The replicated role of a node, as the roles that implement its log see it.
+///
+/// On a follower the log applies committed entries. On the leader it starts the role, replicates
+/// the role's batches, and confirms each. Entry indices start at 1.
+pub struct Port {
+    pub(crate) host: Host,
+    pub(crate) applied_index: u64,
+    pub(crate) is_start_pending: bool,
+}
+
+impl Port {
+    pub(crate) fn new(host: Host) -> Self {
+        Self {
+            host,
+            applied_index: 0,
+            is_start_pending: false,
+        }
+    }
+
+    /// Returns the index of the last entry that the role's state contains, or 0.
+    pub fn get_applied_index(&self) -> u64 {
+        self.applied_index
+    }
+
+    /// Applies the committed entry at `index`, unless it is applied already. An empty `payload`
+    /// changes nothing.
+    ///
+    /// If entries were skipped, the role is rebuilt from nothing. `index` must then be at most the
+    /// checkpoint index of some replica, which holds for the first entry of any compacted log.
+    ///
+    /// # Panics
+    /// If the entry is new and the role is running, or if it does not match the role's fields.
+    pub fn apply_entry(&mut self, index: u64, payload: &[u8]) {
+        if index <= self.applied_index {
+            return;
+        }
+        assert!(
+            !self.is_running(),
+            "entry {index} was applied while the replicated role was running"
+        );
+        if index > self.applied_index + 1 {
+            self.host.reset_storage();
+        }
+        if !payload.is_empty() {
+            let result = self.host.apply_record(payload, index, None);
+            result.unwrap_or_else(|error| panic!("cannot apply entry {index}: {error}"));
+        }
+        self.applied_index = index;
+    }
+
+    /// Returns the index of the first entry that a rebuild needs. It only counts committed entries,
+    /// so the log may drop those before it.
+    pub fn get_checkpoint_index(&self) -> u64 {
+        self.host.storage.get_checkpoint_position().unwrap_or(1)
+    }
+
+    /// Whether the role runs on this node.
+    pub fn is_running(&self) -> bool {
+        self.host.is_running
+    }
+
+    /// Returns the term in which the role runs on this node.
+    pub fn get_term(&self) -> Option<u64> {
+        self.is_running().then_some(self.host.services.nonce)
+    }
+
+    /// Starts the role. This node leads `term`, and every entry of its log is committed and applied.
+    ///
+    /// # Panics
+    /// If the role is running, or the applied entries contain no whole checkpoint.
+    pub fn start_role(&mut self, term: u64) {
+        assert!(
+            !self.is_running(),
+            "the replicated role was started twice, last in term {term}"
+        );
+        assert!(
+            self.host.storage.is_whole(),
+            "the log up to index {} holds no whole checkpoint",
+            self.applied_index
+        );
+        self.host.is_running = true;
+        self.host.services.nonce = term;
+        self.is_start_pending = true;
+    }
+
+    /// Stops the role, if it runs, and drops its frames and held outputs. If it has uncommitted
+    /// changes its state is dropped too, and the applied index returns to 0.
+    pub fn stop_role(&mut self) {
+        if !self.is_running() {
+            return;
+        }
+        self.is_start_pending = false;
+        let has_uncommitted_changes = self.host.has_unstored_changes();
+        self.host.stop();
+        if has_uncommitted_changes {
+            self.host.reset_storage();
+            self.applied_index = 0;
+        }
+    }
+
+    /// Whether the role has changes or outputs that no batch covers yet.
+    pub fn has_batch(&self) -> bool {
+        self.host.has_changes || self.host.has_unsealed_outputs()
+    }
+
+    /// Returns the changes since the last batch, as the payload of a new entry, and holds the outputs
+    /// so far for it. An empty payload needs no entry, but still a majority round that starts now.
+    pub fn take_batch(&mut self) -> Bytes {
+        assert!(
+            self.is_running(),
+            "a batch was taken while the replicated role was stopped"
+        );
+        let mut payload = Vec::new();
+        if self.host.has_changes {
+            self.host.write_record(&mut payload, None, 0);
+        } else {
+            self.host.seal_outputs();
+        }
+        payload.into()
+    }
+
+    /// Releases the outputs of the oldest unconfirmed batch. A majority has stored it at `index`, or,
+    /// if it was empty, has confirmed this leader and holds the log up to `index`.
+    ///
+    /// # Panics
+    /// If there is no such batch.
+    pub fn commit_batch(&mut self, index: u64) {
+        self.host.release_oldest(index);
+        self.applied_index = self.applied_index.max(index);
+    }
+}

@@ -1,0 +1,233 @@
+//! The contract between the compiler and the node: frames, and the static tables that describe them.
+//!
+//! A *part* is the projection of one procedure to one name. A *frame* is a running part.
+
+use crate::{
+    Codec, Condition, Context, JoinFunction, Member, PartId, RequestInfo, RoleId, TimerSource,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{any::Any, fmt::Debug, io, time::Duration};
+
+/// The reason for a step.
+#[derive(Clone, Copy, Debug)]
+pub enum Wake<'a> {
+    /// The frame was created by a trigger, a call or a spawn, or it continues after a `yield`.
+    Continue,
+    /// A message that [`Frame::classify`] reported as ready.
+    Message {
+        /// An index into [`PartInfo::points`].
+        point: u16,
+        /// The sending member.
+        sender: Member,
+        /// The loop indices at the point.
+        iteration: &'a [u64],
+        /// The encoded value.
+        payload: &'a [u8],
+    },
+    /// The timeout in this slot expired, and is no longer armed.
+    Timeout(u8),
+    /// [`Frame::get_condition`] is ready.
+    Condition,
+    /// A child frame finished.
+    Returned {
+        /// The value that was passed to [`Context::call`].
+        branch: u8,
+        /// What the child passed to [`Context::set_result`]; empty otherwise.
+        payload: &'a [u8],
+    },
+    /// The frame must run its cleanup blocks and return [`Wait::Done`]. The cause is a message that
+    /// never came, an abandoned child, or a parent that cancelled it.
+    Abandon,
+}
+
+/// What a frame waits for after a step. Armed timeouts and its condition apply in every case.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Wait {
+    /// A message. A volatile frame without an armed timeout is abandoned eventually.
+    Message,
+    /// Its condition.
+    Condition,
+    /// The timeout that it armed last.
+    Sleep,
+    /// Nothing: other steps may run first.
+    Yield,
+    /// Its child frames.
+    Children,
+    /// The frame has ended. Its timeouts, buffered messages and children are discarded.
+    Done,
+}
+
+/// When a frame can take a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Readiness {
+    /// In its next step.
+    Ready,
+    /// Possibly after further steps.
+    Later,
+    /// In no future state.
+    Never,
+}
+
+/// The progress of a join gather, for counting quorums.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GatherStatus {
+    /// The point of the replies.
+    pub point: u16,
+    /// The number of further replies that completes the gather. Earlier replies change nothing
+    /// but the accumulator, and no reply's sender is inspected.
+    pub missing_count: usize,
+}
+
+/// One name's saved state in one instance. `role` always has the type of [`PartInfo::role`].
+pub trait Frame: Debug + 'static {
+    /// Runs one step. A step never consumes more than the message in `wake`.
+    ///
+    /// # Errors
+    /// If the payload of a message does not decode. The frame and the role must be unchanged.
+    fn resume(&mut self, role: &mut dyn Any, context: &mut Context, wake: Wake)
+    -> io::Result<Wait>;
+
+    /// Classifies a message. `point` is valid; `iteration` may have any length.
+    fn classify(&self, point: u16, iteration: &[u64]) -> Readiness;
+
+    /// Evaluates the frame's `wait` condition, or whether an enclosing `scope` has failed.
+    fn get_condition(&self, _role: &dyn Any, _context: &Context) -> Condition {
+        Condition::Never
+    }
+
+    /// Returns the join gather that the frame waits in.
+    fn get_gather(&self) -> Option<GatherStatus> {
+        None
+    }
+
+    /// Returns the statement that the frame is blocked at, in [`ProcedureInfo::sites`].
+    fn get_site(&self) -> u32;
+
+    /// Appends the encoding that [`PartInfo::decode`] reads.
+    fn encode(&self, output: &mut Vec<u8>);
+}
+
+/// Builds a frame from bytes.
+pub type FrameDecoder = fn(&[u8]) -> io::Result<Box<dyn Frame>>;
+
+/// The [`FrameDecoder`] of a frame type with a Borsh encoding.
+pub fn decode_frame<F: Frame + BorshDeserialize>(bytes: &[u8]) -> io::Result<Box<dyn Frame>> {
+    Ok(Box::new(crate::decode::<F>(bytes)?))
+}
+
+/// The kind of a [`SiteInfo`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SiteKind {
+    /// A statement.
+    Statement,
+    /// An arm of a choice, including a timeout arm and a cleanup block.
+    Branch,
+}
+
+/// A location in a choreography, for traces and coverage.
+#[derive(Clone, Copy, Debug)]
+pub struct SiteInfo {
+    /// The kind of the site.
+    pub kind: SiteKind,
+    /// The line in [`ProcedureInfo::file`], from 1.
+    pub line: u32,
+    /// The start of the source text.
+    pub text: &'static str,
+}
+
+/// The description of a procedure. It references no code.
+#[derive(Debug)]
+pub struct ProcedureInfo {
+    /// The name of the protocol.
+    pub protocol: &'static str,
+    /// The name of the procedure.
+    pub name: &'static str,
+    /// The source file, as `file!()` gives it.
+    pub file: &'static str,
+    /// A hash of the program points and types.
+    pub fingerprint: u64,
+    /// Whether instances that a trigger or `spawn` starts are durable.
+    pub is_durable: bool,
+    /// The statements and branches. [`Context::mark_site`] indexes this slice.
+    pub sites: &'static [SiteInfo],
+}
+
+/// What a message does when its frame does not exist.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    /// It starts the part, through [`PartInfo::create`].
+    Starts,
+    /// It is dropped: its send causally follows the start of the frame, so the frame has ended.
+    Follows,
+    /// It is kept, because it may have overtaken the start of the frame.
+    Overtakes,
+}
+
+/// One receive of a part.
+#[derive(Clone, Copy, Debug)]
+pub struct PointInfo {
+    /// The receiving variable, or a description of the label.
+    pub name: &'static str,
+    /// The statement, in [`ProcedureInfo::sites`].
+    pub site: u32,
+    /// Whether the message carries only knowledge of a choice.
+    pub is_label: bool,
+    /// The treatment of a message without a frame.
+    pub arrival: Arrival,
+    /// The codec of the whole payload, including the bindings that travel with the value.
+    pub codec: Codec,
+    /// The join of two payloads, if the point is a join gather.
+    pub join: Option<JoinFunction>,
+}
+
+/// An expression of a procedure header. Its first argument is the role.
+pub type HeaderExpression<T> = fn(&dyn Any, &Context) -> T;
+
+/// The cause that starts a procedure.
+#[derive(Clone, Copy, Debug)]
+pub enum TriggerKind {
+    /// `on start`.
+    Start,
+    /// `on request`.
+    Request(RequestInfo),
+    /// `on condition`, with its interval.
+    Condition(HeaderExpression<Duration>),
+    /// `on timer ... every`, with its period.
+    Periodic(HeaderExpression<Duration>),
+    /// `on timer ... from`, with access to the field in the role.
+    Timer(fn(&mut dyn Any) -> &mut dyn TimerSource),
+}
+
+/// The header of a procedure that starts by itself.
+#[derive(Clone, Copy, Debug)]
+pub struct TriggerInfo {
+    /// The cause.
+    pub kind: TriggerKind,
+    /// The `when` clause.
+    pub guard: HeaderExpression<bool>,
+    /// The maximum number of running instances.
+    pub limit: HeaderExpression<usize>,
+    /// Creates the initiator's frame from the encoded request or timer key; empty otherwise.
+    pub create: FrameDecoder,
+}
+
+/// The projection of one procedure to one name.
+#[derive(Debug)]
+pub struct PartInfo {
+    /// The address of the part.
+    pub id: PartId,
+    /// The procedure.
+    pub procedure: &'static ProcedureInfo,
+    /// The name.
+    pub name: &'static str,
+    /// The role of the name.
+    pub role: RoleId,
+    /// The receives.
+    pub points: &'static [PointInfo],
+    /// The header, in the initiator's part of a procedure that has one.
+    pub trigger: Option<TriggerInfo>,
+    /// Creates a frame that is ready for every [`Arrival::Starts`] point.
+    pub create: Option<fn() -> Box<dyn Frame>>,
+    /// The inverse of [`Frame::encode`].
+    pub decode: FrameDecoder,
+}

@@ -1,0 +1,102 @@
+//! The traits that the compiler implements for each `role` and `protocol` item.
+
+use crate::{Durable, ParameterInfo, Parameters, PartInfo, ProcedureInfo, RoleId, Value};
+use std::any::Any;
+
+/// The number and kind of a role's members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Family {
+    /// `role R`: exactly one member.
+    Single,
+    /// `role R[]`: any number, with opaque ids.
+    Unordered,
+    /// `role R[ordered]`: any number, with indices.
+    Ordered,
+}
+
+/// The description of a role. It references no protocol code.
+#[derive(Clone, Copy, Debug)]
+pub struct RoleInfo {
+    /// The name.
+    pub name: &'static str,
+    /// `RoleId::new(name)`.
+    pub id: RoleId,
+    /// The number and kind of members.
+    pub family: Family,
+    /// The `include` fields.
+    pub includes: &'static [RoleInfo],
+    /// The `parameter` fields.
+    pub parameters: &'static [ParameterInfo],
+}
+
+impl RoleInfo {
+    /// Lists this role and those that it includes, at any depth.
+    pub fn list_roles(&self) -> Vec<&RoleInfo> {
+        let included = self.includes.iter().flat_map(Self::list_roles);
+        std::iter::once(self).chain(included).collect()
+    }
+}
+
+/// A field of a role, other than a parameter.
+pub enum Field<'a> {
+    /// A field that is reset at each start.
+    Volatile(&'a mut dyn Value),
+    /// A field that survives a restart.
+    Durable(&'a mut dyn Durable),
+}
+
+impl<'a> Field<'a> {
+    pub(crate) fn into_value(self) -> &'a mut dyn Value {
+        match self {
+            Self::Volatile(value) => value,
+            Self::Durable(value) => value,
+        }
+    }
+}
+
+/// The object-safe half of [`Role`]. Both methods cover included roles.
+pub trait RoleState: Any {
+    /// Returns this role or the included role with this `id`.
+    fn find_role(&mut self, id: RoleId) -> Option<&mut dyn Any>;
+
+    /// Visits the fields in a fixed order, under names of the form `Role.field`.
+    fn visit_fields(&mut self, visit: &mut dyn FnMut(&'static str, Field));
+}
+
+/// A role of a choreography.
+pub trait Role: RoleState + Sized {
+    /// The description.
+    const INFO: RoleInfo;
+
+    /// Creates the state of a member with an empty disk.
+    fn create(parameters: &Parameters) -> Self;
+
+    /// Calls `P::register_parts::<Self>`, and this function of each included role.
+    fn register_parts<P: Protocol>(parts: &mut Vec<&'static PartInfo>);
+}
+
+/// A role declared as `R[ordered]`.
+pub trait Ordered: Role {}
+
+/// The description of a protocol. It references no protocol code.
+#[derive(Clone, Copy, Debug)]
+pub struct ProtocolInfo {
+    /// The name.
+    pub name: &'static str,
+    /// The `use protocol` items.
+    pub uses: &'static [ProtocolInfo],
+    /// The procedures.
+    pub procedures: &'static [&'static ProcedureInfo],
+    /// The projection as JSON, in the format of `pavane-compiler`.
+    pub projection_json: &'static str,
+}
+
+/// A choreography.
+pub trait Protocol {
+    /// The description.
+    const INFO: ProtocolInfo;
+
+    /// Adds the parts of this and of each used protocol whose role is exactly `R`; duplicates are
+    /// harmless. The role is compared at compile time, so an executable links only its own parts.
+    fn register_parts<R: Role>(parts: &mut Vec<&'static PartInfo>);
+}

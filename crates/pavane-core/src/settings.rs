@@ -1,0 +1,48 @@
+//! The parameters of the node itself, which are overridden like those of a role named `Node`.
+
+use crate::{Mode, ParameterInfo, Parameters};
+use std::time::Duration;
+
+macro_rules! define_settings {
+    ($($(#[$documentation:meta])* $name:ident: $type:ty = $production:expr, $checked:expr;)*) => {
+        #[derive(Clone, Copy, Debug)]
+        pub(crate) struct Settings {
+            $($(#[$documentation])* pub $name: $type,)*
+        }
+
+        impl Settings {
+            pub const ROLE_NAME: &str = "Node";
+            pub const PARAMETERS: &[ParameterInfo] = &[$(ParameterInfo::of::<$type>(stringify!($name))),*];
+
+            pub fn new(parameters: &Parameters, mode: Mode) -> Self {
+                Self {$(
+                    $name: parameters.get_or(
+                        Self::ROLE_NAME,
+                        stringify!($name),
+                        if mode == Mode::Production { $production } else { $checked },
+                    ),
+                )*}
+            }
+        }
+    };
+}
+
+// Each line gives the default in production, then in the checker.
+define_settings! {
+    /// The time after which a volatile frame stops waiting for a message.
+    abandon_timeout: Duration = Duration::from_secs(30), Duration::ZERO;
+    /// The time between retransmissions of unacknowledged durable messages.
+    retransmit_interval: Duration = Duration::from_millis(200), Duration::ZERO;
+    /// The least number of logged bytes between two checkpoint passes. `u64::MAX` disables them.
+    checkpoint_bytes: u64 = 8 << 20, u64::MAX;
+    /// The least size of a checkpoint chunk.
+    checkpoint_chunk_bytes: usize = 16 << 10, 16 << 10;
+    /// The number of checkpoint bytes that accompany each byte of changes during a pass.
+    checkpoint_ratio: usize = 2, 0;
+    /// The payload bytes that a role accepts ahead of its storage before it sheds new instances.
+    backlog_bytes: usize = 16 << 20, usize::MAX;
+    /// The number of frames in one role at which it sheds new instances.
+    frame_limit: usize = 1 << 20, usize::MAX;
+    /// Whether stored fields and roles that this build lacks are discarded instead of refused.
+    drop_unknown_fields: bool = false, false;
+}

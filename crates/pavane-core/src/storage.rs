@@ -1,0 +1,365 @@
+//! The stored form of one role: records of changes, interleaved with checkpoint passes.
+//!
+//! A record is a version byte followed by sections. It becomes part of the node's write-ahead log,
+//! or an entry of the group's log if the role is replicated. Its *position* is its offset or index.
+
+use crate::codec::{create_error, read_slice, write_slice};
+use crate::settings::Settings;
+use crate::{Durable, encode_into};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::io;
+
+const FORMAT_VERSION: u8 = 1;
+const MAXIMUM_CHUNK_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+enum Section {
+    /// The role had no stored data before this point.
+    Genesis,
+    /// Followed by a field name and its changes.
+    Changes,
+    /// Followed by the names of the fields that the pass writes.
+    PassBegin,
+    /// Followed by a field name and a chunk.
+    Chunk,
+    PassEnd,
+}
+
+/// The durable fields of a role.
+pub(crate) trait DurableFields {
+    fn visit_durable(&mut self, visit: &mut dyn FnMut(&'static str, &mut dyn Durable));
+    /// Returns every field to its value on an empty disk.
+    fn reset_fields(&mut self);
+
+    fn has_changes(&mut self) -> bool {
+        let mut has_changes = false;
+        self.visit_durable(&mut |_, field| has_changes |= field.has_changes());
+        has_changes
+    }
+}
+
+/// How much of the role's state the records applied so far have restored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Phase {
+    /// No record was seen.
+    #[default]
+    Empty,
+    /// The records so far precede the first retained pass.
+    Skipping,
+    Rebuilding,
+    Complete,
+}
+
+/// The bounds of passes in one record.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Markers {
+    has_begin: bool,
+    has_end: bool,
+}
+
+/// The progress of the pass that is being written.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+struct Pass {
+    field_index: usize,
+    cursor: Vec<u8>,
+}
+
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Storage {
+    phase: Phase,
+    pass: Option<Pass>,
+    /// The position of the latest stored start of a pass.
+    begin_position: u64,
+    /// The position of the start of the latest pass that is stored whole.
+    checkpoint_position: Option<u64>,
+    /// The bytes, other than chunks, that were logged since the latest start of a pass.
+    logged_bytes: u64,
+    /// The bytes of the chunks of the latest pass.
+    pass_bytes: u64,
+    /// Sections that were taken from the fields and belong to the next record.
+    staged_sections: Vec<u8>,
+}
+
+impl Storage {
+    pub fn get_checkpoint_position(&self) -> Option<u64> {
+        self.checkpoint_position
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.phase == Phase::Empty
+    }
+
+    /// Whether the fields hold the role's whole state.
+    pub fn is_whole(&self) -> bool {
+        matches!(self.phase, Phase::Empty | Phase::Complete)
+    }
+
+    pub fn has_staged_changes(&self) -> bool {
+        !self.staged_sections.is_empty()
+    }
+
+    /// Moves pending changes out of the fields, whose encoding does not include them.
+    pub fn stage_changes(&mut self, fields: &mut dyn DurableFields) {
+        write_changes(fields, &mut self.staged_sections, None);
+    }
+
+    pub fn discard_staged_changes(&mut self) {
+        self.staged_sections.clear();
+    }
+
+    /// Forgets the pass that is being written, because another node writes the next records.
+    pub fn abort_pass(&mut self) {
+        self.pass = None;
+    }
+
+    /// Counts bytes that make the log longer without changing this role.
+    pub fn count_logged_bytes(&mut self, byte_count: usize, settings: &Settings) {
+        // Without passes the counter would only distinguish equivalent states in the checker.
+        if settings.checkpoint_bytes != u64::MAX {
+            self.logged_bytes += byte_count as u64;
+        }
+    }
+
+    fn count_chunk_bytes(&mut self, byte_count: usize) {
+        self.pass_bytes += byte_count as u64;
+    }
+
+    /// Whether the next record starts or continues a pass. A pass starts once the log has grown by
+    /// the size of the last one, which bounds both write amplification and the length of the log.
+    pub fn is_pass_due(&self, settings: &Settings) -> bool {
+        self.pass.is_some() || self.logged_bytes >= settings.checkpoint_bytes.max(self.pass_bytes)
+    }
+
+    /// Appends a record with the pending changes. `offset` is the position of `output[0]` in the
+    /// write-ahead log. `foreign_bytes` is the size of the other roles' recent changes there.
+    pub fn write_record(
+        &mut self,
+        fields: &mut dyn DurableFields,
+        settings: &Settings,
+        output: &mut Vec<u8>,
+        offset: Option<u64>,
+        foreign_bytes: usize,
+    ) -> Markers {
+        output.push(FORMAT_VERSION);
+        let is_genesis = std::mem::replace(&mut self.phase, Phase::Complete) == Phase::Empty;
+        if is_genesis {
+            encode_into(&Section::Genesis, output);
+        }
+        let start_length = output.len();
+        output.append(&mut self.staged_sections);
+        write_changes(fields, output, offset);
+        let change_bytes = output.len() - start_length;
+        self.count_logged_bytes(change_bytes, settings);
+        if is_genesis || !self.is_pass_due(settings) || self.is_prefix_pinned(fields) {
+            return Markers {
+                has_begin: is_genesis,
+                has_end: is_genesis,
+            };
+        }
+        let byte_limit = (change_bytes + foreign_bytes).saturating_mul(settings.checkpoint_ratio);
+        self.advance_pass(
+            fields,
+            byte_limit
+                .min(MAXIMUM_CHUNK_BYTES)
+                .max(settings.checkpoint_chunk_bytes),
+            output,
+        )
+    }
+
+    /// Whether spilled payloads keep the start of the last pass, so that a new one frees nothing.
+    fn is_prefix_pinned(&self, fields: &mut dyn DurableFields) -> bool {
+        let pinned_offset = get_retained_offset(fields);
+        self.pass.is_none() && pinned_offset.is_some() && pinned_offset <= self.checkpoint_position
+    }
+
+    fn advance_pass(
+        &mut self,
+        fields: &mut dyn DurableFields,
+        byte_limit: usize,
+        output: &mut Vec<u8>,
+    ) -> Markers {
+        let has_begin = self.pass.is_none();
+        if has_begin {
+            let mut names = Vec::new();
+            fields.visit_durable(&mut |name, _| names.push(name));
+            encode_into(&(Section::PassBegin, names), output);
+            (self.logged_bytes, self.pass_bytes) = (0, 0);
+        }
+        let mut pass = self.pass.take().unwrap_or_default();
+        let (mut field_count, mut chunk_bytes) = (0, 0);
+        let mut is_paused = false;
+        fields.visit_durable(&mut |name, field| {
+            if field_count == pass.field_index && !is_paused {
+                encode_into(&(Section::Chunk, name), output);
+                let start_length = output.len() + size_of::<u32>();
+                let remaining = byte_limit.saturating_sub(chunk_bytes);
+                is_paused = !write_slice(output, |output| {
+                    field.write_chunk(&mut pass.cursor, remaining, output)
+                });
+                chunk_bytes += output.len() - start_length;
+                if !is_paused {
+                    pass = Pass {
+                        field_index: field_count + 1,
+                        cursor: Vec::new(),
+                    };
+                }
+            }
+            field_count += 1;
+        });
+        self.count_chunk_bytes(chunk_bytes);
+        if is_paused {
+            self.pass = Some(pass);
+        } else {
+            encode_into(&Section::PassEnd, output);
+        }
+        Markers {
+            has_begin,
+            has_end: !is_paused,
+        }
+    }
+
+    /// Notes that the record with `markers` is stored at `position`.
+    pub fn confirm_record(&mut self, markers: Markers, position: u64) {
+        if markers.has_begin {
+            self.begin_position = position;
+        }
+        if markers.has_end {
+            self.checkpoint_position = Some(self.begin_position);
+        }
+    }
+
+    /// Applies a stored record. `offset` is the position of `record[0]` in the write-ahead log.
+    pub fn apply_record(
+        &mut self,
+        fields: &mut dyn DurableFields,
+        settings: &Settings,
+        record: &[u8],
+        position: u64,
+        offset: Option<u64>,
+    ) -> io::Result<()> {
+        let mut input = record;
+        let version = u8::deserialize(&mut input)?;
+        if version != FORMAT_VERSION {
+            return Err(create_error(format!(
+                "stored record has format version {version}, expected {FORMAT_VERSION}"
+            )));
+        }
+        if self.phase == Phase::Empty {
+            self.phase = Phase::Skipping;
+        }
+        while !input.is_empty() {
+            let remaining_length = input.len();
+            match Section::deserialize(&mut input)? {
+                Section::Genesis => {
+                    self.phase = Phase::Complete;
+                    self.confirm_record(
+                        Markers {
+                            has_begin: true,
+                            has_end: true,
+                        },
+                        position,
+                    );
+                }
+                Section::Changes => {
+                    let (name, changes) = (read_slice(&mut input)?, read_slice(&mut input)?);
+                    self.count_logged_bytes(remaining_length - input.len(), settings);
+                    if self.phase != Phase::Skipping {
+                        let offset = offset.map(|offset| {
+                            offset + (record.len() - input.len() - changes.len()) as u64
+                        });
+                        apply_to_field(fields, settings, name, &|field| {
+                            field.apply_changes(changes, offset)
+                        })?;
+                    }
+                }
+                Section::PassBegin => {
+                    self.begin_pass(fields, &Vec::<String>::deserialize(&mut input)?);
+                    self.begin_position = position;
+                }
+                Section::Chunk => {
+                    let (name, chunk) = (read_slice(&mut input)?, read_slice(&mut input)?);
+                    self.count_chunk_bytes(chunk.len());
+                    if self.phase == Phase::Rebuilding {
+                        apply_to_field(fields, settings, name, &|field| field.apply_chunk(chunk))?;
+                    }
+                }
+                Section::PassEnd if self.phase == Phase::Skipping => {}
+                Section::PassEnd => {
+                    self.phase = Phase::Complete;
+                    self.checkpoint_position = Some(self.begin_position);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn begin_pass(&mut self, fields: &mut dyn DurableFields, names: &[String]) {
+        (self.logged_bytes, self.pass_bytes) = (0, 0);
+        if self.phase != Phase::Complete {
+            self.phase = Phase::Rebuilding;
+            fields.reset_fields();
+            // A field that was added after the pass was written starts from its default.
+            fields.visit_durable(&mut |name, field| {
+                if names.iter().any(|listed| listed == name) {
+                    field.begin_rebuild();
+                }
+            });
+        }
+    }
+}
+
+/// Returns the least offset in the write-ahead log that a field may still read.
+pub(crate) fn get_retained_offset(fields: &mut dyn DurableFields) -> Option<u64> {
+    let mut least_offset = None;
+    fields.visit_durable(&mut |_, field| {
+        least_offset = field
+            .get_retained_offset()
+            .into_iter()
+            .chain(least_offset)
+            .min()
+    });
+    least_offset
+}
+
+fn write_changes(fields: &mut dyn DurableFields, output: &mut Vec<u8>, offset: Option<u64>) {
+    fields.visit_durable(&mut |name, field| {
+        if field.has_changes() {
+            encode_into(&(Section::Changes, name), output);
+            write_slice(output, |output| field.take_changes(output, offset));
+        }
+    });
+}
+
+fn apply_to_field(
+    fields: &mut dyn DurableFields,
+    settings: &Settings,
+    name: &[u8],
+    apply: &dyn Fn(&mut dyn Durable) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut result = None;
+    fields.visit_durable(&mut |field_name, field| {
+        if field_name.as_bytes() == name {
+            result = Some(apply(field));
+        }
+    });
+    match result {
+        Some(result) => result.map_err(|error| {
+            create_error(format!(
+                "stored field `{}` does not match its type: {error}",
+                name.escape_ascii()
+            ))
+        }),
+        None => refuse_unknown_name(name, settings),
+    }
+}
+
+/// Fails unless the operator has allowed stored data without a field or role to be discarded.
+pub(crate) fn refuse_unknown_name(name: &[u8], settings: &Settings) -> io::Result<()> {
+    if settings.drop_unknown_fields {
+        return Ok(());
+    }
+    Err(create_error(format!(
+        "stored data belongs to `{}`, which this build lacks; set the parameter `drop_unknown_fields` to discard it",
+        name.escape_ascii()
+    )))
+}

@@ -1,0 +1,173 @@
+//! Node kinds, and the system that they form.
+
+use crate::settings::Settings;
+use crate::{Parameters, PartId, PartInfo, Protocol, ProtocolInfo, Role, RoleInfo, RoleState};
+
+/// One role of a `node` item, without its code.
+#[derive(Clone, Copy, Debug)]
+pub struct HostedRole {
+    /// The role.
+    pub info: RoleInfo,
+    /// Whether the role is stored in the group's log.
+    pub is_replicated: bool,
+}
+
+/// A `node` item, without its code.
+#[derive(Clone, Copy, Debug)]
+pub struct KindInfo {
+    /// The name.
+    pub name: &'static str,
+    /// The roles.
+    pub roles: &'static [HostedRole],
+}
+
+impl KindInfo {
+    /// Whether the nodes of this kind form groups around a replicated role.
+    pub fn is_replicated(&self) -> bool {
+        self.roles.iter().any(|role| role.is_replicated)
+    }
+}
+
+/// One role of a `node` item, with its code.
+#[derive(Clone, Debug)]
+pub struct RoleProgram {
+    /// The role.
+    pub role: HostedRole,
+    /// The parts of the role and of the roles that it includes.
+    pub parts: Vec<&'static PartInfo>,
+    pub(crate) create: fn(&Parameters) -> Box<dyn RoleState>,
+}
+
+/// A `node` item, with its code.
+#[derive(Clone, Debug)]
+pub struct NodeKind {
+    /// The name.
+    pub name: &'static str,
+    /// The roles. At most one is replicated.
+    pub programs: Vec<RoleProgram>,
+}
+
+impl NodeKind {
+    /// Creates a kind without roles.
+    pub fn new(name: &'static str) -> Self {
+        Self {
+            name,
+            programs: Vec::new(),
+        }
+    }
+
+    /// Adds the role `R` with its parts in `P`.
+    pub fn add_role<P: Protocol, R: Role>(mut self, is_replicated: bool) -> Self {
+        let mut parts = Vec::new();
+        R::register_parts::<P>(&mut parts);
+        let mut seen = std::collections::BTreeSet::new();
+        parts.retain(|part| seen.insert(part.id));
+        let role = HostedRole {
+            info: R::INFO,
+            is_replicated,
+        };
+        self.programs.push(RoleProgram {
+            role,
+            parts,
+            create: |parameters| Box::new(R::create(parameters)),
+        });
+        self
+    }
+
+    /// Lists the parts of all roles.
+    pub fn list_parts(&self) -> impl Iterator<Item = &'static PartInfo> {
+        self.programs
+            .iter()
+            .flat_map(|program| program.parts.iter().copied())
+    }
+
+    /// Returns the part `id`.
+    pub fn find_part(&self, id: PartId) -> Option<&'static PartInfo> {
+        self.list_parts().find(|part| part.id == id)
+    }
+}
+
+/// A protocol with its `node` items, without their code.
+#[derive(Clone, Copy, Debug)]
+pub struct System {
+    /// The protocol that declares the node kinds.
+    pub protocol: ProtocolInfo,
+    /// The node kinds.
+    pub kinds: &'static [KindInfo],
+}
+
+impl System {
+    /// Lists the protocol and those that it uses, at any depth, once each.
+    pub fn list_protocols(&self) -> Vec<ProtocolInfo> {
+        let mut protocols = vec![self.protocol];
+        let mut index = 0;
+        while let Some(&protocol) = protocols.get(index) {
+            for used in protocol.uses {
+                if protocols.iter().all(|listed| listed.name != used.name) {
+                    protocols.push(*used);
+                }
+            }
+            index += 1;
+        }
+        protocols
+    }
+
+    /// Returns the kind `name`.
+    ///
+    /// # Errors
+    /// A message that lists the kinds, if there is none of that name.
+    pub fn find_kind(&self, name: &str) -> Result<&'static KindInfo, String> {
+        self.kinds
+            .iter()
+            .find(|kind| kind.name == name)
+            .ok_or_else(|| {
+                let names: Vec<_> = self.kinds.iter().map(|kind| kind.name).collect();
+                format!(
+                    "unknown node kind `{name}`; expected one of: {}",
+                    names.join(", ")
+                )
+            })
+    }
+
+    /// Checks that each override names a parameter and fits its type.
+    ///
+    /// # Errors
+    /// A message that names the first override that does not.
+    pub fn validate_parameters(&self, parameters: &Parameters) -> Result<(), String> {
+        let hosted = self.kinds.iter().flat_map(|kind| kind.roles);
+        let roles = hosted.flat_map(|role| role.info.list_roles());
+        let mut declared: Vec<_> = roles
+            .flat_map(|role| role.parameters.iter().map(|info| (role.name, info)))
+            .collect();
+        declared.extend(
+            Settings::PARAMETERS
+                .iter()
+                .map(|info| (Settings::ROLE_NAME, info)),
+        );
+        for (name, &value) in &parameters.0 {
+            let is_named = |role: &str, field: &str| {
+                name == field || name.split_once('.') == Some((role, field))
+            };
+            let mut matches = declared
+                .iter()
+                .filter(|(role, info)| is_named(role, info.name))
+                .peekable();
+            if matches.peek().is_none() {
+                let names = declared
+                    .iter()
+                    .map(|(role, info)| format!("{role}.{}", info.name));
+                let names = Vec::from_iter(names.collect::<std::collections::BTreeSet<_>>());
+                return Err(format!(
+                    "unknown parameter `{name}`; expected one of: {}",
+                    names.join(", ")
+                ));
+            }
+            if !matches.all(|(_, info)| (info.accepts_value)(value)) {
+                return Err(format!(
+                    "parameter `{name}` has another type or range than {value:?}"
+                ));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,152 @@
+//! Resettable timers, as role fields. Only the set of armed keys is state; deadlines are not.
+
+use crate::Context;
+use crate::codec::{Data, decode, encode};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{fmt, io, time::Duration};
+
+/// One timer for each key. An `on timer` procedure starts, and disarms the key, when it expires.
+#[derive(Clone)]
+pub struct Timers<K> {
+    deadlines: BTreeMap<K, Duration>,
+    queue: BTreeSet<(Duration, K)>,
+}
+
+impl<K: Ord + Clone> Timers<K> {
+    /// Arms `key` to expire after `duration`, replacing an earlier deadline.
+    pub fn set(&mut self, key: K, duration: Duration, context: &Context) {
+        self.set_deadline(key, context.get_deadline(duration));
+    }
+
+    /// Disarms `key`.
+    pub fn cancel(&mut self, key: &K) {
+        if let Some((key, deadline)) = self.deadlines.remove_entry(key) {
+            self.queue.remove(&(deadline, key));
+        }
+    }
+
+    /// Whether `key` is armed.
+    pub fn is_set(&self, key: &K) -> bool {
+        self.deadlines.contains_key(key)
+    }
+
+    fn set_deadline(&mut self, key: K, deadline: Duration) {
+        self.cancel(&key);
+        self.deadlines.insert(key.clone(), deadline);
+        self.queue.insert((deadline, key));
+    }
+}
+
+impl<K> Default for Timers<K> {
+    fn default() -> Self {
+        Self {
+            deadlines: BTreeMap::new(),
+            queue: BTreeSet::new(),
+        }
+    }
+}
+
+impl<K: fmt::Debug> fmt::Debug for Timers<K> {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter
+            .debug_set()
+            .entries(self.deadlines.keys())
+            .finish()
+    }
+}
+
+impl<K: BorshSerialize> BorshSerialize for Timers<K> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.deadlines.len() as u32).serialize(writer)?;
+        self.deadlines
+            .keys()
+            .try_for_each(|key| key.serialize(writer))
+    }
+}
+
+impl<K: BorshDeserialize + Ord + Clone> BorshDeserialize for Timers<K> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut timers = Self::default();
+        for _ in 0..u32::deserialize_reader(reader)? {
+            timers.set_deadline(K::deserialize_reader(reader)?, Duration::ZERO);
+        }
+        Ok(timers)
+    }
+}
+
+/// A single timer.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Timer {
+    is_set: bool,
+    #[borsh(skip)]
+    deadline: Duration,
+}
+
+impl Timer {
+    /// Arms the timer to expire after `duration`, replacing an earlier deadline.
+    pub fn set(&mut self, duration: Duration, context: &Context) {
+        *self = Self {
+            is_set: true,
+            deadline: context.get_deadline(duration),
+        };
+    }
+
+    /// Disarms the timer.
+    pub fn cancel(&mut self) {
+        self.is_set = false;
+    }
+
+    /// Whether the timer is armed.
+    pub fn is_set(&self) -> bool {
+        self.is_set
+    }
+}
+
+impl fmt::Debug for Timer {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(if self.is_set { "armed" } else { "disarmed" })
+    }
+}
+
+/// The node's view of a [`Timer`] or [`Timers`] field. Keys are encoded.
+pub trait TimerSource {
+    /// Returns the earliest deadline.
+    fn get_deadline(&self) -> Option<Duration>;
+    /// Lists at most `limit` armed keys, earliest first.
+    fn list_keys(&self, limit: usize) -> Vec<Vec<u8>>;
+    /// Disarms a key that `list_keys` returned.
+    fn disarm_key(&mut self, key: &[u8]);
+}
+
+impl<K: Data + Ord + Clone> TimerSource for Timers<K> {
+    fn get_deadline(&self) -> Option<Duration> {
+        self.queue.first().map(|entry| entry.0)
+    }
+
+    fn list_keys(&self, limit: usize) -> Vec<Vec<u8>> {
+        self.queue
+            .iter()
+            .take(limit)
+            .map(|entry| encode(&entry.1))
+            .collect()
+    }
+
+    fn disarm_key(&mut self, key: &[u8]) {
+        self.cancel(&decode(key).expect("list_keys encoded the key"));
+    }
+}
+
+impl TimerSource for Timer {
+    fn get_deadline(&self) -> Option<Duration> {
+        self.is_set.then_some(self.deadline)
+    }
+
+    fn list_keys(&self, limit: usize) -> Vec<Vec<u8>> {
+        vec![Vec::new(); limit.min(self.is_set.into())]
+    }
+
+    fn disarm_key(&mut self, _: &[u8]) {
+        self.cancel();
+    }
+}

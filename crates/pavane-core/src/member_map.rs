@@ -3,7 +3,7 @@
 //! They are sorted by id, so that their encoding is canonical, and expose no iteration order, so
 //! that a protocol stays symmetric. Closures are `Fn` for the same reason.
 
-use crate::{Member, Ordered};
+use crate::{Join, Member, Ordered};
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 use std::{fmt, io};
@@ -112,6 +112,24 @@ impl<V> MemberMap<V> {
         MemberMap {
             entries: entries.collect(),
         }
+    }
+
+    /// Combines each value of `other` into the value of the same member, which starts as the default.
+    pub fn merge<W>(&mut self, other: &MemberMap<W>, combine: impl Fn(&mut V, &W))
+    where
+        V: Default,
+    {
+        for (member, value) in &other.entries {
+            combine(self.get_or_default(*member), value);
+        }
+    }
+
+    /// Returns the join of the transformed values, or `None` if the map is empty.
+    pub fn join_values<J: Join>(&self, transform: impl Fn(&V) -> J) -> Option<J> {
+        self.entries
+            .iter()
+            .map(|entry| transform(&entry.1))
+            .reduce(J::join)
     }
 
     /// Returns the values in their own order, which does not depend on member ids.

@@ -20,6 +20,8 @@ use crate::config::{ConfigError, write_file_atomically};
 
 /// The DNS name in every node certificate. It is never resolved.
 pub const NODE_DNS_NAME: &str = "node.pavane.invalid";
+/// The start of a TLS alert record, which is what a node answers to a client without TLS.
+pub(crate) const ALERT_PREFIX: [u8; 3] = [21, 3, 3];
 
 /// Which certificate of a TLS directory a process presents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -187,4 +189,12 @@ pub fn is_node_certificate(certificate: &CertificateDer<'_>) -> bool {
     ParsedCertificate::try_from(certificate)
         .and_then(|parsed| rustls::client::verify_server_name(&parsed, &get_server_name()))
         .is_ok()
+}
+
+/// Starts the TLS session of a connection to a node.
+pub(crate) fn create_client_session(
+    config: &Arc<ClientConfig>,
+) -> std::io::Result<rustls::Connection> {
+    let session = rustls::ClientConnection::new(config.clone(), get_server_name());
+    session.map(Into::into).map_err(std::io::Error::other)
 }

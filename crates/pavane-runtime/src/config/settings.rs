@@ -44,6 +44,8 @@ declare_settings! {
     /// The longest time for which a loaded node holds output to batch it. Zero disables pacing.
     #[serde(with = "humantime_serde")]
     max_flush_interval: Duration = Duration::from_millis(3),
+    /// The socket reads and writes per second above which a node counts as loaded.
+    target_socket_call_rate: u32 = 40_000,
     /// The bytes queued for one connection, past which messages to a peer are dropped and a
     /// client's requests are no longer read.
     max_queue_bytes: usize = 64 << 20,

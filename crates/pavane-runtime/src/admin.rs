@@ -1,0 +1,70 @@
+//! The requests that the runtime answers itself, and their results.
+
+use serde::{Deserialize, Serialize};
+
+use crate::config::ClusterId;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum AdminRequest {
+    GetStatus,
+    SetPartition(Partition),
+}
+
+/// The peers that a node is cut off from, by name. Clients are not affected. The default value
+/// ends the partition, as does a restart. It needs the setting `allow_fault_injection`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Partition {
+    /// The node drops everything that it would send to these nodes.
+    pub drop_to: Vec<String>,
+    /// The node drops everything that it receives from these nodes.
+    pub drop_from: Vec<String>,
+}
+
+/// The state of one node, as `GET /status` returns it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The node's name.
+    pub name: String,
+    /// Its node kind.
+    pub kind: String,
+    /// Its replica group.
+    pub group: Option<String>,
+    /// Its cluster.
+    pub cluster_id: ClusterId,
+    /// Its process id.
+    pub pid: u32,
+    /// The time since it finished recovery.
+    pub uptime_seconds: f64,
+    /// Whether it is running, has no `problem`, and is not known to be excluded from votes. A
+    /// group with a replicated role serves once one of its nodes is also the leader.
+    pub is_serving: bool,
+    /// Whether it runs its group's replicated role. `None` if its kind has none.
+    pub is_leader: Option<bool>,
+    /// The term in which it leads.
+    pub term: Option<u64>,
+    /// Whether its votes count. `None` if no role reports it.
+    pub is_voting: Option<bool>,
+    /// The reason for which it does not serve, from one of its roles or from the runtime.
+    pub problem: Option<String>,
+    /// The names of its `on request` procedures.
+    pub procedures: Vec<String>,
+    /// The number of its frames.
+    pub frame_count: usize,
+    /// The frames that have been blocked for a long time, grouped by statement.
+    pub stuck_instances: Vec<StuckInstance>,
+}
+
+/// The frames that are blocked at one statement.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StuckInstance {
+    /// The procedure, as `Protocol::procedure`.
+    pub procedure: String,
+    /// The statement, as `file:line`.
+    pub location: String,
+    /// What the frames wait for.
+    pub waits_for: String,
+    /// The number of frames.
+    pub count: usize,
+}

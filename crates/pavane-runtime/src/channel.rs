@@ -1,0 +1,196 @@
+//! A non-blocking TCP connection with optional TLS and its buffers, for an edge-triggered poller.
+
+use std::io::{self, BufRead, ErrorKind, Write};
+
+use mio::net::TcpStream;
+use rustix::buffer::spare_capacity;
+
+/// The bytes that one read asks for. It bounds the work that one connection causes at a time.
+const READ_BYTES: usize = 256 << 10;
+/// A larger buffer is freed when it is empty, so that a burst does not hold memory.
+const MAX_RETAINED_BYTES: usize = 1 << 20;
+
+/// What a read left in the socket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadState {
+    /// No data. The poller reports the next data, but not an end of the stream that it has
+    /// already reported.
+    Drained,
+    /// Possibly more data, which the poller does not report again.
+    Pending,
+    /// The end of the stream.
+    Closed,
+}
+
+/// A connection that buffers output until [`Channel::flush_output`].
+pub struct Channel {
+    stream: TcpStream,
+    tls: Option<Box<rustls::Connection>>,
+    /// The start of an incomplete packet.
+    unconsumed: Vec<u8>,
+    output: Vec<u8>,
+    written_bytes: usize,
+}
+
+impl Channel {
+    /// Wraps `stream`, whose connect may still be in progress.
+    pub fn new(stream: TcpStream, tls: Option<rustls::Connection>) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        Ok(Self {
+            stream,
+            tls: tls.map(Box::new),
+            unconsumed: Vec::new(),
+            output: Vec::new(),
+            written_bytes: 0,
+        })
+    }
+
+    /// Returns the socket. Register it for reading and writing.
+    pub fn get_stream(&mut self) -> &mut TcpStream {
+        &mut self.stream
+    }
+
+    pub(crate) fn get_socket(&self) -> &TcpStream {
+        &self.stream
+    }
+
+    /// Returns the buffer to append output to.
+    pub fn get_output(&mut self) -> &mut Vec<u8> {
+        &mut self.output
+    }
+
+    /// Returns the number of output bytes that have not been written.
+    pub fn get_queued_bytes(&self) -> usize {
+        self.output.len() - self.written_bytes
+    }
+
+    /// Returns whether the other side may act as a node: it has a node certificate, or the
+    /// connection has no TLS.
+    pub(crate) fn is_trusted_as_node(&self) -> bool {
+        self.tls.as_ref().is_none_or(|tls| {
+            tls.peer_certificates()
+                .and_then(<[_]>::first)
+                .is_some_and(crate::tls::is_node_certificate)
+        })
+    }
+
+    /// Returns whether [`Self::flush_output`] has anything to write. A read can cause TLS output.
+    pub fn has_output(&self) -> bool {
+        match &self.tls {
+            Some(tls) => {
+                tls.wants_write() || (!tls.is_handshaking() && self.get_queued_bytes() > 0)
+            }
+            None => self.get_queued_bytes() > 0,
+        }
+    }
+
+    /// Replaces the contents of `buffer` with the unconsumed input and the result of one read.
+    /// Call [`Self::keep_input`] afterwards. All connections of a thread should share `buffer`,
+    /// which then stays in the processor's cache.
+    pub fn read_input(&mut self, buffer: &mut Vec<u8>) -> io::Result<ReadState> {
+        buffer.clear();
+        if self.unconsumed.len() > READ_BYTES {
+            std::mem::swap(buffer, &mut self.unconsumed);
+        } else {
+            buffer.extend_from_slice(&self.unconsumed);
+        }
+        self.unconsumed = Vec::new();
+        let start = buffer.len();
+        buffer.reserve(READ_BYTES);
+        let state = match rustix::io::read(&self.stream, spare_capacity(buffer)) {
+            Ok(0) => ReadState::Closed,
+            Ok(_) if buffer.len() < buffer.capacity() => ReadState::Drained,
+            Ok(_) | Err(rustix::io::Errno::INTR) => ReadState::Pending,
+            Err(rustix::io::Errno::AGAIN) => ReadState::Drained,
+            Err(error) => return Err(error.into()),
+        };
+        if let Some(tls) = &mut self.tls {
+            let result = decrypt_in_place(tls, buffer, start);
+            if result.is_err() {
+                // The alert tells the other side why it was refused.
+                _ = tls.write_tls(&mut self.stream);
+            }
+            if result? {
+                return Ok(ReadState::Closed);
+            }
+        }
+        Ok(state)
+    }
+
+    /// Keeps what follows the first `consumed_bytes` of `buffer` for the next read.
+    pub fn keep_input(&mut self, buffer: &mut Vec<u8>, consumed_bytes: usize) {
+        if buffer.len() - consumed_bytes > READ_BYTES {
+            buffer.drain(..consumed_bytes);
+            self.unconsumed = std::mem::take(buffer);
+        } else {
+            self.unconsumed = buffer[consumed_bytes..].to_vec();
+            if buffer.capacity() > MAX_RETAINED_BYTES {
+                *buffer = Vec::new();
+            }
+        }
+    }
+
+    /// Writes the buffered output. Returns false if the socket is full; call it again when the
+    /// poller reports that the socket is writable.
+    pub fn flush_output(&mut self) -> io::Result<bool> {
+        let result = self.write_output();
+        if self.get_queued_bytes() == 0 && self.output.capacity() > MAX_RETAINED_BYTES {
+            self.output = Vec::new();
+            self.written_bytes = 0;
+        } else if self.written_bytes >= self.get_queued_bytes() {
+            self.output.drain(..self.written_bytes);
+            self.written_bytes = 0;
+        }
+        match result {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+
+    fn write_output(&mut self) -> io::Result<()> {
+        while self.has_output() {
+            let queued = &self.output[self.written_bytes..];
+            match &mut self.tls {
+                None => self.written_bytes += self.stream.write(queued)?,
+                Some(tls) => {
+                    if !tls.is_handshaking() {
+                        self.written_bytes += tls.writer().write(queued)?;
+                    }
+                    if tls.write_tls(&mut self.stream)? == 0 {
+                        return Err(ErrorKind::WriteZero.into());
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Replaces the ciphertext in `buffer[start..]` with plaintext. Returns whether the other side has
+/// ended the TLS session.
+fn decrypt_in_place(
+    tls: &mut rustls::Connection,
+    buffer: &mut Vec<u8>,
+    start: usize,
+) -> io::Result<bool> {
+    let ciphertext = buffer.split_off(start);
+    let mut remaining = &ciphertext[..];
+    while !remaining.is_empty() {
+        tls.read_tls(&mut remaining)?;
+        let state = tls
+            .process_new_packets()
+            .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+        let end = buffer.len() + state.plaintext_bytes_to_read();
+        let mut reader = tls.reader();
+        while buffer.len() < end {
+            let chunk = reader.fill_buf()?;
+            let length = chunk.len();
+            buffer.extend_from_slice(chunk);
+            reader.consume(length);
+        }
+        if state.peer_has_closed() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}

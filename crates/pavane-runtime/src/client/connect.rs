@@ -1,0 +1,147 @@
+//! Opening client connections.
+
+use std::io;
+use std::net::ToSocketAddrs;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use super::{Channel, ClientError, codec};
+use crate::config::{ClusterDirectory, ClusterId, ConfigError, Manifest};
+use crate::tls::{self, Identity};
+use crate::wire::{Packet, WireError, decode_packet};
+
+/// A connected byte stream, with or without TLS.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
+
+/// How to connect to the nodes of a cluster. The default has no TLS and accepts any cluster.
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    /// The cluster that the nodes must belong to.
+    pub cluster_id: Option<ClusterId>,
+    /// The certificates, if the cluster uses TLS.
+    pub tls: Option<Arc<rustls::ClientConfig>>,
+    /// The longest time for connecting, including the handshake. 5 s by default.
+    pub connect_timeout: Duration,
+}
+
+impl Default for ClientConfig {
+    fn default() -> Self {
+        Self {
+            cluster_id: None,
+            tls: None,
+            connect_timeout: Duration::from_secs(5),
+        }
+    }
+}
+
+impl ClientConfig {
+    /// Returns the configuration for the cluster in `directory`, whose manifest is `manifest`.
+    pub fn for_cluster(
+        directory: &ClusterDirectory,
+        manifest: &Manifest,
+    ) -> Result<Self, ConfigError> {
+        let config = Self {
+            cluster_id: Some(manifest.cluster_id),
+            ..Self::default()
+        };
+        if manifest.tls {
+            config.with_tls_directory(&directory.get_tls_directory())
+        } else {
+            Ok(config)
+        }
+    }
+
+    /// Uses `ca.pem`, `client.pem` and `client.key` in `directory`.
+    pub fn with_tls_directory(self, directory: &Path) -> Result<Self, ConfigError> {
+        Ok(Self {
+            tls: Some(tls::load_client_config(directory, Identity::Client)?),
+            ..self
+        })
+    }
+
+    /// Connects to the node at `address` and completes the handshake. Use [`codec`] on the result.
+    pub async fn connect_stream(&self, address: &str) -> Result<Box<dyn Stream>, ClientError> {
+        let result = tokio::time::timeout(self.connect_timeout, self.open_stream(address)).await;
+        result
+            .unwrap_or_else(|_| {
+                Err(io::Error::other(format!(
+                    "no answer within {:?}",
+                    self.connect_timeout
+                )))
+            })
+            .map_err(|error| ClientError::Connect {
+                address: address.to_owned(),
+                error,
+            })
+    }
+
+    async fn open_stream(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        let socket = tokio::net::TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        let mut stream: Box<dyn Stream> = match &self.tls {
+            Some(config) => Box::new(
+                tokio_rustls::TlsConnector::from(config.clone())
+                    .connect(tls::get_server_name(), socket)
+                    .await?,
+            ),
+            None => Box::new(socket),
+        };
+        let mut buffer = Vec::new();
+        codec::encode_hello(&mut buffer, self.cluster_id);
+        stream.write_all(&buffer).await?;
+        stream.flush().await?;
+        buffer.clear();
+        loop {
+            if stream.read_buf(&mut buffer).await? == 0 {
+                return Err(io::Error::other(
+                    "the node closed the connection during the handshake",
+                ));
+            }
+            if self.tls.is_none() && buffer.starts_with(&tls::ALERT_PREFIX) {
+                return Err(io::Error::other(
+                    "the node requires mutual TLS, but the client has no certificate",
+                ));
+            }
+            match decode_packet(&mut &buffer[..], 0).map_err(io::Error::other)? {
+                Some((Packet::Welcome, _)) => return Ok(stream),
+                Some((Packet::Rejection(reason), _)) => {
+                    return Err(io::Error::other(WireError::Rejected(reason)));
+                }
+                Some(_) => return Err(io::Error::other(WireError::Unexpected)),
+                None => {}
+            }
+        }
+    }
+
+    /// Connects to the node at `address`, blocking until TCP is established, and queues the
+    /// handshake. The result is non-blocking, for a `mio` event loop that uses [`codec`].
+    pub fn connect_channel(&self, address: &str) -> Result<Channel, ClientError> {
+        let open_channel = || {
+            let mut result = Err(io::Error::other("the host has no address"));
+            for resolved in address.to_socket_addrs()? {
+                result = result.or_else(|_| {
+                    std::net::TcpStream::connect_timeout(&resolved, self.connect_timeout)
+                });
+            }
+            let socket = result?;
+            socket.set_nonblocking(true)?;
+            let session = self
+                .tls
+                .as_ref()
+                .map(tls::create_client_session)
+                .transpose()?;
+            let mut channel = Channel::new(mio::net::TcpStream::from_std(socket), session)?;
+            codec::encode_hello(channel.get_output(), self.cluster_id);
+            Ok(channel)
+        };
+        open_channel().map_err(|error| ClientError::Connect {
+            address: address.to_owned(),
+            error,
+        })
+    }
+}

@@ -1,0 +1,128 @@
+//! The task that moves a client's requests and responses over its stream.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use pavane_core::{Refusal, RefusalKind};
+use slab::Slab;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{Notify, oneshot};
+
+use super::{ClientError, Stream, codec};
+use crate::wire::{MAX_FIELD_BYTES, MAX_REQUEST_BYTES};
+
+/// Requests are refused while this many bytes wait for a node that does not read.
+const MAX_QUEUED_BYTES: usize = 256 << 20;
+const READ_BYTES: usize = 16 << 10;
+
+type ResponseResult = Result<Vec<u8>, ClientError>;
+pub(super) type ResponseReceiver = oneshot::Receiver<ResponseResult>;
+
+#[derive(Default)]
+pub(super) struct Shared {
+    state: Mutex<State>,
+    output_ready: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    output: Vec<u8>,
+    /// Indexed by request id. The node answers each request once, so ids can be reused.
+    pending: Slab<oneshot::Sender<ResponseResult>>,
+    close_reason: Option<String>,
+}
+
+impl Shared {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state
+            .lock()
+            .expect("every request has a Borsh encoding")
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.lock_state().close_reason.is_some()
+    }
+
+    /// Queues the packet that `encode` appends for the given id.
+    pub fn queue_request(&self, encode: impl FnOnce(&mut Vec<u8>, u64)) -> ResponseReceiver {
+        let (sender, receiver) = oneshot::channel();
+        let state = &mut *self.lock_state();
+        let start = state.output.len();
+        encode(&mut state.output, state.pending.vacant_key() as u64);
+        let length = state.output.len() - start;
+        let refusal = if let Some(reason) = &state.close_reason {
+            Refusal::new(
+                RefusalKind::Unavailable,
+                format!("the connection is closed: {reason}"),
+            )
+        } else if length > MAX_REQUEST_BYTES + MAX_FIELD_BYTES {
+            Refusal::new(
+                RefusalKind::Invalid,
+                format!("request length {length} exceeds the limit of {MAX_REQUEST_BYTES} bytes"),
+            )
+        } else if start > MAX_QUEUED_BYTES {
+            Refusal::new(
+                RefusalKind::Overloaded,
+                format!("{start} bytes of requests wait to be sent"),
+            )
+        } else {
+            state.pending.insert(sender);
+            if start == 0 {
+                self.output_ready.notify_one();
+            }
+            return receiver;
+        };
+        state.output.truncate(start);
+        _ = sender.send(Err(ClientError::Refused(refusal)));
+        receiver
+    }
+
+    pub async fn drive_stream(self: Arc<Self>, stream: Box<dyn Stream>) {
+        let (reader, writer) = tokio::io::split(stream);
+        let Err(error) = tokio::select! {
+            biased;
+            result = self.read_responses(reader) => result,
+            result = self.write_requests(writer) => result,
+        };
+        let mut state = self.lock_state();
+        for sender in state.pending.drain() {
+            _ = sender.send(Err(ClientError::Disconnected(error.to_string())));
+        }
+        state.close_reason = Some(error.to_string());
+    }
+
+    async fn write_requests(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
+        let mut buffer = Vec::new();
+        loop {
+            self.output_ready.notified().await;
+            // Lets the other runnable tasks add their requests to this write.
+            tokio::task::yield_now().await;
+            std::mem::swap(&mut buffer, &mut self.lock_state().output);
+            writer.write_all(&buffer).await?;
+            writer.flush().await?;
+            buffer.clear();
+        }
+    }
+
+    async fn read_responses(&self, mut reader: impl AsyncRead + Unpin) -> io::Result<Infallible> {
+        let mut buffer = Vec::new();
+        loop {
+            buffer.reserve(READ_BYTES);
+            if reader.read_buf(&mut buffer).await? == 0 {
+                return Err(io::Error::other("the node closed the connection"));
+            }
+            let mut input = &buffer[..];
+            let mut state = self.lock_state();
+            while let Some(codec::Response { id, result }) =
+                codec::decode_response(&mut input).map_err(io::Error::other)?
+            {
+                let sender = state.pending.try_remove(id as usize);
+                let sender = sender
+                    .ok_or_else(|| io::Error::other(format!("response id {id} has no request")))?;
+                _ = sender.send(result.map(<[u8]>::to_vec).map_err(ClientError::Refused));
+            }
+            buffer.drain(..buffer.len() - input.len());
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! The typed, pipelining client.
+//!
+//! ```no_run
+//! # use pavane_runtime::{client::{Client, ClientConfig}, config::ClusterDirectory};
+//! # async fn run<C: pavane_core::Call>(request: C) -> Result<(), Box<dyn std::error::Error>> {
+//! let directory = ClusterDirectory::new("data");
+//! let manifest = directory.load_manifest()?;
+//! let config = ClientConfig::for_cluster(&directory, &manifest)?;
+//! let gateway = manifest.list_nodes("gateway").next().expect("the topology has a gateway");
+//! let client = Client::connect(&config, &gateway.address).await?;
+//! let (first, second) = (client.call(&request), client.call(&request));
+//! println!("{:?} {:?}", first.await?, second.await?);
+//! # Ok(()) }
+//! ```
+
+pub mod codec;
+mod connect;
+mod driver;
+
+use std::io;
+use std::sync::Arc;
+
+use pavane_core::{Call, Refusal};
+use serde::de::DeserializeOwned;
+
+use crate::admin::AdminRequest;
+pub use crate::admin::{NodeStatus, Partition, StuckInstance};
+pub use crate::channel::{Channel, ReadState};
+pub use crate::wire::{MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, WireError};
+use crate::wire::{Packet, encode_packet};
+pub use connect::{ClientConfig, Stream};
+use driver::Shared;
+
+/// The reason for which a request has no result.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// No connection was made, so no request was sent.
+    #[error("cannot connect to {address}: {error}")]
+    Connect {
+        /// The node's address.
+        address: String,
+        /// The cause.
+        error: io::Error,
+    },
+    /// The node, or this client, refused the request. The kind tells whether it had an effect.
+    #[error("refused: {0}")]
+    Refused(Refusal),
+    /// The connection ended before the response. The request may or may not take effect.
+    #[error("connection lost, so the outcome is unknown: {0}")]
+    Disconnected(String),
+    /// The response does not decode as the result type.
+    #[error("malformed response: {0}")]
+    MalformedResponse(io::Error),
+}
+
+/// One connection to one node. Clones share it, and it closes when the last clone and the last
+/// call are dropped. It never reconnects or retries, since only the caller knows whether a request
+/// may be repeated.
+#[derive(Clone)]
+pub struct Client {
+    connection: Arc<Connection>,
+}
+
+struct Connection {
+    shared: Arc<Shared>,
+    driver: tokio::task::AbortHandle,
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.driver.abort();
+    }
+}
+
+impl Client {
+    /// Connects to the node at `address`, which is `host:port`.
+    pub async fn connect(config: &ClientConfig, address: &str) -> Result<Self, ClientError> {
+        let stream = config.connect_stream(address).await?;
+        let shared = Arc::new(Shared::default());
+        let driver = tokio::spawn(shared.clone().drive_stream(stream)).abort_handle();
+        Ok(Self {
+            connection: Arc::new(Connection { shared, driver }),
+        })
+    }
+
+    /// Queues `request` at once, and returns a future for its result. Any number of calls may be
+    /// in progress, and those queued together leave in one write.
+    ///
+    /// The future has no timeout, so it waits for a paused node; use `tokio::time::timeout`.
+    pub fn call<C: Call>(
+        &self,
+        request: &C,
+    ) -> impl Future<Output = Result<C::Response, ClientError>> + Send + use<C> {
+        let response = self.send_packet(|output, id| codec::encode_request(output, id, request));
+        async { pavane_core::decode(&response.await?).map_err(ClientError::MalformedResponse) }
+    }
+
+    /// Returns whether the connection has ended. Later calls are refused as unavailable.
+    pub fn is_closed(&self) -> bool {
+        self.connection.shared.is_closed()
+    }
+
+    /// Returns the state of the node.
+    pub async fn get_status(&self) -> Result<NodeStatus, ClientError> {
+        self.call_admin(&AdminRequest::GetStatus).await
+    }
+
+    /// Replaces the set of peers that the node is cut off from. For fault tests.
+    pub async fn set_partition(&self, partition: Partition) -> Result<(), ClientError> {
+        self.call_admin(&AdminRequest::SetPartition(partition))
+            .await
+    }
+
+    async fn call_admin<R: DeserializeOwned>(
+        &self,
+        request: &AdminRequest,
+    ) -> Result<R, ClientError> {
+        let json = serde_json::to_vec(request).expect("an admin request has only string keys");
+        let response = self
+            .send_packet(|output, id| encode_packet(output, &Packet::Admin { id }, &json))
+            .await?;
+        serde_json::from_slice(&response)
+            .map_err(|error| ClientError::MalformedResponse(error.into()))
+    }
+
+    fn send_packet<F: FnOnce(&mut Vec<u8>, u64)>(&self, encode: F) -> ResponseFuture {
+        ResponseFuture {
+            receiver: self.connection.shared.queue_request(encode),
+            _connection: self.connection.clone(),
+        }
+    }
+}
+
+/// Keeps the connection open until the response arrives.
+struct ResponseFuture {
+    receiver: driver::ResponseReceiver,
+    _connection: Arc<Connection>,
+}
+
+impl Future for ResponseFuture {
+    type Output = Result<Vec<u8>, ClientError>;
+
+    fn poll(
+        mut self: std::pin::Pin<&mut Self>,
+        context: &mut std::task::Context<'_>,
+    ) -> std::task::Poll<Self::Output> {
+        let result = std::pin::Pin::new(&mut self.receiver).poll(context);
+        result.map(|result| {
+            result.unwrap_or_else(|_| {
+                Err(ClientError::Disconnected(
+                    "the tokio runtime stopped".to_owned(),
+                ))
+            })
+        })
+    }
+}
+
+/// Connects to the node at `address` and returns its state, within `config.connect_timeout`.
+pub async fn query_status(config: &ClientConfig, address: &str) -> Result<NodeStatus, ClientError> {
+    let query = async { Client::connect(config, address).await?.get_status().await };
+    tokio::time::timeout(config.connect_timeout, query)
+        .await
+        .unwrap_or_else(|_| {
+            let error = io::Error::other(format!("no answer within {:?}", config.connect_timeout));
+            Err(ClientError::Connect {
+                address: address.to_owned(),
+                error,
+            })
+        })
+}

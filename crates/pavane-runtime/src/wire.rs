@@ -1,0 +1,163 @@
+//! The binary protocol of peers and typed clients.
+//!
+//! The side that connects sends [`PREAMBLE`] and a [`Packet::Hello`]. After that both directions
+//! carry packets: a little-endian `u32` length, a tag, Borsh-encoded fields and a payload. A batch
+//! is the packets of one write.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pavane_core::{Call, Header, Refusal, encode_into};
+
+use crate::config::ClusterId;
+
+/// The version of this protocol. Both sides must have the same one.
+pub const WIRE_VERSION: u8 = 1;
+/// The first bytes of a connection. No HTTP request or TLS record starts with the first of them.
+pub(crate) const PREAMBLE: [u8; 5] = [0xF0, b'P', b'V', b'N', WIRE_VERSION];
+/// The longest encoded request, and the longest HTTP body: 16 MiB.
+pub const MAX_REQUEST_BYTES: usize = 16 << 20;
+/// The longest payload of a message between nodes, or of a response: 256 MiB.
+pub const MAX_PAYLOAD_BYTES: usize = 256 << 20;
+/// Exceeds the fields of any packet, so that a limit on payloads gives one on packets.
+pub(crate) const MAX_FIELD_BYTES: usize = 4096;
+const LENGTH_BYTES: usize = 4;
+
+/// Identifies an `on request` procedure and the version of its types.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ProcedureId {
+    pub name_hash: u32,
+    pub fingerprint: u64,
+}
+
+impl ProcedureId {
+    pub const fn new(name: &str, fingerprint: u64) -> Self {
+        Self {
+            name_hash: xxhash_rust::const_xxh3::xxh3_64(name.as_bytes()) as u32,
+            fingerprint,
+        }
+    }
+
+    pub fn of<C: Call>() -> Self {
+        const { Self::new(C::NAME, C::FINGERPRINT) }
+    }
+}
+
+/// The indices of the two nodes of a peer connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PeerPair {
+    pub source: u32,
+    pub destination: u32,
+}
+
+/// The fields of a packet.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Packet {
+    /// Opens a connection. A client has no `peers`, and may omit `cluster_id`.
+    Hello {
+        cluster_id: Option<u128>,
+        peers: Option<PeerPair>,
+    },
+    /// Accepts a client's `Hello`.
+    Welcome,
+    /// Gives the reason for which the node closes the connection.
+    Rejection(String),
+    /// A client request. The payload is its parameters.
+    Request { id: u64, procedure: ProcedureId },
+    /// An `AdminRequest`. The payload, and that of the response, is JSON.
+    Admin { id: u64 },
+    /// The payload is the result of the request.
+    Response { id: u64 },
+    /// The request has no result.
+    Refusal { id: u64, refusal: Refusal },
+    /// A message between frames.
+    Message(Header),
+    /// Asks whether the receiver runs its group's replicated role.
+    Probe,
+    /// The sender runs its group's replicated role in `term`.
+    Leader { term: u64 },
+    /// The sender dropped a message for its group's replicated role.
+    NotLeader,
+}
+
+/// Bytes that violate the protocol. The connection cannot be used afterwards.
+#[derive(Debug, thiserror::Error)]
+pub enum WireError {
+    /// A length prefix exceeds the limit.
+    #[error("packet length {length} exceeds the limit of {limit} bytes")]
+    TooLong {
+        /// The length that the prefix announced.
+        length: usize,
+        /// The longest payload that the receiver accepts.
+        limit: usize,
+    },
+    /// The fields of a packet do not decode.
+    #[error("malformed packet: {0}")]
+    Malformed(io::Error),
+    /// A packet is not valid in this direction or at this time.
+    #[error("unexpected packet type")]
+    Unexpected,
+    /// The node closed the connection for the given reason.
+    #[error("the node rejected the connection: {0}")]
+    Rejected(String),
+}
+
+/// Appends `packet`, whose payload `write_payload` appends, to `output`.
+pub(crate) fn encode_packet_with(
+    output: &mut Vec<u8>,
+    packet: &Packet,
+    write_payload: impl FnOnce(&mut Vec<u8>),
+) {
+    output.extend_from_slice(&[0; LENGTH_BYTES]);
+    let start = output.len();
+    encode_into(packet, output);
+    write_payload(output);
+    // A saturated length is past every limit, so the receiver refuses it.
+    let length = u32::try_from(output.len() - start).unwrap_or(u32::MAX);
+    output[start - LENGTH_BYTES..start].copy_from_slice(&length.to_le_bytes());
+}
+
+/// Appends `packet` and its `payload` to `output`.
+pub(crate) fn encode_packet(output: &mut Vec<u8>, packet: &Packet, payload: &[u8]) {
+    encode_packet_with(output, packet, |output| output.extend_from_slice(payload));
+}
+
+/// Appends the first bytes of a connection to `output`.
+pub(crate) fn encode_handshake(
+    output: &mut Vec<u8>,
+    cluster_id: Option<ClusterId>,
+    peers: Option<PeerPair>,
+) {
+    output.extend_from_slice(&PREAMBLE);
+    encode_packet(
+        output,
+        &Packet::Hello {
+            cluster_id: cluster_id.map(|id| id.0),
+            peers,
+        },
+        &[],
+    );
+}
+
+/// Splits the first packet and its payload off `input`, or returns `None` if it is incomplete.
+pub(crate) fn decode_packet<'a>(
+    input: &mut &'a [u8],
+    max_payload_bytes: usize,
+) -> Result<Option<(Packet, &'a [u8])>, WireError> {
+    let Some((&prefix, rest)) = input.split_first_chunk::<LENGTH_BYTES>() else {
+        return Ok(None);
+    };
+    let length = u32::from_le_bytes(prefix) as usize;
+    if length > max_payload_bytes + MAX_FIELD_BYTES {
+        return Err(WireError::TooLong {
+            length,
+            limit: max_payload_bytes,
+        });
+    }
+    let Some((mut body, rest)) = rest.split_at_checked(length) else {
+        return Ok(None);
+    };
+    let packet = Packet::deserialize(&mut body).map_err(WireError::Malformed)?;
+    *input = rest;
+    Ok(Some((packet, body)))
+}

@@ -100,3 +100,27 @@ pub fn rename_members(bytes: &mut [u8], mut rename: impl FnMut(Member) -> Member
         bytes[start - ENCODED_LENGTH..start].copy_from_slice(&rename(member).to_bytes());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MemberMap, decode, encode};
+
+    #[test]
+    fn renaming_reaches_nested_payloads_and_decoding_sorts_again() {
+        let [first, second] = [0, 1].map(Member::from_node);
+        let create_state = |left, right| {
+            let map = MemberMap::from_iter([(left, b'a'), (right, b'b')]);
+            (map, encode(&(right, Member::from_group(0))))
+        };
+        let mut bytes = encode(&create_state(first, second));
+        assert_eq!(find_members(&bytes).count(), 4);
+        rename_members(&mut bytes, |member| {
+            member
+                .get_node_index()
+                .map_or(member, |index| Member::from_node(1 - index))
+        });
+        let renamed: (MemberMap<u8>, Vec<u8>) = decode(&bytes).unwrap();
+        assert_eq!(encode(&renamed), encode(&create_state(second, first)));
+    }
+}

@@ -3,6 +3,9 @@
 //! A record is a version byte followed by sections. It becomes part of the node's write-ahead log,
 //! or an entry of the group's log if the role is replicated. Its *position* is its offset or index.
 
+#[cfg(test)]
+mod tests;
+
 use crate::codec::{create_error, read_slice, write_slice};
 use crate::settings::Settings;
 use crate::{Durable, encode_into};

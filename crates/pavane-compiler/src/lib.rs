@@ -1,1 +1,4 @@
 //! The compiler from Pavane choreographies to role programs.
+pub mod ast;
+pub mod diagnostic;
+pub mod parse;

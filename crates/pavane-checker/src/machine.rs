@@ -1,0 +1,302 @@
+//! The interface between a system under test and the engines: bytes in, bytes out.
+//!
+//! A system is a set of nodes, a multiset of messages in flight, shared budgets and one observer
+//! that folds events. Clients are not nodes: a request is a message, and the observer releases the
+//! next request of a client when it sees the previous response. Every method is a pure function.
+
+use crate::violation::Violation;
+
+/// The number of budgets that can have a limit above zero. They come first in [`Layout::budgets`].
+pub const COUNTED_BUDGET_LIMIT: usize = 16;
+
+/// A set of indices into [`Layout::budgets`]. A step spends one unit of each.
+pub type BudgetMask = u64;
+
+/// A set of indices into [`Layout::goals`].
+pub type GoalMask = u64;
+
+/// What is constant during an exploration.
+#[derive(Clone, Debug, Default)]
+pub struct Layout {
+    /// The nodes, by index.
+    pub nodes: Vec<NodeLayout>,
+    /// At most 64 shared budgets.
+    pub budgets: Vec<Budget>,
+    /// The names of at most 64 `sometimes` properties.
+    pub goals: Vec<String>,
+    /// The properties over views, in the order of [`StateInfo::views`].
+    pub view_properties: Vec<ViewProperty>,
+    /// Whether deadlocks, leaked frames and livelocks are violations.
+    pub checks_quiescence: bool,
+    /// Whether requests must be answered even if a budget cut a procedure off.
+    pub requires_progress: bool,
+}
+
+/// One node of a [`Layout`].
+#[derive(Clone, Debug, Default)]
+pub struct NodeLayout {
+    /// The name in traces.
+    pub name: String,
+    /// The index of the node's group, unique across kinds.
+    pub group: usize,
+    /// Nodes of one class are interchangeable. `None` excludes the node from symmetry.
+    pub symmetry_class: Option<usize>,
+}
+
+/// A limit on the number of steps of one kind in an execution.
+#[derive(Clone, Debug)]
+pub struct Budget {
+    /// The name in reports.
+    pub name: String,
+    /// The largest number of steps.
+    pub limit: u16,
+}
+
+/// A predicate over the views of several nodes.
+#[derive(Clone, Debug)]
+pub struct ViewProperty {
+    /// The name in reports.
+    pub name: String,
+    /// The views that the predicate receives and what its result means.
+    pub kind: ViewPropertyKind,
+}
+
+/// How a [`ViewProperty`] is evaluated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ViewPropertyKind {
+    /// An invariant over each ordered pair of distinct nodes.
+    Pair,
+    /// An invariant over each ordered pair of distinct nodes of one group.
+    GroupPair,
+    /// An invariant over all views.
+    Global,
+    /// A `sometimes` property over all views, with its index in [`Layout::goals`].
+    Goal(usize),
+    /// A predicate over all views that the fault-free continuation must reach.
+    Progress,
+}
+
+/// The encoded state in which an exploration begins.
+#[derive(Clone, Debug, Default)]
+pub struct InitialState {
+    /// The state of each node.
+    pub nodes: Vec<Vec<u8>>,
+    /// The messages in flight.
+    pub messages: Vec<Vec<u8>>,
+    /// The state of the observer.
+    pub observer: Vec<u8>,
+}
+
+/// The cause of a step that needs no message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ActionKind {
+    /// Happens eventually: a woken frame, a `yield`, an unbudgeted condition procedure.
+    Internal,
+    /// The start of a timer procedure or of a budgeted condition procedure.
+    Start {
+        /// Whether the fault-free continuation starts it.
+        is_fair: bool,
+    },
+    /// A timeout of a frame.
+    Timeout,
+    /// A volatile frame gives up a receive.
+    Abandon,
+    /// A crash and restart with an intact or empty disk.
+    Restart,
+    /// Leaves the state unchanged and outputs one [`MessageKind::Restore`] with the current disk.
+    Backup,
+}
+
+/// A step that a node can take without a message, if the budgets allow it.
+#[derive(Clone, Debug)]
+pub struct ActionInfo {
+    /// The cause.
+    pub kind: ActionKind,
+    /// The budgets that it spends.
+    pub budgets: BudgetMask,
+    /// The gather whose replies the step can read; see [`Outcome::is_partial`].
+    pub gather: Option<u64>,
+}
+
+/// What the engines need to know about one state of one node.
+#[derive(Clone, Debug, Default)]
+pub struct StateInfo {
+    /// The actions, in an order that depends only on the state.
+    pub actions: Vec<ActionInfo>,
+    /// The node's view for each of [`Layout::view_properties`].
+    pub views: Vec<Option<Vec<u8>>>,
+    /// The `sometimes` properties that this state satisfies.
+    pub goals: GoalMask,
+    /// The property that this state violates by itself.
+    pub violation: Option<Violation>,
+    /// The number of requests that the node accepted and has not answered.
+    pub pending_request_count: usize,
+    /// Descriptions of the frames that must not remain at quiescence.
+    pub frames: Vec<String>,
+}
+
+/// The purpose of a message.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum MessageKind {
+    /// Protocol traffic between two nodes. Only this kind counts as in flight.
+    #[default]
+    Network,
+    /// A message of a node to itself, an acknowledgement or a retransmission.
+    Uncounted,
+    /// A client request.
+    Request,
+    /// An earlier disk of the destination. Its delivery is a restart, and need never happen.
+    Restore,
+}
+
+/// What the engines need to know about one message.
+#[derive(Clone, Debug, Default)]
+pub struct MessageInfo {
+    /// The purpose.
+    pub kind: MessageKind,
+    /// The nodes of which exactly one can receive it.
+    pub destinations: Vec<usize>,
+    /// The gather at the destination that it replies to; see [`Outcome::is_partial`].
+    pub gather: Option<u64>,
+    /// The budgets that its loss spends, or `None` if it cannot be lost.
+    pub loss_budgets: Option<BudgetMask>,
+    /// The budgets that its duplication spends, or `None` if it cannot be duplicated.
+    pub duplicate_budgets: Option<BudgetMask>,
+}
+
+/// Whether a node can receive a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Readiness {
+    /// It can now.
+    Ready,
+    /// It cannot now, but possibly in a later state.
+    Later,
+    /// It cannot in any state that is reachable from this one.
+    Never,
+}
+
+/// The cause of a step at one node.
+#[derive(Clone, Copy, Debug)]
+pub enum NodeInput<'a> {
+    /// An index into [`StateInfo::actions`].
+    Action(usize),
+    /// A message that is [`Readiness::Ready`].
+    Message(&'a [u8]),
+}
+
+/// One possible result of a step.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    /// The next state of the node.
+    pub state: Vec<u8>,
+    /// The messages that the step sent.
+    pub messages: Vec<Vec<u8>>,
+    /// The events that the observer reads, in order.
+    pub events: Vec<Vec<u8>>,
+    /// The `sometimes` properties that the step satisfies.
+    pub goals: GoalMask,
+    /// The failure of the step. The other fields are then meaningless.
+    pub violation: Option<Violation>,
+    /// The step only stored a reply in the gather [`MessageInfo::gather`]. It commutes with every
+    /// step of the node that belongs to another gather or to none, and with other partial steps.
+    pub is_partial: bool,
+    /// The coverage sites that the step reached.
+    pub sites: Vec<u64>,
+}
+
+/// The result of showing one event to the observer.
+#[derive(Clone, Debug, Default)]
+pub struct ObserverOutcome {
+    /// The next state of the observer.
+    pub observer: Vec<u8>,
+    /// The requests that it releases.
+    pub messages: Vec<Vec<u8>>,
+    /// The property that the event violates.
+    pub violation: Option<Violation>,
+}
+
+/// An encoded value that can contain node ids.
+#[derive(Clone, Copy, Debug)]
+pub enum Item<'a> {
+    /// The state of the node with this index.
+    State(usize, &'a [u8]),
+    /// A message.
+    Message(&'a [u8]),
+    /// An event.
+    Event(&'a [u8]),
+    /// The state of the observer.
+    Observer(&'a [u8]),
+}
+
+impl<'a> Item<'a> {
+    /// Returns the encoding.
+    pub fn get_bytes(self) -> &'a [u8] {
+        let (Self::State(_, bytes)
+        | Self::Message(bytes)
+        | Self::Event(bytes)
+        | Self::Observer(bytes)) = self;
+        bytes
+    }
+}
+
+/// A statement, branch or crash point of the program.
+#[derive(Clone, Debug)]
+pub struct Site {
+    /// The value in [`Outcome::sites`].
+    pub id: u64,
+    /// The kind of site, such as `statement`.
+    pub kind: &'static str,
+    /// The file and line.
+    pub location: String,
+    /// The procedure and name that it belongs to.
+    pub description: String,
+}
+
+/// A system under test. Equal states must have equal encodings.
+pub trait Machine: Send + Sync {
+    /// Returns the constants.
+    fn get_layout(&self) -> &Layout;
+
+    /// Returns the state after the setup.
+    fn create_initial_state(&self) -> Result<InitialState, Violation>;
+
+    /// Describes `state` of `node`.
+    fn inspect_state(&self, node: usize, state: &[u8]) -> StateInfo;
+
+    /// Describes `message`.
+    fn inspect_message(&self, message: &[u8]) -> MessageInfo;
+
+    /// Returns whether `node`, a destination of `message`, can receive it in `state`.
+    fn classify_message(&self, node: usize, state: &[u8], message: &[u8]) -> Readiness;
+
+    /// Runs one step and returns one outcome for each sequence of choices, at least one.
+    fn run_input(&self, node: usize, state: &[u8], input: NodeInput<'_>) -> Vec<Outcome>;
+
+    /// Shows `event` to the observer.
+    fn observe_event(&self, observer: &[u8], event: &[u8]) -> ObserverOutcome;
+
+    /// Evaluates the element `property` of [`Layout::view_properties`].
+    fn evaluate_views(&self, property: usize, views: &[&[u8]]) -> bool;
+
+    /// Lists at least the nodes whose ids occur in `item`, in any order, repeats allowed.
+    fn list_mentions(&self, item: Item<'_>) -> Vec<usize>;
+
+    /// Replaces each node id `i` by `permutation[i]`, which must be in the same symmetry class.
+    /// The state of node `i` becomes a state of node `permutation[i]`.
+    fn rename_item(&self, item: Item<'_>, permutation: &[usize]) -> Vec<u8>;
+
+    /// Prints `item`. A state has one `name: value` line for each field and frame.
+    fn describe_item(&self, item: Item<'_>) -> String {
+        format!("value: {:?}", item.get_bytes())
+    }
+
+    /// Prints the element `action` of [`StateInfo::actions`].
+    fn describe_action(&self, _node: usize, _state: &[u8], action: usize) -> String {
+        format!("action {action}")
+    }
+
+    /// Lists all coverage sites.
+    fn list_sites(&self) -> Vec<Site> {
+        Vec::new()
+    }
+}

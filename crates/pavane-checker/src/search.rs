@@ -1,0 +1,257 @@
+//! What every engine takes and returns.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use serde::{Deserialize, Serialize};
+
+use crate::machine::BudgetMask;
+use crate::semantics::Step;
+use crate::violation::Violation;
+
+/// A search algorithm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Engine {
+    /// Parallel breadth-first search with state hashing, symmetry and deferred silent steps.
+    Stateful,
+    /// Source-set DPOR with sleep sets, state hashing and symmetry, on one thread.
+    Dpor,
+    /// Decoupled search, for quorum protocols with many nodes.
+    Decoupled,
+    /// The unreduced reference explorer.
+    Oracle,
+    /// Seeded random schedules. The result is never complete.
+    Random,
+}
+
+/// The switches of the reductions. An engine ignores those that it does not have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reductions {
+    /// Skips states whose fingerprint was seen. Only the DPOR engine can run without it.
+    pub hashing: bool,
+    /// Identifies states that differ by a permutation of interchangeable nodes.
+    pub symmetry: bool,
+    /// Removes messages that no destination can ever receive.
+    pub dead_messages: bool,
+    /// Takes a silent step only together with the next visible step of its node.
+    pub deferral: bool,
+    /// Skips orderings of independent steps that a sibling covers.
+    pub sleep_sets: bool,
+    /// Explores another node first only where a race requires it.
+    pub source_sets: bool,
+}
+
+impl Reductions {
+    /// Every reduction on.
+    pub const ALL: Self = Self::create_uniform(true);
+    /// Every reduction off.
+    pub const NONE: Self = Self::create_uniform(false);
+
+    const fn create_uniform(is_on: bool) -> Self {
+        Self {
+            hashing: is_on,
+            symmetry: is_on,
+            dead_messages: is_on,
+            deferral: is_on,
+            sleep_sets: is_on,
+            source_sets: is_on,
+        }
+    }
+}
+
+/// The live state of a search, shared with the thread that supervises it.
+#[derive(Debug, Default)]
+pub struct Progress {
+    /// The number of states so far.
+    pub state_count: AtomicU64,
+    /// The number of transitions so far.
+    pub transition_count: AtomicU64,
+    /// The number of states that wait for their expansion.
+    pub frontier_count: AtomicU64,
+    /// The current depth.
+    pub depth: AtomicU64,
+    is_stopped: AtomicBool,
+    stop_reason: OnceLock<String>,
+}
+
+impl Progress {
+    /// Asks the engine to return an incomplete result, because of a time or memory limit.
+    pub fn request_stop(&self, reason: impl Into<String>) {
+        self.stop_reason.get_or_init(|| reason.into());
+        self.is_stopped.store(true, Ordering::Release);
+    }
+
+    /// Returns why the engine must stop. Engines poll this often.
+    #[inline]
+    pub fn get_stop_reason(&self) -> Option<&String> {
+        let is_stopped = self.is_stopped.load(Ordering::Acquire);
+        is_stopped.then(|| self.stop_reason.get()).flatten()
+    }
+}
+
+/// The settings of one search.
+#[derive(Clone, Debug)]
+pub struct SearchOptions {
+    /// The number of worker threads.
+    pub thread_count: usize,
+    /// The reductions.
+    pub reductions: Reductions,
+    /// The largest size of the fingerprint cache. A full cache costs time, never coverage.
+    pub cache_bytes: usize,
+    /// The length of the longest execution. Reaching it makes the result incomplete.
+    pub depth_limit: usize,
+    /// The seed of the random engine.
+    pub seed: u64,
+    /// The number of schedules of the random engine.
+    pub schedule_count: u64,
+    /// Checks in every state that the fault-free continuation answers the requests.
+    pub checks_livelock: bool,
+    /// Continues after a violation and fills [`Exploration::outcomes`], for differential tests.
+    pub collects_outcomes: bool,
+    /// The file that the search resumes from, if it exists, and saves to.
+    pub checkpoint: Option<CheckpointOptions>,
+    /// The counters and the stop flag.
+    pub progress: Arc<Progress>,
+}
+
+/// Where and how often a search saves its state.
+#[derive(Clone, Debug)]
+pub struct CheckpointOptions {
+    /// The file.
+    pub path: PathBuf,
+    /// The least time between two saves.
+    pub interval: std::time::Duration,
+    /// Identifies the code and the scenario. A file with another key is ignored.
+    pub key: u128,
+}
+
+impl Default for SearchOptions {
+    fn default() -> Self {
+        Self {
+            thread_count: 1,
+            reductions: Reductions::ALL,
+            cache_bytes: 4 << 30,
+            depth_limit: 10_000,
+            seed: 0,
+            schedule_count: 1_000,
+            checks_livelock: false,
+            collects_outcomes: false,
+            checkpoint: None,
+            progress: Arc::default(),
+        }
+    }
+}
+
+/// A violation with the steps that lead to it from the initial state.
+#[derive(Clone, Debug)]
+pub struct Counterexample {
+    /// The failed property.
+    pub violation: Violation,
+    /// The schedule. The last step fails, or the last state fails a quiescence check.
+    pub steps: Vec<Step>,
+}
+
+/// What a search saw, for comparing engines.
+#[derive(Clone, Debug, Default)]
+pub struct Outcomes {
+    /// The quiescent states.
+    pub quiescent_states: Vec<crate::semantics::GlobalState>,
+    /// The violations, with repeats.
+    pub violations: Vec<Violation>,
+}
+
+/// The result of one search.
+#[derive(Clone, Debug, Default)]
+pub struct Exploration {
+    /// The first violation.
+    pub counterexample: Option<Counterexample>,
+    /// Why the search did not cover everything within the budgets.
+    pub incomplete_reason: Option<String>,
+    /// The number of expanded states.
+    pub state_count: u64,
+    /// The number of transitions between them.
+    pub transition_count: u64,
+    /// The number of maximal executions that the engine ran, if it enumerates them.
+    pub execution_count: Option<u64>,
+    /// The length of the longest explored path.
+    pub depth: u64,
+    /// The largest number of messages in flight.
+    pub peak_in_flight: usize,
+    /// A schedule that reaches `peak_in_flight`.
+    pub peak_steps: Vec<Step>,
+    /// For each budget, the number of states in which it disabled a step.
+    pub cutoff_counts: Vec<u64>,
+    /// Whether the engine checked deadlocks, leaked frames and progress.
+    pub has_checked_quiescence: bool,
+    /// The names of the reductions that were on.
+    pub reductions: Vec<&'static str>,
+    /// Remarks for the report.
+    pub notes: Vec<String>,
+    /// See [`SearchOptions::collects_outcomes`].
+    pub outcomes: Outcomes,
+}
+
+impl Exploration {
+    /// Creates the result of a search whose initial state fails.
+    pub fn from_initial_violation(violation: Violation) -> Self {
+        let mut exploration = Self::default();
+        exploration.record_violation(violation, Vec::new);
+        exploration
+    }
+
+    /// Keeps `violation`, with its schedule if it is the first.
+    pub fn record_violation(
+        &mut self,
+        violation: Violation,
+        list_steps: impl FnOnce() -> Vec<Step>,
+    ) {
+        if !self.outcomes.violations.contains(&violation) {
+            self.outcomes.violations.push(violation.clone());
+        }
+        self.counterexample.get_or_insert_with(|| Counterexample {
+            violation,
+            steps: list_steps(),
+        });
+    }
+
+    /// Counts one state in which the budgets of `cutoffs` disabled a step.
+    #[inline]
+    pub fn record_cutoffs(&mut self, mut cutoffs: BudgetMask) {
+        while cutoffs != 0 {
+            let index = cutoffs.trailing_zeros() as usize;
+            if self.cutoff_counts.len() <= index {
+                self.cutoff_counts.resize(index + 1, 0);
+            }
+            self.cutoff_counts[index] += 1;
+            cutoffs &= cutoffs - 1;
+        }
+    }
+
+    /// Adds the counters and outcomes of a worker's partial result.
+    pub fn merge_counts(&mut self, other: &Self) {
+        self.state_count += other.state_count;
+        self.transition_count += other.transition_count;
+        let budget_count = self.cutoff_counts.len().max(other.cutoff_counts.len());
+        self.cutoff_counts.resize(budget_count, 0);
+        for (total, count) in self.cutoff_counts.iter_mut().zip(&other.cutoff_counts) {
+            *total += count;
+        }
+        self.outcomes
+            .quiescent_states
+            .extend_from_slice(&other.outcomes.quiescent_states);
+        self.outcomes
+            .violations
+            .extend_from_slice(&other.outcomes.violations);
+    }
+}
+
+/// Explains a result that the depth limit made incomplete.
+pub(crate) fn describe_depth_limit(options: &SearchOptions) -> String {
+    format!(
+        "an execution is longer than the depth limit of {} steps",
+        options.depth_limit
+    )
+}

@@ -1,0 +1,5 @@
+//! Machines and harnesses that test the engines against the oracle.
+
+pub mod differential;
+pub mod random_machine;
+pub mod typed_machine;

@@ -1,0 +1,398 @@
+//! The memoised transition layer that all engines share.
+//!
+//! It interns states, messages and events as 32-bit ids and runs each (state, input) of a
+//! [`Machine`] once. Every method takes `&self` and may be called from many threads.
+
+mod guard;
+mod memo;
+mod records;
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+pub(crate) use self::guard::format_location;
+pub use self::guard::{Watchdog, catch_panic};
+use self::memo::Memo;
+pub use self::records::*;
+use crate::machine::{
+    GoalMask, Item, Layout, Machine, NodeInput, ObserverOutcome, Outcome, Readiness, StateInfo,
+    ViewPropertyKind,
+};
+use crate::violation::{Violation, ViolationKind};
+
+/// Hash seeds that separate the kinds of values. A state's seed is its node's index.
+const MESSAGE_SEED: u64 = u64::MAX;
+const VALUE_SEED: u64 = u64::MAX - 1;
+
+type ViewKey = (u32, SmallVec<[ViewId; 4]>);
+
+/// The interned states and transitions of one machine.
+pub struct Transitions {
+    machine: Arc<dyn Machine>,
+    layout: Layout,
+    watchdog: Arc<Watchdog>,
+    repeat_count: usize,
+    states: Memo<u128, StateRecord>,
+    messages: Memo<u128, MessageRecord>,
+    values: Memo<u128, ValueRecord>,
+    deliveries: Memo<(StateId, MessageId), Delivery>,
+    observations: Memo<(ObserverId, EventId), ObserverTransition>,
+    view_results: Memo<ViewKey, Result<bool, Violation>>,
+    reached_goals: AtomicU64,
+}
+
+impl Transitions {
+    /// Creates an empty layer that runs each step twice to detect nondeterminism.
+    pub fn new(machine: Arc<dyn Machine>) -> Self {
+        Self::with_watchdog(machine, Arc::default(), 1)
+    }
+
+    /// Creates an empty layer that runs each step `repeat_count` more times and compares.
+    pub fn with_watchdog(
+        machine: Arc<dyn Machine>,
+        watchdog: Arc<Watchdog>,
+        repeat_count: usize,
+    ) -> Self {
+        Self {
+            layout: machine.get_layout().clone(),
+            machine,
+            watchdog,
+            repeat_count,
+            states: Memo::new(0),
+            messages: Memo::new(0),
+            values: Memo::new(0),
+            deliveries: Memo::new(18),
+            observations: Memo::new(12),
+            view_results: Memo::new(14),
+            reached_goals: AtomicU64::new(0),
+        }
+    }
+
+    /// Creates an empty layer over the same machine.
+    pub fn create_empty_copy(&self) -> Self {
+        Self::with_watchdog(
+            self.machine.clone(),
+            self.watchdog.clone(),
+            self.repeat_count,
+        )
+    }
+
+    /// Returns the machine.
+    pub fn get_machine(&self) -> &dyn Machine {
+        &*self.machine
+    }
+
+    /// Returns the machine's constants.
+    #[inline]
+    pub fn get_layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// Runs user code under the watchdog. `key` identifies the call across processes.
+    pub(crate) fn run_guarded<R>(
+        &self,
+        key: u128,
+        call: impl FnOnce(&dyn Machine) -> R,
+    ) -> Result<R, Violation> {
+        self.watchdog.run_call(key, || call(&*self.machine))
+    }
+
+    /// Interns a state of `node`.
+    pub fn intern_state(&self, node: usize, bytes: &[u8]) -> StateId {
+        let fingerprint = xxh3_128_with_seed(bytes, node as u64);
+        let create_record = || StateRecord {
+            node,
+            fingerprint,
+            bytes: bytes.into(),
+            details: OnceLock::new(),
+            shape: OnceLock::new(),
+        };
+        StateId(self.states.get_or_insert(&fingerprint, create_record).0)
+    }
+
+    /// Interns a message.
+    pub fn intern_message(&self, bytes: &[u8]) -> MessageId {
+        let fingerprint = xxh3_128_with_seed(bytes, MESSAGE_SEED);
+        let create_record = || MessageRecord {
+            fingerprint,
+            bytes: bytes.into(),
+            info: self.machine.inspect_message(bytes),
+            shape: OnceLock::new(),
+        };
+        MessageId(self.messages.get_or_insert(&fingerprint, create_record).0)
+    }
+
+    /// Interns an event, a view or a state of the observer, and returns the number of its id.
+    pub fn intern_value(&self, bytes: &[u8]) -> u32 {
+        let fingerprint = xxh3_128_with_seed(bytes, VALUE_SEED);
+        let create_record = || ValueRecord {
+            fingerprint,
+            bytes: bytes.into(),
+            shape: OnceLock::new(),
+        };
+        self.values.get_or_insert(&fingerprint, create_record).0
+    }
+
+    /// Returns an interned state.
+    #[inline]
+    pub fn get_state(&self, state: StateId) -> &StateRecord {
+        self.states.get(state.0)
+    }
+
+    /// Returns an interned message.
+    #[inline]
+    pub fn get_message(&self, message: MessageId) -> &MessageRecord {
+        self.messages.get(message.0)
+    }
+
+    /// Returns an interned event, view or state of the observer by the number of its id.
+    #[inline]
+    pub fn get_value(&self, id: u32) -> &ValueRecord {
+        self.values.get(id)
+    }
+
+    /// Returns the actions, views and properties of `state`.
+    #[inline]
+    pub fn get_details(&self, state: StateId) -> &StateDetails {
+        let record = self.get_state(state);
+        record.details.get_or_init(|| self.inspect_state(record))
+    }
+
+    fn inspect_state(&self, record: &StateRecord) -> StateDetails {
+        let inspect = |machine: &dyn Machine| machine.inspect_state(record.node, &record.bytes);
+        let result = self.run_guarded(record.fingerprint, inspect);
+        let info = result.unwrap_or_else(|violation| StateInfo {
+            views: vec![None; self.layout.view_properties.len()],
+            violation: Some(violation),
+            ..StateInfo::default()
+        });
+        let intern_view = |view: &Option<Vec<u8>>| Some(ViewId(self.intern_value(view.as_ref()?)));
+        StateDetails {
+            action_transitions: info.actions.iter().map(|_| OnceLock::new()).collect(),
+            actions: info.actions.into(),
+            views: info.views.iter().map(intern_view).collect(),
+            goals: info.goals,
+            violation: info.violation.map(Box::new),
+            pending_request_count: info.pending_request_count,
+            frames: info.frames.into(),
+        }
+    }
+
+    #[inline]
+    fn get_delivery(&self, state: StateId, message: MessageId) -> &Delivery {
+        let classify = || {
+            let (record, message) = (self.get_state(state), self.get_message(message));
+            let machine = &self.machine;
+            let classify = || machine.classify_message(record.node, &record.bytes, &message.bytes);
+            Delivery {
+                // The delivery repeats a panic of the classification and reports it with a trace.
+                readiness: catch_panic(classify).unwrap_or(Readiness::Ready),
+                transitions: OnceLock::new(),
+            }
+        };
+        self.deliveries.get_or_insert(&(state, message), classify).1
+    }
+
+    /// Returns whether the node of `state`, a destination of `message`, can receive it.
+    #[inline]
+    pub fn classify_message(&self, state: StateId, message: MessageId) -> Readiness {
+        self.get_delivery(state, message).readiness
+    }
+
+    /// Returns the outcomes, at least one, of an action or of a message that is ready.
+    #[inline]
+    pub fn list_transitions(&self, state: StateId, cause: Cause) -> &[Transition] {
+        let cell = match cause {
+            Cause::Action(action) => &self.get_details(state).action_transitions[action],
+            Cause::Message(message) => &self.get_delivery(state, message).transitions,
+        };
+        cell.get_or_init(|| self.compute_transitions(state, cause))
+    }
+
+    fn compute_transitions(&self, state: StateId, cause: Cause) -> Box<[Transition]> {
+        let record = self.get_state(state);
+        let (input, input_key) = match cause {
+            Cause::Action(action) => (NodeInput::Action(action), action as u128 + 1),
+            Cause::Message(message) => {
+                let message = self.get_message(message);
+                (NodeInput::Message(&message.bytes), message.fingerprint)
+            }
+        };
+        let run = |machine: &dyn Machine| machine.run_input(record.node, &record.bytes, input);
+        let key = record.fingerprint.wrapping_add(input_key);
+        let result = self.run_guarded(key, run).and_then(|outcomes| {
+            let differs = |_| self.run_guarded(key, run).as_ref() != Ok(&outcomes);
+            if (0..self.repeat_count).any(differs) {
+                let message = "two runs of this step gave different results; local code must not \
+                               read a clock or a global variable, or iterate over a hash table";
+                return Err(Violation::new(ViolationKind::Nondeterminism, message));
+            }
+            Ok(outcomes)
+        });
+        let outcomes = result.unwrap_or_else(|violation| {
+            let violation = Some(violation);
+            vec![Outcome {
+                violation,
+                ..Outcome::default()
+            }]
+        });
+        let intern = |outcome| self.intern_outcome(state, outcome);
+        outcomes.into_iter().map(intern).collect()
+    }
+
+    fn intern_outcome(&self, source: StateId, outcome: Outcome) -> Transition {
+        let state = match outcome.violation {
+            Some(_) => source,
+            None => self.intern_state(self.get_state(source).node, &outcome.state),
+        };
+        let (before, after) = (self.get_details(source), self.get_details(state));
+        let mut properties = self.layout.view_properties.iter().enumerate();
+        let changes_views = properties.any(|(index, property)| {
+            property.kind != ViewPropertyKind::Progress && before.views[index] != after.views[index]
+        });
+        let intern_event = |event: &Vec<u8>| EventId(self.intern_value(event));
+        Transition {
+            state,
+            messages: outcome
+                .messages
+                .iter()
+                .map(|bytes| self.intern_message(bytes))
+                .collect(),
+            events: outcome.events.iter().map(intern_event).collect(),
+            goals: outcome.goals | after.goals,
+            violation: outcome
+                .violation
+                .map(Box::new)
+                .or_else(|| after.violation.clone()),
+            is_partial: outcome.is_partial,
+            changes_views,
+            sites: outcome.sites.into(),
+            is_taken: AtomicBool::new(false),
+        }
+    }
+
+    /// Shows `event` to the observer.
+    pub fn observe_event(&self, observer: ObserverId, event: EventId) -> &ObserverTransition {
+        let observe = || {
+            let (state, event) = (self.get_value(observer.0), self.get_value(event.0));
+            let key = state.fingerprint.rotate_left(1) ^ event.fingerprint;
+            let result = self.run_guarded(key, |m| m.observe_event(&state.bytes, &event.bytes));
+            let outcome = result.unwrap_or_else(|violation| ObserverOutcome {
+                observer: state.bytes.to_vec(),
+                messages: Vec::new(),
+                violation: Some(violation),
+            });
+            ObserverTransition {
+                observer: ObserverId(self.intern_value(&outcome.observer)),
+                messages: outcome
+                    .messages
+                    .iter()
+                    .map(|bytes| self.intern_message(bytes))
+                    .collect(),
+                violation: outcome.violation,
+            }
+        };
+        self.observations
+            .get_or_insert(&(observer, event), observe)
+            .1
+    }
+
+    /// Evaluates a view property on an ordered pair, or on all views in any order.
+    pub fn evaluate_views(&self, property: usize, views: &[ViewId]) -> Result<bool, Violation> {
+        let kind = self.layout.view_properties[property].kind;
+        let is_ordered = matches!(kind, ViewPropertyKind::Pair | ViewPropertyKind::GroupPair);
+        let mut key: ViewKey = (property as u32, SmallVec::from_slice(views));
+        if !is_ordered {
+            key.1.sort_unstable();
+        }
+        let evaluate = || {
+            let mut views: Vec<&[u8]> = views
+                .iter()
+                .map(|id| &*self.get_value(id.0).bytes)
+                .collect();
+            if !is_ordered {
+                views.sort_unstable();
+            }
+            catch_panic(|| self.machine.evaluate_views(property, &views))
+        };
+        self.view_results.get_or_insert(&key, evaluate).1.clone()
+    }
+
+    /// Renames a state, which moves it to the node `permutation[node]`. Not memoised.
+    pub fn rename_state(&self, state: StateId, permutation: &[usize]) -> StateId {
+        let record = self.get_state(state);
+        let bytes = self
+            .machine
+            .rename_item(Item::State(record.node, &record.bytes), permutation);
+        self.intern_state(permutation[record.node], &bytes)
+    }
+
+    /// Renames a message. Not memoised.
+    pub fn rename_message(&self, message: MessageId, permutation: &[usize]) -> MessageId {
+        let item = Item::Message(&self.get_message(message).bytes);
+        self.intern_message(&self.machine.rename_item(item, permutation))
+    }
+
+    /// Renames a state of the observer. Not memoised.
+    pub fn rename_observer(&self, observer: ObserverId, permutation: &[usize]) -> ObserverId {
+        let item = Item::Observer(&self.get_value(observer.0).bytes);
+        ObserverId(self.intern_value(&self.machine.rename_item(item, permutation)))
+    }
+
+    /// Records that `transition` is taken in a reachable state, for coverage and `sometimes`.
+    #[inline]
+    pub fn record_transition(&self, transition: &Transition) {
+        if !transition.is_taken() {
+            self.record_goals(transition.goals);
+            transition.is_taken.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Records that a reachable state satisfies `goals`.
+    pub fn record_goals(&self, goals: GoalMask) {
+        if goals & !self.get_reached_goals() != 0 {
+            self.reached_goals.fetch_or(goals, Ordering::Relaxed);
+        }
+    }
+
+    /// Returns the `sometimes` properties that were reached.
+    pub fn get_reached_goals(&self) -> GoalMask {
+        self.reached_goals.load(Ordering::Relaxed)
+    }
+
+    /// Iterates over the recorded transitions with their source and cause.
+    pub fn iterate_taken(&self) -> impl Iterator<Item = (StateId, Cause, &Transition)> {
+        let inspected = self.states.iterate();
+        let inspected = inspected.filter_map(|(id, _, record)| Some((id, record.details.get()?)));
+        let actions = inspected.flat_map(|(id, details)| {
+            let cells = details.action_transitions.iter().enumerate();
+            cells.map(move |(action, cell)| (StateId(id), Cause::Action(action), cell))
+        });
+        let deliveries = self
+            .deliveries
+            .iterate()
+            .map(|(_, &(state, message), delivery)| {
+                (state, Cause::Message(message), &delivery.transitions)
+            });
+        actions.chain(deliveries).flat_map(|(state, cause, cell)| {
+            let taken = cell
+                .get()
+                .into_iter()
+                .flatten()
+                .filter(|next| next.is_taken());
+            taken.map(move |transition| (state, cause, transition))
+        })
+    }
+
+    /// Returns the numbers of interned states, messages and values. Ids are dense from zero.
+    pub fn count_interned(&self) -> [usize; 3] {
+        [
+            self.states.count_entries(),
+            self.messages.count_entries(),
+            self.values.count_entries(),
+        ]
+    }
+}

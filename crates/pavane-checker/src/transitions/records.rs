@@ -1,0 +1,134 @@
+//! The ids and records of the transition layer.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use crate::machine::{ActionInfo, GoalMask, MessageInfo, Readiness};
+use crate::symmetry::Shape;
+use crate::violation::Violation;
+
+macro_rules! define_id {
+    ($(#[$attribute:meta] $name:ident),*) => {$(
+        #[$attribute]
+        ///
+        /// The number depends on the order of discovery, so no output may depend on it.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
+        pub struct $name(pub u32);
+    )*};
+}
+
+define_id! {
+    /// An interned state of one particular node.
+    StateId,
+    /// An interned message.
+    MessageId,
+    /// An interned event.
+    EventId,
+    /// An interned state of the observer.
+    ObserverId,
+    /// An interned view.
+    ViewId
+}
+
+/// An interned state of one node.
+pub struct StateRecord {
+    /// The index of the node.
+    pub node: usize,
+    /// A hash of `node` and `bytes`.
+    pub fingerprint: u128,
+    /// The encoding.
+    pub bytes: Box<[u8]>,
+    pub(super) details: OnceLock<StateDetails>,
+    pub(crate) shape: OnceLock<Shape>,
+}
+
+/// The interned form of [`crate::machine::StateInfo`].
+pub struct StateDetails {
+    /// The actions of the state.
+    pub actions: Box<[ActionInfo]>,
+    /// The view for each view property.
+    pub views: Box<[Option<ViewId>]>,
+    /// The `sometimes` properties that the state satisfies.
+    pub goals: GoalMask,
+    /// The property that the state violates by itself.
+    pub violation: Option<Box<Violation>>,
+    /// The number of unanswered requests.
+    pub pending_request_count: usize,
+    /// Descriptions of the frames that must not remain at quiescence.
+    pub frames: Box<[String]>,
+    pub(super) action_transitions: Box<[OnceLock<Box<[Transition]>>]>,
+}
+
+/// An interned message.
+pub struct MessageRecord {
+    /// A hash of `bytes`.
+    pub fingerprint: u128,
+    /// The encoding.
+    pub bytes: Box<[u8]>,
+    /// The destinations and budgets.
+    pub info: MessageInfo,
+    pub(crate) shape: OnceLock<Shape>,
+}
+
+/// An interned event, view or state of the observer.
+pub struct ValueRecord {
+    /// A hash of `bytes`.
+    pub fingerprint: u128,
+    /// The encoding.
+    pub bytes: Box<[u8]>,
+    pub(crate) shape: OnceLock<Shape>,
+}
+
+/// What one message does in one state.
+pub(super) struct Delivery {
+    pub(super) readiness: Readiness,
+    pub(super) transitions: OnceLock<Box<[Transition]>>,
+}
+
+/// The interned form of [`crate::machine::Outcome`].
+#[derive(Debug)]
+pub struct Transition {
+    /// The next state of the node.
+    pub state: StateId,
+    /// The messages that the step sent.
+    pub messages: Box<[MessageId]>,
+    /// The events for the observer, in order.
+    pub events: Box<[EventId]>,
+    /// The `sometimes` properties that the step or the next state satisfies.
+    pub goals: GoalMask,
+    /// The failure of the step, or the property that the next state violates by itself.
+    pub violation: Option<Box<Violation>>,
+    /// See [`crate::machine::Outcome::is_partial`].
+    pub is_partial: bool,
+    /// Whether the step changes a view that an invariant or a `sometimes` property reads.
+    pub changes_views: bool,
+    /// The coverage sites that the step reached.
+    pub sites: Box<[u64]>,
+    pub(super) is_taken: AtomicBool,
+}
+
+impl Transition {
+    /// Returns whether an engine took this transition in a reachable state.
+    pub fn is_taken(&self) -> bool {
+        self.is_taken.load(Ordering::Relaxed)
+    }
+}
+
+/// The interned form of [`crate::machine::ObserverOutcome`].
+pub struct ObserverTransition {
+    /// The next state of the observer.
+    pub observer: ObserverId,
+    /// The requests that it releases.
+    pub messages: Box<[MessageId]>,
+    /// The property that the event violates.
+    pub violation: Option<Violation>,
+}
+
+/// The cause of a transition of one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Cause {
+    /// An index into [`StateDetails::actions`].
+    Action(usize),
+    /// A delivered message.
+    Message(MessageId),
+}

@@ -1,0 +1,69 @@
+//! What a failed property reports.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The class of a [`Violation`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ViolationKind {
+    /// An `assert` failed or user code panicked.
+    Panic,
+    /// A step did not return.
+    NonTermination,
+    /// Two runs of one step gave different results.
+    Nondeterminism,
+    /// An invariant is false.
+    Invariant,
+    /// A monitor rejected an event.
+    Monitor,
+    /// A request can no longer be answered.
+    Deadlock,
+    /// A frame remains although nothing can wake it.
+    LeakedFrame,
+    /// The system never becomes quiescent and a request stays unanswered.
+    Livelock,
+    /// The fault-free continuation did not reach a progress goal.
+    Progress,
+    /// A complete search never reached a `sometimes` property.
+    Vacuous,
+    /// The setup phase of the scenario could not run.
+    Setup,
+}
+
+/// A failed property.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Violation {
+    /// The class.
+    pub kind: ViolationKind,
+    /// The name of the property and the cause.
+    pub message: String,
+}
+
+impl Violation {
+    /// Creates a violation.
+    pub fn new(kind: ViolationKind, message: impl Into<String>) -> Self {
+        let message = message.into();
+        Self { kind, message }
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let kind = match self.kind {
+            ViolationKind::Panic => "assertion or panic",
+            ViolationKind::NonTermination => "non-termination",
+            ViolationKind::Nondeterminism => "nondeterminism",
+            ViolationKind::Invariant => "invariant violated",
+            ViolationKind::Monitor => "monitor failed",
+            ViolationKind::Deadlock => "deadlock",
+            ViolationKind::LeakedFrame => "leaked frame",
+            ViolationKind::Livelock => "livelock",
+            ViolationKind::Progress => "no progress",
+            ViolationKind::Vacuous => "never reached",
+            ViolationKind::Setup => "setup failed",
+        };
+        write!(formatter, "{kind}: {}", self.message)
+    }
+}

@@ -73,15 +73,30 @@ impl FrameStatus<'_> {
 
 impl Host {
     pub fn list_frames(&self) -> impl Iterator<Item = FrameStatus<'_>> {
-        self.entries.list_sorted_slots().into_iter().map(|slot| {
-            let entry = &self.entries.slots[slot];
-            FrameStatus {
-                id: entry.id,
-                part: entry.part,
-                wait: entry.wait,
-                frame: entry.frame.as_deref(),
-            }
-        })
+        let slots = self.entries.list_sorted_slots().into_iter();
+        slots.map(|slot| self.get_frame_status(slot))
+    }
+
+    /// Lists the frames whose last step was before `time_seconds`, in no particular order.
+    pub fn list_frames_before(&self, time_seconds: u64) -> impl Iterator<Item = FrameStatus<'_>> {
+        let entries = self.entries.slots.iter();
+        entries
+            .filter(move |(_, entry)| u64::from(entry.step_time_seconds) < time_seconds)
+            .map(|(slot, _)| self.get_frame_status(slot))
+    }
+
+    pub fn count_frames(&self) -> usize {
+        self.entries.slots.len()
+    }
+
+    fn get_frame_status(&self, slot: usize) -> FrameStatus<'_> {
+        let entry = &self.entries.slots[slot];
+        FrameStatus {
+            id: entry.id,
+            part: entry.part,
+            wait: entry.wait,
+            frame: entry.frame.as_deref(),
+        }
     }
 
     pub fn list_actions(

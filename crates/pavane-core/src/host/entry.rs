@@ -41,6 +41,8 @@ pub(super) struct Entry {
     /// In the order of arming.
     pub timeouts: SmallVec<[Timeout; 1]>,
     pub abandon_deadline: Duration,
+    /// The time of the last step, in whole seconds. Only status reports read it.
+    pub step_time_seconds: u32,
     pub links: Option<Box<Links>>,
     /// The client request that the frame answers.
     pub token: Option<u64>,
@@ -64,6 +66,7 @@ impl Entry {
             wait,
             timeouts: SmallVec::new(),
             abandon_deadline: Duration::MAX,
+            step_time_seconds: 0,
             links: None,
             token: None,
             trigger_index: None,

@@ -227,6 +227,7 @@ impl Host {
     /// Indexes the frame at `slot` under everything that can wake it.
     pub(super) fn block_frame(&mut self, surroundings: &mut Surroundings, slot: usize) {
         let entry = &mut self.entries.slots[slot];
+        entry.step_time_seconds = surroundings.environment.now.as_secs() as u32;
         entry.abandon_deadline = if entry.is_abandonable() {
             surroundings
                 .environment

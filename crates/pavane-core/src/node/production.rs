@@ -4,7 +4,7 @@ use super::Node;
 use crate::codec::{read_slice, write_slice};
 use crate::host::Host;
 use crate::storage::refuse_unknown_name;
-use crate::{Disk, Member, encode_into};
+use crate::{Disk, FrameStatus, Member, encode_into};
 use std::{io, time::Duration};
 
 /// The rounds of one `run_ready`. The bound returns control to the runtime while work remains.
@@ -136,6 +136,18 @@ impl Node {
     /// Whether a durable instance runs here or awaits an acknowledgement. A graceful stop waits for none.
     pub fn has_durable_work(&self) -> bool {
         self.list_hosts().any(Host::has_durable_work)
+    }
+
+    /// Returns the number of frames in all roles.
+    pub fn count_frames(&self) -> usize {
+        self.list_hosts().map(Host::count_frames).sum()
+    }
+
+    /// Lists the frames that have taken no step for more than `seconds`, in no particular order.
+    pub fn list_blocked_frames(&self, seconds: u64) -> impl Iterator<Item = FrameStatus<'_>> {
+        let time_seconds = self.environment.now.as_secs().saturating_sub(seconds);
+        self.list_hosts()
+            .flat_map(move |host| host.list_frames_before(time_seconds))
     }
 
     /// Returns what the roles last passed to `Context::set_voting`.

@@ -1,13 +1,30 @@
 //! Sockets, disks and timers for Pavane role programs.
+//!
+//! | To | Use |
+//! |---|---|
+//! | Describe a cluster | [`config`], [`tls`] |
+//! | Run a node as a process | [`run_main`] |
+//! | Run a node inside your own program | [`EmbeddedNode`] |
+//! | Send requests | [`client`] |
+//!
+//! The runtime knows no protocol. It moves the messages and records of a [`pavane_core::Node`].
 
 #![forbid(unsafe_code)]
 #![warn(missing_docs)]
 
 mod admin;
-#[allow(dead_code)]
 mod channel;
 pub mod client;
 pub mod config;
+mod embedded;
+mod error;
+mod network;
+mod process;
+mod server;
+mod storage;
 pub mod tls;
-#[allow(dead_code)]
 mod wire;
+
+pub use embedded::EmbeddedNode;
+pub use error::NodeError;
+pub use process::run_main;

@@ -130,6 +130,21 @@ impl Manifest {
         self.nodes.iter().filter(move |node| node.kind == kind)
     }
 
+    /// Returns `parameters` in the form that a node takes.
+    pub fn get_parameters(&self) -> pavane_core::Parameters {
+        let convert_value = |value| match value {
+            ParameterValue::Bool(value) => pavane_core::ParameterValue::Boolean(value),
+            ParameterValue::Integer(value) => pavane_core::ParameterValue::Integer(value),
+            ParameterValue::Duration(value) => pavane_core::ParameterValue::Duration(value),
+        };
+        pavane_core::Parameters(
+            self.parameters
+                .iter()
+                .map(|(name, &value)| (name.clone(), convert_value(value)))
+                .collect(),
+        )
+    }
+
     /// Returns the runtime settings of the nodes of `kind`.
     pub fn get_settings(&self, kind: &str) -> Settings {
         let mut settings = Settings::default();

@@ -13,6 +13,7 @@ pub use directory::ClusterDirectory;
 pub(crate) use directory::write_file_atomically;
 pub use manifest::{ClusterId, MANIFEST_VERSION, Manifest, NodeEntry};
 pub use settings::{Settings, SettingsOverrides};
+pub(crate) use topology::is_loopback_host;
 pub use topology::{GroupSpec, MAX_NODE_COUNT, MachineSpec, ParameterValue, Topology};
 
 /// A topology, manifest or certificate that cannot be used.

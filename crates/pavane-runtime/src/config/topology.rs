@@ -70,8 +70,8 @@ pub struct MachineSpec {
 pub enum ParameterValue {
     /// `true` or `false`.
     Bool(bool),
-    /// A whole number.
-    Integer(i64),
+    /// A non-negative integer.
+    Integer(u64),
     /// A string with a unit, such as `"250ms"`.
     Duration(#[serde(with = "humantime_serde")] Duration),
 }
@@ -117,12 +117,16 @@ impl MachineSpec {
     }
 
     pub(super) fn is_loopback(&self) -> bool {
-        let host = self.get_host();
-        host == "localhost"
-            || host
-                .parse::<std::net::IpAddr>()
-                .is_ok_and(|ip| ip.is_loopback())
+        is_loopback_host(self.get_host())
     }
+}
+
+/// Decides without resolving `host`, so that every machine reaches the same answer.
+pub(crate) fn is_loopback_host(host: &str) -> bool {
+    host == "localhost"
+        || host
+            .parse::<std::net::IpAddr>()
+            .is_ok_and(|ip| ip.is_loopback())
 }
 
 impl Topology {
@@ -277,7 +281,7 @@ fn flatten_parameter(
         });
     }
     let parsed = value.clone().try_into().map_err(|_| {
-        format!("parameter `{name}` is {value}; expected an integer, a boolean or a duration such as \"250ms\"")
+        format!("parameter `{name}` is {value}; expected a non-negative integer, a boolean or a duration such as \"250ms\"")
     })?;
     output.insert(name, parsed);
     Ok(())

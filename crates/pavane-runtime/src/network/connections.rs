@@ -1,0 +1,481 @@
+//! The open connections of a node, and the wait for their readiness.
+//!
+//! Connections within the node's replica group are *urgent*: a commit waits for them, so they are
+//! read and flushed at once. All others are *paced*: under load they neither wake the node nor get
+//! flushed more than once per interval.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::net::{Shutdown, SocketAddr};
+use std::os::fd::{AsFd, AsRawFd};
+use std::sync::Arc;
+use std::time::Duration;
+
+use mio::net::{TcpListener, TcpStream};
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use slab::Slab;
+use smallvec::{SmallVec, smallvec};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+
+use super::Waker;
+use super::pacer::Pacer;
+use crate::channel::Channel;
+use crate::config::Settings;
+
+const LISTENER_TOKEN: Token = Token(usize::MAX);
+const WAKER_TOKEN: Token = Token(usize::MAX - 1);
+const LISTEN_BACKLOG: i32 = 4096;
+/// The time that a connection gets for its handshake, and for reading its last output.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const KEEPALIVE_TIME: Duration = Duration::from_secs(120);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Holding more output than this saves nothing: copying it dominates the cost of the write.
+const UNPACED_OUTPUT_BYTES: usize = 128 << 10;
+/// `epoll_wait` rounds up to milliseconds, which matters only for timeouts below this.
+const PRECISE_TIMEOUT: Duration = Duration::from_millis(4);
+
+/// Identifies a connection, also after its slot has been reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ConnectionId {
+    key: u32,
+    generation: u32,
+}
+
+/// What a connection carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Protocol {
+    /// It was accepted, and its first bytes have not arrived.
+    Undetermined,
+    /// This node is connecting to the peer with this index.
+    Connecting(usize),
+    /// Packets from and to the peer with this index.
+    Peer(usize),
+    /// Packets of a typed client.
+    Client,
+    /// HTTP/1.1.
+    Http { has_sent_continue: bool },
+    /// Its last output is queued. Input is discarded until the other side closes, because closing
+    /// with unread input resets the connection and can destroy that output.
+    Closing,
+}
+
+pub(crate) struct Connection {
+    pub channel: Channel,
+    pub protocol: Protocol,
+    /// The requests that await a response.
+    pub pending_count: u32,
+    /// Whether the poller has reported the end of the input.
+    pub is_input_closed: bool,
+    /// Whether reading waits for a response or for the output to drain.
+    pub is_paused: bool,
+    /// Whether the connection closes once its output is written.
+    is_finished: bool,
+    generation: u32,
+    is_urgent: bool,
+    is_read_queued: bool,
+    is_flush_queued: bool,
+    is_write_blocked: bool,
+}
+
+/// A connection that has ended.
+pub(crate) struct Closure {
+    pub id: ConnectionId,
+    pub protocol: Protocol,
+    pub error: Option<io::Error>,
+}
+
+/// Counts of system calls, for metrics.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CallCounts {
+    pub waits: u64,
+    pub reads: u64,
+    pub writes: u64,
+}
+
+pub(crate) struct Connections {
+    poll: Poll,
+    events: Events,
+    waker: Waker,
+    listener: TcpListener,
+    tls: Option<Arc<rustls::ServerConfig>>,
+    max_connections: usize,
+    accept_time: Option<Duration>,
+    slots: Slab<Connection>,
+    next_generation: u32,
+    urgent: Vec<ConnectionId>,
+    readable: Vec<ConnectionId>,
+    unflushed: Vec<ConnectionId>,
+    closures: Vec<Closure>,
+    timeouts: VecDeque<(Duration, ConnectionId)>,
+    pacer: Pacer,
+    /// The start of the current turn of the event loop.
+    now: Duration,
+    next_paced_read: Duration,
+    next_paced_flush: Duration,
+    pub call_counts: CallCounts,
+}
+
+impl Connections {
+    pub fn listen(
+        address: SocketAddr,
+        tls: Option<Arc<rustls::ServerConfig>>,
+        waker: Waker,
+        settings: &Settings,
+    ) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_nonblocking(true)?;
+        // Accepted sockets inherit it.
+        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
+        socket.bind(&address.into())?;
+        socket.listen(LISTEN_BACKLOG)?;
+        let mut listener = TcpListener::from_std(socket.into());
+        let poll = Poll::new()?;
+        poll.registry()
+            .register(&mut listener, LISTENER_TOKEN, Interest::READABLE)?;
+        poll.registry().register(
+            &mut SourceFd(&waker.as_fd().as_raw_fd()),
+            WAKER_TOKEN,
+            Interest::READABLE,
+        )?;
+        Ok(Self {
+            poll,
+            events: Events::with_capacity(1024),
+            waker,
+            listener,
+            tls,
+            max_connections: settings.max_connections,
+            accept_time: None,
+            slots: Slab::new(),
+            next_generation: 0,
+            urgent: Vec::new(),
+            readable: Vec::new(),
+            unflushed: Vec::new(),
+            closures: Vec::new(),
+            timeouts: VecDeque::new(),
+            pacer: Pacer::new(
+                settings.target_socket_call_rate,
+                settings.max_flush_interval,
+            ),
+            now: Duration::ZERO,
+            next_paced_read: Duration::ZERO,
+            next_paced_flush: Duration::ZERO,
+            call_counts: CallCounts::default(),
+        })
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn get_flush_interval(&self) -> Duration {
+        self.pacer.get_interval()
+    }
+
+    pub fn find_connection(&mut self, id: ConnectionId) -> Option<&mut Connection> {
+        find_slot(&mut self.slots, id)
+    }
+
+    /// Returns the channel of `id` for appending output, and schedules its flush.
+    pub fn prepare_output(&mut self, id: ConnectionId) -> Option<&mut Channel> {
+        let connection = find_slot(&mut self.slots, id)?;
+        if !connection.is_flush_queued && !connection.is_write_blocked {
+            connection.is_flush_queued = true;
+            self.unflushed.push(id);
+        }
+        Some(&mut connection.channel)
+    }
+
+    /// Makes [`Self::take_readable`] return `id`.
+    pub fn queue_read(&mut self, id: ConnectionId) {
+        if let Some(connection) = find_slot(&mut self.slots, id) {
+            connection.is_paused = false;
+            if !std::mem::replace(&mut connection.is_read_queued, true) {
+                self.readable.push(id);
+            }
+        }
+    }
+
+    /// Moves the connections that may have input to `ids`. The caller reads each once.
+    pub fn take_readable(&mut self, ids: &mut Vec<ConnectionId>) {
+        for id in self.readable.drain(..) {
+            let Some(connection) = find_slot(&mut self.slots, id) else {
+                continue;
+            };
+            connection.is_read_queued = false;
+            self.call_counts.reads += 1;
+            if !connection.is_urgent {
+                self.pacer.record_call();
+                self.next_paced_read = self.now + self.pacer.get_interval();
+            }
+            ids.push(id);
+        }
+    }
+
+    pub fn take_closure(&mut self) -> Option<Closure> {
+        self.closures.pop()
+    }
+
+    pub fn mark_urgent(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.find_connection(id) {
+            connection.is_urgent = true;
+            self.urgent.push(id);
+        }
+    }
+
+    pub fn add_connection(
+        &mut self,
+        stream: TcpStream,
+        tls: Option<rustls::Connection>,
+        protocol: Protocol,
+    ) -> io::Result<ConnectionId> {
+        let mut channel = Channel::new(stream, tls)?;
+        let key = self.slots.vacant_key();
+        self.poll.registry().register(
+            channel.get_stream(),
+            Token(key),
+            Interest::READABLE | Interest::WRITABLE,
+        )?;
+        self.next_generation = self.next_generation.wrapping_add(1);
+        let id = ConnectionId {
+            key: key as u32,
+            generation: self.next_generation,
+        };
+        self.slots.insert(Connection {
+            channel,
+            protocol,
+            pending_count: 0,
+            is_input_closed: false,
+            is_paused: false,
+            is_finished: false,
+            generation: id.generation,
+            is_urgent: false,
+            is_read_queued: false,
+            is_flush_queued: false,
+            is_write_blocked: matches!(protocol, Protocol::Connecting(_)),
+        });
+        self.timeouts.push_back((self.now + CONNECTION_TIMEOUT, id));
+        Ok(id)
+    }
+
+    /// Makes the kernel end the connection if its output is not acknowledged within `timeout`.
+    pub fn set_write_timeout(&mut self, id: ConnectionId, timeout: Duration) {
+        #[cfg(target_os = "linux")]
+        if let Some(connection) = self.find_connection(id) {
+            _ = SockRef::from(connection.channel.get_socket()).set_tcp_user_timeout(Some(timeout));
+        }
+    }
+
+    pub fn close_connection(&mut self, id: ConnectionId, error: Option<io::Error>) {
+        if self.find_connection(id).is_some() {
+            let connection = self.slots.remove(id.key as usize);
+            if connection.is_urgent {
+                self.urgent.retain(|&urgent| urgent != id);
+            }
+            self.closures.push(Closure {
+                id,
+                protocol: connection.protocol,
+                error,
+            });
+        }
+    }
+
+    /// Writes the queued output and then ends it. If the input has ended too, closes the connection.
+    pub fn finish_connection(&mut self, id: ConnectionId, has_input_ended: bool) {
+        let Some(connection) = find_slot(&mut self.slots, id) else {
+            return;
+        };
+        if std::mem::replace(&mut connection.protocol, Protocol::Closing) != Protocol::Closing {
+            self.timeouts.push_back((self.now + CONNECTION_TIMEOUT, id));
+        }
+        connection.is_finished = has_input_ended;
+        self.prepare_output(id);
+    }
+
+    /// Flushes the urgent connections, and the paced ones if their interval has passed.
+    pub fn flush_connections(&mut self, ignore_pacing: bool) {
+        let is_due = ignore_pacing || self.now >= self.next_paced_flush;
+        let mut ids = std::mem::take(&mut self.unflushed);
+        for &id in &self.urgent.iter().copied().collect::<SmallVec<[_; 16]>>() {
+            self.flush_connection(id);
+        }
+        ids.retain(|&id| {
+            let Some(connection) =
+                find_slot(&mut self.slots, id).filter(|connection| connection.is_flush_queued)
+            else {
+                return false;
+            };
+            if !is_due && connection.channel.get_queued_bytes() < UNPACED_OUTPUT_BYTES {
+                return true;
+            }
+            self.pacer.record_call();
+            if is_due {
+                self.next_paced_flush = self.now + self.pacer.get_interval();
+            }
+            self.flush_connection(id);
+            false
+        });
+        self.unflushed = ids;
+    }
+
+    fn flush_connection(&mut self, id: ConnectionId) {
+        let Some(connection) =
+            find_slot(&mut self.slots, id).filter(|connection| connection.is_flush_queued)
+        else {
+            return;
+        };
+        connection.is_flush_queued = false;
+        self.call_counts.writes += 1;
+        match connection.channel.flush_output() {
+            Ok(false) => connection.is_write_blocked = true,
+            Ok(true) if connection.is_finished => self.close_connection(id, None),
+            Ok(true) if connection.protocol == Protocol::Closing => {
+                _ = connection.channel.get_socket().shutdown(Shutdown::Write);
+                if connection.is_paused {
+                    self.queue_read(id);
+                }
+            }
+            Ok(true) if connection.is_paused => self.queue_read(id),
+            Ok(true) => {}
+            Err(error) => self.close_connection(id, Some(error)),
+        }
+    }
+
+    /// Blocks from `now` until there is something to do, or until `deadline`.
+    pub fn wait_for_events(&mut self, now: Duration, deadline: Option<Duration>) -> io::Result<()> {
+        let has_work = !self.readable.is_empty() || !self.closures.is_empty();
+        let deadlines = [
+            deadline,
+            has_work.then_some(now),
+            (!self.unflushed.is_empty()).then_some(self.next_paced_flush),
+            self.accept_time,
+            self.timeouts.front().map(|timeout| timeout.0),
+        ];
+        let mut timeout = deadlines
+            .into_iter()
+            .flatten()
+            .min()
+            .map(|deadline| deadline.saturating_sub(now));
+        self.call_counts.waits += 1;
+        if timeout != Some(Duration::ZERO) {
+            if let Some(hold) = self.next_paced_read.checked_sub(now) {
+                self.wait_for_urgent_input(timeout.map_or(hold, |timeout| timeout.min(hold)));
+                timeout = Some(Duration::ZERO);
+            } else if let Some(precise) = timeout.filter(|&timeout| timeout < PRECISE_TIMEOUT) {
+                wait_for_descriptors(
+                    &mut [PollFd::new(self.poll.registry(), PollFlags::IN)],
+                    precise,
+                );
+                timeout = Some(Duration::ZERO);
+            }
+        }
+        match self.poll.poll(&mut self.events, timeout) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// No thread waits on the paced sockets meanwhile, so their senders pay for no wakeup.
+    fn wait_for_urgent_input(&self, timeout: Duration) {
+        let mut descriptors: SmallVec<[_; 16]> = smallvec![PollFd::new(&self.waker, PollFlags::IN)];
+        for id in &self.urgent {
+            let connection = &self.slots[id.key as usize];
+            let mut flags = PollFlags::IN;
+            flags.set(PollFlags::OUT, connection.is_write_blocked);
+            descriptors.push(PollFd::new(connection.channel.get_socket(), flags));
+        }
+        wait_for_descriptors(&mut descriptors, timeout);
+    }
+
+    /// Starts a turn at `now` with the events of the last wait.
+    pub fn handle_events(&mut self, now: Duration) {
+        self.now = now;
+        self.pacer.update_interval(now);
+        let events = std::mem::replace(&mut self.events, Events::with_capacity(0));
+        for event in &events {
+            match event.token() {
+                LISTENER_TOKEN => self.accept_time = Some(now),
+                WAKER_TOKEN => self.waker.clear_wakeups(),
+                Token(key) => self.handle_socket_event(key, event),
+            }
+        }
+        self.events = events;
+        if self.accept_time.take_if(|time| *time <= now).is_some() {
+            self.accept_connections();
+        }
+    }
+
+    fn handle_socket_event(&mut self, key: usize, event: &mio::event::Event) {
+        let Some(connection) = self.slots.get_mut(key) else {
+            return;
+        };
+        let id = ConnectionId {
+            key: key as u32,
+            generation: connection.generation,
+        };
+        connection.is_input_closed |= event.is_read_closed() || event.is_error();
+        let is_connecting = matches!(connection.protocol, Protocol::Connecting(_));
+        let has_input = event.is_readable() || connection.is_input_closed || is_connecting;
+        if (event.is_writable() || event.is_error())
+            && std::mem::take(&mut connection.is_write_blocked)
+        {
+            self.prepare_output(id);
+        }
+        if has_input && !self.slots[key].is_paused {
+            self.queue_read(id);
+        }
+    }
+
+    fn accept_connections(&mut self) {
+        loop {
+            let result = self.listener.accept().and_then(|(stream, address)| {
+                if self.slots.len() >= self.max_connections {
+                    tracing::warn!(%address, max_connections = self.max_connections, "connection refused");
+                    return Ok(());
+                }
+                let session = self.tls.clone().map(rustls::ServerConnection::new).transpose().map_err(io::Error::other)?;
+                self.add_connection(stream, session.map(Into::into), Protocol::Undetermined).map(drop)
+            });
+            match result {
+                Ok(()) => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection; if the file limit is the cause, raise it with `ulimit -n`");
+                    self.accept_time = Some(self.now + ACCEPT_RETRY_INTERVAL);
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Closes the connections that have taken too long to start or to end.
+    pub fn expire_connections(&mut self) {
+        while let Some((_, id)) = self.timeouts.pop_front_if(|timeout| timeout.0 <= self.now) {
+            let protocol = self
+                .find_connection(id)
+                .map(|connection| connection.protocol);
+            let has_later_timeout = || self.timeouts.iter().any(|timeout| timeout.1 == id);
+            if matches!(
+                protocol,
+                Some(Protocol::Undetermined | Protocol::Connecting(_) | Protocol::Closing)
+            ) && !has_later_timeout()
+            {
+                self.close_connection(id, Some(ErrorKind::TimedOut.into()));
+            }
+        }
+    }
+}
+
+fn find_slot(slots: &mut Slab<Connection>, id: ConnectionId) -> Option<&mut Connection> {
+    slots
+        .get_mut(id.key as usize)
+        .filter(|connection| connection.generation == id.generation)
+}
+
+/// An error, such as an interruption, only ends the wait early.
+fn wait_for_descriptors(descriptors: &mut [PollFd], timeout: Duration) {
+    _ = rustix::event::poll(descriptors, Timespec::try_from(timeout).ok().as_ref());
+}

@@ -1,0 +1,314 @@
+//! Reaching other nodes: connections on demand, reconnection, and bounded queues.
+//!
+//! Delivery is at most once. A packet waits in a backlog until a connection is established, moves
+//! to that connection, and is lost with it.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::ops::Range;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use mio::net::TcpStream;
+
+use super::connections::Closure;
+use super::{ConnectionId, Connections, Protocol, Waker};
+use crate::config::{ClusterId, Manifest};
+use crate::tls;
+use crate::wire::{Packet, PeerPair, encode_handshake, encode_packet};
+
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// For this long after the node starts, the backlog of a peer that has never been connected
+/// survives failed attempts, so that the order in which a cluster starts loses no message.
+const STARTUP_PERIOD: Duration = Duration::from_secs(30);
+/// Ends a connection to a lost or paused peer. Without it, TCP's exponential backoff would keep
+/// two nodes apart for minutes after a partition has ended.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+struct Peer {
+    /// The established connections that this node and the peer opened.
+    outgoing: Option<ConnectionId>,
+    incoming: Option<ConnectionId>,
+    backlog: Vec<u8>,
+    /// The length of `backlog` when the current attempt began. Later packets get another attempt.
+    attempted_bytes: usize,
+    /// Whether an attempt is scheduled, resolving or connecting.
+    is_connecting: bool,
+    has_connected: bool,
+    retry_interval: Duration,
+}
+
+type Resolution = (usize, io::Result<SocketAddr>);
+
+pub(crate) struct Peers {
+    cluster_id: ClusterId,
+    node_index: usize,
+    group_nodes: Range<usize>,
+    addresses: Vec<Box<str>>,
+    tls: Option<Arc<rustls::ClientConfig>>,
+    max_queue_bytes: usize,
+    peers: HashMap<usize, Peer>,
+    /// The scheduled connection attempts.
+    attempts: Vec<(Duration, usize)>,
+    resolutions: (mpsc::Sender<Resolution>, mpsc::Receiver<Resolution>),
+    waker: Waker,
+    /// The peers that may have lost packets since the last call of [`Self::take_failed_peer`].
+    failed_peers: Vec<usize>,
+    /// The peers that fault injection cuts this node off from.
+    pub drop_to: HashSet<usize>,
+    pub drop_from: HashSet<usize>,
+    pub dropped_packet_count: u64,
+}
+
+impl Peers {
+    pub fn new(
+        manifest: &Manifest,
+        node_index: usize,
+        group_nodes: Range<usize>,
+        tls: Option<Arc<rustls::ClientConfig>>,
+        waker: Waker,
+    ) -> Self {
+        Self {
+            cluster_id: manifest.cluster_id,
+            node_index,
+            group_nodes,
+            addresses: manifest
+                .nodes
+                .iter()
+                .map(|node| node.address.as_str().into())
+                .collect(),
+            tls,
+            max_queue_bytes: manifest
+                .get_settings(&manifest.nodes[node_index].kind)
+                .max_queue_bytes,
+            peers: HashMap::default(),
+            attempts: Vec::new(),
+            resolutions: mpsc::channel(),
+            waker,
+            failed_peers: Vec::new(),
+            drop_to: HashSet::default(),
+            drop_from: HashSet::default(),
+            dropped_packet_count: 0,
+        }
+    }
+
+    /// Queues `packet` for the node `index`, or drops it if that node's queue is full.
+    pub fn send_packet(
+        &mut self,
+        connections: &mut Connections,
+        index: usize,
+        packet: &Packet,
+        payload: &[u8],
+    ) {
+        if self.drop_to.contains(&index) {
+            return;
+        }
+        let peer = self.peers.entry(index).or_default();
+        // Both nodes prefer the connection that the lower index opened. With data in both
+        // directions, TCP needs no separate acknowledgement segments.
+        let id = if self.node_index < index {
+            peer.outgoing.or(peer.incoming)
+        } else {
+            peer.incoming.or(peer.outgoing)
+        };
+        let (queued_bytes, output) = match id.and_then(|id| connections.prepare_output(id)) {
+            Some(channel) => (channel.get_queued_bytes(), channel.get_output()),
+            None => {
+                if !std::mem::replace(&mut peer.is_connecting, true) {
+                    self.attempts.push((Duration::ZERO, index));
+                }
+                (peer.backlog.len(), &mut peer.backlog)
+            }
+        };
+        if queued_bytes < self.max_queue_bytes {
+            encode_packet(output, packet, payload);
+        } else {
+            self.dropped_packet_count += 1;
+        }
+    }
+
+    pub fn take_failed_peer(&mut self) -> Option<usize> {
+        self.failed_peers.pop()
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Duration> {
+        let immediate = (!self.failed_peers.is_empty()).then_some(Duration::ZERO);
+        self.attempts
+            .iter()
+            .map(|attempt| attempt.0)
+            .chain(immediate)
+            .min()
+    }
+
+    /// Starts the connection attempts that are due.
+    pub fn connect_peers(&mut self, connections: &mut Connections, now: Duration) {
+        let due: Vec<_> = self
+            .attempts
+            .extract_if(.., |attempt| attempt.0 <= now)
+            .collect();
+        for (_, index) in due {
+            let peer = self.peers.entry(index).or_default();
+            peer.attempted_bytes = peer.backlog.len();
+            if peer.backlog.is_empty() {
+                peer.is_connecting = false;
+            } else if let Ok(address) = self.addresses[index].parse() {
+                self.open_connection(connections, index, Ok(address), now);
+            } else if let Err(error) = self.spawn_resolver(index) {
+                self.handle_failed_attempt(index, &error, now);
+            }
+        }
+        while let Ok((index, address)) = self.resolutions.1.try_recv() {
+            self.open_connection(connections, index, address, now);
+        }
+    }
+
+    /// Name resolution blocks, so it gets a thread.
+    fn spawn_resolver(&self, index: usize) -> io::Result<()> {
+        let (address, sender, waker) = (
+            self.addresses[index].clone(),
+            self.resolutions.0.clone(),
+            self.waker.clone(),
+        );
+        let resolve = move || {
+            _ = sender.send((index, resolve_address(&address)));
+            waker.wake_loop();
+        };
+        std::thread::Builder::new()
+            .name("resolver".to_owned())
+            .spawn(resolve)
+            .map(drop)
+    }
+
+    fn open_connection(
+        &mut self,
+        connections: &mut Connections,
+        index: usize,
+        address: io::Result<SocketAddr>,
+        now: Duration,
+    ) {
+        let result = address.and_then(TcpStream::connect).and_then(|stream| {
+            let session = self
+                .tls
+                .as_ref()
+                .map(tls::create_client_session)
+                .transpose()?;
+            connections.add_connection(stream, session, Protocol::Connecting(index))
+        });
+        match result {
+            Ok(id) => connections.set_write_timeout(id, WRITE_TIMEOUT),
+            Err(error) => self.handle_failed_attempt(index, &error, now),
+        }
+    }
+
+    /// Continues after the poller has reported the connection `id`, which this node opened.
+    pub fn complete_connect(
+        &mut self,
+        connections: &mut Connections,
+        id: ConnectionId,
+        index: usize,
+    ) {
+        let Some(channel) = connections.prepare_output(id) else {
+            return;
+        };
+        let socket = channel.get_socket();
+        if let Some(error) = socket
+            .take_error()
+            .unwrap_or_else(Some)
+            .or_else(|| socket.peer_addr().err())
+        {
+            return connections.close_connection(id, Some(error));
+        }
+        let pair = PeerPair {
+            source: self.node_index as u32,
+            destination: index as u32,
+        };
+        encode_handshake(channel.get_output(), Some(self.cluster_id), Some(pair));
+        let peer = self.peers.entry(index).or_default();
+        peer.is_connecting = false;
+        peer.outgoing = Some(id);
+        self.establish_connection(connections, id, index);
+    }
+
+    /// Adopts the connection `id`, which the node `index` opened.
+    pub fn accept_peer(&mut self, connections: &mut Connections, id: ConnectionId, index: usize) {
+        connections.set_write_timeout(id, WRITE_TIMEOUT);
+        if let Some(previous) = self.peers.entry(index).or_default().incoming.replace(id) {
+            connections.close_connection(previous, None);
+        }
+        self.establish_connection(connections, id, index);
+    }
+
+    fn establish_connection(
+        &mut self,
+        connections: &mut Connections,
+        id: ConnectionId,
+        index: usize,
+    ) {
+        let peer = self.peers.entry(index).or_default();
+        peer.has_connected = true;
+        peer.retry_interval = Duration::ZERO;
+        peer.attempted_bytes = 0;
+        let backlog = std::mem::take(&mut peer.backlog);
+        if let Some(connection) = connections.find_connection(id) {
+            connection.protocol = Protocol::Peer(index);
+            connection.channel.get_output().extend_from_slice(&backlog);
+        }
+        connections.prepare_output(id);
+        if self.group_nodes.contains(&index) {
+            connections.mark_urgent(id);
+        }
+    }
+
+    pub fn handle_closure(&mut self, closure: Closure, now: Duration) {
+        let error = closure
+            .error
+            .unwrap_or_else(|| io::Error::other("closed by the peer"));
+        match closure.protocol {
+            Protocol::Connecting(index) => self.handle_failed_attempt(index, &error, now),
+            Protocol::Peer(index) => {
+                let peer = self.peers.entry(index).or_default();
+                let is_rejected = error.kind() == io::ErrorKind::InvalidData;
+                peer.incoming.take_if(|id| *id == closure.id);
+                if peer.outgoing.take_if(|id| *id == closure.id).is_some()
+                    && is_rejected
+                    && !peer.is_connecting
+                {
+                    // Reconnecting at once would be rejected at once, in a busy loop.
+                    peer.is_connecting = true;
+                    self.attempts.push((now + MAX_RETRY_INTERVAL, index));
+                }
+                self.failed_peers.push(index);
+                if is_rejected {
+                    tracing::warn!(peer = %self.addresses[index], %error, "peer connection failed");
+                } else {
+                    tracing::debug!(peer = %self.addresses[index], %error, "peer connection ended");
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_failed_attempt(&mut self, index: usize, error: &io::Error, now: Duration) {
+        let peer = self.peers.entry(index).or_default();
+        if peer.has_connected || now > STARTUP_PERIOD {
+            if peer.retry_interval.is_zero() {
+                tracing::warn!(peer = %self.addresses[index], %error, "cannot connect to peer");
+            }
+            peer.backlog = peer.backlog.split_off(peer.attempted_bytes);
+            self.failed_peers.push(index);
+        }
+        peer.attempted_bytes = 0;
+        peer.retry_interval =
+            (peer.retry_interval * 2).clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
+        self.attempts.push((now + peer.retry_interval, index));
+    }
+}
+
+/// Resolves `host:port`. It prefers IPv4, so that a listener and its peers choose one address.
+pub(crate) fn resolve_address(address: &str) -> io::Result<SocketAddr> {
+    let resolved = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
+    resolved.ok_or_else(|| io::Error::other(format!("`{address}` has no IP address")))
+}

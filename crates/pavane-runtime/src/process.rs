@@ -1,0 +1,77 @@
+//! The `main` function of a node's executable.
+
+use std::path::PathBuf;
+
+use clap::Parser;
+use pavane_core::{NodeKind, System};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use tracing::level_filters::LevelFilter;
+
+use crate::NodeError;
+use crate::config::ClusterDirectory;
+use crate::server::{Control, Server};
+
+/// Runs one node of a Pavane cluster until it receives SIGTERM or SIGINT.
+#[derive(Parser)]
+struct Arguments {
+    /// The cluster's data directory, which holds cluster.json
+    #[arg(long = "data-dir", value_name = "DIR")]
+    data_directory: PathBuf,
+    /// The node's name in cluster.json
+    #[arg(long, value_name = "NAME")]
+    node: String,
+    /// The least severe level to log to standard error: off, error, warn, info, debug or trace
+    #[arg(long, value_name = "LEVEL", env = "PAVANE_LOG", default_value = "info")]
+    log_level: LevelFilter,
+}
+
+/// Runs the node that the command line names (`--data-dir DIR --node NAME`), and exits the process:
+/// with 0 after SIGTERM or SIGINT, with 1 after a failure, and with 2 after a usage error.
+pub fn run_main(system: System, kind: NodeKind) -> ! {
+    let arguments = Arguments::parse();
+    // A program that has set its own subscriber keeps it.
+    _ = tracing_subscriber::fmt()
+        .with_writer(std::io::stderr)
+        .with_target(false)
+        .log_internal_errors(false)
+        .with_max_level(arguments.log_level)
+        .try_init();
+    raise_file_limit();
+    let Err(error) = run_node(&system, &kind, &arguments);
+    tracing::error!(node = %arguments.node, "{error}");
+    std::process::exit(1)
+}
+
+fn run_node(
+    system: &System,
+    kind: &NodeKind,
+    arguments: &Arguments,
+) -> Result<std::convert::Infallible, NodeError> {
+    let control = Control::new()?;
+    // Handling SIGXFSZ turns a write past the file size limit into an error with a message.
+    control.waker.wake_on_signal(signal_hook::consts::SIGXFSZ)?;
+    let directory = ClusterDirectory::new(&arguments.data_directory);
+    let mut server = Server::open(system, kind, &directory, &arguments.node, control.clone())?;
+    // Until here a signal ends the process at once, which is safe during recovery.
+    for signal in [SIGTERM, SIGINT] {
+        signal_hook::flag::register(signal, control.is_stop_requested.clone())?;
+        control.waker.wake_on_signal(signal)?;
+    }
+    server.run_until_stopped()?;
+    // Exiting is much faster than freeing the state of the roles.
+    std::process::exit(0)
+}
+
+fn raise_file_limit() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    ) {
+        tracing::warn!(%error, "cannot raise the soft limit on open files");
+    }
+}

@@ -1,0 +1,224 @@
+//! Reads connections, determines their protocol, and passes on what they carry.
+
+use std::io;
+
+use bytes::Bytes;
+
+use super::Server;
+use crate::channel::ReadState;
+use crate::network::{ConnectionId, Protocol};
+use crate::wire::{
+    MAX_PAYLOAD_BYTES, PREAMBLE, Packet, PeerPair, WIRE_VERSION, WireError, decode_packet,
+    encode_packet,
+};
+
+/// The first byte of a TLS handshake record.
+const TLS_HANDSHAKE_BYTE: u8 = 22;
+
+impl Server {
+    pub(super) fn read_connections(&mut self) {
+        let mut ids = std::mem::take(&mut self.readable_ids);
+        let mut buffer = std::mem::take(&mut self.input_buffer);
+        self.connections.take_readable(&mut ids);
+        for id in ids.drain(..) {
+            if let Err(error) = self.read_connection(id, &mut buffer) {
+                self.connections.close_connection(id, Some(error));
+            }
+        }
+        self.readable_ids = ids;
+        self.input_buffer = buffer;
+    }
+
+    fn get_protocol(&mut self, id: ConnectionId) -> Option<Protocol> {
+        self.connections
+            .find_connection(id)
+            .map(|connection| connection.protocol)
+    }
+
+    fn read_connection(&mut self, id: ConnectionId, buffer: &mut Vec<u8>) -> io::Result<()> {
+        if let Some(Protocol::Connecting(index)) = self.get_protocol(id) {
+            self.peers
+                .complete_connect(&mut self.connections, id, index);
+        }
+        let Some(connection) = self.connections.find_connection(id) else {
+            return Ok(());
+        };
+        if self.clients.should_pause(connection) {
+            connection.is_paused = true;
+            return Ok(());
+        }
+        let state = connection.channel.read_input(buffer)?;
+        let consumed_bytes = self.handle_input(id, buffer)?;
+
+        let Some(connection) = self.connections.find_connection(id) else {
+            return Ok(());
+        };
+        connection.channel.keep_input(buffer, consumed_bytes);
+        connection.is_input_closed |= state == ReadState::Closed;
+        let has_output = connection.channel.has_output();
+        if connection.is_paused {
+            // Reading resumes after a flush.
+        } else if state != ReadState::Closed {
+            if state == ReadState::Pending || connection.is_input_closed {
+                self.connections.queue_read(id);
+            }
+        } else if matches!(connection.protocol, Protocol::Peer(_)) {
+            self.connections.close_connection(id, None);
+        } else if connection.pending_count > 0 {
+            // A client may end its side and still wait for its responses.
+            connection.is_paused = true;
+        } else {
+            self.connections.finish_connection(id, true);
+        }
+        if has_output {
+            self.connections.prepare_output(id);
+        }
+        Ok(())
+    }
+
+    /// Handles the complete packets or requests in `buffer`, and returns their length.
+    fn handle_input(&mut self, id: ConnectionId, buffer: &mut Vec<u8>) -> io::Result<usize> {
+        let mut offset = 0;
+        if self.get_protocol(id) == Some(Protocol::Undetermined) {
+            offset = self
+                .handle_handshake(id, buffer)
+                .unwrap_or_else(|reason| self.reject_connection(id, reason));
+        }
+        offset += match self.get_protocol(id) {
+            Some(Protocol::Peer(index)) => self
+                .handle_peer_input(index, buffer, offset)
+                .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?,
+            Some(Protocol::Client) => self
+                .handle_client_input(id, &buffer[offset..])
+                .unwrap_or_else(|error| self.reject_connection(id, error.to_string())),
+            Some(Protocol::Http { .. }) => self.handle_http_input(id, &buffer[offset..]),
+            _ => 0,
+        };
+        Ok(if self.get_protocol(id) == Some(Protocol::Closing) {
+            buffer.len()
+        } else {
+            offset
+        })
+    }
+
+    /// Sends `reason` and ends the connection. Returns the number of consumed bytes, 0.
+    fn reject_connection(&mut self, id: ConnectionId, reason: String) -> usize {
+        self.metrics.rejected_connection_count += 1;
+        self.log_warning(format_args!("rejected a connection: {reason}"));
+        if let Some(channel) = self.connections.prepare_output(id) {
+            encode_packet(channel.get_output(), &Packet::Rejection(reason), &[]);
+        }
+        self.connections.finish_connection(id, false);
+        0
+    }
+
+    /// Sets the protocol of `id` once `input` determines it, and returns the handshake's length.
+    fn handle_handshake(&mut self, id: ConnectionId, input: &[u8]) -> Result<usize, String> {
+        let Some(connection) = self.connections.find_connection(id) else {
+            return Ok(0);
+        };
+        match input.first() {
+            Some(&TLS_HANDSHAKE_BYTE) => {
+                return Err("the other side uses TLS, but this cluster does not".to_owned());
+            }
+            Some(&byte) if byte != PREAMBLE[0] => {
+                connection.protocol = Protocol::Http {
+                    has_sent_continue: false,
+                };
+                return Ok(0);
+            }
+            _ => {}
+        }
+        let Some((&preamble, mut rest)) = input.split_first_chunk() else {
+            return Ok(0);
+        };
+        if preamble != PREAMBLE {
+            return Err(format!(
+                "unknown protocol or version {preamble:02x?}; this node speaks wire version {WIRE_VERSION}"
+            ));
+        }
+        let (cluster_id, peers) =
+            match decode_packet(&mut rest, 0).map_err(|error| error.to_string())? {
+                Some((Packet::Hello { cluster_id, peers }, _)) => (cluster_id, peers),
+                Some(_) => return Err(WireError::Unexpected.to_string()),
+                None => return Ok(0),
+            };
+        if cluster_id != Some(self.cluster_id.0) && (cluster_id.is_some() || peers.is_some()) {
+            let expected = cluster_id.unwrap_or_default();
+            return Err(format!(
+                "node `{}` belongs to cluster {}, not to cluster {expected:032x}",
+                self.entry.name, self.cluster_id
+            ));
+        }
+        match peers.map(
+            |PeerPair {
+                 source,
+                 destination,
+             }| (source as usize, destination as usize),
+        ) {
+            None => {
+                connection.protocol = Protocol::Client;
+                encode_packet(connection.channel.get_output(), &Packet::Welcome, &[]);
+            }
+            Some(_) if !connection.channel.is_trusted_as_node() => {
+                return Err("a peer must present a node certificate".to_owned());
+            }
+            Some((_, destination)) if destination != self.node_index => {
+                return Err(format!(
+                    "node `{}` has index {}, not {destination}",
+                    self.entry.name, self.node_index
+                ));
+            }
+            Some((source, _))
+                if source == self.node_index || source >= self.membership.get_node_count() =>
+            {
+                return Err(format!(
+                    "node index {source} is not a peer of `{}`",
+                    self.entry.name
+                ));
+            }
+            Some((source, _)) => self.peers.accept_peer(&mut self.connections, id, source),
+        }
+        Ok(input.len() - rest.len())
+    }
+
+    fn handle_peer_input(
+        &mut self,
+        index: usize,
+        buffer: &mut Vec<u8>,
+        offset: usize,
+    ) -> Result<usize, WireError> {
+        // Payloads borrow the buffer. The node copies what it keeps, so the buffer returns unshared.
+        let shared = Bytes::from(std::mem::take(buffer));
+        let mut input = &shared[offset..];
+        let is_cut_off = self.peers.drop_from.contains(&index);
+        while let Some((packet, payload)) = decode_packet(&mut input, MAX_PAYLOAD_BYTES)? {
+            if !is_cut_off {
+                self.handle_peer_packet(index, packet, shared.slice_ref(payload))?;
+            }
+        }
+        let consumed_bytes = shared.len() - offset - input.len();
+        *buffer = shared.into();
+        Ok(consumed_bytes)
+    }
+
+    /// Passes the connections that have ended to the peer table, and the peers that may have lost
+    /// packets to the router.
+    pub(super) fn handle_failures(&mut self) {
+        while let Some(closure) = self.connections.take_closure() {
+            if let (Protocol::Undetermined, Some(error)) = (closure.protocol, &closure.error)
+                && error.kind() == io::ErrorKind::InvalidData
+            {
+                self.metrics.rejected_connection_count += 1;
+                self.log_warning(format_args!(
+                    "rejected a connection in the TLS handshake: {error}"
+                ));
+            }
+            self.peers.handle_closure(closure, self.now);
+        }
+        while let Some(index) = self.peers.take_failed_peer() {
+            self.router
+                .handle_failure(self.membership.get_group_index(index), index, self.now);
+        }
+    }
+}

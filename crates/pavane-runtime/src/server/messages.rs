@@ -1,0 +1,177 @@
+//! Moves messages between the node, the router and the peers, and announces leadership.
+
+use bytes::Bytes;
+use pavane_core::{Member, Message, Rejection};
+
+use super::Server;
+use super::router::RouterOutput;
+use crate::wire::{MAX_PAYLOAD_BYTES, Packet, WireError};
+
+impl Server {
+    fn send_packet(&mut self, node_index: usize, packet: Packet, payload: Bytes) {
+        if node_index == self.node_index {
+            self.local_packets.push_back((packet, payload));
+        } else {
+            self.peers
+                .send_packet(&mut self.connections, node_index, &packet, &payload);
+        }
+    }
+
+    pub(super) fn send_message(&mut self, message: Message) {
+        let (receiver, length) = (message.header.receiver, message.payload.len());
+        let group = receiver
+            .get_group_index()
+            .and_then(|index| Some((index, self.membership.list_groups().get(index)?)));
+        if length > MAX_PAYLOAD_BYTES {
+            self.peers.dropped_packet_count += 1;
+            self.log_warning(format_args!(
+                "dropped a message of {length} bytes; the limit is {MAX_PAYLOAD_BYTES}"
+            ));
+        } else if let Some((group_index, group)) = group {
+            if let Some((node_index, message)) =
+                self.router
+                    .route_message(group_index, &group.nodes, message, self.now)
+            {
+                self.send_to_node(node_index, message);
+            }
+        } else if let Some(node_index) = receiver
+            .get_node_index()
+            .filter(|&index| index < self.membership.get_node_count())
+        {
+            self.send_to_node(node_index, message);
+        } else {
+            self.log_warning(format_args!(
+                "dropped a message to {receiver:?}, which is not in the cluster"
+            ));
+        }
+    }
+
+    fn send_to_node(&mut self, node_index: usize, Message { header, payload }: Message) {
+        // A node that hears from the replicated role is likely to answer, so it needs the route.
+        if header.sender.get_group_index().is_some()
+            && self.subscribers.get(&node_index) != Some(&self.leadership)
+        {
+            self.announce_leadership(node_index);
+        }
+        self.metrics.sent_message_count += 1;
+        self.send_packet(node_index, Packet::Message(header), payload);
+    }
+
+    /// Subscribes `node_index` to changes of leadership, and tells it if this node leads now.
+    fn announce_leadership(&mut self, node_index: usize) {
+        self.subscribers.insert(node_index, self.leadership);
+        if let Some(term) = self.leadership {
+            self.send_packet(node_index, Packet::Leader { term }, Bytes::new());
+        }
+    }
+
+    pub(super) fn update_leadership(&mut self) {
+        let leadership = self.node.get_leadership();
+        if std::mem::replace(&mut self.leadership, leadership) == leadership {
+            return;
+        }
+        match leadership {
+            Some(term) => tracing::info!(node = %self.entry.name, term, "started leading"),
+            None => tracing::info!(node = %self.entry.name, "stopped leading"),
+        }
+        self.metrics.leadership_change_count += 1;
+        let packet = leadership.map_or(Packet::NotLeader, |term| Packet::Leader { term });
+        for node_index in self.subscribers.keys().copied().collect::<Vec<_>>() {
+            self.subscribers.insert(node_index, leadership);
+            self.send_packet(node_index, packet.clone(), Bytes::new());
+        }
+    }
+
+    pub(super) fn run_router(&mut self) {
+        self.router.handle_time(self.now);
+        while let Some(output) = self.router.poll_output() {
+            match output {
+                RouterOutput::Probe { node_index } => {
+                    self.metrics.probe_count += 1;
+                    self.send_packet(node_index, Packet::Probe, Bytes::new());
+                }
+                RouterOutput::Send {
+                    node_index,
+                    message,
+                } => self.send_to_node(node_index, message),
+                RouterOutput::LeaderChange { group_index } => self
+                    .node
+                    .handle_leader_change(Member::from_group(group_index)),
+            }
+        }
+    }
+
+    pub(super) fn deliver_local_packets(&mut self) {
+        for _ in 0..self.local_packets.len() {
+            let (packet, payload) = self
+                .local_packets
+                .pop_front()
+                .expect("only this loop removes packets");
+            self.handle_peer_packet(self.node_index, packet, payload)
+                .expect("a node sends itself only peer packets");
+        }
+    }
+
+    pub(super) fn handle_peer_packet(
+        &mut self,
+        source: usize,
+        packet: Packet,
+        payload: Bytes,
+    ) -> Result<(), WireError> {
+        match packet {
+            Packet::Message(header) => self.deliver_message(source, Message { header, payload }),
+            Packet::Probe => self.announce_leadership(source),
+            Packet::Leader { term } => {
+                let group_index = self.membership.get_group_index(source);
+                let nodes = &self.membership.list_groups()[group_index].nodes;
+                self.router
+                    .handle_leader(group_index, nodes, source, term, self.now);
+            }
+            Packet::NotLeader => self.router.handle_failure(
+                self.membership.get_group_index(source),
+                source,
+                self.now,
+            ),
+            Packet::Rejection(reason) => return Err(WireError::Rejected(reason)),
+            _ => return Err(WireError::Unexpected),
+        }
+        Ok(())
+    }
+
+    fn deliver_message(&mut self, source: usize, message: Message) {
+        self.metrics.received_message_count += 1;
+        let (sender, receiver) = (message.header.sender, message.header.receiver);
+        let is_from_source = match sender.get_group_index() {
+            Some(index) => {
+                self.router.handle_role_message(index, source);
+                self.membership
+                    .list_groups()
+                    .get(index)
+                    .is_some_and(|group| group.nodes.contains(&source))
+            }
+            None => sender == Member::from_node(source),
+        };
+        if !is_from_source
+            || ![
+                Member::from_node(self.node_index),
+                Member::from_group(self.group_index),
+            ]
+            .contains(&receiver)
+        {
+            self.metrics.rejected_message_count += 1;
+            return self.log_warning(format_args!(
+                "node index {source} sent a message from {sender:?} to {receiver:?}"
+            ));
+        }
+        match self.node.handle_message(message) {
+            Ok(()) => {}
+            Err(Rejection::NotLeader) => self.send_packet(source, Packet::NotLeader, Bytes::new()),
+            Err(rejection) => {
+                self.metrics.rejected_message_count += 1;
+                self.log_warning(format_args!(
+                    "rejected a message from node index {source}: {rejection}"
+                ));
+            }
+        }
+    }
+}

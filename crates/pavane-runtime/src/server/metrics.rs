@@ -1,0 +1,237 @@
+//! Counters and their Prometheus text form. Only the event loop touches them, so they are plain
+//! integers: recording costs no atomic operation and no label lookup.
+
+use std::fmt::{Display, Write};
+use std::time::Duration;
+
+use pavane_core::RefusalKind;
+
+use super::Server;
+
+pub(super) const CONTENT_TYPE: &str = "text/plain; version=0.0.4";
+/// Bucket `i` holds the durations up to `2^i` times this; the last one holds the rest.
+const FIRST_BUCKET_MICROS: u64 = 125;
+const BUCKET_COUNT: usize = 18;
+const OUTCOMES: [&str; 6] = [
+    "ok",
+    "invalid",
+    "expired",
+    "overloaded",
+    "unavailable",
+    "unknown",
+];
+
+#[derive(Default)]
+pub(super) struct Histogram {
+    counts: [u64; BUCKET_COUNT],
+    total_micros: u64,
+}
+
+impl Histogram {
+    pub fn record_duration(&mut self, duration: Duration) {
+        let micros = duration.as_micros() as u64;
+        let index = micros
+            .div_ceil(FIRST_BUCKET_MICROS)
+            .next_power_of_two()
+            .trailing_zeros() as usize;
+        self.counts[index.min(BUCKET_COUNT - 1)] += 1;
+        self.total_micros += micros;
+    }
+}
+
+#[derive(Default)]
+pub(super) struct ProcedureMetrics {
+    pub durations: Histogram,
+    outcome_counts: [u64; OUTCOMES.len()],
+}
+
+impl ProcedureMetrics {
+    pub fn record_outcome(&mut self, refusal: Option<RefusalKind>) {
+        let index = match refusal {
+            None => 0,
+            Some(RefusalKind::Invalid) => 1,
+            Some(RefusalKind::Expired) => 2,
+            Some(RefusalKind::Overloaded) => 3,
+            Some(RefusalKind::Unavailable) => 4,
+            Some(RefusalKind::Unknown) => 5,
+        };
+        self.outcome_counts[index] += 1;
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Metrics {
+    pub sent_message_count: u64,
+    pub received_message_count: u64,
+    pub rejected_message_count: u64,
+    pub rejected_connection_count: u64,
+    pub probe_count: u64,
+    pub leadership_change_count: u64,
+    pub log_bytes: u64,
+    pub sync_durations: Histogram,
+}
+
+#[derive(Default)]
+struct Exposition(String);
+
+impl Exposition {
+    fn add_family(&mut self, name: &str, kind: &str, help: &str) {
+        _ = writeln!(
+            self.0,
+            "# HELP pavane_{name} {help}.\n# TYPE pavane_{name} {kind}"
+        );
+    }
+
+    fn add_sample(&mut self, name: &str, labels: &[String], value: impl Display) {
+        _ = match labels {
+            [] => writeln!(self.0, "pavane_{name} {value}"),
+            _ => writeln!(self.0, "pavane_{name}{{{}}} {value}", labels.join(",")),
+        };
+    }
+
+    fn add_histogram(&mut self, name: &str, labels: &[String], histogram: &Histogram) {
+        let mut total_count = 0;
+        for (index, count) in histogram.counts.iter().enumerate() {
+            total_count += count;
+            let bound = match index + 1 {
+                BUCKET_COUNT => "+Inf".to_owned(),
+                _ => ((FIRST_BUCKET_MICROS << index) as f64 / 1e6).to_string(),
+            };
+            self.add_sample(
+                &format!("{name}_bucket"),
+                &[labels, &[format!("le=\"{bound}\"")]].concat(),
+                total_count,
+            );
+        }
+        self.add_sample(
+            &format!("{name}_sum"),
+            labels,
+            histogram.total_micros as f64 / 1e6,
+        );
+        self.add_sample(&format!("{name}_count"), labels, total_count);
+    }
+}
+
+impl Server {
+    pub(super) fn format_metrics(&self) -> String {
+        let (metrics, calls) = (&self.metrics, self.connections.call_counts);
+        let mut output = Exposition::default();
+        for (name, help, value) in [
+            (
+                "serving",
+                "Whether the node serves",
+                f64::from(self.is_serving()),
+            ),
+            (
+                "leader",
+                "Whether the node runs its group's replicated role",
+                f64::from(self.leadership.is_some()),
+            ),
+            (
+                "frames",
+                "Frames in all roles",
+                self.node.count_frames() as f64,
+            ),
+            (
+                "pending_requests",
+                "Client requests in progress",
+                self.clients.get_pending_count() as f64,
+            ),
+            (
+                "connections",
+                "Open connections",
+                self.connections.get_count() as f64,
+            ),
+            (
+                "flush_interval_seconds",
+                "The current pacing interval",
+                self.connections.get_flush_interval().as_secs_f64(),
+            ),
+        ] {
+            output.add_family(name, "gauge", help);
+            output.add_sample(name, &[], value);
+        }
+        for (name, help, value) in [
+            (
+                "messages_sent_total",
+                "Messages sent, also to the node itself",
+                metrics.sent_message_count,
+            ),
+            (
+                "messages_received_total",
+                "Messages received",
+                metrics.received_message_count,
+            ),
+            (
+                "messages_dropped_total",
+                "Messages not sent because of a size limit",
+                self.peers.dropped_packet_count,
+            ),
+            (
+                "messages_rejected_total",
+                "Received messages that were malformed or shed",
+                metrics.rejected_message_count,
+            ),
+            (
+                "connections_rejected_total",
+                "Connections that violated the protocol",
+                metrics.rejected_connection_count,
+            ),
+            (
+                "leader_probes_total",
+                "Probes sent to find leaders",
+                metrics.probe_count,
+            ),
+            (
+                "leadership_changes_total",
+                "Times that the node started or stopped leading",
+                metrics.leadership_change_count,
+            ),
+            ("loop_turns_total", "Turns of the event loop", calls.waits),
+            ("socket_reads_total", "Reads of sockets", calls.reads),
+            ("socket_writes_total", "Flushes of sockets", calls.writes),
+            (
+                "wal_bytes_total",
+                "Bytes appended to the write-ahead log",
+                metrics.log_bytes,
+            ),
+        ] {
+            output.add_family(name, "counter", help);
+            output.add_sample(name, &[], value);
+        }
+        output.add_family(
+            "wal_sync_seconds",
+            "histogram",
+            "Time to write and sync one record",
+        );
+        output.add_histogram("wal_sync_seconds", &[], &metrics.sync_durations);
+
+        let list_procedures = || {
+            self.clients.procedures.iter().map(|procedure| {
+                (
+                    format!("procedure=\"{}\"", procedure.info.name),
+                    &procedure.metrics,
+                )
+            })
+        };
+        output.add_family("requests_total", "counter", "Answered client requests");
+        for (label, metrics) in list_procedures() {
+            for (outcome, count) in OUTCOMES.iter().zip(metrics.outcome_counts) {
+                output.add_sample(
+                    "requests_total",
+                    &[label.clone(), format!("outcome=\"{outcome}\"")],
+                    count,
+                );
+            }
+        }
+        output.add_family(
+            "request_seconds",
+            "histogram",
+            "Time from reading a request to its result",
+        );
+        for (label, metrics) in list_procedures() {
+            output.add_histogram("request_seconds", &[label], &metrics.durations);
+        }
+        output.0.trim_end().to_owned()
+    }
+}

@@ -1,0 +1,209 @@
+//! The event loop of one node.
+//!
+//! Each turn waits, reads every readable connection once, runs the node, starts a write to the
+//! log if none is in progress, and flushes. So a turn is a batch on every hop.
+
+mod clients;
+mod http;
+mod input;
+mod messages;
+mod metrics;
+mod router;
+mod startup;
+mod status;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use pavane_core::{Event, Membership, Node, Output};
+use tokio::sync::broadcast;
+
+use crate::NodeError;
+use crate::config::{ClusterId, NodeEntry, Settings};
+use crate::network::{ConnectionId, Connections, Peers, Waker};
+use crate::storage::Storage;
+use crate::wire::Packet;
+use clients::Clients;
+use metrics::Metrics;
+use router::Router;
+
+/// The rounds of local messages in one turn. The bound keeps a node that always has work responsive.
+const MAX_ROUND_COUNT: usize = 16;
+/// The time for which a graceful stop waits for client requests, which may depend on nodes that
+/// have already stopped.
+const REQUEST_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_WARNINGS_PER_SECOND: u32 = 10;
+
+/// Lets another thread or a signal handler stop the server.
+#[derive(Clone)]
+pub(crate) struct Control {
+    pub waker: Waker,
+    pub is_stop_requested: Arc<AtomicBool>,
+}
+
+impl Control {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self {
+            waker: Waker::new()?,
+            is_stop_requested: Arc::default(),
+        })
+    }
+
+    pub fn request_stop(&self) {
+        self.is_stop_requested.store(true, Ordering::Relaxed);
+        self.waker.wake_loop();
+    }
+}
+
+pub(crate) struct Server {
+    node: Node,
+    entry: NodeEntry,
+    cluster_id: ClusterId,
+    node_index: usize,
+    group_index: usize,
+    membership: Arc<Membership>,
+    /// The names of all nodes, if fault injection is allowed.
+    node_names: Option<Vec<String>>,
+    settings: Settings,
+    control: Control,
+    storage: Storage,
+    connections: Connections,
+    peers: Peers,
+    router: Router,
+    clients: Clients,
+    metrics: Metrics,
+    /// The application's queue, if the node is embedded.
+    pub events: Option<broadcast::Sender<Event>>,
+    /// The packets from this node to itself.
+    local_packets: VecDeque<(Packet, Bytes)>,
+    /// The term in which this node was last seen to lead.
+    leadership: Option<u64>,
+    /// The nodes that are told when this node starts or stops leading, with the term that each knows.
+    subscribers: HashMap<usize, Option<u64>>,
+    start_time: Instant,
+    /// The start of the current turn, since `start_time`.
+    now: Duration,
+    stop_time: Option<Duration>,
+    /// The current second, and the number of warnings in it.
+    warning_count: (u64, u32),
+    input_buffer: Vec<u8>,
+    readable_ids: Vec<ConnectionId>,
+}
+
+impl Server {
+    /// Serves until a stop is requested and the node has drained.
+    pub fn run_until_stopped(&mut self) -> Result<(), NodeError> {
+        loop {
+            self.run_turn()?;
+            if self.is_drained() {
+                break;
+            }
+            self.connections
+                .wait_for_events(self.start_time.elapsed(), self.get_next_deadline())?;
+        }
+        self.clients
+            .refuse_pending_requests(&mut self.connections, self.now);
+        self.connections.flush_connections(true);
+        tracing::info!(node = %self.entry.name, has_durable_instances = self.node.has_durable_work(), "stopped");
+        Ok(())
+    }
+
+    fn run_turn(&mut self) -> Result<(), NodeError> {
+        self.now = self.start_time.elapsed();
+        self.node.set_time(self.now);
+        self.connections.handle_events(self.now);
+        if self.stop_time.is_none() && self.control.is_stop_requested.load(Ordering::Relaxed) {
+            tracing::info!(node = %self.entry.name, "draining before the stop");
+            self.stop_time = Some(self.now);
+        }
+        if let Some(completion) = self.storage.poll_completion(&mut self.node)? {
+            self.metrics.log_bytes += completion.byte_count as u64;
+            self.metrics
+                .sync_durations
+                .record_duration(completion.duration);
+        }
+        self.read_connections();
+        self.connections.expire_connections();
+        self.handle_failures();
+        for _ in 0..MAX_ROUND_COUNT {
+            self.deliver_local_packets();
+            self.node.run_ready();
+            self.update_leadership();
+            self.dispatch_outputs();
+            self.run_router();
+            if self.local_packets.is_empty() {
+                break;
+            }
+        }
+        self.storage.submit_changes(&mut self.node);
+        self.peers.connect_peers(&mut self.connections, self.now);
+        self.connections.flush_connections(false);
+        Ok(())
+    }
+
+    fn dispatch_outputs(&mut self) {
+        while let Some(output) = self.node.poll_output() {
+            match output {
+                Output::Message(message) => self.send_message(message),
+                Output::Response { token, result } => {
+                    self.clients
+                        .complete_request(&mut self.connections, token, result, self.now)
+                }
+                Output::Event(event) => {
+                    tracing::debug!(event = %event.type_name, "emitted");
+                    if let Some(events) = &self.events {
+                        _ = events.send(event);
+                    }
+                }
+            }
+        }
+    }
+
+    fn get_next_deadline(&self) -> Option<Duration> {
+        let deadlines = [
+            (!self.local_packets.is_empty()).then_some(Duration::ZERO),
+            self.node.get_next_deadline(),
+            self.router.get_next_deadline(),
+            self.peers.get_next_deadline(),
+            self.get_drain_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    /// Returns the time until which a requested stop waits for the work that remains.
+    fn get_drain_deadline(&self) -> Option<Duration> {
+        let stop_time = self.stop_time?;
+        let timeout = if self.node.has_durable_work() {
+            self.settings.drain_timeout
+        } else if self.clients.get_pending_count() > 0
+            || self.storage.is_writing()
+            || !self.local_packets.is_empty()
+        {
+            self.settings.drain_timeout.min(REQUEST_DRAIN_TIMEOUT)
+        } else {
+            Duration::ZERO
+        };
+        Some(stop_time.saturating_add(timeout))
+    }
+
+    fn is_drained(&self) -> bool {
+        self.get_drain_deadline()
+            .is_some_and(|deadline| deadline <= self.now)
+    }
+
+    /// Logs a warning about input, at a bounded rate so that a faulty sender cannot fill the disk.
+    fn log_warning(&mut self, message: std::fmt::Arguments) {
+        if self.warning_count.0 != self.now.as_secs() {
+            self.warning_count = (self.now.as_secs(), 0);
+        }
+        if self.warning_count.1 < MAX_WARNINGS_PER_SECOND {
+            self.warning_count.1 += 1;
+            tracing::warn!(node = %self.entry.name, "{message}");
+        }
+    }
+}

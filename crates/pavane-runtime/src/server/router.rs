@@ -1,0 +1,382 @@
+//! Finds the node that runs a group's replicated role. It performs no I/O.
+//!
+//! The router keeps a hint for each group that this node sends to. A wrong hint only loses
+//! messages, which every protocol tolerates, so the router makes no safety decision.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use pavane_core::Message;
+
+/// The longest time for which messages wait for a leader, and for which a group is probed after
+/// the last message to it.
+const HOLD_TIMEOUT: Duration = Duration::from_secs(5);
+/// The bytes held for one group, past which the oldest messages are dropped.
+const MAX_HELD_BYTES: usize = 8 << 20;
+
+/// An action for the event loop.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum RouterOutput {
+    /// Ask this node whether it is the leader.
+    Probe { node_index: usize },
+    /// Send a message that was held.
+    Send { node_index: usize, message: Message },
+    /// Earlier messages to this group may be lost, and a retry can now reach its leader.
+    LeaderChange { group_index: usize },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Leader {
+    node_index: usize,
+    term: u64,
+}
+
+#[derive(Default)]
+struct Route {
+    nodes: Range<usize>,
+    hint: Option<Leader>,
+    /// Whether messages were sent to a hint, so that a new hint means that some may be lost.
+    has_sent: bool,
+    last_use_time: Duration,
+    /// When the group is probed, unless its leader is heard from first.
+    probe_time: Option<Duration>,
+    held: VecDeque<(Duration, Message)>,
+    held_bytes: usize,
+}
+
+impl Route {
+    fn drop_held_messages(&mut self, now: Duration) {
+        while let Some((_, message)) = self.held.pop_front_if(|held| now >= held.0 + HOLD_TIMEOUT) {
+            self.held_bytes -= get_held_bytes(&message);
+        }
+        while self.held_bytes > MAX_HELD_BYTES && self.held.len() > 1 {
+            self.held_bytes -= self
+                .held
+                .pop_front()
+                .map_or(0, |held| get_held_bytes(&held.1));
+        }
+    }
+}
+
+fn get_held_bytes(message: &Message) -> usize {
+    size_of::<Message>() + message.payload.len()
+}
+
+pub(super) struct Router {
+    probe_timeout: Duration,
+    routes: HashMap<usize, Route>,
+    /// No `probe_time` is earlier.
+    next_deadline: Option<Duration>,
+    outputs: VecDeque<RouterOutput>,
+}
+
+fn schedule_probe(route: &mut Route, next_deadline: &mut Option<Duration>, time: Duration) {
+    route.probe_time = Some(time);
+    *next_deadline = Some(next_deadline.map_or(time, |deadline| deadline.min(time)));
+}
+
+impl Router {
+    pub fn new(probe_timeout: Duration) -> Self {
+        Self {
+            probe_timeout,
+            routes: HashMap::default(),
+            next_deadline: None,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<RouterOutput> {
+        self.outputs.pop_front()
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Duration> {
+        self.next_deadline
+    }
+
+    /// Returns `message` with the node to send it to, or holds it until a leader is known.
+    /// `nodes` are the nodes of the group.
+    pub fn route_message(
+        &mut self,
+        group_index: usize,
+        nodes: &Range<usize>,
+        message: Message,
+        now: Duration,
+    ) -> Option<(usize, Message)> {
+        let route = self.routes.entry(group_index).or_insert_with(|| Route {
+            nodes: nodes.clone(),
+            ..Route::default()
+        });
+        route.last_use_time = now;
+        if route.probe_time.is_none() {
+            let delay = if route.hint.is_some() {
+                self.probe_timeout
+            } else {
+                Duration::ZERO
+            };
+            schedule_probe(route, &mut self.next_deadline, now + delay);
+        }
+        if let Some(leader) = route.hint {
+            route.has_sent = true;
+            return Some((leader.node_index, message));
+        }
+        route.held_bytes += get_held_bytes(&message);
+        route.held.push_back((now, message));
+        route.drop_held_messages(now);
+        None
+    }
+
+    /// Records that `node_index` sent a message on behalf of the group's replicated role.
+    pub fn handle_role_message(&mut self, group_index: usize, node_index: usize) {
+        if let Some(route) = self.routes.get_mut(&group_index)
+            && route
+                .hint
+                .is_some_and(|leader| leader.node_index == node_index)
+        {
+            route.probe_time = None;
+        }
+    }
+
+    /// Records that `node_index` leads the group in `term`.
+    pub fn handle_leader(
+        &mut self,
+        group_index: usize,
+        nodes: &Range<usize>,
+        node_index: usize,
+        term: u64,
+        now: Duration,
+    ) {
+        let route = self.routes.entry(group_index).or_insert_with(|| Route {
+            nodes: nodes.clone(),
+            ..Route::default()
+        });
+        if route
+            .hint
+            .is_some_and(|hint| hint.term > term && hint.node_index != node_index)
+        {
+            return;
+        }
+        route.probe_time = None;
+        let leader = Some(Leader { node_index, term });
+        if std::mem::replace(&mut route.hint, leader) != leader
+            && std::mem::take(&mut route.has_sent)
+        {
+            self.outputs
+                .push_back(RouterOutput::LeaderChange { group_index });
+        }
+        route.drop_held_messages(now);
+        if !route.held.is_empty() {
+            route.has_sent = true;
+            route.held_bytes = 0;
+            let held = std::mem::take(&mut route.held).into_iter();
+            self.outputs
+                .extend(held.map(|(_, message)| RouterOutput::Send {
+                    node_index,
+                    message,
+                }));
+            schedule_probe(route, &mut self.next_deadline, now + self.probe_timeout);
+        }
+    }
+
+    /// Records that `node_index` is not the group's leader, or that its connection failed.
+    pub fn handle_failure(&mut self, group_index: usize, node_index: usize, now: Duration) {
+        if let Some(route) = self.routes.get_mut(&group_index)
+            && route
+                .hint
+                .take_if(|leader| leader.node_index == node_index)
+                .is_some()
+        {
+            schedule_probe(route, &mut self.next_deadline, now);
+        }
+    }
+
+    /// Probes the groups whose leader is unknown or silent.
+    pub fn handle_time(&mut self, now: Duration) {
+        if self.next_deadline.is_none_or(|deadline| now < deadline) {
+            return;
+        }
+        for route in self.routes.values_mut() {
+            if route.probe_time.take_if(|time| *time <= now).is_some() {
+                route.drop_held_messages(now);
+                if now < route.last_use_time + HOLD_TIMEOUT
+                    && (route.has_sent || !route.held.is_empty())
+                {
+                    self.outputs.extend(
+                        route
+                            .nodes
+                            .clone()
+                            .map(|node_index| RouterOutput::Probe { node_index }),
+                    );
+                    route.probe_time = Some(now + self.probe_timeout);
+                }
+            }
+        }
+        self.next_deadline = self
+            .routes
+            .values()
+            .filter_map(|route| route.probe_time)
+            .min();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pavane_core::{Delivery, FrameId, Header, Iteration, Member, PartId};
+
+    use super::RouterOutput::{LeaderChange, Probe, Send};
+    use super::*;
+
+    const GROUP: usize = 1;
+    const NODES: Range<usize> = 3..6;
+    const PROBES: [RouterOutput; 3] = [
+        Probe { node_index: 3 },
+        Probe { node_index: 4 },
+        Probe { node_index: 5 },
+    ];
+
+    fn create_message(point: u16, payload_bytes: usize) -> Message {
+        let sender = Member::from_node(0);
+        let header = Header {
+            sender,
+            receiver: Member::from_group(GROUP),
+            part: PartId(1),
+            frame: FrameId {
+                origin: sender,
+                nonce: 0,
+                counter: 0,
+                path: 0,
+            },
+            point,
+            iteration: Iteration::default(),
+            delivery: Delivery::Once,
+        };
+        Message {
+            header,
+            payload: vec![0; payload_bytes].into(),
+        }
+    }
+
+    struct Fixture {
+        router: Router,
+        now: Duration,
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            Self {
+                router: Router::new(Duration::from_millis(100)),
+                now: Duration::ZERO,
+            }
+        }
+
+        /// Returns a router that has sent one message to node 3, the leader of term 5.
+        fn with_leader() -> Self {
+            let mut fixture = Self::new();
+            assert_eq!(fixture.announce_leader(3, 5), []);
+            assert_eq!(fixture.send_message(0, 0), Some(3));
+            fixture
+        }
+
+        fn send_message(&mut self, point: u16, payload_bytes: usize) -> Option<usize> {
+            self.router
+                .route_message(
+                    GROUP,
+                    &NODES,
+                    create_message(point, payload_bytes),
+                    self.now,
+                )
+                .map(|routed| routed.0)
+        }
+
+        fn announce_leader(&mut self, node_index: usize, term: u64) -> Vec<RouterOutput> {
+            self.router
+                .handle_leader(GROUP, &NODES, node_index, term, self.now);
+            self.advance_time(0)
+        }
+
+        fn advance_time(&mut self, elapsed_ms: u64) -> Vec<RouterOutput> {
+            self.now += Duration::from_millis(elapsed_ms);
+            self.router.handle_time(self.now);
+            std::iter::from_fn(|| self.router.poll_output()).collect()
+        }
+    }
+
+    #[test]
+    fn messages_are_held_until_a_probe_finds_the_leader() {
+        let mut fixture = Fixture::new();
+        assert_eq!(
+            (fixture.send_message(1, 0), fixture.send_message(2, 0)),
+            (None, None)
+        );
+        assert_eq!(fixture.advance_time(0), PROBES);
+        assert_eq!(fixture.advance_time(99), []);
+        assert_eq!(fixture.advance_time(1), PROBES);
+        let expected = [1, 2].map(|point| Send {
+            node_index: 4,
+            message: create_message(point, 0),
+        });
+        assert_eq!(fixture.announce_leader(4, 1), expected);
+        assert_eq!(fixture.announce_leader(4, 1), []);
+        assert_eq!(fixture.send_message(3, 0), Some(4));
+    }
+
+    #[test]
+    fn responsive_leader_is_not_probed() {
+        let mut fixture = Fixture::with_leader();
+        fixture.router.handle_role_message(GROUP, 3);
+        assert_eq!(fixture.advance_time(1_000), []);
+        assert_eq!(fixture.router.get_next_deadline(), None);
+    }
+
+    #[test]
+    fn silent_leader_is_probed_and_replaced_by_a_later_term() {
+        let mut fixture = Fixture::with_leader();
+        fixture.router.handle_role_message(GROUP, 4);
+        assert_eq!(fixture.advance_time(100), PROBES);
+        assert_eq!(fixture.announce_leader(4, 4), []);
+        assert_eq!(fixture.send_message(1, 0), Some(3));
+        assert_eq!(
+            fixture.announce_leader(5, 6),
+            [LeaderChange { group_index: GROUP }]
+        );
+        assert_eq!(fixture.announce_leader(3, 5), []);
+        assert_eq!(fixture.send_message(2, 0), Some(5));
+    }
+
+    #[test]
+    fn failure_of_the_leader_starts_probes_at_once() {
+        let mut fixture = Fixture::with_leader();
+        fixture.router.handle_failure(GROUP, 4, fixture.now);
+        assert_eq!(fixture.advance_time(0), []);
+        fixture.router.handle_failure(GROUP, 3, fixture.now);
+        assert_eq!(fixture.advance_time(0), PROBES);
+        // The same leader again: its connection broke, so messages may be lost.
+        assert_eq!(
+            fixture.announce_leader(3, 5),
+            [LeaderChange { group_index: GROUP }]
+        );
+    }
+
+    #[test]
+    fn probes_and_held_messages_expire() {
+        let mut fixture = Fixture::new();
+        fixture.send_message(1, 0);
+        assert_eq!(fixture.advance_time(5_000), []);
+        assert_eq!(fixture.router.get_next_deadline(), None);
+        assert_eq!(fixture.announce_leader(3, 1), []);
+    }
+
+    #[test]
+    fn oldest_held_messages_are_dropped_past_the_byte_limit() {
+        let mut fixture = Fixture::new();
+        for point in 0..4 {
+            fixture.send_message(point, MAX_HELD_BYTES / 3);
+        }
+        let expected = [2, 3].map(|point| Send {
+            node_index: 3,
+            message: create_message(point, MAX_HELD_BYTES / 3),
+        });
+        assert!(fixture.announce_leader(3, 1) == expected);
+    }
+}

@@ -1,0 +1,175 @@
+//! Builds a server from the manifest and the node's stored data.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pavane_core::{Membership, Mode, Node, NodeConfig, NodeKind, System};
+use pavane_wal::Identity;
+
+use super::{Clients, Control, Router, Server};
+use crate::NodeError;
+use crate::config::{ClusterDirectory, ConfigError, Manifest, is_loopback_host};
+use crate::network::{Connections, Peers, resolve_address};
+use crate::storage::{Storage, recover_node};
+use crate::tls;
+
+impl Server {
+    /// Recovers the node called `name`, and listens.
+    pub fn open(
+        system: &System,
+        kind: &NodeKind,
+        directory: &ClusterDirectory,
+        name: &str,
+        control: Control,
+    ) -> Result<Self, NodeError> {
+        let recovery_start = Instant::now();
+        let manifest = directory.load_manifest()?;
+        let create_error =
+            |message| ConfigError::from_message(&directory.get_manifest_path(), message);
+        let node_index = find_node_index(&manifest, kind, name).map_err(create_error)?;
+        let config = create_node_config(&manifest, system, node_index).map_err(create_error)?;
+        let entry = manifest.nodes[node_index].clone();
+        let settings = manifest.get_settings(&entry.kind);
+        let tls_directory = manifest.tls.then(|| directory.get_tls_directory());
+        let server_tls = tls_directory
+            .as_deref()
+            .map(tls::load_server_config)
+            .transpose()?;
+        let client_tls = tls_directory
+            .map(|path| tls::load_client_config(&path, tls::Identity::Node))
+            .transpose()?;
+
+        let membership = config.membership.clone();
+        let group_index = membership.get_group_index(node_index);
+        let group = &membership.list_groups()[group_index];
+        // In a group of one, "rejoining" with an empty disk would silently lose all data.
+        let is_replica = group.kind.is_replicated() && group.nodes.len() > 1;
+        let identity = Identity {
+            cluster: manifest.cluster_id.to_string(),
+            node: entry.name.clone(),
+        };
+        let path = directory.get_node_directory(name);
+        let (node, writer) = recover_node(&path, identity, is_replica, || {
+            Node::new(kind, config.clone())
+        })?;
+
+        let connections = get_listen_address(&entry.address)
+            .and_then(|address| {
+                Connections::listen(address, server_tls, control.waker.clone(), &settings)
+            })
+            .map_err(|error| NodeError::Listen {
+                address: entry.address.clone(),
+                error,
+            })?;
+        tracing::info!(
+            node = %entry.name,
+            address = %entry.address,
+            tls = manifest.tls,
+            log_end_offset = writer.get_end_offset(),
+            recovery_ms = recovery_start.elapsed().as_millis(),
+            "listening"
+        );
+        Ok(Self {
+            storage: Storage::spawn(writer, control.waker.clone())?,
+            peers: Peers::new(
+                &manifest,
+                node_index,
+                group.nodes.clone(),
+                client_tls,
+                control.waker.clone(),
+            ),
+            router: Router::new(settings.probe_timeout),
+            clients: Clients::new(node.list_requests(), &settings),
+            node_names: settings.allow_fault_injection.then(|| {
+                manifest
+                    .nodes
+                    .iter()
+                    .map(|node| node.name.clone())
+                    .collect()
+            }),
+            cluster_id: manifest.cluster_id,
+            node,
+            entry,
+            node_index,
+            group_index,
+            membership,
+            settings,
+            control,
+            connections,
+            metrics: Default::default(),
+            events: None,
+            local_packets: Default::default(),
+            leadership: None,
+            subscribers: Default::default(),
+            start_time: Instant::now(),
+            now: Duration::ZERO,
+            stop_time: None,
+            warning_count: (0, 0),
+            input_buffer: Vec::new(),
+            readable_ids: Vec::new(),
+        })
+    }
+}
+
+fn find_node_index(manifest: &Manifest, kind: &NodeKind, name: &str) -> Result<usize, String> {
+    let index = manifest
+        .find_node(name)
+        .ok_or_else(|| format!("the cluster has no node `{name}`"))?;
+    let expected_kind = &manifest.nodes[index].kind;
+    if expected_kind != kind.name {
+        return Err(format!(
+            "node `{name}` has kind `{expected_kind}`, but this program runs kind `{}`",
+            kind.name
+        ));
+    }
+    match manifest
+        .nodes
+        .iter()
+        .find(|node| !is_loopback_host(tls::get_host(&node.address)))
+    {
+        Some(node) if !manifest.tls => Err(format!(
+            "address {} is not on loopback, so `tls` must be true",
+            node.address
+        )),
+        _ => Ok(index),
+    }
+}
+
+fn create_node_config(
+    manifest: &Manifest,
+    system: &System,
+    node_index: usize,
+) -> Result<NodeConfig, String> {
+    let groups = manifest
+        .nodes
+        .chunk_by(|first, second| first.group.is_some() && first.group == second.group);
+    let sizes: Vec<_> = groups
+        .map(|nodes| (nodes[0].kind.as_str(), nodes.len()))
+        .collect();
+    let parameters = manifest.get_parameters();
+    system.validate_parameters(&parameters)?;
+    Ok(NodeConfig {
+        membership: Arc::new(Membership::new(system, &sizes)?),
+        node_index,
+        parameters: Arc::new(parameters),
+        seed: rand::random(),
+        mode: Mode::Production,
+        volatile_fields: Vec::new(),
+    })
+}
+
+/// A machine's own name often resolves to a loopback or translated address on that machine, so a
+/// node whose host is a name listens on all interfaces. TLS is required in that case.
+fn get_listen_address(address: &str) -> std::io::Result<SocketAddr> {
+    let host = tls::get_host(address);
+    match address
+        .rsplit_once(':')
+        .and_then(|(_, port)| port.parse().ok())
+    {
+        Some(port) if !is_loopback_host(host) && address.parse::<SocketAddr>().is_err() => {
+            Ok((Ipv4Addr::UNSPECIFIED, port).into())
+        }
+        _ => resolve_address(address),
+    }
+}

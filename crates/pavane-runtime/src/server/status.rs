@@ -1,0 +1,135 @@
+//! Answers the requests that concern the node itself.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashSet;
+use pavane_core::{FrameStatus, Refusal, RefusalKind, Wait};
+
+use super::Server;
+use crate::admin::{AdminRequest, NodeStatus, Partition, StuckInstance};
+
+/// A frame counts as stuck after this long without a step.
+const STUCK_SECONDS: u64 = 2;
+
+impl Server {
+    /// Returns the JSON result of `request`.
+    pub(super) fn handle_admin_request(
+        &mut self,
+        request: AdminRequest,
+    ) -> Result<Vec<u8>, Refusal> {
+        let json = match request {
+            AdminRequest::GetStatus => serde_json::to_vec(&self.get_status()),
+            AdminRequest::SetPartition(partition) => {
+                serde_json::to_vec(&self.set_partition(&partition)?)
+            }
+        };
+        Ok(json.expect("an admin result has only string keys"))
+    }
+
+    fn get_problem(&self) -> Option<&str> {
+        self.stop_time
+            .map(|_| "the node is stopping")
+            .or(self.node.get_problem())
+    }
+
+    pub(super) fn is_serving(&self) -> bool {
+        self.get_problem().is_none() && self.node.get_voting() != Some(false)
+    }
+
+    fn get_status(&self) -> NodeStatus {
+        NodeStatus {
+            name: self.entry.name.clone(),
+            kind: self.entry.kind.clone(),
+            group: self.entry.group.clone(),
+            cluster_id: self.cluster_id,
+            pid: std::process::id(),
+            uptime_seconds: self.now.as_secs_f64(),
+            is_serving: self.is_serving(),
+            is_leader: self
+                .node
+                .get_port()
+                .map(|_| self.node.get_leadership().is_some()),
+            term: self.node.get_leadership(),
+            is_voting: self.node.get_voting(),
+            problem: self.get_problem().map(str::to_owned),
+            procedures: self
+                .node
+                .list_requests()
+                .iter()
+                .map(|info| info.name.to_owned())
+                .collect(),
+            frame_count: self.node.count_frames(),
+            stuck_instances: self.list_stuck_instances(),
+        }
+    }
+
+    /// A sleeping frame is not stuck, and the parent of a stuck frame would repeat its child.
+    fn list_stuck_instances(&self) -> Vec<StuckInstance> {
+        let mut instances = BTreeMap::new();
+        for status in self
+            .node
+            .list_blocked_frames(STUCK_SECONDS)
+            .filter(|status| matches!(status.wait, Wait::Message | Wait::Condition))
+        {
+            let key = (status.part.id, status.frame.map(|frame| frame.get_site()));
+            instances
+                .entry(key)
+                .or_insert_with(|| describe_frame(&status))
+                .count += 1;
+        }
+        instances.into_values().collect()
+    }
+
+    fn set_partition(&mut self, partition: &Partition) -> Result<(), Refusal> {
+        let create_refusal = |message| Refusal::new(RefusalKind::Invalid, message);
+        let Some(node_names) = &self.node_names else {
+            return Err(create_refusal(
+                "fault injection is off; set `allow_fault_injection = true` under `[runtime]`"
+                    .to_owned(),
+            ));
+        };
+        let find_index = |name: &String| {
+            node_names
+                .iter()
+                .position(|known| known == name)
+                .ok_or_else(|| create_refusal(format!("the cluster has no node `{name}`")))
+        };
+        let find_indices = |names: &[String]| {
+            names
+                .iter()
+                .map(find_index)
+                .collect::<Result<HashSet<_>, _>>()
+        };
+        (self.peers.drop_to, self.peers.drop_from) = (
+            find_indices(&partition.drop_to)?,
+            find_indices(&partition.drop_from)?,
+        );
+        tracing::warn!(node = %self.entry.name, drop_to = partition.drop_to.len(), drop_from = partition.drop_from.len(), "partition set");
+        Ok(())
+    }
+}
+
+fn describe_frame(status: &FrameStatus) -> StuckInstance {
+    let procedure = status.part.procedure;
+    let cause = if status.wait == Wait::Message {
+        "a message"
+    } else {
+        "a condition"
+    };
+    let (location, waits_for) = match status.get_site() {
+        Some(site) => (
+            format!("{}:{}", procedure.file, site.line),
+            format!("{cause} at `{}`", site.text),
+        ),
+        None => (
+            procedure.file.to_owned(),
+            format!("the message that starts `{}`", status.part.name),
+        ),
+    };
+    StuckInstance {
+        procedure: format!("{}::{}", procedure.protocol, procedure.name),
+        location,
+        waits_for,
+        count: 0,
+    }
+}

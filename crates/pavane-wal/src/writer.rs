@@ -12,8 +12,9 @@ use crate::segment::{FIRST_DATA_BLOCK, Segment};
 use crate::{Allocation, Error, MAX_RECORD_BYTES, Options, Reader, Result};
 
 const MAX_RETAINED_BUFFER_BYTES: usize = 4 << 20;
-/// Above this mean batch size, zeros cost more than the metadata update that they save.
-const MAX_PREWRITE_BATCH_BLOCK_COUNT: u32 = 16;
+/// Above this mean batch size, zeros cost more than the metadata update that they save
+/// (`journal/write-ahead-log.md`).
+const MAX_PREWRITE_BATCH_BLOCK_COUNT: u32 = 3;
 /// Keeps block indices far from overflow.
 const MAX_SEGMENT_BYTES: u64 = 1 << 40;
 

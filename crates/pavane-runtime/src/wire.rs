@@ -161,3 +161,82 @@ pub(crate) fn decode_packet<'a>(
     *input = rest;
     Ok(Some((packet, body)))
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn generate_packet() -> impl Strategy<Value = (Packet, Vec<u8>)> {
+        let packet = prop_oneof![
+            any::<(u64, u64)>().prop_map(|(id, fingerprint)| Packet::Request {
+                id,
+                procedure: ProcedureId::new("put", fingerprint)
+            }),
+            any::<String>().prop_map(Packet::Rejection),
+            any::<u64>().prop_map(|term| Packet::Leader { term }),
+            any::<(u64, Vec<u64>)>().prop_map(|(counter, indices)| {
+                let member = pavane_core::Member::from_node(1);
+                Packet::Message(Header {
+                    sender: member,
+                    receiver: member,
+                    part: pavane_core::PartId(1),
+                    frame: pavane_core::FrameId {
+                        origin: member,
+                        nonce: 1,
+                        counter,
+                        path: 0,
+                    },
+                    point: 0,
+                    iteration: pavane_core::Iteration(indices.into()),
+                    delivery: pavane_core::Delivery::Once,
+                })
+            }),
+        ];
+        (packet, any::<Vec<u8>>())
+    }
+
+    fn encode_packets(packets: &[(Packet, Vec<u8>)]) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for (packet, payload) in packets {
+            encode_packet(&mut bytes, packet, payload);
+        }
+        bytes
+    }
+
+    proptest! {
+        #[test]
+        fn packets_survive_any_fragmentation(packets in prop::collection::vec(generate_packet(), 0..8), chunk_length in 1..200_usize) {
+            let (mut buffer, mut decoded) = (Vec::new(), Vec::new());
+            for chunk in encode_packets(&packets).chunks(chunk_length) {
+                buffer.extend_from_slice(chunk);
+                let mut input = &buffer[..];
+                while let Some((packet, payload)) = decode_packet(&mut input, MAX_PAYLOAD_BYTES).unwrap() {
+                    decoded.push((packet, payload.to_vec()));
+                }
+                buffer = input.to_vec();
+            }
+            prop_assert_eq!((decoded, buffer), (packets, Vec::new()));
+        }
+
+        /// Whatever decodes is the canonical encoding of its result, so nothing is misread.
+        #[test]
+        fn mutated_input_is_refused_or_canonical(packet in generate_packet(), mutations in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..6)) {
+            let mut bytes = encode_packets(&[packet]);
+            for (index, byte) in mutations {
+                *index.get_mut(&mut bytes) = byte;
+            }
+            let mut input = &bytes[..];
+            if let Ok(Some((packet, payload))) = decode_packet(&mut input, MAX_PAYLOAD_BYTES) {
+                prop_assert_eq!(encode_packets(&[(packet, payload.to_vec())]), &bytes[..bytes.len() - input.len()]);
+            }
+        }
+    }
+
+    #[test]
+    fn oversize_length_is_refused_before_the_body_arrives() {
+        let result = decode_packet(&mut &[255; 4][..], MAX_REQUEST_BYTES);
+        assert!(matches!(result, Err(WireError::TooLong { .. })));
+    }
+}

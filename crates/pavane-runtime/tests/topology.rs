@@ -1,0 +1,229 @@
+//! Topology files and their resolution into manifests.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+
+use pavane_runtime::config::{ClusterDirectory, Manifest, ParameterValue, Topology};
+
+const SMALL: &str = r#"
+[parameters]
+Replica.election_timeout = "300ms"
+"Shard.is_verbose" = true
+batch_bytes = 4096
+
+[runtime]
+max_flush_interval = "2ms"
+max_connections = 7
+
+[[group]]
+kind = "shard"
+count = 2
+replicas = 3
+
+[[group]]
+kind = "gateway"
+runtime = { max_flush_interval = "4ms" }
+"#;
+
+fn parse_topology(text: &str) -> Topology {
+    Topology::parse(text, Path::new("t.toml")).unwrap()
+}
+
+fn resolve_topology(text: &str) -> Manifest {
+    Manifest::resolve_topology(&parse_topology(text), None).unwrap()
+}
+
+#[test]
+fn loopback_topology_gets_names_groups_and_distinct_ports() {
+    let manifest = resolve_topology(&format!("\u{feff}{}", SMALL.replace('\n', "\r\n")));
+    let names: Vec<_> = manifest
+        .nodes
+        .iter()
+        .map(|node| (node.name.as_str(), node.group.as_deref()))
+        .collect();
+    assert_eq!(
+        names[2..4],
+        [
+            ("shard-0-2", Some("shard-0")),
+            ("shard-1-0", Some("shard-1"))
+        ]
+    );
+    assert_eq!(names[6..], [("gateway-0", None)]);
+    let ports: BTreeSet<u16> = manifest
+        .nodes
+        .iter()
+        .map(|node| {
+            node.address
+                .strip_prefix("127.0.0.1:")
+                .unwrap()
+                .parse()
+                .unwrap()
+        })
+        .collect();
+    assert_eq!(ports.len(), 7);
+    assert!(ports.iter().all(|&port| port < 32_768));
+    assert!(!manifest.tls);
+}
+
+#[test]
+fn parameters_and_settings_reach_the_manifest() {
+    let manifest = resolve_topology(SMALL);
+    assert_eq!(
+        manifest.parameters["Replica.election_timeout"],
+        ParameterValue::Duration(Duration::from_millis(300))
+    );
+    assert_eq!(
+        manifest.parameters["Shard.is_verbose"],
+        ParameterValue::Bool(true)
+    );
+    assert_eq!(
+        manifest.parameters["batch_bytes"],
+        ParameterValue::Integer(4096)
+    );
+    assert_eq!(
+        manifest.get_settings("shard").max_flush_interval,
+        Duration::from_millis(2)
+    );
+    assert_eq!(
+        manifest.get_settings("gateway").max_flush_interval,
+        Duration::from_millis(4)
+    );
+    assert_eq!(manifest.get_settings("gateway").max_connections, 7);
+}
+
+#[test]
+fn replicas_of_a_group_are_in_different_failure_domains() {
+    let mut text =
+        "[[group]]\nkind = 'shard'\ncount = 10\nreplicas = 3\n[[group]]\nkind = 'gateway'\n"
+            .to_owned();
+    for index in 0..6 {
+        text += &format!(
+            "[[machine]]\nname = 'm{index}'\ndomain = 'zone{}'\nkinds = ['shard']\n",
+            index / 2
+        );
+    }
+    text += "[[machine]]\nname = 'edge'\nhost = '2001:db8::1'\nfirst_port = 9000\nkinds = ['gateway']\n";
+    let manifest = resolve_topology(&text);
+    for group in manifest.nodes[..30].chunks(3) {
+        assert_eq!(
+            group
+                .iter()
+                .map(|node| &node.domain)
+                .collect::<BTreeSet<_>>()
+                .len(),
+            3
+        );
+    }
+    let addresses: Vec<_> = manifest
+        .nodes
+        .iter()
+        .map(|node| &node.address)
+        .filter(|address| address.starts_with("m3:"))
+        .collect();
+    assert_eq!(
+        addresses,
+        ["m3:7000", "m3:7001", "m3:7002", "m3:7003", "m3:7004"]
+    );
+    assert_eq!(manifest.nodes[30].address, "[2001:db8::1]:9000");
+    assert!(manifest.tls);
+}
+
+#[test]
+fn mistakes_name_their_file_line_and_cause() {
+    const GROUP: &str = "[[group]]\nkind = 'a'\n";
+    for (text, expected) in [
+        (
+            String::new(),
+            "t.toml:1: the topology has no `[[group]]` table",
+        ),
+        (
+            format!("{GROUP}replica = 3"),
+            "t.toml:3: unknown field `replica`",
+        ),
+        (format!("{GROUP}count = -1"), "t.toml:3: invalid value"),
+        (
+            format!("{GROUP}replicas = 0"),
+            "t.toml:1: `replicas` of kind `a` must be at least 1",
+        ),
+        (
+            format!("{GROUP}count = 4000000000\nreplicas = 5"),
+            "t.toml:1: kind `a` raises the node count",
+        ),
+        (
+            format!("{GROUP}{GROUP}"),
+            "t.toml:3: kind `a` has more than one",
+        ),
+        (
+            "[[group]]\nkind = '../a'".to_owned(),
+            "t.toml:1: `kind` must be the name of a `node` item",
+        ),
+        (
+            format!("version = 2\n{GROUP}"),
+            "t.toml:1: topology version 2 is not supported",
+        ),
+        (
+            format!("{GROUP}[parameters]\nx = 1.5"),
+            "t.toml:4: parameter `x` is 1.5",
+        ),
+        (
+            format!("{GROUP}[runtime]\nprobe_timeout = 5"),
+            "t.toml:4: invalid type",
+        ),
+        (
+            format!("{GROUP}replicas = 2\n[[machine]]\nname = 'm'"),
+            "t.toml:1: kind `a` needs 2 failure domains",
+        ),
+        (
+            format!("{GROUP}[[machine]]\nname = 'm'\nkinds = ['b']"),
+            "t.toml:3: machine `m` lists kind `b`",
+        ),
+        (
+            format!("tls = false\n{GROUP}[[machine]]\nname = 'm'"),
+            "t.toml:1: `tls` cannot be false",
+        ),
+    ] {
+        let message = Topology::parse(&text, Path::new("t.toml"))
+            .unwrap_err()
+            .to_string();
+        assert!(
+            message.starts_with(expected),
+            "{message:?} does not start with {expected:?}"
+        );
+    }
+}
+
+#[test]
+fn stored_cluster_keeps_its_id_and_ports_and_refuses_other_nodes() {
+    let temporary = tempfile::tempdir().unwrap();
+    let directory = ClusterDirectory::new(temporary.path().join("cluster"));
+    let first = directory.apply_topology(&parse_topology(SMALL)).unwrap();
+    let second = directory
+        .apply_topology(&parse_topology(&SMALL.replace("4096", "1")))
+        .unwrap();
+    assert_eq!(
+        (first.cluster_id, &first.nodes),
+        (second.cluster_id, &second.nodes)
+    );
+    assert_eq!(second.parameters["batch_bytes"], ParameterValue::Integer(1));
+
+    let error = directory
+        .apply_topology(&parse_topology(&SMALL.replace("count = 2", "count = 3")))
+        .unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("has `shard-2-0` where the stored cluster has `gateway-0`"),
+        "{error}"
+    );
+    assert_eq!(directory.load_manifest().unwrap(), second);
+
+    std::fs::write(directory.get_manifest_path(), r#"{"version": 2}"#).unwrap();
+    let error = directory.load_manifest().unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("manifest version 2 is not supported"),
+        "{error}"
+    );
+}

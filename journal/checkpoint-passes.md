@@ -1,0 +1,37 @@
+# Checkpoint passes instead of snapshots
+
+## Problem
+
+Compaction needs a copy of the state. A shard holds about 50 MB (500 MB at ten times the keys), the
+loop may not stall for more than a few milliseconds, and memory may exceed the data by 100 bytes a key.
+The log also needs a way to rebuild an empty replica, and every extra procedure there multiplies the
+state space at 13 replicas.
+
+## Options
+
+Compared on paper.
+
+| Option | Against |
+|---|---|
+| Encode the state in one step | Stalls for the whole size |
+| `fork` | Page-table copies and copy-on-write faults in 320 processes; I/O inside the core |
+| Persistent maps, written by another thread | Slower writes at all times, more memory for each key, threads inside the core |
+| Fuzzy snapshot files, as in ZooKeeper | A second file format, and a transfer protocol with its own crash points |
+| Fuzzy chunks inside the log (chosen) | The state crosses the network on every pass; changes must be physical |
+
+With chunks in the log, the log protocol has one mechanism: copy entries. A follower that is behind the
+source's first entry replaces its log with the source's suffix. That is safe by Raft's own argument: a
+prefix is dropped only after the end of a pass is committed, so every electable replica holds that pass.
+
+The same choice removes the overlay of uncommitted changes. The leader changes its state in place. If it
+is deposed with uncommitted changes, it drops the state and applies its log again. That is slow only for
+a node that has just lost leadership, and costs nothing for each commit.
+
+## Details that were wrong at first
+
+- A sequence cannot be written front to back during a pass, because new elements arrive at the back and a
+  rebuilt copy would have a hole. Chunks run from the end to the start.
+- A `Logged` field ignores changes until its chunk arrives. A field added by a later build has no chunk in
+  an older pass, and would have ignored its changes for ever. The start of a pass now lists its fields.
+- The offset below which the write-ahead log may be deleted must come from the state that was synced, not
+  from memory: otherwise a crash recovers a sequence whose spilled payloads are gone.

@@ -1,0 +1,40 @@
+# A GitHub Actions workflow that runs the nightly suite of every protocol crate in a workspace.
+# Copy it to .github/workflows/nightly.yml, and adapt `runs-on` and the installation step.
+name: Nightly model checking
+
+on:
+  schedule:
+    - cron: "0 1 * * *"
+  workflow_dispatch:
+
+permissions:
+  contents: read
+
+jobs:
+  check:
+    # The largest scenario determines the memory that a runner needs.
+    runs-on: ubuntu-latest
+    timeout-minutes: 360
+    strategy:
+      fail-fast: false
+      matrix:
+        partition: [1, 2, 3, 4]
+    env:
+      PARTITION: ${{ matrix.partition }}/${{ strategy.job-total }}
+    steps:
+      - uses: actions/checkout@v4
+      # In another repository: cargo install --locked --git URL --rev REVISION pavane-cli
+      - name: Install pavane
+        run: cargo install --locked --path crates/pavane-cli --target-dir target
+      # A violation (exit code 1) and an incomplete search (exit code 3) both fail the job.
+      - name: Explore the scenarios
+        run: pavane check --suite nightly --partition "$PARTITION" --json > report.json
+      - name: Verify that the scenarios catch their mutations
+        run: pavane check --suite nightly --partition "$PARTITION" --mutations
+      - uses: actions/upload-artifact@v4
+        if: always()
+        with:
+          name: partition-${{ matrix.partition }}
+          path: |
+            report.json
+            target/pavane/*/traces/

@@ -172,6 +172,9 @@ pub struct PointInfo {
     pub site: u32,
     /// Whether the message carries only knowledge of a choice.
     pub is_label: bool,
+    /// Whether the point is a gather. A reply that does not complete it changes only the frame's
+    /// accumulator, whatever the order of the replies, and marks no site.
+    pub is_gather: bool,
     /// The treatment of a message without a frame.
     pub arrival: Arrival,
     /// The codec of the whole payload, including the bindings that travel with the value.

@@ -285,6 +285,23 @@ pub trait Machine: Send + Sync {
     /// The state of node `i` becomes a state of node `permutation[i]`.
     fn rename_item(&self, item: Item<'_>, permutation: &[usize]) -> Vec<u8>;
 
+    /// Returns `reply` with its receiver as the sender, if it replies to a join gather: one that ends
+    /// after a fixed number of replies, sees only their join, and ignores them at a timeout. Every
+    /// reply but the last must be [`Outcome::is_partial`].
+    fn remove_sender(&self, _reply: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Joins two results of [`Machine::remove_sender`] for one gather into a third.
+    fn join_replies(&self, _left: &[u8], _right: &[u8]) -> Vec<u8> {
+        unreachable!("this machine has no join gathers")
+    }
+
+    /// Lists the values of [`NodeLayout::group`] whose nodes replicate a role.
+    fn list_replicated_groups(&self) -> Vec<usize> {
+        Vec::new()
+    }
+
     /// Prints `item`. A state has one `name: value` line for each field and frame.
     fn describe_item(&self, item: Item<'_>) -> String {
         format!("value: {:?}", item.get_bytes())

@@ -42,6 +42,14 @@ pub struct Reductions {
     pub sleep_sets: bool,
     /// Explores another node first only where a race requires it.
     pub source_sets: bool,
+    /// Drops a decoupled state whose sets are included in those of another.
+    pub subsumption: bool,
+    /// Leaves a gather reply with its sender until the gather ends, so that replying is local.
+    pub held_replies: bool,
+    /// Ends a join gather with a constraint instead of one successor for each quorum.
+    pub counted_quorums: bool,
+    /// Treats each group of replicas as one member of a decoupled state, if there are several.
+    pub merged_groups: bool,
 }
 
 impl Reductions {
@@ -58,6 +66,10 @@ impl Reductions {
             deferral: is_on,
             sleep_sets: is_on,
             source_sets: is_on,
+            subsumption: is_on,
+            held_replies: is_on,
+            counted_quorums: is_on,
+            merged_groups: is_on,
         }
     }
 }

@@ -79,6 +79,18 @@ pub trait TypedMachine: Send + Sync {
     fn evaluate_views(&self, _property: usize, _views: &[u8]) -> bool {
         true
     }
+    /// See [`Machine::remove_sender`].
+    fn remove_sender(&self, _reply: Self::Message) -> Option<Self::Message> {
+        None
+    }
+    /// See [`Machine::join_replies`].
+    fn join_replies(&self, _left: Self::Message, _right: Self::Message) -> Self::Message {
+        unreachable!("this machine has no join gathers")
+    }
+    /// See [`Machine::list_replicated_groups`].
+    fn list_replicated_groups(&self) -> Vec<usize> {
+        Vec::new()
+    }
 }
 
 /// The [`Machine`] of a [`TypedMachine`].
@@ -175,6 +187,18 @@ impl<M: TypedMachine> Machine for Encoded<M> {
 
     fn rename_item(&self, item: Item<'_>, permutation: &[usize]) -> Vec<u8> {
         Self::map_nodes(item, &mut |node| permutation[usize::from(node)] as u8)
+    }
+
+    fn remove_sender(&self, reply: &[u8]) -> Option<Vec<u8>> {
+        Some(encode_value(&self.0.remove_sender(decode_value(reply))?))
+    }
+
+    fn join_replies(&self, left: &[u8], right: &[u8]) -> Vec<u8> {
+        encode_value(&self.0.join_replies(decode_value(left), decode_value(right)))
+    }
+
+    fn list_replicated_groups(&self) -> Vec<usize> {
+        self.0.list_replicated_groups()
     }
 
     fn describe_item(&self, item: Item<'_>) -> String {

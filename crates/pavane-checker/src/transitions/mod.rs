@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 pub(crate) use self::guard::format_location;
 pub use self::guard::{Watchdog, catch_panic};
-use self::memo::Memo;
+pub(crate) use self::memo::Memo;
 pub use self::records::*;
 use crate::machine::{
     GoalMask, Item, Layout, Machine, NodeInput, ObserverOutcome, Outcome, Readiness, StateInfo,

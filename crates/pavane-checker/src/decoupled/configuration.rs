@@ -1,0 +1,229 @@
+//! The configuration of one member, its steps, and the closure under local steps.
+
+use super::model::{GatherEnd, LOCAL_LABEL, LocalId, Model, Move, SequenceId};
+use crate::machine::BudgetMask;
+use crate::transitions::MessageId;
+use foldhash::HashMap;
+use smallvec::SmallVec;
+
+/// Something that a configuration holds. An additional item never disables a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Item {
+    /// A message to this member that has not been delivered.
+    Message(MessageId),
+    /// A gather reply from this member that has not been delivered.
+    Reply(MessageId),
+    /// The member could have been in the quorum of the gather that ended with this join.
+    Quorum(MessageId),
+    /// The member could have contributed this value to the join of a gather.
+    Witness(MessageId),
+}
+
+/// The reason for a group of steps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Cause {
+    /// The actions and deliveries that spend exactly these budgets.
+    Budgets(BudgetMask),
+    /// The delivery of a message that several members can take.
+    SharedMessage(MessageId),
+    /// The same, while a copy stays in flight.
+    SharedDuplicate(MessageId, BudgetMask),
+    /// The end of a gather that has received these replies.
+    Gather(SequenceId, GatherEnd),
+}
+
+impl Cause {
+    /// The cause of every local step.
+    pub const FREE: Self = Self::Budgets(0);
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Configuration {
+    pub state: LocalId,
+    /// A sorted multiset.
+    pub items: SmallVec<[Item; 12]>,
+}
+
+impl Configuration {
+    pub fn new(state: LocalId) -> Self {
+        Self {
+            state,
+            items: SmallVec::new(),
+        }
+    }
+
+    pub fn has_item(&self, item: Item) -> bool {
+        self.items.contains(&item)
+    }
+
+    pub fn add_item(&mut self, item: Item) {
+        self.items
+            .insert(self.items.partition_point(|&other| other < item), item);
+    }
+
+    /// Removes one copy of `item`, and returns whether there was one.
+    pub fn remove_item(&mut self, item: Item) -> bool {
+        self.items
+            .binary_search(&item)
+            .map(|index| self.items.remove(index))
+            .is_ok()
+    }
+
+    /// The simulation preorder: `other` can take every step that `self` can.
+    pub fn is_dominated_by(&self, other: &Self) -> bool {
+        let mut remaining = other.items.iter();
+        self.state == other.state
+            && self.items.len() <= other.items.len()
+            && self
+                .items
+                .iter()
+                .all(|item| remaining.find(|other| *other >= item) == Some(item))
+    }
+
+    /// Calls `visit` with each move for `cause`, and the message that the move takes from `self`.
+    pub fn visit_moves<'m, 'a>(
+        &self,
+        model: &'m Model<'a>,
+        cause: Cause,
+        mut visit: impl FnMut(&'m Move<'a>, Option<MessageId>),
+    ) {
+        let mut visit_all =
+            |moves: &'m [Move<'a>], consumed| moves.iter().for_each(|next| visit(next, consumed));
+        match cause {
+            Cause::Budgets(budgets) => {
+                visit_all(model.list_action_moves(self.state, budgets), None);
+                for &item in &self.items {
+                    let Item::Message(message) = item else { break };
+                    if budgets == 0 {
+                        visit_all(
+                            model.list_delivery_moves(self.state, message),
+                            Some(message),
+                        );
+                    } else {
+                        visit_all(
+                            model.list_duplicate_moves(self.state, message, budgets),
+                            None,
+                        );
+                    }
+                }
+            }
+            Cause::SharedMessage(message) => {
+                visit_all(model.list_delivery_moves(self.state, message), None)
+            }
+            Cause::SharedDuplicate(message, budgets) => visit_all(
+                model.list_duplicate_moves(self.state, message, budgets),
+                None,
+            ),
+            Cause::Gather(sequence, end) => {
+                visit_all(model.list_gather_moves(self.state, sequence, end), None)
+            }
+        }
+    }
+
+    /// Returns the configuration after `next`, which takes the message `consumed` from `self`.
+    pub fn apply_move(&self, next: &Move, consumed: Option<MessageId>) -> Self {
+        let mut result = Self {
+            state: next.state,
+            items: SmallVec::from_slice(&self.items),
+        };
+        if let Some(message) = consumed {
+            result.remove_item(Item::Message(message));
+        }
+        next.items.iter().for_each(|&item| result.add_item(item));
+        result
+    }
+
+    /// Drops the messages that can have no effect. `is_open` decides for a reply to another member.
+    pub fn remove_dead_items(
+        &mut self,
+        model: &Model,
+        is_open: &mut impl FnMut(MessageId) -> bool,
+    ) {
+        let state = self.state;
+        self.items.retain(|item| match *item {
+            Item::Message(message) => !model.is_dead(state, message),
+            Item::Reply(reply)
+                if model.get_route(reply).member == Some(model.get_member(state)) =>
+            {
+                !model.is_dead(state, reply)
+            }
+            Item::Reply(reply) => is_open(reply),
+            _ => true,
+        });
+    }
+}
+
+/// The maximal configurations among those inserted. Indices are stable.
+#[derive(Default)]
+pub struct Antichain {
+    configurations: Vec<Configuration>,
+    is_maximal: Vec<bool>,
+    indices_by_state: HashMap<LocalId, SmallVec<[u32; 4]>>,
+}
+
+impl Antichain {
+    /// Returns the number of accepted insertions, which is the index of the next one.
+    pub fn count_insertions(&self) -> usize {
+        self.configurations.len()
+    }
+
+    /// Returns `false` if `candidate` is dominated.
+    pub fn insert_configuration(&mut self, candidate: Configuration) -> bool {
+        let indices = self.indices_by_state.entry(candidate.state).or_default();
+        if indices
+            .iter()
+            .any(|&index| candidate.is_dominated_by(&self.configurations[index as usize]))
+        {
+            return false;
+        }
+        indices.retain(|&mut index| {
+            let is_maximal = !self.configurations[index as usize].is_dominated_by(&candidate);
+            self.is_maximal[index as usize] = is_maximal;
+            is_maximal
+        });
+        indices.push(self.configurations.len() as u32);
+        self.configurations.push(candidate);
+        self.is_maximal.push(true);
+        true
+    }
+
+    /// Adds every local future of the configurations from `first_index` on. `record` receives the
+    /// source index and the move of each insertion.
+    pub fn compute_closure(
+        &mut self,
+        model: &Model,
+        first_index: usize,
+        is_open: &mut impl FnMut(MessageId) -> bool,
+        mut record: impl FnMut(usize, &Move),
+    ) {
+        let mut index = first_index;
+        while index < self.configurations.len() {
+            if !model.check_closure_size(index, self.configurations[index].state) {
+                return;
+            }
+            if self.is_maximal[index] {
+                let source = self.configurations[index].clone();
+                source.visit_moves(model, Cause::FREE, |next, consumed| {
+                    if next.label == LOCAL_LABEL
+                        && (next.state != source.state || !next.items.is_empty())
+                    {
+                        let mut result = source.apply_move(next, consumed);
+                        result.remove_dead_items(model, is_open);
+                        if self.insert_configuration(result) {
+                            record(index, next);
+                        }
+                    }
+                });
+            }
+            index += 1;
+        }
+    }
+
+    /// Lists the maximal configurations with their indices.
+    pub fn list_maximal(self) -> impl Iterator<Item = (usize, Configuration)> {
+        self.configurations
+            .into_iter()
+            .enumerate()
+            .filter(move |(index, _)| self.is_maximal[*index])
+    }
+}

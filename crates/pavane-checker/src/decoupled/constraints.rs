@@ -1,0 +1,146 @@
+//! Quorum constraints: their satisfiability and their simplification.
+
+use super::configuration::{Configuration, Item};
+use super::interner::Interner;
+use super::multicover::{Mask, retain_maximal_masks, solve_multicover};
+use super::sets::{SetId, SetStore, Transform};
+use super::settings::has_defect;
+use super::state::{Constraint, State};
+use crate::transitions::Memo;
+use smallvec::SmallVec;
+
+pub const MAX_CONSTRAINT_COUNT: usize = Mask::BITS as usize;
+
+/// The id of the maximal masks that the configurations of one set have.
+pub type MaskListId = u32;
+
+pub struct ConstraintSolver {
+    token_lists: Interner<Vec<Item>>,
+    mask_lists: Interner<Vec<Mask>>,
+    set_masks: Memo<(SetId, u32), MaskListId>,
+    verdicts: Memo<(Box<[MaskListId]>, Box<[u8]>), bool>,
+}
+
+impl ConstraintSolver {
+    pub fn new() -> Self {
+        Self {
+            token_lists: Interner::default(),
+            mask_lists: Interner::default(),
+            set_masks: Memo::new(16),
+            verdicts: Memo::new(14),
+        }
+    }
+
+    /// Whether `state` denotes a concrete state in which `member` has one of `configurations`.
+    pub fn is_possible(
+        &self,
+        sets: &SetStore,
+        state: &State,
+        member: usize,
+        configurations: impl Iterator<Item = Configuration>,
+    ) -> bool {
+        let constraints = &state.center.constraints;
+        let mut mask_lists = self.list_mask_lists(sets, state);
+        mask_lists[member] = self.intern_mask_list(configurations, constraints);
+        !self.mask_lists.get_value(mask_lists[member]).is_empty()
+            && self.solve_mask_lists(mask_lists, constraints)
+    }
+
+    pub fn is_satisfiable(&self, sets: &SetStore, state: &State) -> bool {
+        let constraints = &state.center.constraints;
+        constraints.is_empty()
+            || has_defect!(sets.model, IgnoredConstraints)
+            || self.solve_mask_lists(self.list_mask_lists(sets, state), constraints)
+    }
+
+    /// Returns the mask list of each member.
+    pub fn list_mask_lists(&self, sets: &SetStore, state: &State) -> Vec<MaskListId> {
+        let constraints = &state.center.constraints;
+        let tokens = self.token_lists.intern_value(
+            constraints
+                .iter()
+                .map(|constraint| constraint.token)
+                .collect(),
+        );
+        let mask_lists = state.members.iter().map(|&set| {
+            let compute =
+                || self.intern_mask_list(sets.get_set(set).list_configurations(), constraints);
+            *self.set_masks.get_or_insert(&(set, tokens), compute).1
+        });
+        mask_lists.collect()
+    }
+
+    pub fn intern_mask_list(
+        &self,
+        configurations: impl Iterator<Item = Configuration>,
+        constraints: &[Constraint],
+    ) -> MaskListId {
+        let masks = configurations.map(|configuration| compute_mask(&configuration, constraints));
+        self.mask_lists
+            .intern_value(retain_maximal_masks(masks.collect()))
+    }
+
+    pub fn solve_mask_lists(
+        &self,
+        mut mask_lists: Vec<MaskListId>,
+        constraints: &[Constraint],
+    ) -> bool {
+        mask_lists.sort_unstable_by_key(|&id| (self.mask_lists.get_value(id).len(), id));
+        let counts: Box<[u8]> = constraints
+            .iter()
+            .map(|constraint| constraint.count)
+            .collect();
+        let key = (mask_lists.into_boxed_slice(), counts);
+        let solve = || {
+            let options: Vec<_> = key
+                .0
+                .iter()
+                .map(|&id| self.mask_lists.get_value(id).as_slice())
+                .collect();
+            solve_multicover(&options, &key.1).is_some()
+        };
+        *self.verdicts.get_or_insert(&key, solve).1
+    }
+}
+
+/// Returns the constraints that `configuration` counts toward.
+pub fn compute_mask(configuration: &Configuration, constraints: &[Constraint]) -> Mask {
+    let bits = constraints.iter().enumerate();
+    bits.map(|(index, constraint)| Mask::from(configuration.has_item(constraint.token)) << index)
+        .sum()
+}
+
+/// Removes the constraints that the sets can express alone, without changing what `state` denotes.
+/// Returns `None` if some constraint has too few candidates.
+///
+/// A constraint is *implied* if enough members hold its token in every configuration, and *tight*
+/// if it needs every member that can hold the token. A gather from all members is always tight.
+pub fn simplify_constraints(sets: &SetStore, state: &mut State) -> Option<()> {
+    let mut index = 0;
+    while let Some(&Constraint { token, count }) = state.center.constraints.get(index) {
+        let can_hold = |&member: &usize| {
+            sets.get_set(state.members[member])
+                .list_items()
+                .binary_search(&token)
+                .is_ok()
+        };
+        let candidates: SmallVec<[usize; 16]> = (0..state.members.len()).filter(can_hold).collect();
+        let slack = candidates.len().checked_sub(count.into())?;
+        let is_optional =
+            |&&member: &&usize| !sets.get_set(state.members[member]).is_item_universal(token);
+        let transform = if slack == 0 {
+            Transform::TakeItem(token)
+        } else if candidates.iter().filter(is_optional).nth(slack).is_none() {
+            Transform::DropItem(token)
+        } else {
+            index += 1;
+            continue;
+        };
+        for member in candidates {
+            state.members[member] = sets.apply_transform(state.members[member], transform)?;
+        }
+        state.center.constraints.remove(index);
+        index = 0;
+    }
+    Some(())
+}

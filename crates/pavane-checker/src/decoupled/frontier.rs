@@ -1,0 +1,280 @@
+//! The visited states, indexed for subsumption.
+//!
+//! A state is subsumed by one with the same center whose sets include its own: member by member for
+//! the named members, and under some matching for the anonymous ones. The states of one center form
+//! a trie with one level for each named member, so one failed inclusion excludes a whole subtree.
+
+use super::interner::Interner;
+use super::sets::{SetId, SetStore};
+use super::state::{Center, State};
+use super::symmetry::Symmetry;
+use dashmap::DashMap;
+use foldhash::fast::RandomState;
+use smallvec::SmallVec;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+
+pub type StateId = u32;
+
+struct Entry {
+    center: u32,
+    parent: Option<StateId>,
+    members: Box<[SetId]>,
+    is_subsumed: AtomicBool,
+}
+
+#[derive(Default)]
+struct Trie {
+    branches: Vec<Branch>,
+    states: SmallVec<[StateId; 2]>,
+}
+
+struct Branch {
+    set: SetId,
+    features: u128,
+    trie: Trie,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Direction {
+    Supersets,
+    Subsets,
+}
+
+/// A direct-mapped cache of inclusions between sets. Each thread has its own.
+pub struct InclusionCache(Vec<(SetId, SetId, bool)>);
+
+impl InclusionCache {
+    const INDEX_BITS: u32 = 16;
+
+    pub fn new() -> Self {
+        Self(vec![(0, 0, true); 1 << Self::INDEX_BITS])
+    }
+
+    fn is_included(&mut self, sets: &SetStore, left: SetId, right: SetId) -> bool {
+        if left == right {
+            return true;
+        }
+        let hash = (u64::from(left) << 32 | u64::from(right)).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        let slot = &mut self.0[(hash >> (u64::BITS - Self::INDEX_BITS)) as usize];
+        if (slot.0, slot.1) != (left, right) {
+            *slot = (
+                left,
+                right,
+                sets.get_set(left).is_included_in(sets.get_set(right)),
+            );
+        }
+        slot.2
+    }
+}
+
+/// The comparison of one state with those in a trie.
+struct Query<'q, 'a> {
+    sets: &'q SetStore<'a>,
+    cache: &'q mut InclusionCache,
+    members: &'q [SetId],
+    anonymous_ranges: SmallVec<[Range<usize>; 4]>,
+    use_subsumption: bool,
+}
+
+impl Query<'_, '_> {
+    fn is_related(&mut self, own: SetId, other: SetId, direction: Direction) -> bool {
+        match direction {
+            _ if !self.use_subsumption => own == other,
+            Direction::Supersets => self.cache.is_included(self.sets, own, other),
+            Direction::Subsets => self.cache.is_included(self.sets, other, own),
+        }
+    }
+
+    fn is_branch_related(
+        &mut self,
+        (set, features): (SetId, u128),
+        branch: &Branch,
+        direction: Direction,
+    ) -> bool {
+        let excess = match direction {
+            Direction::Supersets => features & !branch.features,
+            Direction::Subsets => branch.features & !features,
+        };
+        excess == 0 && self.is_related(set, branch.set, direction)
+    }
+
+    /// Whether a perfect matching relates the anonymous members of each family to those of `other`.
+    fn has_matching(&mut self, other: &[SetId], direction: Direction) -> bool {
+        self.anonymous_ranges.clone().into_iter().all(|range| {
+            let mut edges = SmallVec::<[u128; 16]>::new();
+            for own_class in self.members[range.clone()].chunk_by(SetId::eq) {
+                let (mut row, mut column) = (0u128, 0);
+                for other_class in other[range.clone()].chunk_by(SetId::eq) {
+                    if self.is_related(own_class[0], other_class[0], direction) {
+                        row |= ((1 << other_class.len()) - 1) << column;
+                    }
+                    column += other_class.len();
+                }
+                if (row.count_ones() as usize) < own_class.len() {
+                    return false;
+                }
+                edges.extend(std::iter::repeat_n(row, own_class.len()));
+            }
+            let mut matches: SmallVec<[_; 16]> = edges.iter().map(|_| None).collect();
+            (0..edges.len()).all(|row| augment_matching(&edges, row, &mut 0, &mut matches))
+        })
+    }
+}
+
+fn augment_matching(
+    edges: &[u128],
+    row: usize,
+    visited: &mut u128,
+    matches: &mut [Option<usize>],
+) -> bool {
+    while edges[row] & !*visited != 0 {
+        let column = (edges[row] & !*visited).trailing_zeros() as usize;
+        *visited |= 1 << column;
+        if matches[column].is_none_or(|other| augment_matching(edges, other, visited, matches)) {
+            matches[column] = Some(row);
+            return true;
+        }
+    }
+    false
+}
+
+pub struct Frontier {
+    centers: Interner<Center>,
+    entries: boxcar::Vec<Entry>,
+    tries: DashMap<u32, Arc<Mutex<Trie>>, RandomState>,
+    use_subsumption: bool,
+}
+
+impl Frontier {
+    pub fn new(use_subsumption: bool) -> Self {
+        Self {
+            centers: Interner::default(),
+            entries: boxcar::Vec::new(),
+            tries: DashMap::default(),
+            use_subsumption,
+        }
+    }
+
+    pub fn get_state(&self, id: StateId) -> State {
+        let entry = &self.entries[id as usize];
+        State {
+            center: self.centers.get_value(entry.center).clone(),
+            members: SmallVec::from_slice(&entry.members),
+        }
+    }
+
+    /// Lists the states from the initial one to `id`.
+    pub fn list_path(&self, id: StateId) -> Vec<State> {
+        let ids = std::iter::successors(Some(id), |&id| self.entries[id as usize].parent);
+        let mut path: Vec<_> = ids.map(|id| self.get_state(id)).collect();
+        path.reverse();
+        path
+    }
+
+    pub fn is_subsumed(&self, id: StateId) -> bool {
+        self.entries[id as usize]
+            .is_subsumed
+            .load(Ordering::Relaxed)
+    }
+
+    /// Lists the states that no other subsumes.
+    #[cfg(test)]
+    pub fn list_maximal_states(&self) -> impl Iterator<Item = StateId> {
+        (0..self.entries.count() as StateId).filter(|&id| !self.is_subsumed(id))
+    }
+
+    /// Stores `state` and marks the states that it subsumes. Returns `None` if it is subsumed itself.
+    pub fn insert_state(
+        &self,
+        sets: &SetStore,
+        symmetry: &Symmetry,
+        cache: &mut InclusionCache,
+        state: State,
+        parent: Option<StateId>,
+    ) -> Option<StateId> {
+        let State { center, members } = state;
+        let anonymous_ranges: SmallVec<_> = symmetry.list_anonymous_ranges(&center).collect();
+        let named = (0..members.len()).filter(|member| {
+            !anonymous_ranges
+                .iter()
+                .any(|range: &Range<_>| range.contains(member))
+        });
+        let path: SmallVec<[_; 16]> = named
+            .map(|member| (members[member], sets.get_summary(members[member]).features))
+            .collect();
+        let mut query = Query {
+            sets,
+            cache,
+            members: &members,
+            anonymous_ranges,
+            use_subsumption: self.use_subsumption,
+        };
+        let center = self.centers.intern_value(center);
+        let root = Arc::clone(&self.tries.entry(center).or_default());
+        let mut trie = &mut *root.lock().expect("no thread panics during an insertion");
+        if self.has_superset(trie, &path, &mut query) {
+            return None;
+        }
+        self.remove_subsets(trie, &path, &mut query);
+        for &(set, features) in &path {
+            let index = trie
+                .branches
+                .iter()
+                .position(|branch| branch.set == set)
+                .unwrap_or_else(|| {
+                    trie.branches.reserve_exact(trie.branches.len() / 2 + 1);
+                    trie.branches.push(Branch {
+                        set,
+                        features,
+                        trie: Trie::default(),
+                    });
+                    trie.branches.len() - 1
+                });
+            trie = &mut trie.branches[index].trie;
+        }
+        let entry = Entry {
+            center,
+            parent,
+            members: members.as_slice().into(),
+            is_subsumed: AtomicBool::new(false),
+        };
+        let id =
+            StateId::try_from(self.entries.push(entry)).expect("the state count fits in 32 bits");
+        trie.states.push(id);
+        Some(id)
+    }
+
+    fn has_superset(&self, trie: &Trie, path: &[(SetId, u128)], query: &mut Query) -> bool {
+        let Some((&first, rest)) = path.split_first() else {
+            let mut entries = trie
+                .states
+                .iter()
+                .rev()
+                .map(|&id| &self.entries[id as usize]);
+            return entries.any(|entry| query.has_matching(&entry.members, Direction::Supersets));
+        };
+        trie.branches.iter().rev().any(|branch| {
+            query.is_branch_related(first, branch, Direction::Supersets)
+                && self.has_superset(&branch.trie, rest, query)
+        })
+    }
+
+    fn remove_subsets(&self, trie: &mut Trie, path: &[(SetId, u128)], query: &mut Query) {
+        let Some((&first, rest)) = path.split_first() else {
+            return trie.states.retain(|&mut id| {
+                let entry = &self.entries[id as usize];
+                let is_subsumed = query.has_matching(&entry.members, Direction::Subsets);
+                entry.is_subsumed.store(is_subsumed, Ordering::Relaxed);
+                !is_subsumed
+            });
+        };
+        trie.branches.retain_mut(|branch| {
+            if query.is_branch_related(first, branch, Direction::Subsets) {
+                self.remove_subsets(&mut branch.trie, rest, query);
+            }
+            !branch.trie.branches.is_empty() || !branch.trie.states.is_empty()
+        });
+    }
+}

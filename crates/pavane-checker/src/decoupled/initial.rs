@@ -1,0 +1,122 @@
+//! The first state of the search.
+
+use super::configuration::Configuration;
+use super::model::LocalId;
+use super::renaming::{Permutation, PermutationId};
+use super::state::{Center, Draft, State};
+use super::successors::Engine;
+use super::symmetry::find_largest_class;
+use crate::machine::COUNTED_BUDGET_LIMIT;
+use crate::semantics::GlobalState;
+use crate::transitions::{MessageId, ObserverId};
+use smallvec::{SmallVec, smallvec};
+
+/// A concrete state, by member.
+#[derive(Clone, PartialEq)]
+pub struct ConcreteState {
+    pub members: Vec<LocalId>,
+    pub network: Vec<MessageId>,
+    pub observer: ObserverId,
+}
+
+impl Engine<'_> {
+    pub fn convert_state(&self, state: &GlobalState) -> ConcreteState {
+        let model = &self.sets.model;
+        let intern_member = |member| {
+            model.intern_local(
+                model
+                    .members
+                    .list_nodes(member)
+                    .iter()
+                    .map(|&node| state.nodes[node])
+                    .collect(),
+            )
+        };
+        let members = (0..model.members.count_members())
+            .map(intern_member)
+            .collect();
+        ConcreteState {
+            members,
+            network: state.network.clone(),
+            observer: state.observer,
+        }
+    }
+
+    /// In each family, the largest class of members that the setup did not distinguish is anonymous.
+    pub fn create_initial_draft(&self, initial: &ConcreteState) -> Draft {
+        let model = &self.sets.model;
+        let mut origins: Permutation = (0..initial.members.len() as u8).collect();
+        let mut named_counts = SmallVec::new();
+        for family in model.members.list_families() {
+            let is_equivalent = |left, right| {
+                self.rename_concrete_state(initial, model.intern_swap(left, right)) == *initial
+            };
+            let anonymous = find_largest_class(family.clone(), is_equivalent);
+            origins[family.clone()].sort_by_key(|&member| anonymous.contains(&member.into()));
+            named_counts.push((family.len() - anonymous.len()) as u8);
+        }
+        let renamed = self.rename_concrete_state(
+            initial,
+            model.intern_permutation(invert_permutation(&origins)),
+        );
+        let budget_count = model
+            .transitions
+            .get_layout()
+            .budgets
+            .len()
+            .min(COUNTED_BUDGET_LIMIT);
+        let center = Center {
+            observer: renamed.observer,
+            spent: smallvec![0; budget_count],
+            named_counts,
+            shared_messages: Vec::new(),
+            constraints: Vec::new(),
+        };
+        let members = (0..renamed.members.len()).map(|member| {
+            let state = renamed.members[self
+                .symmetry
+                .get_representative(&center, member)
+                .unwrap_or(member)];
+            self.sets
+                .intern_configurations([Configuration::new(state)])
+                .expect("the set has one configuration")
+        });
+        let mut state = State {
+            members: members.collect(),
+            center,
+        };
+        for member in 0..state.members.len() {
+            state.members[member] = self.close_member(&state, member, &[]);
+        }
+        self.send_messages(&mut state, &renamed.network);
+        Draft { state, origins }
+    }
+
+    pub fn rename_concrete_state(
+        &self,
+        state: &ConcreteState,
+        permutation: PermutationId,
+    ) -> ConcreteState {
+        let model = &self.sets.model;
+        let mut members: Vec<_> = state
+            .members
+            .iter()
+            .map(|&local| model.rename_state(local, permutation))
+            .collect();
+        members.sort_by_key(|&local| model.get_member(local));
+        ConcreteState {
+            members,
+            network: model.rename_messages(&state.network, permutation),
+            observer: model.rename_observer(state.observer, permutation),
+        }
+    }
+}
+
+pub fn invert_permutation(permutation: &[u8]) -> Permutation {
+    let mut inverse = Permutation::from_slice(permutation);
+    permutation
+        .iter()
+        .enumerate()
+        .for_each(|(index, &image)| inverse[usize::from(image)] = index as u8);
+    inverse
+}

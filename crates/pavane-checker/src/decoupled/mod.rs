@@ -1,0 +1,109 @@
+//! Decoupled search (Gnad and Hoffmann, "Star-topology decoupled state space search").
+//!
+//! A state holds a set of configurations for each member, closed under the steps that no other
+//! member can notice, and stands for their product. Only the other steps branch.
+//! `docs/decoupled-search.md` gives the argument for each reduction.
+
+mod configuration;
+mod constraints;
+mod frontier;
+mod gathers;
+mod initial;
+mod interner;
+mod members;
+mod model;
+mod multicover;
+mod packed_set;
+mod properties;
+mod renaming;
+mod search;
+mod sets;
+mod settings;
+mod state;
+mod successors;
+mod symmetry;
+#[cfg(test)]
+mod tests;
+mod witness;
+
+use self::search::Search;
+use self::settings::Settings;
+use crate::search::{Exploration, SearchOptions};
+use crate::semantics::Semantics;
+use crate::transitions::Transitions;
+
+/// A matching between anonymous members is a row of 128 bits for each.
+const NODE_LIMIT: usize = 127;
+
+/// Decides the safety and `sometimes` properties. Deadlocks, leaked frames and progress are not
+/// checked: dominance keeps undelivered messages, so it does not preserve quiescent states.
+pub fn explore(transitions: &Transitions, options: &SearchOptions) -> Exploration {
+    run_passes(
+        transitions,
+        options,
+        Settings::new(options.reductions),
+        |_| {},
+    )
+}
+
+/// Runs the search, and again with sent replies if a gather does not fit held ones. `inspect`
+/// receives the last pass.
+fn run_passes(
+    transitions: &Transitions,
+    options: &SearchOptions,
+    mut settings: Settings,
+    inspect: impl FnOnce(&Search),
+) -> Exploration {
+    let node_count = transitions.get_layout().nodes.len();
+    if node_count > NODE_LIMIT {
+        let reason = format!(
+            "decoupled search supports {NODE_LIMIT} nodes, and the scenario has {node_count}"
+        );
+        return Exploration {
+            incomplete_reason: Some(reason),
+            ..Exploration::default()
+        };
+    }
+    let semantics = Semantics {
+        records_coverage: true,
+        ..Semantics::new(transitions)
+    };
+    let initial = match semantics.create_initial_state() {
+        Ok(state) => state,
+        Err(violation) => return Exploration::from_initial_violation(violation),
+    };
+    let mut notes = Vec::new();
+    loop {
+        let search = Search::new(transitions, options, settings, &initial);
+        let mut result = search.run_pass();
+        let model = &search.engine.sets.model;
+        if !model.needs_sent_replies() {
+            result.reductions = list_reductions(model);
+            result.notes.append(&mut notes);
+            inspect(&search);
+            return result;
+        }
+        settings.held_replies = false;
+        notes.push("every gather reply is a global step, because a reply can arrive twice or was in flight after the setup".into());
+    }
+}
+
+fn list_reductions(model: &model::Model) -> Vec<&'static str> {
+    let settings = model.settings;
+    let switches = [
+        ("decoupling", true),
+        ("symmetry", settings.symmetry),
+        ("dead-messages", settings.dead_messages),
+        ("subsumption", settings.subsumption),
+        ("held-replies", settings.held_replies),
+        (
+            "counted-quorums",
+            settings.held_replies && settings.counted_quorums,
+        ),
+        ("merged-groups", model.members.has_merged_groups()),
+    ];
+    switches
+        .into_iter()
+        .filter_map(|(name, is_on)| is_on.then_some(name))
+        .collect()
+}

@@ -1,0 +1,492 @@
+//! The transition layer, seen by member: which steps are local, and what the others show.
+
+use super::configuration::Item;
+use super::interner::Interner;
+use super::members::Members;
+use super::renaming::Renamings;
+use super::settings::{Settings, has_defect};
+use crate::machine::{BudgetMask, GoalMask, Readiness};
+use crate::search::Progress;
+use crate::semantics::{Input, Step};
+use crate::transitions::{EventId, Memo, MessageId, StateId, Transition, Transitions};
+use smallvec::SmallVec;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// An interned state of one member: the states of its nodes.
+pub type LocalId = u32;
+pub type LabelId = u32;
+/// An interned list of replies to one gather.
+pub type SequenceId = u32;
+/// An interned pair of coverage sites and `sometimes` properties.
+pub type CoverageId = u32;
+/// A gather, represented by the first reply to it that was seen.
+pub type SessionId = MessageId;
+
+/// The label of the steps that the rest of the system cannot notice.
+pub const LOCAL_LABEL: LabelId = 0;
+/// A closure beyond this size is taken for an unbounded one.
+const CLOSURE_SIZE_LIMIT: usize = 4_000_000;
+
+/// What the rest of the system sees of a step.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Label {
+    pub budgets: BudgetMask,
+    /// The messages to other members, except held replies; sorted.
+    pub messages: Vec<MessageId>,
+    pub events: Vec<EventId>,
+    pub is_violation: bool,
+}
+
+/// A step of one member.
+pub struct Move<'a> {
+    pub step: Step,
+    pub transition: &'a Transition,
+    pub state: LocalId,
+    pub label: LabelId,
+    pub coverage: CoverageId,
+    /// The messages that stay with the member: those to itself, and held replies.
+    pub items: SmallVec<[Item; 2]>,
+}
+
+pub type Moves<'a> = Box<[Move<'a>]>;
+
+/// The last step of a gather, after replies that only fill its accumulator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum GatherEnd {
+    /// The delivery of the last reply of the sequence.
+    Reply,
+    /// An action that reads the accumulator.
+    Timeout,
+}
+
+struct LocalRecord<'a> {
+    member: usize,
+    nodes: SmallVec<[StateId; 4]>,
+    /// The moves of the actions, by the budgets that they spend. The first entry spends none.
+    actions: OnceLock<Box<[(BudgetMask, OnceLock<Moves<'a>>)]>>,
+}
+
+struct Delivery<'a> {
+    is_dead: bool,
+    moves: OnceLock<Moves<'a>>,
+}
+
+/// Where a message goes.
+pub struct Route {
+    /// The only member that can take it.
+    pub member: Option<usize>,
+    /// The gather for which the sender holds it.
+    pub session: Option<SessionId>,
+    /// The budgets of a second delivery, if they allow one.
+    pub duplicate_budgets: Option<BudgetMask>,
+    join_value: OnceLock<Option<MessageId>>,
+}
+
+pub struct Model<'a> {
+    pub transitions: &'a Transitions,
+    pub settings: Settings,
+    pub members: Members,
+    pub labels: Interner<Label>,
+    pub sequences: Interner<Vec<MessageId>>,
+    pub renamings: Renamings,
+    progress: &'a Progress,
+    needs_sent_replies: AtomicBool,
+    locals: Memo<SmallVec<[StateId; 4]>, LocalRecord<'a>>,
+    deliveries: Memo<(LocalId, MessageId), Delivery<'a>>,
+    duplicates: Memo<(LocalId, MessageId), Moves<'a>>,
+    gathers: Memo<(LocalId, SequenceId, GatherEnd), Moves<'a>>,
+    routes: Memo<MessageId, Route>,
+    sessions: Memo<(usize, u64), SessionId>,
+    joins: Memo<(MessageId, MessageId), MessageId>,
+    coverage: Memo<(&'a [u64], GoalMask), AtomicBool>,
+}
+
+impl<'a> Model<'a> {
+    pub fn new(
+        transitions: &'a Transitions,
+        mut settings: Settings,
+        progress: &'a Progress,
+    ) -> Self {
+        let members = Members::new(transitions, &settings);
+        // A merged group may reply several times to one gather, and to itself.
+        settings.held_replies &= !members.has_merged_groups();
+        let labels = Interner::default();
+        assert_eq!(labels.intern_value(Label::default()), LOCAL_LABEL);
+        Self {
+            transitions,
+            settings,
+            members,
+            labels,
+            sequences: Interner::default(),
+            renamings: Renamings::new(),
+            progress,
+            needs_sent_replies: AtomicBool::new(false),
+            locals: Memo::new(12),
+            deliveries: Memo::new(18),
+            duplicates: Memo::new(0),
+            gathers: Memo::new(12),
+            routes: Memo::new(14),
+            sessions: Memo::new(0),
+            joins: Memo::new(10),
+            coverage: Memo::new(10),
+        }
+    }
+
+    /// Ends the pass, because a gather does not fit [`Settings::held_replies`].
+    pub fn request_sent_replies(&self) {
+        self.needs_sent_replies.store(true, Ordering::Relaxed);
+    }
+
+    pub fn needs_sent_replies(&self) -> bool {
+        self.needs_sent_replies.load(Ordering::Relaxed)
+    }
+
+    /// Whether the pass must end without a verdict. Later results may then be partial.
+    pub fn is_stopped(&self) -> bool {
+        self.needs_sent_replies() || self.progress.get_stop_reason().is_some()
+    }
+
+    /// Returns whether a closure that has expanded `size` configurations may continue.
+    pub fn check_closure_size(&self, size: usize, state: LocalId) -> bool {
+        if size >= CLOSURE_SIZE_LIMIT {
+            let node = self.members.list_nodes(self.get_member(state))[0];
+            let name = &self.transitions.get_layout().nodes[node].name;
+            self.progress.request_stop(format!(
+                "{name} has more than {CLOSURE_SIZE_LIMIT} configurations without a global step; give its loops and triggers a budget"
+            ));
+        }
+        size % 1024 != 1023 || !self.is_stopped()
+    }
+
+    pub fn intern_local(&self, nodes: SmallVec<[StateId; 4]>) -> LocalId {
+        let create_record = || LocalRecord {
+            member: self
+                .members
+                .get_member(self.transitions.get_state(nodes[0]).node),
+            nodes: nodes.clone(),
+            actions: OnceLock::new(),
+        };
+        self.locals.get_or_insert(&nodes, create_record).0
+    }
+
+    pub fn count_locals(&self) -> usize {
+        self.locals.count_entries()
+    }
+
+    pub fn get_member(&self, state: LocalId) -> usize {
+        self.locals.get(state).member
+    }
+
+    pub fn list_node_states(&self, state: LocalId) -> &[StateId] {
+        &self.locals.get(state).nodes
+    }
+
+    pub fn get_route(&self, message: MessageId) -> &Route {
+        self.routes
+            .get_or_insert(&message, || self.compute_route(message))
+            .1
+    }
+
+    fn compute_route(&self, message: MessageId) -> Route {
+        let info = &self.transitions.get_message(message).info;
+        let mut members = info
+            .destinations
+            .iter()
+            .map(|&node| self.members.get_member(node));
+        let member = members
+            .next()
+            .filter(|&first| members.all(|other| other == first));
+        let key = member
+            .zip(info.gather)
+            .filter(|_| self.settings.held_replies);
+        let budgets = self.transitions.get_layout().budgets.iter().enumerate();
+        let empty_budgets: BudgetMask = budgets
+            .map(|(index, budget)| BudgetMask::from(budget.limit == 0) << index)
+            .sum();
+        let duplicate_budgets = info
+            .duplicate_budgets
+            .filter(|budgets| budgets & empty_budgets == 0);
+        if key.is_some() && duplicate_budgets.is_some() {
+            self.request_sent_replies();
+        }
+        let session = key.map(|key| *self.sessions.get_or_insert(&key, || message).1);
+        Route {
+            member,
+            session,
+            duplicate_budgets,
+            join_value: OnceLock::new(),
+        }
+    }
+
+    /// Returns the gather of a held reply.
+    pub fn get_session(&self, reply: MessageId) -> SessionId {
+        self.get_route(reply)
+            .session
+            .expect("a held reply has a session")
+    }
+
+    /// Returns `reply` without its sender, if its gather is a join.
+    pub fn get_join_value(&self, reply: MessageId) -> Option<MessageId> {
+        *self.get_route(reply).join_value.get_or_init(|| {
+            let value = self
+                .transitions
+                .get_machine()
+                .remove_sender(&self.transitions.get_message(reply).bytes)?;
+            Some(self.transitions.intern_message(&value))
+        })
+    }
+
+    pub fn join_values(&self, left: MessageId, right: MessageId) -> MessageId {
+        let compute_join = || {
+            let get_bytes = |message| &*self.transitions.get_message(message).bytes;
+            self.transitions.intern_message(
+                &self
+                    .transitions
+                    .get_machine()
+                    .join_replies(get_bytes(left), get_bytes(right)),
+            )
+        };
+        *self.joins.get_or_insert(&(left, right), compute_join).1
+    }
+
+    fn get_actions(&self, state: LocalId) -> &[(BudgetMask, OnceLock<Moves<'a>>)] {
+        let record = self.locals.get(state);
+        record.actions.get_or_init(|| {
+            let actions = record
+                .nodes
+                .iter()
+                .flat_map(|&node| &self.transitions.get_details(node).actions);
+            let mut masks: Vec<_> = actions.map(|action| action.budgets).chain([0]).collect();
+            masks.sort_unstable();
+            masks.dedup();
+            masks
+                .into_iter()
+                .map(|budgets| (budgets, OnceLock::new()))
+                .collect()
+        })
+    }
+
+    /// Lists the distinct budgets of the actions that spend some.
+    pub fn list_budget_masks(&self, state: LocalId) -> impl Iterator<Item = BudgetMask> {
+        self.get_actions(state)[1..].iter().map(|entry| entry.0)
+    }
+
+    /// Lists the moves of the actions that spend exactly `budgets`.
+    pub fn list_action_moves(&self, state: LocalId, budgets: BudgetMask) -> &[Move<'a>] {
+        let Some((_, moves)) = self
+            .get_actions(state)
+            .iter()
+            .find(|entry| entry.0 == budgets)
+        else {
+            return &[];
+        };
+        moves.get_or_init(|| self.create_action_moves(state, |action| action.budgets == budgets))
+    }
+
+    fn create_action_moves(
+        &self,
+        state: LocalId,
+        is_selected: impl Fn(&crate::machine::ActionInfo) -> bool,
+    ) -> Moves<'a> {
+        let mut moves = Vec::new();
+        for (slot, &node) in self.list_node_states(state).iter().enumerate() {
+            let actions = self
+                .transitions
+                .get_details(node)
+                .actions
+                .iter()
+                .enumerate();
+            for (index, action) in actions.filter(|(_, action)| is_selected(action)) {
+                self.append_moves(
+                    &mut moves,
+                    state,
+                    slot,
+                    Input::Action(index as u32),
+                    action.budgets,
+                );
+            }
+        }
+        moves.into()
+    }
+
+    /// Lists the readiness of each node of the member that is a destination, by its slot.
+    fn classify_message(
+        &self,
+        state: LocalId,
+        message: MessageId,
+    ) -> impl Iterator<Item = (usize, Readiness)> {
+        let transitions = self.transitions;
+        let destinations = &transitions.get_message(message).info.destinations;
+        let slots = self.list_node_states(state).iter().enumerate();
+        let slots = slots
+            .filter(move |(_, node)| destinations.contains(&transitions.get_state(**node).node));
+        slots.map(move |(slot, &node)| (slot, transitions.classify_message(node, message)))
+    }
+
+    fn get_delivery(&self, state: LocalId, message: MessageId) -> &Delivery<'a> {
+        let classify = || {
+            let is_live = |readiness| {
+                readiness == Readiness::Ready
+                    || readiness == Readiness::Later && !has_defect!(self, EarlyMessageDrop)
+            };
+            let is_dead = self.settings.dead_messages
+                && !self
+                    .classify_message(state, message)
+                    .any(|pair| is_live(pair.1));
+            Delivery {
+                is_dead,
+                moves: OnceLock::new(),
+            }
+        };
+        self.deliveries.get_or_insert(&(state, message), classify).1
+    }
+
+    /// Whether the member can take `message` in no future of `state`.
+    pub fn is_dead(&self, state: LocalId, message: MessageId) -> bool {
+        self.get_delivery(state, message).is_dead
+    }
+
+    pub fn list_delivery_moves(&self, state: LocalId, message: MessageId) -> &[Move<'a>] {
+        self.get_delivery(state, message)
+            .moves
+            .get_or_init(|| self.create_message_moves(state, Input::Deliver(message), 0))
+    }
+
+    /// Lists the moves that leave a copy of `message` in flight, and spend exactly `budgets`.
+    pub fn list_duplicate_moves(
+        &self,
+        state: LocalId,
+        message: MessageId,
+        budgets: BudgetMask,
+    ) -> &[Move<'a>] {
+        if self.get_route(message).duplicate_budgets != Some(budgets) {
+            return &[];
+        }
+        let create_moves = || self.create_message_moves(state, Input::Duplicate(message), budgets);
+        self.duplicates
+            .get_or_insert(&(state, message), create_moves)
+            .1
+    }
+
+    fn create_message_moves(&self, state: LocalId, input: Input, budgets: BudgetMask) -> Moves<'a> {
+        let message = input.get_message().expect("the input is a delivery");
+        let mut moves = Vec::new();
+        for (slot, _) in self
+            .classify_message(state, message)
+            .filter(|pair| pair.1 == Readiness::Ready)
+        {
+            self.append_moves(&mut moves, state, slot, input, budgets);
+        }
+        moves.into()
+    }
+
+    /// Returns the state after `reply`, if its delivery only fills the accumulator of a gather.
+    pub fn store_reply(&self, state: LocalId, reply: MessageId) -> Option<LocalId> {
+        match self.list_delivery_moves(state, reply) {
+            [next] if next.transition.is_partial && next.label == LOCAL_LABEL => Some(next.state),
+            _ => None,
+        }
+    }
+
+    /// Lists the moves that end a gather, after the replies before them were stored.
+    pub fn list_gather_moves(
+        &self,
+        state: LocalId,
+        sequence: SequenceId,
+        end: GatherEnd,
+    ) -> &[Move<'a>] {
+        let create_moves = || {
+            let replies = self.sequences.get_value(sequence);
+            let last = replies[replies.len() - 1];
+            let stored = &replies[..replies.len() - usize::from(end == GatherEnd::Reply)];
+            match (
+                stored
+                    .iter()
+                    .try_fold(state, |state, &reply| self.store_reply(state, reply)),
+                end,
+            ) {
+                (Some(state), GatherEnd::Timeout) => {
+                    let gather = self.transitions.get_message(last).info.gather;
+                    self.create_action_moves(state, |action| action.gather == gather)
+                }
+                (Some(state), GatherEnd::Reply) if self.store_reply(state, last).is_none() => {
+                    self.create_message_moves(state, Input::Deliver(last), 0)
+                }
+                _ => Moves::default(),
+            }
+        };
+        self.gathers
+            .get_or_insert(&(state, sequence, end), create_moves)
+            .1
+    }
+
+    fn append_moves(
+        &self,
+        moves: &mut Vec<Move<'a>>,
+        state: LocalId,
+        slot: usize,
+        input: Input,
+        budgets: BudgetMask,
+    ) {
+        let LocalRecord { member, nodes, .. } = self.locals.get(state);
+        let node = self.members.list_nodes(*member)[slot] as u32;
+        let cause = input.get_cause().expect("a loss is no move");
+        for (outcome, transition) in self
+            .transitions
+            .list_transitions(nodes[slot], cause)
+            .iter()
+            .enumerate()
+        {
+            let is_violation = transition.violation.is_some();
+            let mut label = Label {
+                budgets,
+                messages: Vec::new(),
+                events: transition.events.to_vec(),
+                is_violation,
+            };
+            let mut items = SmallVec::new();
+            for &message in &transition.messages {
+                match self.get_route(message) {
+                    Route {
+                        session: Some(_), ..
+                    } => items.push(Item::Reply(message)),
+                    route if route.member == Some(*member) => items.push(Item::Message(message)),
+                    _ => label.messages.push(message),
+                }
+            }
+            label.messages.sort_unstable();
+            let mut next_nodes = nodes.clone();
+            next_nodes[slot] = transition.state;
+            let coverage = (&*transition.sites, transition.goals);
+            moves.push(Move {
+                step: Step {
+                    node,
+                    input,
+                    outcome: outcome as u32,
+                },
+                transition,
+                state: self.intern_local(next_nodes),
+                label: self.labels.intern_value(label),
+                coverage: self
+                    .coverage
+                    .get_or_insert(&coverage, || AtomicBool::new(false))
+                    .0,
+                items,
+            });
+        }
+    }
+
+    /// Whether a reachable state is known to take a move with this coverage.
+    pub fn is_covered(&self, coverage: CoverageId) -> bool {
+        self.coverage.get(coverage).load(Ordering::Relaxed)
+    }
+
+    /// Records that a reachable state takes `next`.
+    pub fn record_move(&self, next: &Move) {
+        self.transitions.record_transition(next.transition);
+        self.coverage
+            .get(next.coverage)
+            .store(true, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,67 @@
+//! The switches of one pass of the search.
+
+use crate::search::Reductions;
+use std::ops::{Deref, DerefMut};
+
+/// The reductions of a pass. `journal/decoupled-search.md` has the gain of each.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    reductions: Reductions,
+    /// An unsound variant that the differential tests must detect.
+    #[cfg(test)]
+    pub defect: Option<Defect>,
+}
+
+impl Settings {
+    pub fn new(reductions: Reductions) -> Self {
+        Self {
+            reductions,
+            #[cfg(test)]
+            defect: None,
+        }
+    }
+}
+
+impl Deref for Settings {
+    type Target = Reductions;
+
+    fn deref(&self) -> &Reductions {
+        &self.reductions
+    }
+}
+
+impl DerefMut for Settings {
+    fn deref_mut(&mut self) -> &mut Reductions {
+        &mut self.reductions
+    }
+}
+
+/// A planted mistake.
+#[cfg(test)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    /// Dominance compares only the states of two configurations.
+    IgnoredItems,
+    /// A counted quorum need not contain the values whose join it has.
+    MissingWitnesses,
+    /// A map gather never times out with some of its replies.
+    MissingPartialTimeouts,
+    /// A message is dropped as soon as its destination is not ready for it.
+    EarlyMessageDrop,
+    /// An anonymous member keeps the representative's id when it is named.
+    MissingRename,
+    /// Quorum constraints count as satisfiable without a check.
+    IgnoredConstraints,
+}
+
+/// Whether the settings plant the named [`Defect`]. Constant outside tests.
+macro_rules! has_defect {
+    ($model:expr, $defect:ident) => {{
+        #[cfg(test)]
+        let is_planted = $model.settings.defect == Some(super::settings::Defect::$defect);
+        #[cfg(not(test))]
+        let is_planted = false;
+        is_planted
+    }};
+}
+pub(super) use has_defect;

@@ -1,0 +1,63 @@
+//! The states of the search.
+
+use super::configuration::Item;
+use super::sets::SetId;
+use crate::transitions::{MessageId, ObserverId};
+use smallvec::SmallVec;
+
+/// At least `count` members hold `token`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Constraint {
+    pub token: Item,
+    pub count: u8,
+}
+
+/// The part of a state that belongs to no member.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Center {
+    pub observer: ObserverId,
+    /// The units spent from each budget.
+    pub spent: SmallVec<[u16; 8]>,
+    /// For each symmetric family, the number of members at its start that have a name. The state
+    /// is invariant under every permutation of the others, which are anonymous.
+    pub named_counts: SmallVec<[u8; 8]>,
+    /// The undelivered messages that several members can take; sorted.
+    pub shared_messages: Vec<MessageId>,
+    /// Sorted.
+    pub constraints: Vec<Constraint>,
+}
+
+/// Denotes every choice of one configuration for each member that satisfies the constraints.
+///
+/// The set of an anonymous member is written as if that member were the last of its family, so
+/// members in the same situation have the same set.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct State {
+    pub center: Center,
+    pub members: SmallVec<[SetId; 16]>,
+}
+
+/// A state whose members may have moved since it was copied from its parent.
+#[derive(Clone)]
+pub struct Draft {
+    pub state: State,
+    /// The index in the parent of each member.
+    pub origins: Origins,
+}
+
+pub type Origins = SmallVec<[u8; 16]>;
+
+impl Draft {
+    pub fn new(state: State) -> Self {
+        Self {
+            origins: (0..state.members.len() as u8).collect(),
+            state,
+        }
+    }
+
+    /// Exchanges two anonymous members of one family.
+    pub fn swap_members(&mut self, left: usize, right: usize) {
+        self.state.members.swap(left, right);
+        self.origins.swap(left, right);
+    }
+}

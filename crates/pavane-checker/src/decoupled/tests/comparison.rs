@@ -1,0 +1,261 @@
+//! Expands the states of a decoupled search and compares them with those of an unreduced search.
+
+use crate::decoupled::constraints::compute_mask;
+use crate::decoupled::run_passes;
+use crate::decoupled::search::Search;
+use crate::decoupled::settings::Settings;
+use crate::decoupled::state::State;
+use crate::decoupled::witness::Ending;
+use crate::machine::{GoalMask, Machine};
+use crate::search::SearchOptions;
+use crate::semantics::{Semantics, SpentBudgets, StepList};
+use crate::testing::differential::list_permutations;
+use crate::transitions::{StateId, Transitions};
+use crate::violation::{Violation, ViolationKind};
+use foldhash::{HashMap, HashSet};
+use std::sync::Arc;
+
+/// Protocols with more concrete states are skipped.
+const STATE_LIMIT: usize = 40_000;
+/// The number of decoupled states of each search whose schedule is replayed.
+const REPLAYED_STATE_COUNT: usize = 10;
+
+/// A global state without its network: the nodes, the observer and the spent budgets.
+type Projection = (Vec<StateId>, Box<[u8]>, SpentBudgets);
+
+/// What an unreduced search reaches. It continues past failed invariants, as decoupled search does.
+pub struct Reference {
+    transitions: Transitions,
+    projections: HashSet<Projection>,
+    violations: HashSet<Violation>,
+    goals: GoalMask,
+    /// For a state with replies in an accumulator, a state with one reply fewer.
+    partial_sources: HashMap<StateId, StateId>,
+}
+
+impl Reference {
+    /// Returns `None` if `machine` has too many states.
+    pub fn explore_machine(machine: Arc<dyn Machine>) -> Option<Self> {
+        let transitions = Transitions::with_watchdog(machine, Arc::default(), 0);
+        let semantics = Semantics {
+            records_coverage: true,
+            ..Semantics::new(&transitions)
+        };
+        let mut stack = vec![semantics.create_initial_state().ok()?];
+        let mut visited = HashSet::from_iter(stack.clone());
+        let (mut violations, mut partial_sources, mut list) =
+            (HashSet::default(), HashMap::default(), StepList::default());
+        while let Some(state) = stack.pop() {
+            semantics.list_steps(&state, &mut list);
+            // A loss changes nothing but its budget.
+            for enabled in list
+                .steps
+                .iter()
+                .filter(|enabled| enabled.transition.is_some())
+            {
+                if let Some(transition) = enabled
+                    .transition
+                    .filter(|transition| transition.is_partial)
+                {
+                    partial_sources
+                        .insert(transition.state, state.nodes[enabled.step.node as usize]);
+                }
+                let mut next = state.clone();
+                let violation = semantics.apply_step(&mut next, enabled).err();
+                if violation
+                    .as_ref()
+                    .is_none_or(|violation| violation.kind == ViolationKind::Invariant)
+                    && visited.insert(next.clone())
+                {
+                    stack.push(next);
+                }
+                violations.extend(violation);
+            }
+            if visited.len() > STATE_LIMIT {
+                return None;
+            }
+        }
+        for permutation in list_permutations(transitions.get_layout()) {
+            let rename = |state| transitions.rename_state(state, &permutation);
+            partial_sources.extend(
+                partial_sources
+                    .clone()
+                    .into_iter()
+                    .map(|(state, source)| (rename(state), rename(source))),
+            );
+        }
+        let projections = visited.into_iter().map(|state| {
+            (
+                state.nodes,
+                transitions.get_value(state.observer.0).bytes.clone(),
+                state.spent,
+            )
+        });
+        let (projections, goals) = (projections.collect(), transitions.get_reached_goals());
+        let mut reference = Self {
+            transitions,
+            projections: HashSet::default(),
+            violations,
+            goals,
+            partial_sources,
+        };
+        reference.projections = reference.normalize_projections(projections);
+        Some(reference)
+    }
+
+    /// Empties the accumulators, and picks the smallest state of each orbit.
+    fn normalize_projections(&self, projections: HashSet<Projection>) -> HashSet<Projection> {
+        let permutations = list_permutations(self.transitions.get_layout());
+        let mut images = HashMap::<StateId, Vec<StateId>>::default();
+        let emptied = projections.into_iter().map(|mut projection| {
+            for node in &mut projection.0 {
+                while let Some(&source) = self.partial_sources.get(node) {
+                    *node = source;
+                }
+            }
+            projection
+        });
+        let normalize = |(nodes, observer, spent): Projection| {
+            let mut orbit = vec![nodes.clone(); permutations.len()];
+            for (index, &node) in nodes.iter().enumerate() {
+                let list_images = || {
+                    permutations
+                        .iter()
+                        .map(|permutation| self.transitions.rename_state(node, permutation))
+                        .collect()
+                };
+                for ((renamed, permutation), &image) in orbit
+                    .iter_mut()
+                    .zip(&permutations)
+                    .zip(&*images.entry(node).or_insert_with(list_images))
+                {
+                    renamed[permutation[index]] = image;
+                }
+            }
+            (
+                orbit
+                    .into_iter()
+                    .min()
+                    .expect("the identity is a permutation"),
+                observer,
+                spent,
+            )
+        };
+        HashSet::from_iter(emptied)
+            .into_iter()
+            .map(normalize)
+            .collect()
+    }
+
+    /// Runs decoupled search and describes the first difference.
+    pub fn compare_search(&self, settings: Settings, thread_count: usize) -> Result<(), String> {
+        let transitions = self.transitions.create_empty_copy();
+        let options = SearchOptions {
+            collects_outcomes: true,
+            thread_count,
+            ..SearchOptions::default()
+        };
+        let (mut projections, mut has_schedules) = (HashSet::default(), true);
+        let exploration = run_passes(&transitions, &options, settings, |search| {
+            let ids: Vec<_> = search.frontier.list_maximal_states().collect();
+            projections.extend(
+                ids.iter()
+                    .flat_map(|&id| self.expand_state(search, &search.frontier.get_state(id))),
+            );
+            has_schedules = ids
+                .iter()
+                .rev()
+                .take(REPLAYED_STATE_COUNT)
+                .all(|&id| search.replay_path(id, &Ending::Traffic).is_some());
+        });
+        let projections = self.normalize_projections(projections);
+        let violations = &exploration.outcomes.violations;
+        if let Some(reason) = exploration.incomplete_reason {
+            Err(reason)
+        } else if projections != self.projections {
+            let missing_count = self.projections.difference(&projections).count();
+            Err(format!(
+                "{missing_count} states are missing and {} are extra",
+                projections.difference(&self.projections).count()
+            ))
+        } else if violations.is_empty() != self.violations.is_empty()
+            || !violations
+                .iter()
+                .all(|violation| self.violations.contains(violation))
+        {
+            Err(format!(
+                "violations are {violations:?}, expected {:?}",
+                self.violations
+            ))
+        } else if violations.is_empty() && transitions.get_reached_goals() != self.goals {
+            Err(format!(
+                "goals are {}, expected {}",
+                transitions.get_reached_goals(),
+                self.goals
+            ))
+        } else if !has_schedules {
+            Err("a state has no concrete schedule".into())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Lists the concrete states that `state` denotes. This shares no code with the constraint solver.
+    fn expand_state(&self, search: &Search, state: &State) -> Vec<Projection> {
+        let (engine, center) = (&search.engine, &state.center);
+        let model = &engine.sets.model;
+        let node_count = self.transitions.get_layout().nodes.len();
+        let counts: Vec<_> = center
+            .constraints
+            .iter()
+            .map(|constraint| constraint.count)
+            .collect();
+        let mut prefixes = HashSet::from_iter([(vec![StateId::default(); node_count], counts)]);
+        for (member, &set) in state.members.iter().enumerate() {
+            let swap = model.intern_swap(
+                member,
+                engine
+                    .symmetry
+                    .get_representative(center, member)
+                    .unwrap_or(member),
+            );
+            let sources = std::mem::take(&mut prefixes);
+            for configuration in engine.sets.get_set(set).list_configurations() {
+                let mask = compute_mask(&configuration, &center.constraints);
+                let records = model
+                    .list_node_states(model.rename_state(configuration.state, swap))
+                    .iter()
+                    .map(|&id| model.transitions.get_state(id));
+                let states: Vec<_> = records
+                    .map(|record| {
+                        (
+                            record.node,
+                            self.transitions.intern_state(record.node, &record.bytes),
+                        )
+                    })
+                    .collect();
+                for (mut nodes, mut counts) in sources.iter().cloned() {
+                    states.iter().for_each(|&(node, id)| nodes[node] = id);
+                    counts.iter_mut().enumerate().for_each(|(index, count)| {
+                        *count = count.saturating_sub((mask >> index & 1) as u8)
+                    });
+                    prefixes.insert((nodes, counts));
+                }
+            }
+        }
+        let mut spent = SpentBudgets::default();
+        spent[..center.spent.len()].copy_from_slice(&center.spent);
+        let satisfied = prefixes
+            .into_iter()
+            .filter(|(_, counts)| counts.iter().all(|&count| count == 0));
+        satisfied
+            .map(|(nodes, _)| {
+                (
+                    nodes,
+                    model.transitions.get_value(center.observer.0).bytes.clone(),
+                    spent,
+                )
+            })
+            .collect()
+    }
+}

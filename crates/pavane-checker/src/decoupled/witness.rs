@@ -1,0 +1,392 @@
+//! The expansion of a path of global steps into a concrete schedule.
+//!
+//! Each member follows the path under its concrete id and remembers how it reached each of its
+//! configurations. One configuration for each member that satisfies all quorums then gives the steps.
+
+use super::configuration::{Antichain, Cause, Configuration, Item};
+use super::constraints::compute_mask;
+use super::initial::ConcreteState;
+use super::model::{GatherEnd, LabelId, SessionId};
+use super::multicover::{retain_maximal_masks, solve_multicover};
+use super::properties::{ViewTarget, get_member_view};
+use super::renaming::{Permutation, PermutationId};
+use super::sets::{Selection, Transform};
+use super::state::{Constraint, State};
+use super::successors::{Engine, Repliers, Transition};
+use crate::semantics::{Input, Step};
+use crate::transitions::MessageId;
+use std::rc::Rc;
+
+/// What must happen at the end of a path.
+pub enum Ending {
+    /// Nothing; as many messages as possible are in flight.
+    Traffic,
+    Views(ViewTarget),
+    Step(Transition),
+}
+
+/// A global step under concrete ids.
+struct ConcreteStep {
+    actor: usize,
+    cause: Cause,
+    label: LabelId,
+    repliers: Repliers,
+}
+
+#[derive(Clone, Copy)]
+enum Record {
+    /// A step after the global step of the epoch.
+    Local(Step),
+    /// The global step of the epoch.
+    Global(Step),
+    /// The member held this reply when the counted gather of the epoch ended.
+    Reply(MessageId),
+}
+
+/// The records of one member, newest first. Epoch 0 precedes the first global step.
+struct History {
+    epoch: usize,
+    record: Record,
+    previous: Option<Rc<History>>,
+}
+
+type Candidate = (Configuration, Option<Rc<History>>);
+
+fn extend_history(
+    previous: &Option<Rc<History>>,
+    epoch: usize,
+    record: Record,
+) -> Option<Rc<History>> {
+    Some(Rc::new(History {
+        epoch,
+        record,
+        previous: previous.clone(),
+    }))
+}
+
+impl Engine<'_> {
+    /// Returns a schedule from `initial` along `path`, which starts with the search's first state.
+    pub fn build_schedule(
+        &self,
+        initial: &ConcreteState,
+        path: &[State],
+        ending: &Ending,
+    ) -> Option<Vec<Step>> {
+        let model = &self.sets.model;
+        let compose = |ids: &Permutation, origins: &[u8]| {
+            origins
+                .iter()
+                .map(|&origin| ids[usize::from(origin)])
+                .collect::<Permutation>()
+        };
+        let mut ids = self.create_initial_draft(initial).origins;
+        let mut steps = Vec::new();
+        for edge in path.windows(2) {
+            let mut successors = self.expand_state(&edge[0]).successors.into_iter();
+            let (transition, draft) = successors.find_map(|next| {
+                Some((
+                    next.transition,
+                    next.draft.filter(|draft| draft.state == edge[1])?,
+                ))
+            })?;
+            steps.push(self.rename_transition(&transition, compose(&ids, &transition.origins)));
+            ids = compose(&ids, &draft.origins);
+        }
+        if let Ending::Step(transition) = ending {
+            steps.push(self.rename_transition(transition, compose(&ids, &transition.origins)));
+        }
+        let mut candidates = self.follow_steps(initial, &steps);
+        if let Ending::Views(target) = ending {
+            let permutation = model.intern_permutation(ids.clone());
+            for &(member, state) in &target.states {
+                let expected = get_member_view(
+                    model,
+                    model.rename_state(state, permutation),
+                    target.property,
+                );
+                candidates[usize::from(ids[member])].retain(|candidate| {
+                    get_member_view(model, candidate.0.state, target.property) == expected
+                });
+            }
+        }
+        self.merge_histories(&steps, &self.choose_candidates(&steps, &candidates)?)
+    }
+
+    fn rename_transition(&self, transition: &Transition, ids: Permutation) -> ConcreteStep {
+        let model = &self.sets.model;
+        let permutation = model.intern_permutation(ids.clone());
+        let rename = |message| model.rename_message(message, permutation);
+        let cause = match transition.cause {
+            Cause::Budgets(_) => transition.cause,
+            Cause::SharedMessage(message) => Cause::SharedMessage(rename(message)),
+            Cause::SharedDuplicate(message, budgets) => {
+                Cause::SharedDuplicate(rename(message), budgets)
+            }
+            Cause::Gather(sequence, end) => Cause::Gather(
+                model.sequences.intern_value(
+                    model
+                        .sequences
+                        .get_value(sequence)
+                        .iter()
+                        .copied()
+                        .map(rename)
+                        .collect(),
+                ),
+                end,
+            ),
+        };
+        let repliers = match transition.repliers {
+            Repliers::Listed(ref pairs) => Repliers::Listed(
+                pairs
+                    .iter()
+                    .map(|pair| (ids[pair.0].into(), rename(pair.1)))
+                    .collect(),
+            ),
+            Repliers::Counted { selection, count } => Repliers::Counted {
+                selection: self.rename_selection(selection, permutation),
+                count,
+            },
+        };
+        ConcreteStep {
+            actor: ids[transition.actor].into(),
+            cause,
+            label: model.rename_label(transition.label, permutation),
+            repliers,
+        }
+    }
+
+    fn rename_selection(&self, selection: u32, permutation: PermutationId) -> u32 {
+        let (model, selection) = (&self.sets.model, self.sets.selections.get_value(selection));
+        let result = model.rename_message(selection.result, permutation);
+        self.sets.selections.intern_value(Selection {
+            session: model.get_session(result),
+            result,
+            allowed: model.rename_messages(&selection.allowed, permutation),
+            witnesses: model.rename_messages(&selection.witnesses, permutation),
+        })
+    }
+
+    /// Returns the configurations that each member can have after `steps`.
+    fn follow_steps(&self, initial: &ConcreteState, steps: &[ConcreteStep]) -> Vec<Vec<Candidate>> {
+        let model = &self.sets.model;
+        let mut members: Vec<_> = initial
+            .members
+            .iter()
+            .map(|&state| vec![(Configuration::new(state), None)])
+            .collect();
+        let (mut observer, mut messages) = (initial.observer, initial.network.clone());
+        for epoch in 0..=steps.len() {
+            if let Some(step) = epoch.checked_sub(1).map(|index| &steps[index]) {
+                self.take_global_step(&mut members, step, epoch);
+                let label = model.labels.get_value(step.label);
+                messages.clone_from(&label.messages);
+                for &event in &label.events {
+                    let observed = model.transitions.observe_event(observer, event);
+                    observer = observed.observer;
+                    messages.extend(&observed.messages);
+                }
+            }
+            let needed_sessions: Vec<SessionId> = steps[epoch..]
+                .iter()
+                .filter_map(|step| match step.cause {
+                    Cause::Gather(sequence, _) => {
+                        Some(model.get_session(model.sequences.get_value(sequence)[0]))
+                    }
+                    _ => None,
+                })
+                .collect();
+            for (member, candidates) in members.iter_mut().enumerate() {
+                for &message in messages
+                    .iter()
+                    .filter(|&&message| model.get_route(message).member == Some(member))
+                {
+                    candidates
+                        .iter_mut()
+                        .for_each(|candidate| candidate.0.add_item(Item::Message(message)));
+                }
+                *candidates =
+                    self.close_candidates(std::mem::take(candidates), epoch, &needed_sessions);
+            }
+        }
+        members
+    }
+
+    fn take_global_step(&self, members: &mut [Vec<Candidate>], step: &ConcreteStep, epoch: usize) {
+        let sets = &self.sets;
+        match step.repliers {
+            Repliers::Listed(ref pairs) => {
+                for &(member, reply) in pairs {
+                    members[member]
+                        .retain_mut(|candidate| candidate.0.remove_item(Item::Reply(reply)));
+                }
+            }
+            Repliers::Counted { selection, .. } => {
+                for (configuration, history) in members.iter_mut().flatten() {
+                    if let Some(reply) = sets.take_reply(
+                        &mut configuration.clone(),
+                        sets.selections.get_value(selection).session,
+                    ) {
+                        *history = extend_history(history, epoch, Record::Reply(reply));
+                        let counted = sets.transform_configuration(
+                            configuration.clone(),
+                            Transform::CountReplies(selection),
+                        );
+                        *configuration = counted.expect("counting keeps every configuration");
+                    }
+                }
+            }
+        }
+        for (source, history) in std::mem::take(&mut members[step.actor]) {
+            source.visit_moves(&sets.model, step.cause, |next, consumed| {
+                if next.label == step.label {
+                    members[step.actor].push((
+                        source.apply_move(next, consumed),
+                        extend_history(&history, epoch, Record::Global(next.step)),
+                    ));
+                }
+            });
+        }
+    }
+
+    fn close_candidates(
+        &self,
+        candidates: Vec<Candidate>,
+        epoch: usize,
+        needed_sessions: &[SessionId],
+    ) -> Vec<Candidate> {
+        let model = &self.sets.model;
+        let mut is_open = |reply| needed_sessions.contains(&model.get_session(reply));
+        let (mut antichain, mut histories) = (Antichain::default(), Vec::new());
+        for (mut configuration, history) in candidates {
+            configuration.remove_dead_items(model, &mut is_open);
+            if antichain.insert_configuration(configuration) {
+                histories.push(history);
+            }
+        }
+        antichain.compute_closure(model, 0, &mut is_open, |source, next| {
+            histories.push(extend_history(
+                &histories[source],
+                epoch,
+                Record::Local(next.step),
+            ));
+        });
+        antichain
+            .list_maximal()
+            .map(|(index, configuration)| (configuration, histories[index].clone()))
+            .collect()
+    }
+
+    /// Chooses one candidate for each member so that every counted gather has its quorum.
+    fn choose_candidates<'c>(
+        &self,
+        steps: &[ConcreteStep],
+        candidates: &'c [Vec<Candidate>],
+    ) -> Option<Vec<&'c Candidate>> {
+        let mut constraints = Vec::new();
+        for step in steps {
+            if let Repliers::Counted { selection, count } = step.repliers {
+                constraints.extend(
+                    self.sets
+                        .selections
+                        .get_value(selection)
+                        .list_constraints(count),
+                );
+            }
+        }
+        let get_mask = |candidate: &Candidate| compute_mask(&candidate.0, &constraints);
+        let mask_lists: Vec<_> = candidates
+            .iter()
+            .map(|member| retain_maximal_masks(member.iter().map(get_mask).collect()))
+            .collect();
+        let options: Vec<_> = mask_lists.iter().map(Vec::as_slice).collect();
+        let counts: Vec<_> = constraints
+            .iter()
+            .map(|constraint: &Constraint| constraint.count)
+            .collect();
+        let masks = solve_multicover(&options, &counts)?;
+        // The candidate with the most undelivered messages took the fewest steps.
+        let count_messages = |candidate: &&Candidate| {
+            candidate
+                .0
+                .items
+                .iter()
+                .filter(|item| matches!(item, Item::Message(_)))
+                .count()
+        };
+        let chosen = candidates.iter().zip(masks).map(|(member, mask)| {
+            member
+                .iter()
+                .rev()
+                .filter(|candidate| mask & !get_mask(candidate) == 0)
+                .max_by_key(count_messages)
+        });
+        chosen.collect()
+    }
+
+    fn merge_histories(&self, steps: &[ConcreteStep], chosen: &[&Candidate]) -> Option<Vec<Step>> {
+        let mut records = vec![Vec::new(); steps.len() + 1];
+        for (_, history) in chosen {
+            for entry in
+                std::iter::successors(history.as_deref(), |entry| entry.previous.as_deref())
+            {
+                records[entry.epoch].push(entry.record);
+            }
+        }
+        let mut schedule = Vec::new();
+        for (epoch, records) in records.iter().enumerate() {
+            if let Some(&Record::Global(last)) = records
+                .iter()
+                .find(|record| matches!(record, Record::Global(_)))
+            {
+                let step = &steps[epoch - 1];
+                let replies = self.list_delivered_replies(step, records)?;
+                schedule.extend(replies.into_iter().map(|reply| Step {
+                    input: Input::Deliver(reply),
+                    outcome: 0,
+                    ..last
+                }));
+                match step.cause {
+                    Cause::Gather(_, GatherEnd::Reply) => {
+                        schedule.last_mut()?.outcome = last.outcome
+                    }
+                    _ => schedule.push(last),
+                }
+            }
+            schedule.extend(records.iter().rev().filter_map(|record| match *record {
+                Record::Local(step) => Some(step),
+                _ => None,
+            }));
+        }
+        Some(schedule)
+    }
+
+    fn list_delivered_replies(
+        &self,
+        step: &ConcreteStep,
+        records: &[Record],
+    ) -> Option<Vec<MessageId>> {
+        let (selection, count) = match step.repliers {
+            Repliers::Listed(ref pairs) => return Some(pairs.iter().map(|pair| pair.1).collect()),
+            Repliers::Counted { selection, count } => {
+                (self.sets.selections.get_value(selection), count)
+            }
+        };
+        let get_value = |reply| self.sets.model.get_join_value(reply);
+        let mut available: Vec<_> = records
+            .iter()
+            .filter_map(|record| match *record {
+                Record::Reply(reply) if selection.allowed.contains(&get_value(reply)?) => {
+                    Some(reply)
+                }
+                _ => None,
+            })
+            .collect();
+        for (index, &witness) in selection.witnesses.iter().enumerate() {
+            let position = available
+                .iter()
+                .position(|&reply| get_value(reply) == Some(witness))?;
+            available.swap(index, position);
+        }
+        available.get(..count.into()).map(<[_]>::to_vec)
+    }
+}

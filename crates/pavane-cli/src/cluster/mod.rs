@@ -1,0 +1,303 @@
+//! `pavane cluster`: runs each node as a process of its own.
+
+mod install;
+mod process;
+mod signal;
+mod start;
+mod status;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use pavane_runtime::config::{ClusterDirectory, Manifest, NodeEntry};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::output::{format_count, print_line};
+use install::InstallArguments;
+use process::Process;
+
+#[derive(clap::Args, Debug)]
+pub struct DirectoryArgument {
+    /// The cluster's directory: its manifest, executables, logs and the nodes' stored data
+    #[arg(long, value_name = "DIR", env = "PAVANE_DATA_DIR")]
+    data_dir: PathBuf,
+}
+
+#[derive(clap::Args, Debug)]
+pub struct NodeArguments {
+    /// Node names, as `pavane cluster status` lists them
+    #[arg(required = true, value_name = "NODE")]
+    names: Vec<String>,
+    #[command(flatten)]
+    directory: DirectoryArgument,
+}
+
+#[derive(clap::Args, Debug)]
+pub struct TimeoutArgument {
+    /// The longest time to wait for the nodes
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    timeout: u32,
+}
+
+impl TimeoutArgument {
+    fn get_duration(&self) -> Duration {
+        Duration::from_secs(self.timeout.into())
+    }
+}
+
+#[derive(clap::Subcommand, Debug)]
+pub enum ClusterCommand {
+    /// Starts every local node as its own process, and returns when they serve
+    ///
+    /// Stored data is reused, and nodes that already run are left alone. Without --topology, the
+    /// cluster in the data directory is started with the executables that it has.
+    Up {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// Starts the nodes of this machine. Defaults to those with an address of this host
+        #[arg(long, value_name = "NAME")]
+        machine: Option<String>,
+        #[command(flatten)]
+        timeout: TimeoutArgument,
+        #[command(flatten)]
+        install: InstallArguments,
+    },
+    /// Writes the manifest, executables and TLS certificates, to be copied to each machine
+    Init {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        #[command(flatten)]
+        install: InstallArguments,
+    },
+    /// Lists the nodes, and says why a node or group does not serve
+    Status {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// Prints JSON
+        #[arg(long)]
+        json: bool,
+        /// First waits until every node serves and every group has a leader
+        #[arg(long)]
+        wait: bool,
+        #[command(flatten)]
+        timeout: TimeoutArgument,
+    },
+    /// Stops every local node gracefully, and keeps the stored data
+    Down(DirectoryArgument),
+    /// Ends a node with SIGKILL, and waits for its exit
+    Kill(NodeArguments),
+    /// Freezes a node with SIGSTOP
+    Pause(NodeArguments),
+    /// Continues a paused node
+    Resume(NodeArguments),
+    /// Starts a stopped node, and returns when it answers; needs no quorum
+    Start {
+        #[command(flatten)]
+        nodes: NodeArguments,
+        #[command(flatten)]
+        timeout: TimeoutArgument,
+    },
+}
+
+/// A cluster directory and its manifest.
+struct Cluster {
+    directory: ClusterDirectory,
+    manifest: Manifest,
+}
+
+impl DirectoryArgument {
+    fn resolve_directory(&self) -> Result<ClusterDirectory> {
+        Ok(ClusterDirectory::new(
+            std::path::absolute(&self.data_dir).context("invalid --data-dir")?,
+        ))
+    }
+
+    fn open_cluster(&self) -> Result<Cluster> {
+        let directory = self.resolve_directory()?;
+        Ok(Cluster {
+            manifest: directory.load_manifest()?,
+            directory,
+        })
+    }
+}
+
+fn get_executable_path(root: &Path, kind: &str) -> PathBuf {
+    root.join("bin").join(kind)
+}
+
+impl Cluster {
+    fn get_pid_directory(&self) -> PathBuf {
+        self.directory.get_root().join("pids")
+    }
+
+    fn get_pid_path(&self, node: &NodeEntry) -> PathBuf {
+        self.get_pid_directory().join(format!("{}.pid", node.name))
+    }
+
+    fn get_log_path(&self, node: &NodeEntry) -> PathBuf {
+        self.directory
+            .get_root()
+            .join(format!("logs/{}.log", node.name))
+    }
+
+    fn find_process(&self, node: &NodeEntry) -> Result<Option<Process>> {
+        Process::find(&self.get_pid_path(node))
+    }
+
+    fn find_nodes(&self, names: &[String]) -> Result<Vec<&NodeEntry>> {
+        let nodes = &self.manifest.nodes;
+        let find_node = |name: &String| {
+            self.manifest
+                .find_node(name)
+                .map(|index| &nodes[index])
+                .with_context(|| {
+                    let names = summarize_items(nodes.iter().map(|node| node.name.clone()), ", ");
+                    format!("the cluster has no node `{name}`; its nodes: {names}")
+                })
+        };
+        names.iter().map(find_node).collect()
+    }
+
+    fn select_local_nodes(&self, machine: Option<&str>) -> Result<Vec<&NodeEntry>> {
+        let nodes = &self.manifest.nodes;
+        let selected: Vec<_> = match machine {
+            Some(_) => nodes
+                .iter()
+                .filter(|node| node.machine.as_deref() == machine)
+                .collect(),
+            None => nodes
+                .iter()
+                .filter(|node| start::is_local_address(&node.address))
+                .collect(),
+        };
+        let machines: std::collections::BTreeSet<_> = nodes
+            .iter()
+            .filter_map(|node| node.machine.clone())
+            .collect();
+        ensure!(
+            !selected.is_empty(),
+            "no node is placed on {}; the machines with nodes: {}",
+            machine.map_or("this host".to_owned(), |name| format!("machine `{name}`")),
+            if machines.is_empty() {
+                "none".to_owned()
+            } else {
+                summarize_items(machines.into_iter(), ", ")
+            }
+        );
+        Ok(selected)
+    }
+}
+
+/// Joins the first few of `items`, so that a message about 1,000 nodes stays readable.
+fn summarize_items(mut items: impl Iterator<Item = String>, separator: &str) -> String {
+    const MAX_LISTED_COUNT: usize = 12;
+
+    let mut listed: Vec<_> = items.by_ref().take(MAX_LISTED_COUNT).collect();
+    match items.count() {
+        0 => {}
+        remaining_count => listed.push(format!("and {remaining_count} more")),
+    }
+    listed.join(separator)
+}
+
+/// Raises the limit on open files to its maximum, for this process and the nodes that it starts.
+fn raise_file_limit() -> Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )
+    .context("cannot raise the limit on open files")
+}
+
+pub fn run_cluster(command: ClusterCommand) -> Result<()> {
+    raise_file_limit()?;
+    match command {
+        ClusterCommand::Up {
+            directory,
+            machine,
+            timeout,
+            install,
+        } => {
+            let cluster = install.install_cluster(directory.resolve_directory()?)?;
+            let nodes = cluster.select_local_nodes(machine.as_deref())?;
+            // The other machines may be started later, so their groups cannot be awaited.
+            let is_whole_cluster = nodes.len() == cluster.manifest.nodes.len();
+            let goal = if is_whole_cluster {
+                start::Goal::Serving
+            } else {
+                start::Goal::Answering
+            };
+            start::start_nodes(&cluster, &nodes, goal, timeout.get_duration())
+        }
+        ClusterCommand::Init { directory, install } => {
+            let Cluster {
+                directory,
+                manifest,
+            } = install.install_cluster(directory.resolve_directory()?)?;
+            let nodes = format_count(manifest.nodes.len(), "node");
+            print_line(format_args!(
+                "Prepared {nodes} in {}",
+                directory.get_root().display()
+            ))
+        }
+        ClusterCommand::Status {
+            directory,
+            json,
+            wait,
+            timeout,
+        } => {
+            let cluster = directory.open_cluster()?;
+            if wait {
+                let nodes: Vec<_> = cluster.manifest.nodes.iter().collect();
+                start::wait_for_nodes(
+                    &cluster,
+                    &nodes,
+                    start::Goal::Serving,
+                    timeout.get_duration(),
+                    &mut [],
+                )?;
+            }
+            status::print_status(&cluster, json)
+        }
+        ClusterCommand::Down(directory) => signal::stop_cluster(&directory.open_cluster()?),
+        ClusterCommand::Kill(nodes) => nodes.apply_action(signal::kill_nodes),
+        ClusterCommand::Pause(nodes) => nodes.apply_action(signal::pause_nodes),
+        ClusterCommand::Resume(nodes) => nodes.apply_action(signal::resume_nodes),
+        ClusterCommand::Start { nodes, timeout } => nodes.apply_action(|cluster, nodes| {
+            start::start_nodes(
+                cluster,
+                nodes,
+                start::Goal::Answering,
+                timeout.get_duration(),
+            )
+        }),
+    }
+}
+
+impl NodeArguments {
+    fn apply_action(
+        mut self,
+        action: impl FnOnce(&Cluster, &[&NodeEntry]) -> Result<()>,
+    ) -> Result<()> {
+        self.names.sort();
+        self.names.dedup();
+        let cluster = self.directory.open_cluster()?;
+        let nodes = cluster.find_nodes(&self.names)?;
+        if let Some(node) = nodes
+            .iter()
+            .find(|node| !start::is_local_address(&node.address))
+        {
+            anyhow::bail!(
+                "node `{}` has the address {}; run this command on that host",
+                node.name,
+                node.address
+            );
+        }
+        action(&cluster, &nodes)
+    }
+}

@@ -1,0 +1,135 @@
+//! Stops, kills, pauses and resumes nodes.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use pavane_runtime::config::NodeEntry;
+use rustix::process::Signal;
+
+use super::Cluster;
+use super::process::Process;
+use crate::output::{format_count, print_line};
+
+/// A signal takes effect only after a pending disk operation ends.
+const SIGNAL_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time that a node gets after draining, before it is killed.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Short, because the first process of a container may never reap orphans.
+const REAP_TIMEOUT: Duration = Duration::from_millis(100);
+
+type RunningNode<'a> = (&'a NodeEntry, Process);
+
+fn list_running_nodes<'a>(
+    cluster: &Cluster,
+    nodes: impl IntoIterator<Item = &'a NodeEntry>,
+) -> Result<Vec<RunningNode<'a>>> {
+    let mut running = Vec::new();
+    for node in nodes {
+        running.extend(cluster.find_process(node)?.map(|process| (node, process)));
+    }
+    Ok(running)
+}
+
+fn signal_all(running: &[RunningNode], signal: Signal) -> Result<()> {
+    running
+        .iter()
+        .try_for_each(|(_, process)| process.send_signal(signal))
+}
+
+fn kill_all(running: &[RunningNode]) -> Result<()> {
+    signal_all(running, Signal::KILL)?;
+    let deadline = Instant::now() + SIGNAL_TIMEOUT;
+    for (node, process) in running {
+        ensure!(
+            process.wait_for_exit(deadline)?,
+            "node `{}` has not exited {} s after SIGKILL",
+            node.name,
+            SIGNAL_TIMEOUT.as_secs()
+        );
+    }
+    let deadline = Instant::now() + REAP_TIMEOUT;
+    running
+        .iter()
+        .for_each(|(_, process)| process.wait_for_removal(deadline));
+    Ok(())
+}
+
+pub fn stop_cluster(cluster: &Cluster) -> Result<()> {
+    let running = list_running_nodes(cluster, &cluster.manifest.nodes)?;
+    signal_all(&running, Signal::TERM)?;
+    signal_all(&running, Signal::CONT)?;
+    let start_time = Instant::now();
+    for (node, process) in &running {
+        let timeout = cluster.manifest.get_settings(&node.kind).drain_timeout + EXIT_TIMEOUT;
+        if !process.wait_for_exit(start_time + timeout)? {
+            eprintln!(
+                "warning: node `{}` has not exited {} s after SIGTERM, so it is killed",
+                node.name,
+                timeout.as_secs()
+            );
+        }
+    }
+    kill_all(&running)?;
+    print_line(format_args!(
+        "Stopped {}",
+        format_count(running.len(), "node")
+    ))
+}
+
+/// A node that is already stopped is not an error, so that the command can be repeated.
+pub fn kill_nodes(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
+    let running = list_running_nodes(cluster, nodes.iter().copied())?;
+    kill_all(&running)?;
+    print_line(format_args!(
+        "Killed {}",
+        format_count(running.len(), "node")
+    ))
+}
+
+fn require_running_nodes<'a>(
+    cluster: &Cluster,
+    nodes: &[&'a NodeEntry],
+) -> Result<Vec<RunningNode<'a>>> {
+    let find_running = |&node: &&'a NodeEntry| {
+        let process = cluster.find_process(node)?;
+        Ok((
+            node,
+            process.with_context(|| {
+                format!(
+                    "node `{}` is not running; start it with `pavane cluster start`",
+                    node.name
+                )
+            })?,
+        ))
+    };
+    nodes.iter().map(find_running).collect()
+}
+
+pub fn pause_nodes(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
+    let running = require_running_nodes(cluster, nodes)?;
+    signal_all(&running, Signal::STOP)?;
+    let deadline = Instant::now() + SIGNAL_TIMEOUT;
+    for (node, process) in &running {
+        while !process.is_paused() {
+            let has_exited = process.wait_for_exit(Instant::now() + Duration::from_millis(1))?;
+            ensure!(
+                !has_exited && Instant::now() < deadline,
+                "node `{}` did not pause after SIGSTOP",
+                node.name
+            );
+        }
+    }
+    print_line(format_args!(
+        "Paused {}",
+        format_count(running.len(), "node")
+    ))
+}
+
+pub fn resume_nodes(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
+    let running = require_running_nodes(cluster, nodes)?;
+    signal_all(&running, Signal::CONT)?;
+    print_line(format_args!(
+        "Resumed {}",
+        format_count(running.len(), "node")
+    ))
+}

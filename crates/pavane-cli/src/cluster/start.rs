@@ -1,0 +1,217 @@
+//! Starts nodes and waits for them.
+
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::net::{TcpListener, ToSocketAddrs, UdpSocket};
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use pavane_runtime::config::NodeEntry;
+use rustix::process::{Resource, getrlimit};
+
+use super::process::spawn_process;
+use super::status::{NodeReport, NodeState, StatusClient, list_problems};
+use super::{Cluster, get_executable_path, summarize_items};
+use crate::files::{create_directory, lock_directory};
+use crate::output::{ProgressLine, format_count, print_line};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The files of a node apart from its connections to peers: the log, the listener, a few clients.
+const BASE_FILE_COUNT: u64 = 64;
+const MAX_LOG_EXCERPT_BYTES: u64 = 2000;
+
+/// The state in which a wait ends.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Goal {
+    /// Each node has recovered its data and answers status queries.
+    Answering,
+    /// Each node serves and each group has a leader.
+    Serving,
+}
+
+/// A process that this invocation started.
+pub struct StartedNode<'a> {
+    node: &'a NodeEntry,
+    child: Child,
+    /// The length of the log file before the start.
+    log_offset: u64,
+}
+
+/// Returns whether the host of `address` is an address of this machine.
+pub fn is_local_address(address: &str) -> bool {
+    let mut candidates = address.to_socket_addrs().into_iter().flatten();
+    candidates.any(|candidate| UdpSocket::bind((candidate.ip(), 0)).is_ok())
+}
+
+fn verify_file_limit(cluster: &Cluster) -> Result<()> {
+    // A node may have a connection to and from each other node.
+    let node_count = cluster.manifest.nodes.len();
+    let required_count = 2 * node_count as u64 + BASE_FILE_COUNT;
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    ensure!(
+        limit >= required_count,
+        "the hard limit on open files is {limit}, but a cluster of {} needs {required_count}, plus one for each client connection; \
+         raise it with `ulimit -n` as root, `nofile` in /etc/security/limits.conf, or `LimitNOFILE` in a systemd unit",
+        format_count(node_count, "node")
+    );
+    Ok(())
+}
+
+fn verify_port(cluster: &Cluster, node: &NodeEntry) -> Result<()> {
+    let NodeEntry { name, address, .. } = node;
+    match TcpListener::bind(address) {
+        Ok(_) => Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::AddrInUse => bail!(
+            "node `{name}` cannot listen on {address}: the port is in use. Stop the process that holds it (`ss -ltnp` names it), \
+             or stop the cluster and change the port: with `first_port` in the topology, or in {}",
+            cluster.directory.get_manifest_path().display()
+        ),
+        Err(error) => {
+            Err(error).with_context(|| format!("node `{name}` cannot listen on {address}"))
+        }
+    }
+}
+
+fn spawn_node<'a>(cluster: &Cluster, node: &'a NodeEntry) -> Result<StartedNode<'a>> {
+    let root = cluster.directory.get_root();
+    let log_path = cluster.get_log_path(node);
+    create_directory(log_path.parent().expect("a log is in a directory"))?;
+    let log_file = File::options()
+        .append(true)
+        .create(true)
+        .open(&log_path)
+        .with_context(|| format!("cannot open {}", log_path.display()))?;
+    let log_offset = log_file.metadata()?.len();
+    let executable_path = get_executable_path(root, &node.kind);
+    let mut command = Command::new(&executable_path);
+    command
+        .arg("--data-dir")
+        .arg(root)
+        .args(["--node", &node.name])
+        .current_dir(root);
+    let child =
+        spawn_process(&mut command, &cluster.get_pid_path(node), log_file).with_context(|| {
+            format!(
+                "cannot start {} for node `{}`",
+                executable_path.display(),
+                node.name
+            )
+        })?;
+    Ok(StartedNode {
+        node,
+        child,
+        log_offset,
+    })
+}
+
+/// Starts those of `nodes` that do not run, and waits until all of them reach `goal`.
+pub fn start_nodes(
+    cluster: &Cluster,
+    nodes: &[&NodeEntry],
+    goal: Goal,
+    timeout: Duration,
+) -> Result<()> {
+    let start_time = Instant::now();
+    verify_file_limit(cluster)?;
+    let lock = lock_directory(cluster.directory.get_root())?;
+    create_directory(&cluster.get_pid_directory())?;
+    let mut stopped_nodes = Vec::new();
+    for node in nodes {
+        match cluster.find_process(node)? {
+            Some(process) => ensure!(
+                !process.is_paused(),
+                "node `{}` is paused; continue it with `pavane cluster resume`",
+                node.name
+            ),
+            None => {
+                verify_port(cluster, node)?;
+                stopped_nodes.push(node);
+            }
+        }
+    }
+    let mut started = stopped_nodes
+        .into_iter()
+        .map(|node| spawn_node(cluster, node))
+        .collect::<Result<Vec<_>>>()?;
+    drop(lock);
+    wait_for_nodes(cluster, nodes, goal, timeout, &mut started)?;
+    print_line(format_args!(
+        "Started {} in {:.1} s; {} {}",
+        format_count(started.len(), "node"),
+        start_time.elapsed().as_secs_f64(),
+        nodes.len(),
+        if goal == Goal::Serving {
+            "serving"
+        } else {
+            "running"
+        }
+    ))
+}
+
+impl StartedNode<'_> {
+    /// Fails with the end of the node's log if the process has exited.
+    fn verify_running(&mut self, cluster: &Cluster) -> Result<()> {
+        let Some(exit_status) = self.child.try_wait()? else {
+            return Ok(());
+        };
+        let log_path = cluster.get_log_path(self.node);
+        let mut log_file = File::open(&log_path)?;
+        let excerpt_offset = log_file
+            .metadata()?
+            .len()
+            .saturating_sub(MAX_LOG_EXCERPT_BYTES);
+        log_file.seek(SeekFrom::Start(excerpt_offset.max(self.log_offset)))?;
+        let mut excerpt = Vec::new();
+        log_file.read_to_end(&mut excerpt)?;
+        bail!(
+            "node `{}` ended with {exit_status}; the other nodes are left running. The end of {}:\n{}",
+            self.node.name,
+            log_path.display(),
+            String::from_utf8_lossy(&excerpt).trim_end()
+        )
+    }
+}
+
+/// Waits until `nodes` reach `goal`. Fails as soon as one of `started` exits.
+pub fn wait_for_nodes(
+    cluster: &Cluster,
+    nodes: &[&NodeEntry],
+    goal: Goal,
+    timeout: Duration,
+    started: &mut [StartedNode],
+) -> Result<()> {
+    let deadline = Instant::now() + timeout;
+    let client = StatusClient::new(cluster)?;
+    let progress = ProgressLine;
+    loop {
+        let query_time = Instant::now();
+        let reports = client.query_nodes(nodes)?;
+        started
+            .iter_mut()
+            .try_for_each(|node| node.verify_running(cluster))?;
+        let is_ready = |report: &&NodeReport| match goal {
+            Goal::Answering => matches!(report.state, NodeState::Running | NodeState::Serving),
+            Goal::Serving => report.state == NodeState::Serving,
+        };
+        let ready_count = reports.iter().filter(is_ready).count();
+        let problems = list_problems(&reports);
+        if ready_count == nodes.len() && (goal == Goal::Answering || problems.is_empty()) {
+            return Ok(());
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "the nodes are not ready after {} s, and are left running; their logs are in {}/logs\n  {}",
+            timeout.as_secs(),
+            cluster.directory.get_root().display(),
+            summarize_items(problems.into_iter(), "\n  ")
+        );
+        progress.set_text(&format!("{ready_count} of {} nodes are ready", nodes.len()));
+        // Queries take at most half of the time, so that they do not slow a large cluster's start.
+        std::thread::sleep(
+            query_time
+                .elapsed()
+                .clamp(POLL_INTERVAL, 25 * POLL_INTERVAL),
+        );
+    }
+}

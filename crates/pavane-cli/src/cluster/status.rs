@@ -1,0 +1,301 @@
+//! Queries the nodes, and explains why a node or group does not serve.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use pavane_runtime::client::{ClientConfig, NodeStatus, StuckInstance, query_status};
+use pavane_runtime::config::NodeEntry;
+use serde::Serialize;
+use tokio::runtime::Runtime;
+
+use super::Cluster;
+use crate::output::{format_count, print_json, print_line, print_table};
+
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Serving,
+    /// It answers, but does not serve.
+    Running,
+    Paused,
+    /// Its process exists, or it is on another machine, and it does not answer.
+    Unreachable,
+    Stopped,
+}
+
+/// One element of `nodes` in the JSON output.
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeReport {
+    name: String,
+    kind: String,
+    group: Option<String>,
+    is_leader: Option<bool>,
+    is_voting: Option<bool>,
+    pid: Option<u32>,
+    data_directory: PathBuf,
+    http_address: String,
+    pub state: NodeState,
+    term: Option<u64>,
+    machine: Option<String>,
+    domain: Option<String>,
+    log_path: PathBuf,
+    problem: Option<String>,
+    stuck_instances: Vec<StuckInstance>,
+}
+
+impl NodeReport {
+    fn new(cluster: &Cluster, node: &NodeEntry, state: NodeState, pid: Option<u32>) -> Self {
+        // A replica that does not answer neither leads nor votes.
+        let replica_default = node.group.as_ref().map(|_| false);
+        Self {
+            name: node.name.clone(),
+            kind: node.kind.clone(),
+            group: node.group.clone(),
+            is_leader: replica_default,
+            is_voting: replica_default,
+            pid,
+            data_directory: cluster.directory.get_node_directory(&node.name),
+            http_address: node.address.clone(),
+            state,
+            term: None,
+            machine: node.machine.clone(),
+            domain: node.domain.clone(),
+            log_path: cluster.get_log_path(node),
+            problem: None,
+            stuck_instances: Vec::new(),
+        }
+    }
+
+    fn apply_status(&mut self, status: NodeStatus) {
+        if status.name != self.name {
+            self.problem = Some(format!("node `{}` answers at its address", status.name));
+            return;
+        }
+        self.state = if status.is_serving {
+            NodeState::Serving
+        } else {
+            NodeState::Running
+        };
+        self.is_leader = status.is_leader;
+        self.is_voting = status.is_voting;
+        self.pid = Some(status.pid);
+        self.term = status.term;
+        self.problem = status.problem;
+        self.stuck_instances = status.stuck_instances;
+    }
+
+    fn format_state(&self) -> String {
+        format!("{:?}", self.state).to_lowercase()
+    }
+
+    fn describe_problem(&self) -> Option<String> {
+        let cause = match (self.state, &self.problem) {
+            (NodeState::Serving, _) => return None,
+            (NodeState::Running, Some(problem)) => format!("does not serve: {problem}"),
+            (NodeState::Running, None) => "does not vote yet".to_owned(),
+            (_, Some(problem)) => format!("is {}: {problem}", self.format_state()),
+            (_, None) => format!("is {}", self.format_state()),
+        };
+        Some(format!("node {} {cause}", self.name))
+    }
+}
+
+/// Queries nodes concurrently.
+pub struct StatusClient<'a> {
+    cluster: &'a Cluster,
+    config: Arc<ClientConfig>,
+    runtime: Runtime,
+}
+
+impl<'a> StatusClient<'a> {
+    pub fn new(cluster: &'a Cluster) -> Result<Self> {
+        let mut config = ClientConfig::for_cluster(&cluster.directory, &cluster.manifest)?;
+        config.connect_timeout = QUERY_TIMEOUT;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        Ok(Self {
+            cluster,
+            config: Arc::new(config),
+            runtime,
+        })
+    }
+
+    pub fn query_nodes(&self, nodes: &[&NodeEntry]) -> Result<Vec<NodeReport>> {
+        let mut pending = Vec::new();
+        for node in nodes {
+            let process = self.cluster.find_process(node)?;
+            let state = match &process {
+                Some(process) if process.is_paused() => NodeState::Paused,
+                None if self.cluster.get_pid_path(node).exists() || node.machine.is_none() => {
+                    NodeState::Stopped
+                }
+                _ => NodeState::Unreachable,
+            };
+            // A node without a pid file may run under a service manager or on another machine.
+            let query = (state != NodeState::Paused).then(|| {
+                let (config, address) = (self.config.clone(), node.address.clone());
+                self.runtime
+                    .spawn(async move { query_status(&config, &address).await })
+            });
+            pending.push((
+                NodeReport::new(
+                    self.cluster,
+                    node,
+                    state,
+                    process.map(|process| process.get_pid()),
+                ),
+                query,
+            ));
+        }
+        let mut reports = Vec::new();
+        for (mut report, query) in pending {
+            match query
+                .map(|query| self.runtime.block_on(query))
+                .transpose()?
+            {
+                Some(Ok(status)) => report.apply_status(status),
+                Some(Err(error)) if report.state == NodeState::Unreachable => {
+                    report.problem = Some(error.to_string())
+                }
+                _ => {}
+            }
+            reports.push(report);
+        }
+        // An earlier leader that is cut off may not know yet that it was replaced.
+        for replicas in reports.chunk_by_mut(is_same_group) {
+            let newest_term = replicas
+                .iter()
+                .filter(|replica| replica.is_leader == Some(true))
+                .filter_map(|replica| replica.term)
+                .max();
+            for replica in replicas
+                .iter_mut()
+                .filter(|replica| replica.is_leader == Some(true) && replica.term < newest_term)
+            {
+                replica.is_leader = Some(false);
+            }
+        }
+        Ok(reports)
+    }
+}
+
+fn is_same_group(left: &NodeReport, right: &NodeReport) -> bool {
+    left.group.is_some() && left.group == right.group
+}
+
+fn describe_group_problem(replicas: &[NodeReport]) -> Option<String> {
+    let group = replicas[0].group.as_ref()?;
+    // `is_leader` is `None` on a node whose kind has no replicated role.
+    if replicas
+        .iter()
+        .any(|replica| replica.is_leader != Some(false))
+    {
+        return None;
+    }
+    let is_absent =
+        |replica: &&NodeReport| !matches!(replica.state, NodeState::Serving | NodeState::Running);
+    let absent_names: Vec<_> = replicas
+        .iter()
+        .filter(is_absent)
+        .map(|replica| replica.name.as_str())
+        .collect();
+    let voting_count = replicas
+        .iter()
+        .filter(|replica| replica.is_voting == Some(true))
+        .count();
+    let summary = format!(
+        "group {group} has no leader: {voting_count} of {} vote",
+        format_count(replicas.len(), "replica")
+    );
+    Some(if absent_names.is_empty() {
+        summary
+    } else {
+        format!("{summary}; missing: {}", absent_names.join(", "))
+    })
+}
+
+/// Lists the groups without a leader, then the nodes that do not serve.
+pub fn list_problems(reports: &[NodeReport]) -> Vec<String> {
+    let group_problems = reports
+        .chunk_by(is_same_group)
+        .filter_map(describe_group_problem);
+    group_problems
+        .chain(reports.iter().filter_map(NodeReport::describe_problem))
+        .collect()
+}
+
+fn format_row(report: &NodeReport) -> [String; 6] {
+    let replica_state = match (report.is_leader, report.is_voting) {
+        (Some(true), _) => "leader",
+        (_, Some(true)) => "follower",
+        (_, Some(false)) => "not voting",
+        (_, None) => "-",
+    };
+    [
+        report.name.clone(),
+        report.format_state(),
+        replica_state.to_owned(),
+        report.pid.map_or("-".to_owned(), |pid| pid.to_string()),
+        report.http_address.clone(),
+        report.machine.clone().unwrap_or_else(|| "-".to_owned()),
+    ]
+}
+
+pub fn print_status(cluster: &Cluster, as_json: bool) -> Result<()> {
+    #[derive(Serialize)]
+    struct ClusterReport<'a> {
+        is_serving: bool,
+        problems: &'a [String],
+        nodes: &'a [NodeReport],
+    }
+
+    let nodes: Vec<_> = cluster.manifest.nodes.iter().collect();
+    let reports = StatusClient::new(cluster)?.query_nodes(&nodes)?;
+    let problems = list_problems(&reports);
+    if as_json {
+        return print_json(&ClusterReport {
+            is_serving: problems.is_empty(),
+            problems: &problems,
+            nodes: &reports,
+        });
+    }
+    let mut rows =
+        vec![["NODE", "STATE", "REPLICA", "PID", "ADDRESS", "MACHINE"].map(String::from)];
+    rows.extend(reports.iter().map(format_row));
+    print_table(&rows)?;
+    let serving_count = reports
+        .iter()
+        .filter(|report| report.state == NodeState::Serving)
+        .count();
+    print_line(format_args!(
+        "\n{serving_count} of {} serving",
+        format_count(reports.len(), "node")
+    ))?;
+    if reports
+        .iter()
+        .any(|report| report.state != NodeState::Stopped)
+    {
+        problems.iter().try_for_each(print_line)?;
+    }
+    for report in &reports {
+        for StuckInstance {
+            procedure,
+            location,
+            waits_for,
+            count,
+        } in &report.stuck_instances
+        {
+            let instances = format_count(*count, "stuck instance");
+            print_line(format_args!(
+                "node {} has {instances} of {procedure} at {location}, waiting for {waits_for}",
+                report.name
+            ))?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,226 @@
+//! The harness: a generated crate whose executables link a protocol with the checker or the runtime.
+//!
+//! It is a workspace of its own under the user's target directory. It has the user's lock file,
+//! profiles and patches, and builds into the same directory, so it reuses their dependencies.
+
+mod manifest;
+mod overlay;
+mod programs;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::IsTerminal;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use cargo_metadata::Message;
+use toml::{Table, Value};
+
+use crate::files::{lock_directory, read_bytes, update_executable, update_file};
+use crate::workspace::{CARGO_MISSING_MESSAGE, ProtocolPackage, create_cargo_command};
+use manifest::{
+    convert_path, list_entries, load_manifest, load_standalone_manifest, resolve_dependency_path,
+};
+pub use overlay::Overlay;
+use overlay::{Copies, copy_changed_crates};
+pub use programs::{Description, build_checker, build_nodes, describe_system};
+
+/// A generated crate, locked against other invocations until it is dropped.
+struct Harness<'a> {
+    package: &'a ProtocolPackage,
+    /// Unique in the target directory, and the prefix of the names of its executables.
+    name: String,
+    directory: PathBuf,
+    _lock: File,
+}
+
+impl<'a> Harness<'a> {
+    fn generate(package: &'a ProtocolPackage, overlay: &Overlay) -> Result<Self> {
+        let variant = if overlay.is_empty() {
+            "harness"
+        } else {
+            "mutant"
+        };
+        let output_directory = package.get_output_directory();
+        let directory = output_directory.join(variant);
+        let harness = Self {
+            package,
+            name: format!("pavane-{variant}-{}", package.name),
+            _lock: lock_directory(&directory)?,
+            directory,
+        };
+        // Cargo writes this tag only in a target directory that it creates itself.
+        update_file(
+            &package.target_directory.join("pavane/CACHEDIR.TAG"),
+            "Signature: 8a477f597d28d172789f06886806bc55\n",
+        )?;
+        let copies = if overlay.is_empty() {
+            Copies::new()
+        } else {
+            copy_changed_crates(
+                &package.directory,
+                overlay,
+                &output_directory.join("mutant-sources"),
+            )?
+        };
+        let manifest = harness
+            .create_manifest(copies.get(&package.directory).unwrap_or(&package.directory))?;
+        update_file(&harness.directory.join("Cargo.toml"), manifest.to_string())?;
+        update_executable(&harness.get_wrapper_path(), harness.create_wrapper(&copies))?;
+        harness.copy_lock_file()?;
+        Ok(harness)
+    }
+
+    fn create_manifest(&self, protocol_directory: &Path) -> Result<Table> {
+        let ProtocolPackage {
+            name: package_name,
+            directory,
+            workspace_root,
+            ..
+        } = self.package;
+        let mut protocol = load_standalone_manifest(directory)?;
+        let pavane = list_entries(&mut protocol, "dependencies")
+            .find_map(|(name, dependency)| (name == "pavane").then(|| dependency.clone()))
+            .with_context(|| {
+                format!("package `{package_name}` has no entry `pavane` in [dependencies]")
+            })?;
+        let (name, package_name, path) = (
+            self.name.clone(),
+            package_name.clone(),
+            convert_path(protocol_directory),
+        );
+        let mut manifest = toml::toml! {
+            package = { name = name, edition = "2024" }
+            dependencies = { pavane = pavane, protocol = { package = package_name, path = path } }
+            workspace = {}
+        };
+        let mut shared = load_manifest(workspace_root)?;
+        shared.retain(|key, _| ["profile", "patch"].contains(&key));
+        for patches in list_entries(&mut shared, "patch")
+            .filter_map(|(_, patches)| Value::as_table_mut(patches))
+        {
+            patches
+                .iter_mut()
+                .for_each(|(_, patch)| resolve_dependency_path(patch, workspace_root));
+        }
+        manifest.extend(shared);
+        Ok(manifest)
+    }
+
+    /// Cargo removes unused entries from the harness's lock file, so a second copy detects changes.
+    fn copy_lock_file(&self) -> Result<()> {
+        let root = &self.package.workspace_root;
+        if !root.join("Cargo.lock").exists() {
+            let mut command = create_cargo_command();
+            command
+                .args(["generate-lockfile", "--quiet", "--manifest-path"])
+                .arg(root.join("Cargo.toml"));
+            ensure!(
+                command.status().context(CARGO_MISSING_MESSAGE)?.success(),
+                "cannot resolve the dependencies"
+            );
+        }
+        let contents = read_bytes(&root.join("Cargo.lock"))?;
+        let original_path = self.directory.join("Cargo.lock.original");
+        if read_bytes(&original_path).ok().as_ref() != Some(&contents) {
+            update_file(&self.directory.join("Cargo.lock"), &contents)?;
+            update_file(&original_path, &contents)?;
+        }
+        Ok(())
+    }
+
+    fn get_wrapper_path(&self) -> PathBuf {
+        self.directory.join("rustc-wrapper")
+    }
+
+    /// Returns a script that makes `file!()` relative to the user's workspace, so that a trace is
+    /// the same on every machine. `RUSTFLAGS` would do that too, but would rebuild all dependencies.
+    fn create_wrapper(&self, copies: &Copies) -> String {
+        let quote = |text: String| format!("'{}'", text.replace('\'', r"'\''"));
+        let root = &self.package.workspace_root;
+        // The last matching prefix applies.
+        let prefixes = [(root, root)]
+            .into_iter()
+            .chain(copies)
+            .map(|(original, source)| {
+                let replacement = original.strip_prefix(root).unwrap_or(original);
+                quote(format!(
+                    "--remap-path-prefix={}={}",
+                    source.display(),
+                    replacement.display()
+                ))
+            });
+        let prefixes = prefixes.collect::<Vec<_>>().join(" ");
+        format!(
+            "#!/bin/sh\nexec ${{PAVANE_INNER_WRAPPER:+\"$PAVANE_INNER_WRAPPER\"}} \"$@\" {prefixes}\n"
+        )
+    }
+
+    /// Builds one executable from each named source text, and returns their paths by name. The
+    /// paths are valid until the harness is dropped.
+    fn build_programs(
+        &self,
+        sources: &BTreeMap<String, String>,
+        cargo_arguments: &[String],
+    ) -> Result<BTreeMap<String, PathBuf>> {
+        let mut command = self.create_build_command();
+        command.args(cargo_arguments);
+        for (name, source) in sources {
+            let name = format!("{}-{name}", self.name);
+            update_file(&self.directory.join(format!("src/bin/{name}.rs")), source)?;
+            command.args(["--bin", &name]);
+        }
+        let output = command.output().context(CARGO_MISSING_MESSAGE)?;
+        ensure!(
+            output.status.success(),
+            "cannot build package `{}`",
+            self.package.name
+        );
+        let mut paths = BTreeMap::new();
+        for message in Message::parse_stream(&output.stdout[..]) {
+            if let Message::CompilerArtifact(artifact) = message?
+                && let Some(path) = artifact.executable
+                && let Some(name) = artifact
+                    .target
+                    .name
+                    .strip_prefix(&format!("{}-", self.name))
+            {
+                paths.insert(name.to_owned(), path.into());
+            }
+        }
+        ensure!(
+            paths.keys().eq(sources.keys()),
+            "cargo did not report the executables of `{}`",
+            self.name
+        );
+        Ok(paths)
+    }
+
+    fn create_build_command(&self) -> Command {
+        let mut command = create_cargo_command();
+        command
+            .args([
+                "build",
+                "--message-format=json-render-diagnostics",
+                "--profile",
+                &self.package.profile,
+            ])
+            .arg("--manifest-path")
+            .arg(self.directory.join("Cargo.toml"))
+            .arg("--target-dir")
+            .arg(&self.package.target_directory)
+            // Cargo and rustup find their configuration from here.
+            .current_dir(&self.package.workspace_root)
+            .env("RUSTC_WRAPPER", self.get_wrapper_path())
+            .env(
+                "PAVANE_INNER_WRAPPER",
+                std::env::var_os("RUSTC_WRAPPER").unwrap_or_default(),
+            )
+            .stderr(Stdio::inherit());
+        if !std::io::stderr().is_terminal() {
+            command.arg("--quiet");
+        }
+        command
+    }
+}

@@ -1,0 +1,123 @@
+//! The executables of a harness: the description, the checker and one for each node kind.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+use super::{Harness, Overlay};
+use crate::files::copy_executable;
+use crate::workspace::ProtocolPackage;
+
+/// Prints a [`Description`]. It links no role code, so it needs no list of node kinds.
+const DESCRIBE_SOURCE: &str = r##"fn main() {
+    let system = protocol::describe_system(); // A protocol crate has its `choreography!` at the root.
+    let kinds: Vec<_> = system.kinds.iter().map(|kind| format!(r#""{}""#, kind.name)).collect();
+    let projections: Vec<_> = system.list_protocols().iter().map(|info| info.projection_json).collect();
+    println!(r#"{{"kinds":[{}],"projections":[{}]}}"#, kinds.join(","), projections.join(","));
+}
+"##;
+
+/// What a protocol crate declares.
+#[derive(Debug, Deserialize)]
+pub struct Description {
+    /// The names of the `node` items.
+    pub kinds: Vec<String>,
+    /// The projection of the crate's protocol, then of those that it uses.
+    pub projections: Vec<serde_json::Value>,
+}
+
+impl Harness<'_> {
+    fn build_program(
+        &self,
+        name: &str,
+        source: String,
+        cargo_arguments: &[String],
+    ) -> Result<PathBuf> {
+        let mut paths = self.build_programs(
+            &BTreeMap::from([(name.to_owned(), source)]),
+            cargo_arguments,
+        )?;
+        Ok(paths.remove(name).expect("there is a path for each source"))
+    }
+
+    fn describe_system(&self, cargo_arguments: &[String]) -> Result<Description> {
+        let path = self.build_program("describe", DESCRIBE_SOURCE.to_owned(), cargo_arguments)?;
+        let create_message =
+            || format!("cannot read the description that {} prints", path.display());
+        let output = Command::new(&path)
+            .stderr(Stdio::inherit())
+            .output()
+            .with_context(create_message)?;
+        serde_json::from_slice(&output.stdout).with_context(create_message)
+    }
+}
+
+/// Builds the protocol crate and returns what it declares.
+pub fn describe_system(package: &ProtocolPackage) -> Result<Description> {
+    Harness::generate(package, &Overlay::new())?.describe_system(&[])
+}
+
+fn format_kind_call(kind: &str) -> String {
+    format!("protocol::nodes::r#{kind}()")
+}
+
+/// Builds one executable for each node kind, and returns their paths in `output_directory`.
+pub fn build_nodes(
+    package: &ProtocolPackage,
+    output_directory: &Path,
+) -> Result<BTreeMap<String, PathBuf>> {
+    let harness = Harness::generate(package, &Overlay::new())?;
+    let kinds = harness.describe_system(&[])?.kinds;
+    ensure!(
+        !kinds.is_empty(),
+        "the choreography of package `{}` has no `node` item",
+        package.name
+    );
+    let create_source = |kind: &String| {
+        let call = format!(
+            "pavane::runtime::run_main(protocol::describe_system(), {})",
+            format_kind_call(kind)
+        );
+        (format!("node-{kind}"), format_main(&call))
+    };
+    let built_paths = harness.build_programs(&kinds.iter().map(create_source).collect(), &[])?;
+    let mut paths = BTreeMap::new();
+    for kind in kinds {
+        let path = output_directory.join(&kind);
+        copy_executable(&built_paths[&format!("node-{kind}")], &path)?;
+        paths.insert(kind, path);
+    }
+    Ok(paths)
+}
+
+/// Builds the checker for the protocol with `overlay` applied, and copies it to `output_path`.
+pub fn build_checker(
+    package: &ProtocolPackage,
+    overlay: &Overlay,
+    output_path: &Path,
+) -> Result<()> {
+    let harness = Harness::generate(package, overlay)?;
+    // The checker reports a panic as a violation, so it needs unwinding.
+    let cargo_arguments = [format!(
+        "--config=profile.{}.panic='unwind'",
+        package.profile
+    )];
+    let kinds = harness.describe_system(&cargo_arguments)?.kinds;
+    let kind_calls: Vec<_> = kinds.iter().map(|kind| format_kind_call(kind)).collect();
+    let call = format!(
+        "let scenarios = protocol::list_scenarios(); // A protocol crate exports this function.\n    \
+         pavane::checker::run_main({:?}, protocol::describe_system(), vec![{}], scenarios)",
+        package.name,
+        kind_calls.join(", ")
+    );
+    let built_path = harness.build_program("check", format_main(&call), &cargo_arguments)?;
+    copy_executable(&built_path, output_path)?;
+    Ok(())
+}
+
+fn format_main(body: &str) -> String {
+    format!("fn main() -> impl std::process::Termination {{\n    {body}\n}}\n")
+}

@@ -1,0 +1,55 @@
+//! The `pavane` command. Its manual is `docs/cli.md`.
+
+#![forbid(unsafe_code)]
+
+mod build;
+mod cluster;
+mod files;
+mod harness;
+mod new;
+mod output;
+mod workspace;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser};
+
+/// The exit code of a usage, configuration or compile error.
+const ERROR_EXIT_CODE: u8 = 2;
+
+/// Writes a protocol once, checks every ordering of it, and runs it as a cluster.
+#[derive(Parser, Debug)]
+#[command(name = "pavane", version)]
+enum Command {
+    /// Creates a protocol crate with a scenario and a topology
+    New(new::NewArguments),
+    /// Builds one executable for each node kind
+    Build(build::BuildArguments),
+    /// Starts and operates a cluster
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Prints a completion script for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+fn run_command(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::New(arguments) => new::run_new(arguments)?,
+        Command::Build(arguments) => build::run_build(arguments)?,
+        Command::Cluster(command) => cluster::run_cluster(command)?,
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "pavane", &mut script);
+            output::print_line(String::from_utf8(script)?.trim_end())?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn main() -> ExitCode {
+    run_command(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(ERROR_EXIT_CODE)
+    })
+}

@@ -1,0 +1,168 @@
+//! Finds the protocol crates of the user's cargo workspace.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, bail, ensure};
+use cargo_metadata::{Metadata, MetadataCommand, Package, TargetKind};
+
+use crate::files::read_text;
+
+/// The flags that select a protocol crate and how it is built.
+#[derive(clap::Args, Clone, Debug)]
+#[command(next_help_heading = "Package")]
+pub struct PackageArguments {
+    /// The protocol crate. Defaults to the one that contains the current directory
+    #[arg(short, long = "package", value_name = "PACKAGE")]
+    pub packages: Vec<String>,
+    /// The Cargo.toml of the crate or its workspace
+    #[arg(long, value_name = "FILE")]
+    pub manifest_path: Option<PathBuf>,
+    /// The cargo profile
+    #[arg(long, value_name = "NAME", default_value = "release")]
+    pub profile: String,
+}
+
+/// A library crate with a `choreography!` at its root.
+#[derive(Clone, Debug)]
+pub struct ProtocolPackage {
+    pub name: String,
+    pub directory: PathBuf,
+    pub workspace_root: PathBuf,
+    pub target_directory: PathBuf,
+    pub profile: String,
+}
+
+impl ProtocolPackage {
+    /// Returns the directory of everything that is generated for this crate.
+    pub fn get_output_directory(&self) -> PathBuf {
+        self.target_directory.join("pavane").join(&self.name)
+    }
+}
+
+pub fn create_cargo_command() -> Command {
+    Command::new(std::env::var_os("CARGO").unwrap_or_else(|| "cargo".into()))
+}
+
+pub const CARGO_MISSING_MESSAGE: &str = "cannot run cargo; install Rust from https://rustup.rs";
+
+fn find_library_source(package: &Package) -> Option<&Path> {
+    let is_library = |kind: &TargetKind| matches!(kind, TargetKind::Lib | TargetKind::RLib);
+    let library = package
+        .targets
+        .iter()
+        .find(|target| target.kind.iter().any(is_library))?;
+    let depends_on_pavane = package.dependencies.iter().any(|dependency| {
+        dependency.name == "pavane" && dependency.kind == cargo_metadata::DependencyKind::Normal
+    });
+    depends_on_pavane.then_some(library.src_path.as_std_path())
+}
+
+fn exports_scenarios(package: &Package) -> bool {
+    find_library_source(package)
+        .is_some_and(|path| read_text(path).is_ok_and(|text| text.contains("list_scenarios")))
+}
+
+fn get_directory(package: &Package) -> &Path {
+    package
+        .manifest_path
+        .parent()
+        .expect("a manifest is in a directory")
+        .as_std_path()
+}
+
+fn join_names<'a>(names: impl Iterator<Item = &'a str>) -> String {
+    let names: Vec<_> = names.collect();
+    if names.is_empty() {
+        "none; create one with `pavane new`".to_owned()
+    } else {
+        names.join(", ")
+    }
+}
+
+impl PackageArguments {
+    fn load_metadata(&self) -> Result<Metadata> {
+        let mut command = MetadataCommand::new();
+        if let Some(path) = &self.manifest_path {
+            command.manifest_path(path);
+        }
+        command.no_deps().exec().or_else(|error| match error {
+            cargo_metadata::Error::CargoMetadata { stderr } => bail!(
+                "{}\nRun this command inside the protocol's workspace, or pass --manifest-path",
+                stderr.trim().trim_start_matches("error: ")
+            ),
+            error => Err(error).context(CARGO_MISSING_MESSAGE),
+        })
+    }
+
+    /// Returns the crates that `-p` names, or else the one that contains the current directory, or
+    /// else all protocol crates of the workspace.
+    pub fn select_packages(&self) -> Result<Vec<ProtocolPackage>> {
+        let metadata = self.load_metadata()?;
+        let protocols = || {
+            metadata
+                .packages
+                .iter()
+                .filter(|package| exports_scenarios(package))
+        };
+        let list_names = || join_names(protocols().map(|package| package.name.as_str()));
+        let mut selected = Vec::new();
+        for name in &self.packages {
+            let Some(package) = metadata
+                .packages
+                .iter()
+                .find(|package| package.name == name)
+            else {
+                bail!(
+                    "the workspace has no package `{name}`; its protocol crates: {}",
+                    list_names()
+                );
+            };
+            ensure!(
+                find_library_source(package).is_some(),
+                "package `{name}` is not a library that depends on `pavane`; the protocol crates: {}",
+                list_names()
+            );
+            selected.push(package);
+        }
+        if selected.is_empty() {
+            let current_path = match &self.manifest_path {
+                Some(path) => crate::files::normalize_path(&std::path::absolute(path)?),
+                None => std::env::current_dir()?,
+            };
+            let enclosing = metadata
+                .packages
+                .iter()
+                .filter(|package| current_path.starts_with(get_directory(package)));
+            let innermost = enclosing.max_by_key(|package| get_directory(package));
+            match innermost.filter(|package| find_library_source(package).is_some()) {
+                Some(package) => selected.push(package),
+                None => selected.extend(protocols()),
+            }
+        }
+        ensure!(
+            !selected.is_empty(),
+            "the workspace at {} has no protocol crate; create one with `pavane new`",
+            metadata.workspace_root
+        );
+        let convert_package = |package: &Package| ProtocolPackage {
+            name: package.name.to_string(),
+            directory: get_directory(package).to_owned(),
+            workspace_root: metadata.workspace_root.clone().into(),
+            target_directory: metadata.target_directory.clone().into(),
+            profile: self.profile.clone(),
+        };
+        Ok(selected.into_iter().map(convert_package).collect())
+    }
+
+    /// Like [`Self::select_packages`], for a command that takes one crate.
+    pub fn select_package(&self) -> Result<ProtocolPackage> {
+        let mut packages = self.select_packages()?;
+        ensure!(
+            packages.len() == 1,
+            "select one protocol crate with -p: {}",
+            join_names(packages.iter().map(|package| package.name.as_str()))
+        );
+        Ok(packages.remove(0))
+    }
+}

@@ -6,7 +6,7 @@
 
 use super::interner::Interner;
 use super::sets::{SetId, SetStore};
-use super::state::{Center, State};
+use super::state::{Center, SortKey, State};
 use super::symmetry::Symmetry;
 use dashmap::DashMap;
 use foldhash::fast::RandomState;
@@ -21,6 +21,8 @@ struct Entry {
     center: u32,
     parent: Option<StateId>,
     members: Box<[SetId]>,
+    /// Without the empty keys at the end.
+    sort_keys: Box<[SortKey]>,
     is_subsumed: AtomicBool,
 }
 
@@ -162,6 +164,13 @@ impl Frontier {
         State {
             center: self.centers.get_value(entry.center).clone(),
             members: SmallVec::from_slice(&entry.members),
+            sort_keys: entry
+                .sort_keys
+                .iter()
+                .copied()
+                .chain(std::iter::repeat(SortKey::EMPTY))
+                .take(entry.members.len())
+                .collect(),
         }
     }
 
@@ -194,7 +203,11 @@ impl Frontier {
         state: State,
         parent: Option<StateId>,
     ) -> Option<StateId> {
-        let State { center, members } = state;
+        let State {
+            center,
+            members,
+            sort_keys,
+        } = state;
         let anonymous_ranges: SmallVec<_> = symmetry.list_anonymous_ranges(&center).collect();
         let named = (0..members.len()).filter(|member| {
             !anonymous_ranges
@@ -234,7 +247,12 @@ impl Frontier {
                 });
             trie = &mut trie.branches[index].trie;
         }
+        let key_count = sort_keys
+            .iter()
+            .rposition(|&key| key != SortKey::EMPTY)
+            .map_or(0, |index| index + 1);
         let entry = Entry {
+            sort_keys: sort_keys[..key_count].into(),
             center,
             parent,
             members: members.as_slice().into(),

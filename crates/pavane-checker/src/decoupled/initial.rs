@@ -2,8 +2,8 @@
 
 use super::configuration::Configuration;
 use super::model::LocalId;
-use super::renaming::{Permutation, PermutationId};
-use super::state::{Center, Draft, State};
+use super::renaming::{Permutation, PermutationId, invert_permutation};
+use super::state::{Center, Draft, SortKey, State};
 use super::successors::Engine;
 use super::symmetry::find_largest_class;
 use crate::machine::COUNTED_BUDGET_LIMIT;
@@ -81,7 +81,13 @@ impl Engine<'_> {
                 .intern_configurations([Configuration::new(state)])
                 .expect("the set has one configuration")
         });
+        let get_key = |member| {
+            self.symmetry
+                .get_representative(&center, member)
+                .map_or(SortKey::FIRST, |_| SortKey::EMPTY)
+        };
         let mut state = State {
+            sort_keys: (0..renamed.members.len()).map(get_key).collect(),
             members: members.collect(),
             center,
         };
@@ -110,13 +116,4 @@ impl Engine<'_> {
             observer: model.rename_observer(state.observer, permutation),
         }
     }
-}
-
-pub fn invert_permutation(permutation: &[u8]) -> Permutation {
-    let mut inverse = Permutation::from_slice(permutation);
-    permutation
-        .iter()
-        .enumerate()
-        .for_each(|(index, &image)| inverse[usize::from(image)] = index as u8);
-    inverse
 }

@@ -144,3 +144,12 @@ impl Model<'_> {
             .1
     }
 }
+
+pub fn invert_permutation(permutation: &[u8]) -> Permutation {
+    let mut inverse = Permutation::from_slice(permutation);
+    permutation
+        .iter()
+        .enumerate()
+        .for_each(|(index, &image)| inverse[usize::from(image)] = index as u8);
+    inverse
+}

@@ -1,6 +1,7 @@
 //! The states of the search.
 
 use super::configuration::Item;
+use super::model::LabelId;
 use super::sets::SetId;
 use crate::transitions::{MessageId, ObserverId};
 use smallvec::SmallVec;
@@ -35,6 +36,31 @@ pub struct Center {
 pub struct State {
     pub center: Center,
     pub members: SmallVec<[SetId; 16]>,
+    /// What orders the named members. It is no part of what the state denotes.
+    pub sort_keys: SmallVec<[SortKey; 16]>,
+}
+
+/// The labels of the first global steps of a named member, in lexicographic order.
+///
+/// Two orders of independent steps name the actors in two orders. Sorting by this key makes the two
+/// states equal. Later labels only break ties, so an established order seldom changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SortKey([u16; 4]);
+
+impl SortKey {
+    pub const EMPTY: Self = Self([u16::MAX; 4]);
+    /// The key of the members that the setup named. They keep their indices.
+    pub const FIRST: Self = Self([0; 4]);
+
+    pub fn is_full(self) -> bool {
+        !self.0.contains(&u16::MAX)
+    }
+
+    pub fn append_label(&mut self, label: LabelId) {
+        if let Some(slot) = self.0.iter_mut().find(|slot| **slot == u16::MAX) {
+            *slot = (label % u32::from(u16::MAX)) as u16;
+        }
+    }
 }
 
 /// A state whose members may have moved since it was copied from its parent.

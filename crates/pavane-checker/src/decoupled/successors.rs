@@ -91,7 +91,9 @@ impl<'a> Engine<'a> {
         if self.has_asymmetric_reply(state) {
             self.symmetry.name_all_members(sets, &mut source);
         }
-        let State { center, members } = &source.state;
+        let State {
+            center, members, ..
+        } = &source.state;
         let mut sessions: Vec<_> = members
             .iter()
             .flat_map(|&set| &sets.get_summary(set).sessions)
@@ -145,7 +147,9 @@ impl<'a> Engine<'a> {
 
     /// Whether a held reply concerns an anonymous member other than its sender.
     fn has_asymmetric_reply(&self, state: &State) -> bool {
-        let State { center, members } = state;
+        let State {
+            center, members, ..
+        } = state;
         members.iter().enumerate().any(|(member, &set)| {
             let holder = self.symmetry.get_representative(center, member);
             self.sets.list_replies(set).any(|reply| {
@@ -204,6 +208,8 @@ impl<'a> Engine<'a> {
             };
             self.symmetry
                 .name_members(&self.sets, &mut draft, &mut pending);
+            self.symmetry
+                .sort_named_members(&self.sets, &mut draft, &mut pending);
             pending.consumed = pending
                 .consumed
                 .filter(|_| matches!(cause, Cause::SharedMessage(_)));

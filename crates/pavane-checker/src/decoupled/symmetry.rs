@@ -4,7 +4,7 @@
 //! It then takes the lowest free index of its family.
 
 use super::model::LabelId;
-use super::renaming::Permutation;
+use super::renaming::{Permutation, PermutationId, invert_permutation};
 use super::sets::{SetId, SetStore, Transform};
 use super::settings::has_defect;
 use super::state::{Center, Draft};
@@ -23,6 +23,19 @@ pub struct PendingStep {
     pub images: SetId,
     /// Whether `images` may distinguish members that `label` and `consumed` do not.
     pub has_asymmetric_images: bool,
+}
+
+impl PendingStep {
+    fn rename_members(&mut self, sets: &SetStore, permutation: Permutation) -> PermutationId {
+        self.actor = permutation[self.actor].into();
+        let permutation = sets.model.intern_permutation(permutation);
+        self.label = sets.model.rename_label(self.label, permutation);
+        self.consumed = self
+            .consumed
+            .map(|message| sets.model.rename_message(message, permutation));
+        self.images = sets.apply_total_transform(self.images, Transform::Rename(permutation));
+        permutation
+    }
 }
 
 type StepKey = (LabelId, Option<MessageId>, Option<SetId>, Range<usize>);
@@ -44,7 +57,10 @@ impl Symmetry {
     }
 
     /// Lists the anonymous members of each family. A range is empty or has at least two members.
-    pub fn list_anonymous_ranges(&self, center: &Center) -> impl Iterator<Item = Range<usize>> {
+    pub fn list_anonymous_ranges(
+        &self,
+        center: &Center,
+    ) -> impl Iterator<Item = Range<usize>> + use<'_> {
         let families = self.families.iter().zip(center.named_counts.clone());
         families.map(|(family, named_count)| family.start + usize::from(named_count)..family.end)
     }
@@ -81,10 +97,7 @@ impl Symmetry {
     }
 
     pub fn name_all_members(&self, sets: &SetStore, draft: &mut Draft) {
-        for (index, range) in self
-            .list_anonymous_ranges(&draft.state.center.clone())
-            .enumerate()
-        {
+        for (index, range) in self.list_anonymous_ranges(&draft.state.center).enumerate() {
             for member in range.clone() {
                 draft.state.members[member] =
                     assign_name(sets, draft.state.members[member], range.end - 1, member);
@@ -124,19 +137,60 @@ impl Symmetry {
                 }
             }
             draft.state.center.named_counts[index] = (first_anonymous - family.start) as u8;
-            step.actor = permutation[step.actor].into();
-            let permutation = sets.model.intern_permutation(permutation);
-            step.label = sets.model.rename_label(step.label, permutation);
-            step.consumed = step
-                .consumed
-                .map(|message| sets.model.rename_message(message, permutation));
-            step.images = sets.apply_total_transform(step.images, Transform::Rename(permutation));
+            step.rename_members(sets, permutation);
         }
+    }
+
+    /// Adds `step` to the sort key of its actor, and sorts the named members of that family.
+    pub fn sort_named_members(&self, sets: &SetStore, draft: &mut Draft, step: &mut PendingStep) {
+        let (model, state) = (&sets.model, &mut draft.state);
+        let mut named_ranges = self
+            .families
+            .iter()
+            .zip(self.list_anonymous_ranges(&state.center));
+        let Some((family, anonymous)) = named_ranges
+            .find(|(family, anonymous)| (family.start..anonymous.start).contains(&step.actor))
+        else {
+            return;
+        };
+        if state.sort_keys[step.actor].is_full() {
+            return;
+        }
+        // Under the last id, the label is the same whatever the actor's name is.
+        state.sort_keys[step.actor].append_label(
+            model.rename_label(step.label, model.intern_swap(step.actor, family.end - 1)),
+        );
+        let named = family.start..anonymous.start;
+        if state.sort_keys[named.clone()].is_sorted() {
+            return;
+        }
+        let mut order: Permutation = (0..state.members.len() as u8).collect();
+        order[named].sort_by_key(|&member| state.sort_keys[usize::from(member)]);
+        let permutation = step.rename_members(sets, invert_permutation(&order));
+        let source = draft.clone();
+        let state = &mut draft.state;
+        for (target, member) in order.into_iter().map(usize::from).enumerate() {
+            draft.origins[target] = source.origins[member];
+            state.sort_keys[target] = source.state.sort_keys[member];
+            if target != step.actor {
+                state.members[target] = sets.apply_total_transform(
+                    source.state.members[member],
+                    Transform::Rename(permutation),
+                );
+            }
+        }
+        let center = &mut state.center;
+        center.observer = model.rename_observer(center.observer, permutation);
+        center.shared_messages = model.rename_messages(&center.shared_messages, permutation);
+        for constraint in &mut center.constraints {
+            constraint.token = model.rename_item(constraint.token, permutation);
+        }
+        center.constraints.sort_unstable();
     }
 
     /// Sorts the anonymous members by their sets.
     pub fn sort_members(&self, draft: &mut Draft) {
-        for range in self.list_anonymous_ranges(&draft.state.center.clone()) {
+        for range in self.list_anonymous_ranges(&draft.state.center) {
             let mut pairs: SmallVec<[_; 16]> = range
                 .clone()
                 .map(|member| (draft.state.members[member], draft.origins[member]))

@@ -7,9 +7,22 @@ pub mod decoupled;
 pub mod machine;
 pub mod oracle;
 pub mod quiescence;
+pub mod scenario;
 pub mod search;
 pub mod semantics;
 pub mod symmetry;
+pub mod system;
 pub mod testing;
 pub mod transitions;
 pub mod violation;
+
+pub use scenario::Scenario;
+
+/// The items that scenarios use.
+pub mod prelude {
+    pub use crate::scenario::{
+        Client, Disk, NodeView, Observation, Scenario, SequentialModel, Setup, Suite, Target,
+        UNLIMITED,
+    };
+    pub use crate::search::Engine;
+}

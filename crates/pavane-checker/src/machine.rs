@@ -1,8 +1,8 @@
 //! The interface between a system under test and the engines: bytes in, bytes out.
 //!
 //! A system is a set of nodes, a multiset of messages in flight, shared budgets and one observer
-//! that folds events. Clients are not nodes: a request is a message, and the observer releases the
-//! next request of a client when it sees the previous response. Every method is a pure function.
+//! that folds events. Clients are not nodes: a request is a message, and the step that answers it
+//! sends the client's next one. Every method is a pure function.
 
 use crate::violation::Violation;
 
@@ -202,6 +202,8 @@ pub struct Outcome {
     pub is_partial: bool,
     /// The coverage sites that the step reached.
     pub sites: Vec<u64>,
+    /// What a trace prints besides the messages and the state changes.
+    pub notes: Vec<String>,
 }
 
 /// The result of showing one event to the observer.
@@ -209,8 +211,6 @@ pub struct Outcome {
 pub struct ObserverOutcome {
     /// The next state of the observer.
     pub observer: Vec<u8>,
-    /// The requests that it releases.
-    pub messages: Vec<Vec<u8>>,
     /// The property that the event violates.
     pub violation: Option<Violation>,
 }
@@ -310,6 +310,11 @@ pub trait Machine: Send + Sync {
     /// Prints the element `action` of [`StateInfo::actions`].
     fn describe_action(&self, _node: usize, _state: &[u8], action: usize) -> String {
         format!("action {action}")
+    }
+
+    /// Checks the laws that the machine promises about the messages that a search has seen.
+    fn check_messages(&self, _messages: &mut dyn Iterator<Item = &[u8]>) -> Result<(), Violation> {
+        Ok(())
     }
 
     /// Lists all coverage sites.

@@ -315,9 +315,6 @@ impl<'a> Semantics<'a> {
             if let Some(violation) = &observed.violation {
                 return Err(violation.clone());
             }
-            for &message in &observed.messages {
-                self.add_message(state, message);
-            }
         }
         if transition.changes_views {
             self.check_views(state, node, Some(previous))?;

@@ -26,6 +26,8 @@ pub enum ViolationKind {
     Livelock,
     /// The fault-free continuation did not reach a progress goal.
     Progress,
+    /// The join of a gather is not commutative, associative and idempotent.
+    JoinLaw,
     /// A complete search never reached a `sometimes` property.
     Vacuous,
     /// The setup phase of the scenario could not run.
@@ -61,6 +63,7 @@ impl fmt::Display for Violation {
             ViolationKind::LeakedFrame => "leaked frame",
             ViolationKind::Livelock => "livelock",
             ViolationKind::Progress => "no progress",
+            ViolationKind::JoinLaw => "invalid join",
             ViolationKind::Vacuous => "never reached",
             ViolationKind::Setup => "setup failed",
         };

@@ -54,10 +54,13 @@ impl<'a> Field<'a> {
     }
 }
 
-/// The object-safe half of [`Role`]. Both methods cover included roles.
+/// The object-safe half of [`Role`]. Its methods cover included roles.
 pub trait RoleState: Any {
     /// Returns this role or the included role with this `id`.
     fn find_role(&mut self, id: RoleId) -> Option<&mut dyn Any>;
+
+    /// Appends this role and each included role.
+    fn list_roles<'a>(&'a self, roles: &mut Vec<&'a dyn Any>);
 
     /// Visits the fields in a fixed order, under names of the form `Role.field`.
     fn visit_fields(&mut self, visit: &mut dyn FnMut(&'static str, Field));

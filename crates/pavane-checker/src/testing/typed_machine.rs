@@ -167,7 +167,6 @@ impl<M: TypedMachine> Machine for Encoded<M> {
         let result = self.0.observe_event(observer[0], event[0]);
         ObserverOutcome {
             observer: vec![*result.as_ref().unwrap_or(&observer[0])],
-            messages: Vec::new(),
             violation: result.err(),
         }
     }

@@ -282,16 +282,10 @@ impl Transitions {
             let result = self.run_guarded(key, |m| m.observe_event(&state.bytes, &event.bytes));
             let outcome = result.unwrap_or_else(|violation| ObserverOutcome {
                 observer: state.bytes.to_vec(),
-                messages: Vec::new(),
                 violation: Some(violation),
             });
             ObserverTransition {
                 observer: ObserverId(self.intern_value(&outcome.observer)),
-                messages: outcome
-                    .messages
-                    .iter()
-                    .map(|bytes| self.intern_message(bytes))
-                    .collect(),
                 violation: outcome.violation,
             }
         };

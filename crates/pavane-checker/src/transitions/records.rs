@@ -118,8 +118,6 @@ impl Transition {
 pub struct ObserverTransition {
     /// The next state of the observer.
     pub observer: ObserverId,
-    /// The requests that it releases.
-    pub messages: Box<[MessageId]>,
     /// The property that the event violates.
     pub violation: Option<Violation>,
 }

@@ -107,6 +107,15 @@ impl Node {
             .try_for_each(|host| host.decode_disk(disk.as_mut()))
     }
 
+    /// Lists the state of each hosted and each included role.
+    pub fn list_roles(&self) -> Vec<&dyn std::any::Any> {
+        let mut roles = Vec::new();
+        for host in self.list_hosts() {
+            host.role.state.list_roles(&mut roles);
+        }
+        roles
+    }
+
     /// Lists the name and `Debug` text of each field and frame, for traces and reports.
     pub fn describe_state(&mut self) -> Vec<(String, String)> {
         let mut lines = Vec::new();

@@ -1,0 +1,375 @@
+//! What the checker explores and what must hold. `docs/scenarios.md` is the manual.
+
+mod linearizability;
+mod monitors;
+mod properties;
+mod workload;
+
+use std::time::Duration;
+
+use pavane_core::{Call, NodeKind, ParameterValue, Parameters};
+use serde::{Deserialize, Serialize};
+
+pub use self::linearizability::SequentialModel;
+pub use self::monitors::Observation;
+pub(crate) use self::monitors::{Monitor, Occurrence};
+pub use self::properties::NodeView;
+pub(crate) use self::properties::{Goal, NodeInvariant, ViewCheck};
+pub use self::workload::{Client, Setup, Target};
+pub(crate) use self::workload::{EncodedRequest, SetupStep};
+use crate::search::Engine;
+
+/// A budget without a limit.
+pub const UNLIMITED: usize = usize::MAX;
+
+/// When a scenario runs. Each suite includes those before it.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    clap::ValueEnum,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Suite {
+    /// After every edit.
+    #[default]
+    Quick,
+    /// Before a release.
+    Nightly,
+    /// Scenarios that may not finish in a night.
+    Extended,
+}
+
+/// The disk with which a node restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disk {
+    /// Everything that was synced.
+    Intact,
+    /// Any earlier state of the disk.
+    Old,
+    /// Nothing.
+    Empty,
+}
+
+/// One group size, or several that each give a scenario.
+pub struct Sizes(Vec<usize>);
+
+impl From<usize> for Sizes {
+    fn from(size: usize) -> Self {
+        Self(vec![size])
+    }
+}
+
+impl<const N: usize> From<[usize; N]> for Sizes {
+    fn from(sizes: [usize; N]) -> Self {
+        Self(sizes.into())
+    }
+}
+
+impl From<Vec<usize>> for Sizes {
+    fn from(sizes: Vec<usize>) -> Self {
+        Self(sizes)
+    }
+}
+
+impl From<std::ops::RangeInclusive<usize>> for Sizes {
+    fn from(sizes: std::ops::RangeInclusive<usize>) -> Self {
+        Self(sizes.collect())
+    }
+}
+
+/// A value for [`Scenario::set_parameter`].
+pub trait IntoParameter {
+    /// Converts the value.
+    fn into_parameter(self) -> ParameterValue;
+}
+
+macro_rules! implement_integer_parameter {
+    ($($integer:ty),*) => {$(
+        impl IntoParameter for $integer {
+            fn into_parameter(self) -> ParameterValue {
+                ParameterValue::Integer(self.try_into().expect("a parameter is not negative"))
+            }
+        }
+    )*};
+}
+
+implement_integer_parameter!(u8, u16, u32, u64, usize, i32, i64);
+
+impl IntoParameter for bool {
+    fn into_parameter(self) -> ParameterValue {
+        ParameterValue::Boolean(self)
+    }
+}
+
+impl IntoParameter for Duration {
+    fn into_parameter(self) -> ParameterValue {
+        ParameterValue::Duration(self)
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct NodeGroups {
+    pub kind: NodeKind,
+    pub group_count: usize,
+    pub sizes: Vec<usize>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Restarts {
+    pub kind_name: String,
+    pub limit: usize,
+    pub is_per_node: bool,
+    pub disks: Vec<Disk>,
+}
+
+/// The limits of a scenario, by name.
+#[derive(Clone, Default)]
+pub(crate) struct Limits {
+    pub starts: Vec<(String, usize)>,
+    pub timeouts: Option<usize>,
+    pub procedure_timeouts: Vec<(String, usize)>,
+    pub abandonments: usize,
+    pub restarts: Vec<Restarts>,
+    pub duplicates: usize,
+    pub losses: usize,
+}
+
+/// Nodes, a workload, budgets and properties.
+#[derive(Clone, Default)]
+#[must_use]
+pub struct Scenario {
+    pub(crate) name: String,
+    /// The name before a list of sizes was expanded.
+    pub(crate) base_name: String,
+    pub(crate) suite: Suite,
+    pub(crate) engine: Option<Engine>,
+    /// The number of schedules and the length of each.
+    pub(crate) random_schedules: Option<(usize, usize)>,
+    pub(crate) groups: Vec<NodeGroups>,
+    pub(crate) unreplicated_kinds: Vec<String>,
+    pub(crate) contracts: Vec<String>,
+    pub(crate) parameters: Parameters,
+    pub(crate) setup: Vec<SetupStep>,
+    pub(crate) clients: Vec<Client>,
+    pub(crate) limits: Limits,
+    pub(crate) node_invariants: Vec<NodeInvariant>,
+    pub(crate) view_checks: Vec<ViewCheck>,
+    pub(crate) monitors: Vec<Monitor>,
+    pub(crate) goals: Vec<(String, Goal)>,
+    pub(crate) waiting_procedures: Vec<String>,
+    pub(crate) allows_deadlock: bool,
+    /// The procedures that the fault-free continuation starts, if progress is required.
+    pub(crate) fair_procedures: Option<Vec<String>>,
+}
+
+impl Scenario {
+    /// Creates a scenario of the quick suite without nodes or faults.
+    pub fn new(name: impl Into<String>) -> Self {
+        let name = name.into();
+        Self {
+            base_name: name.clone(),
+            name,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the name.
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
+    /// Sets the first suite that runs the scenario.
+    pub fn set_suite(mut self, suite: Suite) -> Self {
+        self.suite = suite;
+        self
+    }
+
+    /// Sets the engine that runs unless `--engine` names another.
+    pub fn set_engine(mut self, engine: Engine) -> Self {
+        self.engine = Some(engine);
+        self
+    }
+
+    /// Runs `schedule_count` seeded random schedules of at most `step_limit` steps, not a search.
+    pub fn set_random_schedules(mut self, schedule_count: usize, step_limit: usize) -> Self {
+        self.random_schedules = Some((schedule_count, step_limit));
+        self.set_engine(Engine::Random)
+    }
+
+    /// Adds one group of nodes. Several sizes expand to one scenario each, named `name-SIZE`.
+    pub fn add_nodes(self, kind: NodeKind, size: impl Into<Sizes>) -> Self {
+        self.add_groups(kind, 1, size)
+    }
+
+    /// Adds `group_count` groups of nodes.
+    pub fn add_groups(
+        mut self,
+        kind: NodeKind,
+        group_count: usize,
+        size: impl Into<Sizes>,
+    ) -> Self {
+        self.groups.push(NodeGroups {
+            kind,
+            group_count,
+            sizes: size.into().0,
+        });
+        self
+    }
+
+    /// Overrides the parameter `field` or `Role.field`.
+    pub fn set_parameter(mut self, name: &str, value: impl IntoParameter) -> Self {
+        self.parameters
+            .0
+            .insert(name.to_owned(), value.into_parameter());
+        self
+    }
+
+    /// Runs the replicated role of the kind as a plain crashing role on each of its nodes.
+    pub fn run_unreplicated(mut self, kind_name: &str) -> Self {
+        self.unreplicated_kinds.push(kind_name.to_owned());
+        self.assume_contract(format!(
+            "the log of `{kind_name}` makes its replicated role behave as one role that crashes \
+             and restarts with its disk intact"
+        ))
+    }
+
+    /// Marks the result as compositional: it relies on `contract`, which another scenario checks.
+    pub fn assume_contract(mut self, contract: impl Into<String>) -> Self {
+        self.contracts.push(contract.into());
+        self
+    }
+
+    /// Appends a step to the deterministic prefix.
+    pub fn add_setup(mut self, step: Setup) -> Self {
+        self.setup.push(step.0);
+        self
+    }
+
+    /// Adds a client with one request.
+    pub fn add_request<C: Call>(self, target: impl Into<Target>, request: C) -> Self {
+        self.add_client(Client::new().send(target, request))
+    }
+
+    /// Adds a client. Clients are concurrent.
+    pub fn add_client(mut self, client: Client) -> Self {
+        self.clients.push(client);
+        self
+    }
+
+    /// Bounds the starts of a timer or condition procedure.
+    pub fn limit_starts(mut self, procedure: &str, limit: usize) -> Self {
+        self.limits.starts.retain(|entry| entry.0 != procedure);
+        self.limits.starts.push((procedure.to_owned(), limit));
+        self
+    }
+
+    /// Bounds the timeouts of all procedures together.
+    pub fn limit_timeouts(mut self, limit: usize) -> Self {
+        self.limits.timeouts = Some(limit);
+        self
+    }
+
+    /// Bounds the timeouts of one procedure. They also count toward the total, if one is set.
+    pub fn limit_timeouts_in(mut self, procedure: &str, limit: usize) -> Self {
+        self.limits
+            .procedure_timeouts
+            .retain(|entry| entry.0 != procedure);
+        self.limits
+            .procedure_timeouts
+            .push((procedure.to_owned(), limit));
+        self
+    }
+
+    /// Bounds the volatile frames that give up a receive without a timeout.
+    pub fn limit_abandonments(mut self, limit: usize) -> Self {
+        self.limits.abandonments = limit;
+        self
+    }
+
+    /// Allows `limit` crashes in total among the nodes of the kind, each with one of `disks`.
+    pub fn allow_restarts(self, kind_name: &str, limit: usize, disks: &[Disk]) -> Self {
+        self.add_restarts(kind_name, limit, disks, false)
+    }
+
+    /// Allows `limit` crashes of each node of the kind, each with one of `disks`.
+    pub fn allow_restarts_per_node(self, kind_name: &str, limit: usize, disks: &[Disk]) -> Self {
+        self.add_restarts(kind_name, limit, disks, true)
+    }
+
+    fn add_restarts(
+        mut self,
+        kind_name: &str,
+        limit: usize,
+        disks: &[Disk],
+        is_per_node: bool,
+    ) -> Self {
+        let (kind_name, disks) = (kind_name.to_owned(), disks.to_vec());
+        self.limits
+            .restarts
+            .retain(|restarts| restarts.kind_name != kind_name);
+        self.limits.restarts.push(Restarts {
+            kind_name,
+            limit,
+            is_per_node,
+            disks,
+        });
+        self
+    }
+
+    /// Allows `limit` duplications or retransmissions of durable messages.
+    pub fn allow_duplicates(mut self, limit: usize) -> Self {
+        self.limits.duplicates = limit;
+        self
+    }
+
+    /// Allows the network to drop `limit` messages.
+    pub fn allow_losses(mut self, limit: usize) -> Self {
+        self.limits.losses = limit;
+        self
+    }
+
+    /// Lets frames of `procedure` remain at quiescence.
+    pub fn allow_waiting_frames(mut self, procedure: &str) -> Self {
+        self.waiting_procedures.push(procedure.to_owned());
+        self
+    }
+
+    /// Turns off the checks for deadlocks, leaked frames and livelocks.
+    pub fn allow_deadlock(mut self) -> Self {
+        self.allows_deadlock = true;
+        self
+    }
+
+    /// Requires an answer to every request once faults stop and `procedures` start fairly.
+    pub fn require_progress(mut self, procedures: &[&str]) -> Self {
+        let names = procedures.iter().map(|&name| name.to_owned());
+        self.fair_procedures.get_or_insert_default().extend(names);
+        self
+    }
+
+    /// Returns one scenario for each combination of sizes.
+    pub fn expand_sizes(&self) -> Vec<Self> {
+        let Some(index) = self
+            .groups
+            .iter()
+            .position(|groups| groups.sizes.len() != 1)
+        else {
+            return vec![self.clone()];
+        };
+        let fix_size = |&size: &usize| {
+            let mut scenario = self.clone();
+            scenario.name = format!("{}-{size}", self.name);
+            scenario.groups[index].sizes = vec![size];
+            scenario.expand_sizes()
+        };
+        self.groups[index].sizes.iter().flat_map(fix_size).collect()
+    }
+}

@@ -1,0 +1,138 @@
+//! Monitors: folds over the events, requests and responses of an execution.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pavane_core::{Call, Data, Event, Refusal, decode, encode};
+
+use super::Scenario;
+
+/// Something that monitors can see.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Occurrence {
+    Event(Event),
+    /// A request arrives at a node, or ends.
+    Request {
+        client_index: u32,
+        /// The number of earlier requests of the client.
+        request_index: u32,
+        name: String,
+        payload: Vec<u8>,
+        /// `None` when it arrives. A crash of its node ends it with an `Unknown` refusal.
+        result: Option<Result<Vec<u8>, Refusal>>,
+    },
+}
+
+/// One event, or the arrival or the end of one request.
+pub struct Observation<'a>(pub(crate) &'a Occurrence);
+
+impl Observation<'_> {
+    /// Returns the event if it has the type `E`.
+    pub fn get_event<E: Data>(&self) -> Option<E> {
+        let Occurrence::Event(event) = self.0 else {
+            return None;
+        };
+        event.decode_as()
+    }
+
+    /// Returns the request if one of type `C` arrives at a node.
+    pub fn get_request<C: Call>(&self) -> Option<C> {
+        self.decode_request()
+            .filter(|_| self.get_result().is_none())
+    }
+
+    /// Returns the request and its response if one of type `C` is answered.
+    pub fn get_response<C: Call>(&self) -> Option<(C, C::Response)> {
+        let (request, response) = (self.decode_request()?, self.get_result()?.as_ref().ok()?);
+        Some((request, decode(response).expect("a response has its type")))
+    }
+
+    /// Returns the request and its refusal if one of type `C` is refused, or its node crashes.
+    pub fn get_refusal<C: Call>(&self) -> Option<(C, Refusal)> {
+        Some((self.decode_request()?, self.get_result()?.clone().err()?))
+    }
+
+    /// Returns the client of a request or response, numbered in the order of the scenario. The
+    /// requests of the setup belong to one further client.
+    pub fn get_client_index(&self) -> Option<usize> {
+        let Occurrence::Request { client_index, .. } = self.0 else {
+            return None;
+        };
+        Some(*client_index as usize)
+    }
+
+    fn get_result(&self) -> Option<&Result<Vec<u8>, Refusal>> {
+        let Occurrence::Request { result, .. } = self.0 else {
+            return None;
+        };
+        result.as_ref()
+    }
+
+    fn decode_request<C: Call>(&self) -> Option<C> {
+        let Occurrence::Request { name, payload, .. } = self.0 else {
+            return None;
+        };
+        (name == C::NAME).then(|| decode(payload).expect("a request has its type"))
+    }
+}
+
+type Fold = Arc<dyn Fn(&[u8], &Observation<'_>) -> Result<Vec<u8>, String> + Send + Sync>;
+
+/// A monitor without the type of its state.
+#[derive(Clone)]
+pub(crate) struct Monitor {
+    pub name: String,
+    pub initial_state: Vec<u8>,
+    /// Whether the monitor reads an occurrence. One that no monitor reads is not a visible step.
+    pub is_interested: Arc<dyn Fn(&Occurrence) -> bool + Send + Sync>,
+    pub observe: Fold,
+    pub codec: pavane_core::Codec,
+}
+
+impl Scenario {
+    /// Folds every event, request and response into a state. `Err` is a violation.
+    pub fn add_monitor<M: Data + Default>(
+        self,
+        name: &str,
+        observe: impl Fn(&mut M, &Observation<'_>) -> Result<(), String> + Send + Sync + 'static,
+    ) -> Self {
+        self.add_filtered_monitor(name, |_| true, observe)
+    }
+
+    /// Folds the events of type `E` into a state. `Err` is a violation.
+    pub fn add_event_monitor<M: Data + Default, E: Data>(
+        self,
+        name: &str,
+        observe: impl Fn(&mut M, &E) -> Result<(), String> + Send + Sync + 'static,
+    ) -> Self {
+        let is_interested = |seen: &Occurrence| Observation(seen).get_event::<E>().is_some();
+        self.add_filtered_monitor(name, is_interested, move |state, seen| {
+            observe(
+                state,
+                &seen
+                    .get_event()
+                    .expect("the monitor sees only its own type"),
+            )
+        })
+    }
+
+    pub(super) fn add_filtered_monitor<M: Data + Default>(
+        mut self,
+        name: &str,
+        is_interested: impl Fn(&Occurrence) -> bool + Send + Sync + 'static,
+        observe: impl Fn(&mut M, &Observation<'_>) -> Result<(), String> + Send + Sync + 'static,
+    ) -> Self {
+        let observe = move |bytes: &[u8], seen: &Observation<'_>| {
+            let mut state = decode(bytes).expect("a monitor decodes its own state");
+            observe(&mut state, seen).map(|()| encode(&state))
+        };
+        self.monitors.push(Monitor {
+            name: name.to_owned(),
+            initial_state: encode(&M::default()),
+            is_interested: Arc::new(is_interested),
+            observe: Arc::new(observe),
+            codec: pavane_core::Codec::of::<M>(),
+        });
+        self
+    }
+}

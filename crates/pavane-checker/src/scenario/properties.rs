@@ -1,0 +1,214 @@
+//! Invariants and `sometimes` properties.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use pavane_core::{Call, Data, Member, Node, Role, decode, encode};
+
+use super::{Observation, Scenario};
+use crate::machine::ViewPropertyKind;
+
+/// Read access to one node.
+pub struct NodeView<'a> {
+    node: &'a Node,
+    roles: Vec<&'a dyn Any>,
+    index: usize,
+    group_index: usize,
+    kind_name: &'static str,
+}
+
+impl<'a> NodeView<'a> {
+    pub(crate) fn new(
+        node: &'a Node,
+        index: usize,
+        group_index: usize,
+        kind_name: &'static str,
+    ) -> Self {
+        Self {
+            node,
+            roles: node.list_roles(),
+            index,
+            group_index,
+            kind_name,
+        }
+    }
+
+    /// Returns the role `R` if the node hosts or includes it. On a follower, a replicated role holds
+    /// the entries applied so far.
+    pub fn get_role<R: Role>(&self) -> Option<&'a R> {
+        self.roles.iter().find_map(|role| role.downcast_ref())
+    }
+
+    /// Returns the id of the node.
+    pub fn get_member(&self) -> Member {
+        Member::from_node(self.index)
+    }
+
+    /// Returns the id of the node's group, which is the member of its replicated role.
+    pub fn get_group(&self) -> Member {
+        Member::from_group(self.group_index)
+    }
+
+    /// Returns the name of the node's kind.
+    pub fn get_kind_name(&self) -> &'static str {
+        self.kind_name
+    }
+
+    /// Returns the term in which the node runs its group's replicated role.
+    pub fn get_leadership(&self) -> Option<u64> {
+        self.node.get_leadership()
+    }
+}
+
+type NodePredicate = Arc<dyn Fn(&NodeView<'_>) -> bool + Send + Sync>;
+type ViewFunction = Arc<dyn Fn(&NodeView<'_>) -> Option<Vec<u8>> + Send + Sync>;
+type ViewPredicate = Arc<dyn Fn(&[&[u8]]) -> bool + Send + Sync>;
+
+#[derive(Clone)]
+pub(crate) struct NodeInvariant {
+    pub name: String,
+    pub holds: NodePredicate,
+}
+
+/// A property over views, without their type.
+#[derive(Clone)]
+pub(crate) struct ViewCheck {
+    pub name: String,
+    pub kind: ViewPropertyKind,
+    pub get_view: ViewFunction,
+    pub holds: ViewPredicate,
+}
+
+/// A `sometimes` property.
+#[derive(Clone)]
+pub(crate) enum Goal {
+    Node(NodePredicate),
+    /// A [`ViewCheck`] decides it.
+    Views,
+    Observation(Arc<dyn Fn(&Observation<'_>) -> bool + Send + Sync>),
+}
+
+impl Scenario {
+    /// Requires `holds` of every node in every state.
+    pub fn add_node_invariant(
+        mut self,
+        name: &str,
+        holds: impl Fn(&NodeView<'_>) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        self.node_invariants.push(NodeInvariant {
+            name: name.to_owned(),
+            holds: Arc::new(holds),
+        });
+        self
+    }
+
+    /// Requires `holds` of the views of every ordered pair of distinct nodes in every state.
+    pub fn add_pair_invariant<V: Data>(
+        self,
+        name: &str,
+        get_view: impl Fn(&NodeView<'_>) -> Option<V> + Send + Sync + 'static,
+        holds: impl Fn(&V, &V) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        let holds = move |views: &[V]| holds(&views[0], &views[1]);
+        self.add_view_check(name, ViewPropertyKind::Pair, get_view, holds)
+    }
+
+    /// Like [`Self::add_pair_invariant`], for the pairs within each group.
+    pub fn add_group_invariant<V: Data>(
+        self,
+        name: &str,
+        get_view: impl Fn(&NodeView<'_>) -> Option<V> + Send + Sync + 'static,
+        holds: impl Fn(&V, &V) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        let holds = move |views: &[V]| holds(&views[0], &views[1]);
+        self.add_view_check(name, ViewPropertyKind::GroupPair, get_view, holds)
+    }
+
+    /// Requires `holds` of all views in every state. It must not depend on their order.
+    pub fn add_global_invariant<V: Data>(
+        self,
+        name: &str,
+        get_view: impl Fn(&NodeView<'_>) -> Option<V> + Send + Sync + 'static,
+        holds: impl Fn(&[V]) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        self.add_view_check(name, ViewPropertyKind::Global, get_view, holds)
+    }
+
+    /// Requires the fault-free continuation to reach `holds`; see [`Self::require_progress`].
+    pub fn add_progress_goal<V: Data>(
+        self,
+        name: &str,
+        get_view: impl Fn(&NodeView<'_>) -> Option<V> + Send + Sync + 'static,
+        holds: impl Fn(&[V]) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        self.require_progress(&[])
+            .add_view_check(name, ViewPropertyKind::Progress, get_view, holds)
+    }
+
+    /// Requires some state in which `holds` of some node.
+    pub fn expect_node(
+        self,
+        name: &str,
+        holds: impl Fn(&NodeView<'_>) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        self.add_goal(name, Goal::Node(Arc::new(holds)))
+    }
+
+    /// Requires some state in which `holds` of the views.
+    pub fn expect_views<V: Data>(
+        self,
+        name: &str,
+        get_view: impl Fn(&NodeView<'_>) -> Option<V> + Send + Sync + 'static,
+        holds: impl Fn(&[V]) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        let kind = ViewPropertyKind::Goal(self.goals.len());
+        self.add_goal(name, Goal::Views)
+            .add_view_check(name, kind, get_view, holds)
+    }
+
+    /// Requires some execution that emits an event of which `holds`.
+    pub fn expect_event<E: Data>(
+        self,
+        name: &str,
+        holds: impl Fn(&E) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        let holds =
+            move |seen: &Observation<'_>| seen.get_event().is_some_and(|event| holds(&event));
+        self.add_goal(name, Goal::Observation(Arc::new(holds)))
+    }
+
+    /// Requires some execution with a response of which `holds`.
+    pub fn expect_response<C: Call>(
+        self,
+        name: &str,
+        holds: impl Fn(&C, &C::Response) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        let holds = move |seen: &Observation<'_>| {
+            seen.get_response::<C>()
+                .is_some_and(|(request, response)| holds(&request, &response))
+        };
+        self.add_goal(name, Goal::Observation(Arc::new(holds)))
+    }
+
+    fn add_goal(mut self, name: &str, goal: Goal) -> Self {
+        self.goals.push((name.to_owned(), goal));
+        self
+    }
+
+    fn add_view_check<V: Data>(
+        mut self,
+        name: &str,
+        kind: ViewPropertyKind,
+        get_view: impl Fn(&NodeView<'_>) -> Option<V> + Send + Sync + 'static,
+        holds: impl Fn(&[V]) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        let decode_view = |bytes: &&[u8]| decode(bytes).expect("a view decodes as its own type");
+        self.view_checks.push(ViewCheck {
+            name: name.to_owned(),
+            kind,
+            get_view: Arc::new(move |node| get_view(node).map(|view| encode(&view))),
+            holds: Arc::new(move |views| holds(&Vec::from_iter(views.iter().map(decode_view)))),
+        });
+        self
+    }
+}

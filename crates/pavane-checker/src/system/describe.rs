@@ -1,0 +1,218 @@
+//! The text of states, messages, actions and coverage sites.
+
+use std::collections::BTreeMap;
+
+use pavane_core::{
+    ActionKind, Arrival, Codec, Delivery, Member, Message, ProcedureInfo, Refusal, RequestInfo,
+    SiteKind, TriggerKind, decode,
+};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::SystemMachine;
+use super::encoding::{ClientRequest, Envelope};
+use super::steps::NodeAction;
+use crate::machine::{Item, Site};
+use crate::scenario::{Disk, Occurrence};
+use crate::transitions::format_location;
+
+const CRASH_POINT_BIT: u64 = 1 << 31;
+
+pub(super) fn get_site_id(procedure: &ProcedureInfo, site: u32) -> u64 {
+    let hash = xxh3_64_with_seed(
+        procedure.name.as_bytes(),
+        xxh3_64(procedure.protocol.as_bytes()),
+    );
+    hash << 32 | u64::from(site)
+}
+
+pub(super) fn get_crash_point_id(procedure: &ProcedureInfo, site: u32) -> u64 {
+    get_site_id(procedure, site) | CRASH_POINT_BIT
+}
+
+pub(super) fn locate_site(procedure: &ProcedureInfo, site: u32) -> String {
+    let line = procedure
+        .sites
+        .get(site as usize)
+        .map_or(0, |site| site.line);
+    format_location(procedure.file, line)
+}
+
+fn describe_payload(codec: Codec, payload: &[u8]) -> String {
+    (codec.describe)(payload).unwrap_or_else(|error| format!("<{error}>"))
+}
+
+impl SystemMachine {
+    fn describe_member(&self, member: Member) -> String {
+        match member.get_node_index() {
+            Some(node) => self.plan.layout.nodes[node].name.clone(),
+            None => format!("{member:?}"),
+        }
+    }
+
+    fn find_request_info(&self, request: &ClientRequest) -> RequestInfo {
+        let name = self.get_request(request).name;
+        let find_info = |part: &&pavane_core::PartInfo| match part.trigger?.kind {
+            TriggerKind::Request(info) if info.name == name => Some(info),
+            _ => None,
+        };
+        self.plan
+            .parts
+            .values()
+            .find_map(find_info)
+            .expect("the plan validated the request")
+    }
+
+    pub(super) fn describe_response(
+        &self,
+        request: &ClientRequest,
+        result: &Result<Vec<u8>, Refusal>,
+    ) -> String {
+        let info = self.find_request_info(request);
+        let result = match result {
+            Ok(payload) => describe_payload(info.response_codec, payload),
+            Err(refusal) => format!("refused as {:?}: {refusal}", refusal.kind),
+        };
+        format!(
+            "answers {} of client {}: {result}",
+            info.name, request.client_index
+        )
+    }
+
+    fn describe_message(&self, message: &Message) -> String {
+        let header = &message.header;
+        let (sender, receiver) = (
+            self.describe_member(header.sender),
+            self.describe_member(header.receiver),
+        );
+        let content = match (&header.delivery, self.find_point(message)) {
+            (Delivery::Acknowledgement(number), _) => format!("acknowledgement {}", number.index),
+            (_, None) => "surplus label".to_owned(),
+            (_, Some((part, point))) => format!(
+                "{}.{}.{} = {}",
+                part.procedure.name,
+                part.name,
+                point.name,
+                describe_payload(point.codec, &message.payload)
+            ),
+        };
+        format!("{sender} -> {receiver} {content}")
+    }
+
+    pub(super) fn describe_value(&self, item: Item<'_>) -> String {
+        match item {
+            Item::State(index, state) => self.read_node(index, state, |header, node| {
+                let mut lines = node.describe_state();
+                lines.push(("restart_count".to_owned(), header.restart_count.to_string()));
+                lines
+                    .iter()
+                    .map(|(name, value)| format!("{name}: {value}\n"))
+                    .collect()
+            }),
+            Item::Message(bytes) => match Envelope::decode_message(bytes) {
+                Envelope::Message { message, .. } => self.describe_message(&message),
+                Envelope::Request(request) => {
+                    let info = self.find_request_info(&request);
+                    let payload = describe_payload(info.request_codec, &request.payload);
+                    format!("client {} -> {} {payload}", request.client_index, info.name)
+                }
+                Envelope::Restore { node, .. } => {
+                    format!("an old disk of {}", self.describe_member(node))
+                }
+            },
+            Item::Event(bytes) => match decode(bytes).expect("the checker encoded the event") {
+                Occurrence::Event(event) => event.type_name.into_owned(),
+                Occurrence::Request { name, .. } => name,
+            },
+            Item::Observer(bytes) => {
+                let states: Vec<Vec<u8>> = decode(bytes).expect("the checker encoded the observer");
+                let monitors = self.scenario.monitors.iter().zip(states);
+                monitors
+                    .map(|(m, state)| {
+                        format!("{}: {}\n", m.name, describe_payload(m.codec, &state))
+                    })
+                    .collect()
+            }
+        }
+    }
+
+    pub(super) fn describe_node_action(action: &NodeAction) -> String {
+        let action = match action {
+            NodeAction::Core(action) => action,
+            NodeAction::Restart(Disk::Intact) => return "crashes and restarts".to_owned(),
+            NodeAction::Restart(Disk::Empty) => {
+                return "crashes and restarts with an empty disk".to_owned();
+            }
+            NodeAction::Restart(Disk::Old) => return "has its disk copied".to_owned(),
+        };
+        let verb = match action.kind {
+            ActionKind::StartOnCondition | ActionKind::StartOnTimer => "starts",
+            ActionKind::Timeout => "times out in",
+            ActionKind::Abandon => "abandons",
+            ActionKind::Sleep | ActionKind::Wake => "continues",
+            ActionKind::Receive => "takes a buffered message in",
+            ActionKind::Retransmit => "retransmits",
+        };
+        let Some(part) = action.part else {
+            return verb.to_owned();
+        };
+        let frame = action
+            .frame
+            .map(|frame| format!(".{}@{frame:?}", part.name));
+        format!(
+            "{verb} {}{}",
+            part.procedure.name,
+            frame.unwrap_or_default()
+        )
+    }
+
+    pub(super) fn collect_sites(&self) -> Vec<Site> {
+        let mut sites = BTreeMap::new();
+        for part in self.plan.parts.values() {
+            let procedure = part.procedure;
+            let mut add_site = |id, kind, index: u32| {
+                let Some(site) = procedure.sites.get(index as usize) else {
+                    return;
+                };
+                let (location, description) = (
+                    locate_site(procedure, index),
+                    format!("{}: {}", procedure.name, site.text),
+                );
+                sites.insert(
+                    (procedure.file, site.line, id),
+                    Site {
+                        id,
+                        kind,
+                        location,
+                        description,
+                    },
+                );
+            };
+            for (site, index) in procedure.sites.iter().zip(0..) {
+                let kind = if site.kind == SiteKind::Branch {
+                    "branch"
+                } else {
+                    "statement"
+                };
+                add_site(get_site_id(procedure, index), kind, index);
+                if ["wait ", "sleep ", "yield "]
+                    .iter()
+                    .any(|keyword| site.text.starts_with(keyword))
+                {
+                    add_site(get_crash_point_id(procedure, index), "crash point", index);
+                }
+            }
+            for point in part
+                .points
+                .iter()
+                .filter(|point| point.arrival != Arrival::Starts && !point.is_label)
+            {
+                add_site(
+                    get_crash_point_id(procedure, point.site),
+                    "crash point",
+                    point.site,
+                );
+            }
+        }
+        sites.into_values().collect()
+    }
+}

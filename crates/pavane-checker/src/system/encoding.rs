@@ -1,0 +1,209 @@
+//! The encodings of node states and messages, and access to a decoded node.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pavane_core::{Member, Message, Mode, Node, NodeConfig, decode, encode, rename_members};
+
+use super::SystemMachine;
+use crate::machine::Item;
+
+/// A request on its way to a node, or accepted and unanswered.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(super) struct ClientRequest {
+    pub client_index: u32,
+    pub request_index: u32,
+    pub payload: Vec<u8>,
+}
+
+impl ClientRequest {
+    pub fn get_token(&self) -> u64 {
+        u64::from(self.client_index) << 32 | u64::from(self.request_index)
+    }
+}
+
+/// What the checker keeps in front of the state of a [`Node`].
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct StateHeader {
+    /// The boot nonce is this number plus one. It is equal across nodes, which keeps them symmetric.
+    pub restart_count: u32,
+    /// Sorted.
+    pub pending_requests: Vec<ClientRequest>,
+}
+
+impl StateHeader {
+    pub fn split_state(mut state: &[u8]) -> (Self, &[u8]) {
+        (
+            Self::deserialize(&mut state).expect("a state begins with its header"),
+            state,
+        )
+    }
+
+    pub fn encode_state(&self, node: &mut Node) -> Vec<u8> {
+        let mut bytes = encode(self);
+        node.encode_state(&mut bytes);
+        bytes
+    }
+}
+
+/// A message of the simulated network.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) enum Envelope {
+    Message {
+        message: Message,
+        /// For a message that dies with its node, the restart count at which it was sent.
+        local_restart_count: Option<u32>,
+        is_retransmission: bool,
+    },
+    Request(ClientRequest),
+    Restore {
+        node: Member,
+        disk: Vec<u8>,
+    },
+}
+
+impl Envelope {
+    pub fn decode_message(bytes: &[u8]) -> Self {
+        decode(bytes).expect("the checker encoded this message")
+    }
+}
+
+/// A node, and its encoded state if that is known.
+type CachedNode = (Node, Option<Vec<u8>>);
+
+thread_local! {
+    /// The id of the last machine on this thread, and its nodes. A node cannot move between threads.
+    static NODES: RefCell<(u64, HashMap<usize, CachedNode>)> = RefCell::default();
+}
+
+impl SystemMachine {
+    /// Lends this thread's node number `index` to `visit`. A panic drops the node.
+    fn with_cached_node<R>(&self, index: usize, visit: impl FnOnce(&mut CachedNode) -> R) -> R {
+        let cached = NODES.with_borrow_mut(|(machine_id, nodes)| {
+            if std::mem::replace(machine_id, self.id) != self.id {
+                nodes.clear();
+            }
+            nodes.remove(&index)
+        });
+        let mut cached = cached.unwrap_or_else(|| (self.create_node(index), None));
+        let result = visit(&mut cached);
+        NODES.with_borrow_mut(|(_, nodes)| nodes.insert(index, cached));
+        result
+    }
+
+    fn create_node(&self, node_index: usize) -> Node {
+        let config = NodeConfig {
+            membership: self.plan.membership.clone(),
+            node_index,
+            parameters: self.parameters.clone(),
+            seed: 0,
+            mode: Mode::Checked {
+                assume_reliable_delivery: self.plan.duplicate_budgets.is_none(),
+            },
+            volatile_fields: self.volatile_fields.clone(),
+        };
+        Node::new(&self.plan.get_group(node_index).0, config)
+    }
+
+    /// Lends a node with an unspecified state to `visit`.
+    pub(super) fn with_scratch_node<R>(
+        &self,
+        index: usize,
+        visit: impl FnOnce(&mut Node) -> R,
+    ) -> R {
+        self.with_cached_node(index, |(node, loaded)| {
+            *loaded = None;
+            visit(node)
+        })
+    }
+
+    /// Lends the node in `state` to `visit`, which may change it.
+    pub(super) fn with_node<R>(
+        &self,
+        index: usize,
+        state: &[u8],
+        visit: impl FnOnce(StateHeader, &mut Node) -> R,
+    ) -> R {
+        self.with_cached_node(index, |(node, loaded)| {
+            let (header, body) = StateHeader::split_state(state);
+            if loaded.take().as_deref() != Some(body) {
+                node.decode_state(body)
+                    .expect("a node decodes its own state");
+            }
+            visit(header, node)
+        })
+    }
+
+    /// Like [`Self::with_node`] for a `visit` that changes nothing, which saves the next decoding.
+    pub(super) fn read_node<R>(
+        &self,
+        index: usize,
+        state: &[u8],
+        visit: impl FnOnce(StateHeader, &mut Node) -> R,
+    ) -> R {
+        self.with_cached_node(index, |(node, loaded)| {
+            let (header, body) = StateHeader::split_state(state);
+            if loaded.as_deref() != Some(body) {
+                node.decode_state(body)
+                    .expect("a node decodes its own state");
+                *loaded = Some(body.to_vec());
+            }
+            visit(header, node)
+        })
+    }
+
+    /// Renames the ids in the bytes, then decodes and encodes them, which sorts sets and maps.
+    pub(super) fn rename_bytes(&self, item: Item<'_>, permutation: &[usize]) -> Vec<u8> {
+        let mut bytes = item.get_bytes().to_vec();
+        rename_members(&mut bytes, |member| match member.get_node_index() {
+            Some(node) => Member::from_node(permutation[node]),
+            None => member,
+        });
+        match item {
+            Item::State(node, _) => self.with_node(permutation[node], &bytes, |header, node| {
+                header.encode_state(node)
+            }),
+            Item::Message(_) => {
+                encode(&self.canonicalize_envelope(Envelope::decode_message(&bytes)))
+            }
+            Item::Event(_) => bytes,
+            Item::Observer(_) => {
+                let states: Vec<Vec<u8>> =
+                    decode(&bytes).expect("the checker encoded the observer");
+                let states = self
+                    .scenario
+                    .monitors
+                    .iter()
+                    .zip(&states)
+                    .map(|(monitor, state)| {
+                        (monitor.codec.canonicalize)(state)
+                            .expect("a monitor decodes its own state")
+                    });
+                encode(&Vec::from_iter(states))
+            }
+        }
+    }
+
+    fn canonicalize_envelope(&self, mut envelope: Envelope) -> Envelope {
+        match &mut envelope {
+            Envelope::Message { message, .. } => {
+                if let Some((_, point)) = self.find_point(message) {
+                    let payload = (point.codec.canonicalize)(&message.payload);
+                    message.payload = payload.map_or(message.payload.clone(), Into::into);
+                }
+            }
+            Envelope::Request(_) => {}
+            Envelope::Restore { node, disk } => {
+                let index = node.get_node_index().expect("a disk belongs to a node");
+                self.with_scratch_node(index, |node| {
+                    node.decode_disk(Some(disk))
+                        .expect("a node decodes its own disk");
+                    disk.clear();
+                    node.encode_disk(disk);
+                });
+            }
+        }
+        envelope
+    }
+}

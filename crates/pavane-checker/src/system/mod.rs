@@ -1,0 +1,340 @@
+//! The [`Machine`] of a scenario: real `pavane-core` nodes with a simulated network and disks.
+
+mod describe;
+mod encoding;
+mod join_laws;
+mod plan;
+mod setup;
+mod steps;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+
+use pavane_core::{
+    Delivery, FrameId, Message, Parameters, PartInfo, PointInfo, System, decode, encode,
+    find_members,
+};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use self::encoding::Envelope;
+use self::plan::{Plan, get_procedure_key};
+use self::steps::NodeAction;
+use crate::machine::*;
+use crate::scenario::{Disk, EncodedRequest, Goal, NodeView, Observation, Scenario, SetupStep};
+use crate::violation::{Violation, ViolationKind};
+
+/// The nodes, clients and monitors of one scenario.
+pub struct SystemMachine {
+    /// Distinguishes the machines of one process in the per-thread node cache.
+    id: u64,
+    scenario: Scenario,
+    plan: Plan,
+    parameters: Arc<Parameters>,
+    volatile_fields: Vec<String>,
+    /// The requests of each client, then those of the setup.
+    clients: Vec<Vec<EncodedRequest>>,
+    initial_state: Mutex<Option<InitialState>>,
+}
+
+fn get_gather_key(frame: FrameId) -> u64 {
+    xxh3_64(&encode(&frame))
+}
+
+impl SystemMachine {
+    /// Creates the machine of a scenario with one size for each group. `volatile_fields` names
+    /// durable fields, as `Role.field`, that every restart resets.
+    ///
+    /// # Errors
+    /// A message that names what the scenario refers to and the code lacks.
+    pub fn new(
+        system: &System,
+        scenario: &Scenario,
+        volatile_fields: &[String],
+    ) -> Result<Self, String> {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(1);
+        let mut clients: Vec<_> = scenario
+            .clients
+            .iter()
+            .map(|client| client.requests.clone())
+            .collect();
+        let get_request = |step: &SetupStep| match step {
+            SetupStep::Request(request) => Some(request.clone()),
+            _ => None,
+        };
+        clients.push(scenario.setup.iter().filter_map(get_request).collect());
+        let machine = Self {
+            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
+            plan: Plan::new(system, scenario)?,
+            scenario: scenario.clone(),
+            parameters: Arc::new(scenario.parameters.clone()),
+            volatile_fields: volatile_fields.to_vec(),
+            clients,
+            initial_state: Mutex::new(None),
+        };
+        for field in volatile_fields {
+            let first_nodes = machine
+                .plan
+                .membership
+                .list_groups()
+                .iter()
+                .map(|group| group.nodes.start);
+            let fields = first_nodes
+                .flat_map(|node| machine.with_scratch_node(node, |n| n.describe_state()));
+            let names = std::collections::BTreeSet::from_iter(fields.map(|(name, _)| name));
+            if !names.contains(field) {
+                let names = Vec::from_iter(names).join(", ");
+                return Err(format!("unknown field `{field}`; expected one of: {names}"));
+            }
+        }
+        Ok(machine)
+    }
+
+    /// Hashes the program points and types of the procedures that the scenario runs.
+    pub fn compute_protocol_fingerprint(&self) -> u64 {
+        let mut hasher = Xxh3::new();
+        for part in self.plan.parts.values() {
+            hasher.update(&encode(&(part.id, part.procedure.fingerprint)));
+        }
+        hasher.digest()
+    }
+
+    /// Returns the receive that `message` is addressed to. Acknowledgements have none.
+    fn find_point(&self, message: &Message) -> Option<(&'static PartInfo, &'static PointInfo)> {
+        let header = &message.header;
+        let is_acknowledgement = matches!(header.delivery, Delivery::Acknowledgement(_));
+        let part = self
+            .plan
+            .parts
+            .get(&header.part)
+            .filter(|_| !is_acknowledgement)?;
+        Some((part, part.points.get(usize::from(header.point))?))
+    }
+
+    fn find_gather(&self, message: &Message) -> Option<u64> {
+        let is_gather =
+            self.find_point(message)?.1.is_gather && message.header.delivery == Delivery::Once;
+        is_gather.then(|| get_gather_key(message.header.frame))
+    }
+
+    fn inspect_action(&self, node: usize, action: &NodeAction) -> ActionInfo {
+        use pavane_core::ActionKind as Core;
+        let restarts = &self.plan.get_group(node).1;
+        let create = |kind, budgets| ActionInfo {
+            kind,
+            budgets,
+            gather: None,
+        };
+        let action = match action {
+            NodeAction::Restart(Disk::Old) => {
+                return create(ActionKind::Backup, restarts.backup_budgets);
+            }
+            NodeAction::Restart(_) => return create(ActionKind::Restart, restarts.budgets),
+            NodeAction::Core(action) => action,
+        };
+        let Some(part) = action.part else {
+            return create(
+                ActionKind::Timeout,
+                self.plan.duplicate_budgets.unwrap_or(0),
+            );
+        };
+        let rule = &self.plan.procedures[&get_procedure_key(part)];
+        let info = match (action.kind, rule.start_budgets) {
+            (Core::StartOnCondition | Core::StartOnTimer, Some(budgets)) => create(
+                ActionKind::Start {
+                    is_fair: rule.is_fair,
+                },
+                budgets,
+            ),
+            (Core::Timeout, _) => create(ActionKind::Timeout, rule.timeout_budgets),
+            (Core::Abandon, _) => create(ActionKind::Abandon, self.plan.abandon_budgets),
+            _ => create(ActionKind::Internal, 0),
+        };
+        ActionInfo {
+            gather: action.frame.map(get_gather_key),
+            ..info
+        }
+    }
+}
+
+impl Machine for SystemMachine {
+    fn get_layout(&self) -> &Layout {
+        &self.plan.layout
+    }
+
+    fn create_initial_state(&self) -> Result<InitialState, Violation> {
+        // The lock is not held during the setup, which may never return.
+        let lock = || {
+            self.initial_state
+                .lock()
+                .expect("no thread panics under this lock")
+        };
+        let cached = lock().clone();
+        let state = cached.map_or_else(|| setup::create_initial_state(self), Ok)?;
+        lock().get_or_insert_with(|| state.clone());
+        Ok(state)
+    }
+
+    fn inspect_state(&self, index: usize, state: &[u8]) -> StateInfo {
+        self.read_node(index, state, |header, node| {
+            let actions = self.list_actions(index, &header, node);
+            let kind_name = self.plan.get_group(index).0.name;
+            let view = NodeView::new(node, index, self.plan.layout.nodes[index].group, kind_name);
+            let scenario = &self.scenario;
+            let is_reached = |goal: &Goal| matches!(goal, Goal::Node(holds) if holds(&view));
+            let goals = scenario
+                .goals
+                .iter()
+                .enumerate()
+                .filter(|(_, goal)| is_reached(&goal.1));
+            let failed = scenario
+                .node_invariants
+                .iter()
+                .find(|invariant| !(invariant.holds)(&view));
+            let frames = node
+                .list_frames()
+                .filter(|frame| !self.plan.procedures[&get_procedure_key(frame.part)].may_wait);
+            let describe_frame = |status: pavane_core::FrameStatus<'_>| {
+                let (part, site) = (
+                    status.part,
+                    status.frame.map_or(0, |frame| frame.get_site()),
+                );
+                format!(
+                    "{}.{} at {}",
+                    part.procedure.name,
+                    part.name,
+                    describe::locate_site(part.procedure, site)
+                )
+            };
+            StateInfo {
+                actions: actions
+                    .iter()
+                    .map(|action| self.inspect_action(index, action))
+                    .collect(),
+                views: scenario
+                    .view_checks
+                    .iter()
+                    .map(|check| (check.get_view)(&view))
+                    .collect(),
+                goals: goals.fold(0, |mask, (goal, _)| mask | 1 << goal),
+                violation: failed
+                    .map(|failed| Violation::new(ViolationKind::Invariant, &failed.name)),
+                pending_request_count: header.pending_requests.len(),
+                frames: frames.map(describe_frame).collect(),
+            }
+        })
+    }
+
+    fn inspect_message(&self, bytes: &[u8]) -> MessageInfo {
+        let create = |kind, destinations| MessageInfo {
+            kind,
+            destinations,
+            ..MessageInfo::default()
+        };
+        let list_nodes = |member: pavane_core::Member| match member.get_group_index() {
+            Some(group) => self.plan.get_group_nodes(group).collect(),
+            None => Vec::from_iter(member.get_node_index()),
+        };
+        match Envelope::decode_message(bytes) {
+            Envelope::Message {
+                message,
+                is_retransmission,
+                ..
+            } => {
+                let header = &message.header;
+                let is_remote = header.sender != header.receiver;
+                let is_once = header.delivery == Delivery::Once;
+                let is_counted =
+                    is_remote && !is_retransmission && self.find_point(&message).is_some();
+                let can_be_lost = is_remote && !(is_once && header.frame.is_durable());
+                MessageInfo {
+                    kind: if is_counted {
+                        MessageKind::Network
+                    } else {
+                        MessageKind::Uncounted
+                    },
+                    destinations: list_nodes(header.receiver),
+                    gather: self.find_gather(&message),
+                    loss_budgets: self.plan.loss_budgets.filter(|_| can_be_lost),
+                    duplicate_budgets: self
+                        .plan
+                        .duplicate_budgets
+                        .filter(|_| is_remote && !is_once),
+                }
+            }
+            Envelope::Request(request) => {
+                let nodes = self
+                    .plan
+                    .list_target_nodes(&self.get_request(&request).target);
+                create(
+                    MessageKind::Request,
+                    nodes.expect("the plan validated the target"),
+                )
+            }
+            Envelope::Restore { node, .. } => create(MessageKind::Restore, list_nodes(node)),
+        }
+    }
+
+    fn classify_message(&self, node: usize, state: &[u8], message: &[u8]) -> Readiness {
+        self.classify_envelope(node, state, message)
+    }
+
+    fn run_input(&self, node: usize, state: &[u8], input: NodeInput<'_>) -> Vec<Outcome> {
+        self.run_step(node, state, input)
+    }
+
+    fn observe_event(&self, observer: &[u8], event: &[u8]) -> ObserverOutcome {
+        let mut states: Vec<Vec<u8>> = decode(observer).expect("the checker encoded the observer");
+        let occurrence = decode(event).expect("the checker encoded the event");
+        let mut violation = None;
+        for (monitor, state) in self.scenario.monitors.iter().zip(&mut states) {
+            if violation.is_none() && (monitor.is_interested)(&occurrence) {
+                match (monitor.observe)(state, &Observation(&occurrence)) {
+                    Ok(next) => *state = next,
+                    Err(cause) => {
+                        violation = Some(Violation::new(
+                            ViolationKind::Monitor,
+                            format!("{}: {cause}", monitor.name),
+                        ));
+                    }
+                }
+            }
+        }
+        ObserverOutcome {
+            observer: encode(&states),
+            violation,
+        }
+    }
+
+    fn evaluate_views(&self, property: usize, views: &[&[u8]]) -> bool {
+        (self.scenario.view_checks[property].holds)(views)
+    }
+
+    fn list_mentions(&self, item: Item<'_>) -> Vec<usize> {
+        find_members(item.get_bytes())
+            .filter_map(|(_, member)| member.get_node_index())
+            .collect()
+    }
+
+    fn rename_item(&self, item: Item<'_>, permutation: &[usize]) -> Vec<u8> {
+        self.rename_bytes(item, permutation)
+    }
+
+    fn describe_item(&self, item: Item<'_>) -> String {
+        self.describe_value(item)
+    }
+
+    fn describe_action(&self, index: usize, state: &[u8], action: usize) -> String {
+        let actions = self.read_node(index, state, |header, node| {
+            self.list_actions(index, &header, node)
+        });
+        Self::describe_node_action(&actions[action])
+    }
+
+    fn list_sites(&self) -> Vec<Site> {
+        self.collect_sites()
+    }
+
+    fn check_messages(&self, messages: &mut dyn Iterator<Item = &[u8]>) -> Result<(), Violation> {
+        join_laws::check_join_laws(self, messages)
+    }
+}

@@ -1,0 +1,424 @@
+//! Resolves the names of a scenario against the code, and numbers its nodes and budgets.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use pavane_core::{Family, Membership, NodeKind, PartId, PartInfo, System, TriggerKind};
+
+use crate::machine::{Budget, BudgetMask, COUNTED_BUDGET_LIMIT, Layout, NodeLayout, ViewProperty};
+use crate::scenario::{Disk, EncodedRequest, Scenario, SetupStep, Target};
+
+/// The protocol and the name of a procedure.
+pub(super) type ProcedureKey = (&'static str, &'static str);
+
+/// What a scenario says about one procedure.
+#[derive(Clone, Default)]
+pub(super) struct ProcedureRule {
+    /// `None` for a condition procedure without a limit, whose start is mandatory.
+    pub start_budgets: Option<BudgetMask>,
+    pub timeout_budgets: BudgetMask,
+    pub is_fair: bool,
+    pub may_wait: bool,
+}
+
+/// How the nodes of one kind restart.
+#[derive(Clone, Default)]
+pub(super) struct RestartRule {
+    pub disks: Vec<Disk>,
+    pub budgets: BudgetMask,
+    pub backup_budgets: BudgetMask,
+    pub per_node_limit: usize,
+}
+
+/// A scenario with every name resolved.
+pub(super) struct Plan {
+    pub layout: Layout,
+    pub membership: std::sync::Arc<Membership>,
+    /// The code and the restart rule of each group.
+    pub groups: Vec<(NodeKind, RestartRule)>,
+    pub parts: BTreeMap<PartId, &'static PartInfo>,
+    pub procedures: BTreeMap<ProcedureKey, ProcedureRule>,
+    pub abandon_budgets: BudgetMask,
+    pub duplicate_budgets: Option<BudgetMask>,
+    pub loss_budgets: Option<BudgetMask>,
+    pub has_old_disks: bool,
+    pub has_disk_faults: bool,
+}
+
+pub(super) fn get_procedure_key(part: &PartInfo) -> ProcedureKey {
+    (part.procedure.protocol, part.procedure.name)
+}
+
+/// Hands out budget indices: from the start for positive limits, and after those for zero.
+#[derive(Default)]
+struct BudgetTable {
+    counted: Vec<Budget>,
+    zero: Vec<Budget>,
+}
+
+impl BudgetTable {
+    fn add_budget(&mut self, name: impl Into<String>, limit: usize) -> Result<BudgetMask, String> {
+        let Some(limit) = u16::try_from(limit).ok().filter(|&limit| limit < u16::MAX) else {
+            return Ok(0);
+        };
+        let (list, range) = match limit {
+            0 => (&mut self.zero, COUNTED_BUDGET_LIMIT..64),
+            _ => (&mut self.counted, 0..COUNTED_BUDGET_LIMIT),
+        };
+        if list.len() == range.len() {
+            return Err(format!(
+                "more than {} budgets are of the same class as limit {limit}",
+                range.len()
+            ));
+        }
+        list.push(Budget {
+            name: name.into(),
+            limit,
+        });
+        Ok(1 << (range.start + list.len() - 1))
+    }
+
+    /// Returns the budgets by index. Unused indices have an empty name.
+    fn into_budgets(mut self) -> Vec<Budget> {
+        self.counted.resize(
+            COUNTED_BUDGET_LIMIT,
+            Budget {
+                name: String::new(),
+                limit: 0,
+            },
+        );
+        [self.counted, self.zero].concat()
+    }
+}
+
+impl Plan {
+    /// `scenario` has one size for each group.
+    pub fn new(system: &System, scenario: &Scenario) -> Result<Self, String> {
+        system.validate_parameters(&scenario.parameters)?;
+        if scenario.goals.len() > 64 {
+            return Err(format!(
+                "{} `sometimes` properties, expected at most 64",
+                scenario.goals.len()
+            ));
+        }
+        let declared = scenario.groups.iter();
+        let groups: Vec<_> = declared
+            .flat_map(|g| vec![(&g.kind, g.sizes[0]); g.group_count])
+            .collect();
+        if groups.is_empty() || groups.iter().any(|group| group.1 == 0) {
+            return Err("expected at least one group, and at least one node in each".to_owned());
+        }
+        let sizes: Vec<_> = groups
+            .iter()
+            .map(|(kind, size)| (kind.name, *size))
+            .collect();
+        let membership = match scenario.unreplicated_kinds.is_empty() {
+            true => Membership::new(system, &sizes)?,
+            false => Membership::without_replication(system, &sizes)?,
+        };
+        let parts = groups.iter().flat_map(|group| group.0.list_parts());
+        let mut plan = Self {
+            layout: Layout::default(),
+            membership: membership.into(),
+            parts: parts.map(|part| (part.id, part)).collect(),
+            groups: groups
+                .iter()
+                .map(|group| (group.0.clone(), RestartRule::default()))
+                .collect(),
+            procedures: BTreeMap::new(),
+            abandon_budgets: 0,
+            duplicate_budgets: None,
+            loss_budgets: None,
+            has_old_disks: false,
+            has_disk_faults: false,
+        };
+        let keys = plan.parts.values().map(|part| get_procedure_key(part));
+        plan.procedures = keys.map(|key| (key, ProcedureRule::default())).collect();
+        plan.validate_names(scenario)?;
+        let mut budgets = BudgetTable::default();
+        plan.resolve_procedures(scenario, &mut budgets)?;
+        plan.resolve_faults(scenario, &mut budgets)?;
+        let create_property = |check: &crate::scenario::ViewCheck| ViewProperty {
+            name: check.name.clone(),
+            kind: check.kind,
+        };
+        plan.layout = Layout {
+            nodes: plan.list_nodes(scenario),
+            budgets: budgets.into_budgets(),
+            goals: scenario.goals.iter().map(|goal| goal.0.clone()).collect(),
+            view_properties: scenario.view_checks.iter().map(create_property).collect(),
+            checks_quiescence: !scenario.allows_deadlock || scenario.fair_procedures.is_some(),
+            requires_progress: scenario.fair_procedures.is_some(),
+        };
+        Ok(plan)
+    }
+
+    /// Resolves `name` or `Protocol.name`.
+    pub fn find_procedure(&self, name: &str) -> Result<ProcedureKey, String> {
+        let is_named = |key: &&ProcedureKey| key.1 == name || name.split_once('.') == Some(**key);
+        let format_key = |key: &ProcedureKey| format!("{}.{}", key.0, key.1);
+        match Vec::from_iter(self.procedures.keys().filter(is_named))[..] {
+            [key] => Ok(*key),
+            ref matches => {
+                let problem = if matches.is_empty() {
+                    "unknown"
+                } else {
+                    "ambiguous"
+                };
+                let candidates = self
+                    .procedures
+                    .keys()
+                    .filter(|key| matches.is_empty() || is_named(key));
+                let names = Vec::from_iter(candidates.map(format_key)).join(", ");
+                Err(format!(
+                    "{problem} procedure `{name}`; expected one of: {names}"
+                ))
+            }
+        }
+    }
+
+    /// Lists the nodes of `target`, at least one.
+    pub fn list_target_nodes(&self, target: &Target) -> Result<Vec<usize>, String> {
+        let groups = self.membership.list_groups().iter();
+        let groups = groups
+            .filter(|group| group.kind.name == target.kind_name)
+            .enumerate();
+        let groups = groups.filter(|(index, _)| target.group.is_none_or(|group| group == *index));
+        let nodes = groups
+            .flat_map(|(_, group)| group.nodes.clone())
+            .enumerate();
+        let nodes = nodes.filter(|(index, _)| target.node.is_none_or(|node| node == *index));
+        let nodes: Vec<usize> = nodes.map(|(_, node)| node).collect();
+        if nodes.is_empty() {
+            return Err(format!("the scenario has no node for {target:?}"));
+        }
+        Ok(nodes)
+    }
+
+    pub fn get_group(&self, node: usize) -> &(NodeKind, RestartRule) {
+        &self.groups[self.layout.nodes[node].group]
+    }
+
+    pub fn get_group_nodes(&self, group: usize) -> Range<usize> {
+        self.membership.list_groups()[group].nodes.clone()
+    }
+
+    fn validate_request(&self, request: &EncodedRequest) -> Result<(), String> {
+        let node = self.list_target_nodes(&request.target)?[0];
+        let kind = &self.groups[self.membership.get_group_index(node)].0;
+        let mut triggers = kind.list_parts().filter_map(|part| part.trigger);
+        if triggers
+            .any(|t| matches!(t.kind, TriggerKind::Request(info) if info.name == request.name))
+        {
+            return Ok(());
+        }
+        Err(format!(
+            "nodes of kind `{}` do not serve the request `{}`",
+            kind.name, request.name
+        ))
+    }
+
+    fn validate_names(&self, scenario: &Scenario) -> Result<(), String> {
+        for name in &scenario.unreplicated_kinds {
+            self.list_target_nodes(&name.as_str().into())?;
+        }
+        for group in self.membership.list_groups() {
+            let is_listed = scenario
+                .unreplicated_kinds
+                .iter()
+                .any(|name| name == group.kind.name);
+            if !self.membership.is_replication_enabled() && group.kind.is_replicated() && !is_listed
+            {
+                let name = group.kind.name;
+                return Err(format!(
+                    "`run_unreplicated` must name every replicated kind, also `{name}`"
+                ));
+            }
+        }
+        for client in &scenario.clients {
+            let mut previous_name = None;
+            for request in &client.requests {
+                self.validate_request(request)?;
+                if let Some(expected) = request
+                    .previous_name
+                    .filter(|&name| Some(name) != previous_name)
+                {
+                    return Err(format!(
+                        "`send_after` expects `{expected}` as the previous request"
+                    ));
+                }
+                previous_name = Some(request.name);
+            }
+        }
+        scenario.setup.iter().try_for_each(|step| match step {
+            SetupStep::Start(name, target) => self
+                .find_procedure(name)
+                .and(self.list_target_nodes(target))
+                .map(drop),
+            SetupStep::Request(request) => self.validate_request(request),
+            SetupStep::Exclude(name) => self.find_procedure(name).map(drop),
+            SetupStep::Settle => Ok(()),
+        })
+    }
+
+    fn get_rule(&mut self, name: &str) -> Result<&mut ProcedureRule, String> {
+        let key = self.find_procedure(name)?;
+        Ok(self
+            .procedures
+            .get_mut(&key)
+            .expect("the key was just found"))
+    }
+
+    fn resolve_procedures(
+        &mut self,
+        scenario: &Scenario,
+        budgets: &mut BudgetTable,
+    ) -> Result<(), String> {
+        let limits = &scenario.limits;
+        for (name, limit) in &limits.starts {
+            let key = self.find_procedure(name)?;
+            let parts = self
+                .parts
+                .values()
+                .filter(|part| get_procedure_key(part) == key);
+            let mut kinds = parts.filter_map(|part| Some(part.trigger?.kind));
+            if kinds.all(|kind| matches!(kind, TriggerKind::Start | TriggerKind::Request(_))) {
+                return Err(format!(
+                    "`limit_starts` names `{name}`, which no timer or condition starts"
+                ));
+            }
+            let mask = budgets.add_budget(format!("starts of {name}"), *limit)?;
+            self.get_rule(name)?.start_budgets = Some(mask);
+        }
+        for part in self.parts.values() {
+            let rule = self
+                .procedures
+                .get_mut(&get_procedure_key(part))
+                .expect("a part has a rule");
+            let kind = part.trigger.map(|trigger| trigger.kind);
+            let is_timer = matches!(kind, Some(TriggerKind::Periodic(_) | TriggerKind::Timer(_)));
+            if is_timer && rule.start_budgets.is_none() {
+                let name = format!("starts of {}", part.procedure.name);
+                rule.start_budgets = Some(budgets.add_budget(name, 0)?);
+            }
+        }
+        let has_own_limits = limits.timeouts.is_none() && !limits.procedure_timeouts.is_empty();
+        let name = if has_own_limits {
+            "other timeouts"
+        } else {
+            "timeouts"
+        };
+        let total = budgets.add_budget(name, limits.timeouts.unwrap_or(0))?;
+        self.procedures
+            .values_mut()
+            .for_each(|rule| rule.timeout_budgets = total);
+        for (name, limit) in &limits.procedure_timeouts {
+            let own = budgets.add_budget(format!("timeouts in {name}"), *limit)?;
+            self.get_rule(name)?.timeout_budgets = if has_own_limits { own } else { own | total };
+        }
+        for name in scenario.fair_procedures.iter().flatten() {
+            self.get_rule(name)?.is_fair = true;
+        }
+        for name in &scenario.waiting_procedures {
+            self.get_rule(name)?.may_wait = true;
+        }
+        Ok(())
+    }
+
+    fn resolve_faults(
+        &mut self,
+        scenario: &Scenario,
+        budgets: &mut BudgetTable,
+    ) -> Result<(), String> {
+        let limits = &scenario.limits;
+        self.abandon_budgets = budgets.add_budget("abandonments", limits.abandonments)?;
+        let mut add_optional = |name, limit| {
+            (limit > 0)
+                .then(|| budgets.add_budget(name, limit))
+                .transpose()
+        };
+        self.duplicate_budgets = add_optional("duplicates", limits.duplicates)?;
+        self.loss_budgets = add_optional("losses", limits.losses)?;
+        for restarts in limits.restarts.iter().filter(|restarts| restarts.limit > 0) {
+            let (kind_name, limit, disks) = (&restarts.kind_name, restarts.limit, &restarts.disks);
+            let node_count = self.list_target_nodes(&kind_name.as_str().into())?.len();
+            if disks.is_empty() {
+                return Err(format!("the restarts of `{kind_name}` list no disk"));
+            }
+            let has_old_disk = disks.contains(&Disk::Old);
+            let mut rule = RestartRule {
+                disks: disks.clone(),
+                per_node_limit: usize::MAX,
+                ..Default::default()
+            };
+            let name = format!("restarts of {kind_name} with disks {disks:?}");
+            if restarts.is_per_node {
+                rule.per_node_limit = limit;
+                if has_old_disk {
+                    let name = format!("old disks of {kind_name}");
+                    rule.backup_budgets =
+                        budgets.add_budget(name, limit.saturating_mul(node_count))?;
+                }
+            } else {
+                rule.budgets = budgets.add_budget(name, limit)?;
+                rule.backup_budgets = rule.budgets;
+            }
+            self.has_old_disks |= has_old_disk;
+            self.has_disk_faults |= has_old_disk || disks.contains(&Disk::Empty);
+            for group in self
+                .groups
+                .iter_mut()
+                .filter(|group| group.0.name == kind_name)
+            {
+                group.1 = rule.clone();
+            }
+        }
+        Ok(())
+    }
+
+    /// Nodes are interchangeable within a group, or within a kind whose groups are single nodes
+    /// without an id of their own, unless a role is ordered or a client tells them apart.
+    fn list_nodes(&self, scenario: &Scenario) -> Vec<NodeLayout> {
+        let requests = scenario.clients.iter().flat_map(|client| &client.requests);
+        let list_nodes = |request: &EncodedRequest| self.list_target_nodes(&request.target);
+        let targets: Vec<Vec<usize>> = requests.flat_map(list_nodes).collect();
+        let payloads = scenario.clients.iter().flat_map(|client| &client.requests);
+        let payloads = payloads.filter(|request| request.previous_name.is_none());
+        let payloads: Vec<u8> = payloads
+            .filter_map(|request| (request.build)(None))
+            .flatten()
+            .collect();
+        let named: Vec<_> = pavane_core::find_members(&payloads)
+            .map(|m| m.1.get_node_index())
+            .collect();
+        let is_replication_enabled = self.membership.is_replication_enabled();
+        let mut classes = BTreeMap::new();
+        let mut nodes = Vec::new();
+        for (group_index, group) in self.membership.list_groups().iter().enumerate() {
+            let local_roles = group
+                .kind
+                .roles
+                .iter()
+                .filter(|r| !(r.is_replicated && is_replication_enabled));
+            let mut roles = local_roles.flat_map(|role| role.info.list_roles());
+            let is_ordered = roles.any(|role| role.family == Family::Ordered);
+            let has_id =
+                group.nodes.len() > 1 || group.kind.is_replicated() && is_replication_enabled;
+            for node in group.nodes.clone() {
+                let membership: Vec<bool> = targets
+                    .iter()
+                    .map(|target| target.contains(&node))
+                    .collect();
+                let key = (group.kind.name, has_id.then_some(group_index), membership);
+                let class_count = classes.len();
+                let class = *classes.entry(key).or_insert(class_count);
+                nodes.push(NodeLayout {
+                    name: format!("{}#{node}", group.kind.name),
+                    group: group_index,
+                    symmetry_class: (!is_ordered && !named.contains(&Some(node))).then_some(class),
+                });
+            }
+        }
+        nodes
+    }
+}

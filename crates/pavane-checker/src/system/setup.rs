@@ -1,0 +1,257 @@
+//! Starts the nodes and runs the deterministic prefix of a scenario.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use pavane_core::{ActionKind, encode};
+
+use super::SystemMachine;
+use super::encoding::{ClientRequest, Envelope, StateHeader};
+use super::plan::{ProcedureKey, get_procedure_key};
+use super::steps::NodeAction;
+use crate::machine::{InitialState, Machine, NodeInput, Outcome, Readiness};
+use crate::scenario::SetupStep;
+use crate::violation::{Violation, ViolationKind};
+
+/// The most steps, for each node, before the setup counts as endless.
+const STEP_LIMIT_PER_NODE: usize = 5_000;
+
+struct SetupRun<'a> {
+    machine: &'a SystemMachine,
+    state: InitialState,
+    /// The messages in flight, under their first destination.
+    inboxes: Vec<VecDeque<Vec<u8>>>,
+    /// The nodes that may have a step.
+    active_nodes: BTreeSet<usize>,
+    excluded: Vec<ProcedureKey>,
+}
+
+fn create_error(message: String) -> Violation {
+    Violation::new(ViolationKind::Setup, message)
+}
+
+pub(super) fn create_initial_state(machine: &SystemMachine) -> Result<InitialState, Violation> {
+    let (scenario, plan) = (&machine.scenario, &machine.plan);
+    let node_count = plan.layout.nodes.len();
+    let monitors = scenario
+        .monitors
+        .iter()
+        .map(|monitor| &monitor.initial_state);
+    let observer = encode(&Vec::from_iter(monitors));
+    let mut run = SetupRun {
+        machine,
+        state: InitialState {
+            nodes: vec![Vec::new(); node_count],
+            messages: Vec::new(),
+            observer,
+        },
+        inboxes: vec![VecDeque::new(); node_count],
+        active_nodes: BTreeSet::new(),
+        excluded: Vec::new(),
+    };
+    for node in 0..node_count {
+        let outcomes = machine.start_node(node);
+        if outcomes.len() > 1 {
+            let message =
+                "an `on start` procedure makes a choice in its first step; put a `yield` before it";
+            return Err(create_error(message.to_owned()));
+        }
+        run.apply_outcomes(node, outcomes)?;
+    }
+    for step in &scenario.setup {
+        if let SetupStep::Exclude(name) = step {
+            run.excluded
+                .push(plan.find_procedure(name).map_err(create_error)?);
+        }
+    }
+    let mut request_count = 0;
+    for step in &scenario.setup {
+        run.settle_nodes()?;
+        match step {
+            SetupStep::Start(name, target) => {
+                let nodes = plan.list_target_nodes(target).map_err(create_error)?;
+                run.start_procedure(name, &nodes)?;
+            }
+            SetupStep::Request(_) => {
+                run.send_request(request_count)?;
+                request_count += 1;
+            }
+            SetupStep::Settle | SetupStep::Exclude(_) => {}
+        }
+        run.settle_nodes()?;
+    }
+    let mut state = run.state;
+    state.messages.extend(run.inboxes.into_iter().flatten());
+    let clients = 0..scenario.clients.len();
+    state
+        .messages
+        .extend(clients.filter_map(|client| encode_request(machine, client, 0)));
+    Ok(state)
+}
+
+fn encode_request(
+    machine: &SystemMachine,
+    client_index: usize,
+    request_index: usize,
+) -> Option<Vec<u8>> {
+    let payload = (machine.clients[client_index].get(request_index)?.build)(None)?;
+    let (client_index, request_index) = (client_index as u32, request_index as u32);
+    Some(encode(&Envelope::Request(ClientRequest {
+        client_index,
+        request_index,
+        payload,
+    })))
+}
+
+impl SetupRun<'_> {
+    /// Takes the first outcome.
+    fn apply_outcomes(&mut self, node: usize, mut outcomes: Vec<Outcome>) -> Result<(), Violation> {
+        let in_setup = |violation: Violation| {
+            let name = &self.machine.plan.layout.nodes[node].name;
+            Violation::new(
+                violation.kind,
+                format!("{} (at {name}, before the search)", violation.message),
+            )
+        };
+        let outcome = outcomes.swap_remove(0);
+        outcome.violation.map(in_setup).map_or(Ok(()), Err)?;
+        self.state.nodes[node] = outcome.state;
+        self.active_nodes.insert(node);
+        for message in outcome.messages {
+            let destinations = self.machine.inspect_message(&message).destinations;
+            self.active_nodes.extend(&destinations);
+            self.inboxes[destinations[0]].push_back(message);
+        }
+        for event in &outcome.events {
+            let observed = self.machine.observe_event(&self.state.observer, event);
+            observed.violation.map(in_setup).map_or(Ok(()), Err)?;
+            self.state.observer = observed.observer;
+        }
+        Ok(())
+    }
+
+    fn run_input(&mut self, node: usize, input: NodeInput<'_>) -> Result<(), Violation> {
+        let outcomes = self.machine.run_step(node, &self.state.nodes[node], input);
+        self.apply_outcomes(node, outcomes)
+    }
+
+    fn find_action(
+        &self,
+        node: usize,
+        accepts: impl Fn(ActionKind, Option<ProcedureKey>) -> bool,
+    ) -> Option<usize> {
+        let list =
+            |header: StateHeader, core: &mut _| self.machine.list_actions(node, &header, core);
+        let actions = self.machine.read_node(node, &self.state.nodes[node], list);
+        actions.iter().position(|action| {
+            matches!(action, NodeAction::Core(core) if accepts(core.kind, core.part.map(get_procedure_key)))
+        })
+    }
+
+    /// Removes the oldest message that `node` can receive.
+    fn take_message(&mut self, node: usize) -> Option<Vec<u8>> {
+        let (machine, state) = (self.machine, &self.state.nodes[node]);
+        let first_of_group = machine
+            .plan
+            .get_group_nodes(machine.plan.layout.nodes[node].group)
+            .start;
+        [node, first_of_group].into_iter().find_map(|owner| {
+            let is_ready = |message: &Vec<u8>| {
+                machine
+                    .inspect_message(message)
+                    .destinations
+                    .contains(&node)
+                    && machine.classify_message(node, state, message) == Readiness::Ready
+            };
+            let inbox = &mut self.inboxes[owner];
+            inbox.retain(|message| {
+                machine.inspect_message(message).destinations != [node]
+                    || machine.classify_message(node, state, message) != Readiness::Never
+            });
+            inbox.remove(inbox.iter().position(is_ready)?)
+        })
+    }
+
+    /// Runs rounds of one step for each node. Conditions start only when nothing else is left, so
+    /// that a follower does not start to catch up on an entry that is already on its way.
+    fn settle_nodes(&mut self) -> Result<(), Violation> {
+        let mut unsettled_nodes = BTreeSet::new();
+        let mut remaining_steps = STEP_LIMIT_PER_NODE * self.inboxes.len();
+        loop {
+            let nodes = std::mem::take(&mut self.active_nodes);
+            unsettled_nodes.extend(&nodes);
+            for &node in &nodes {
+                let is_internal = |kind, _| matches!(kind, ActionKind::Wake | ActionKind::Receive);
+                if let Some(action) = self.find_action(node, is_internal) {
+                    self.run_input(node, NodeInput::Action(action))?;
+                } else if let Some(message) = self.take_message(node) {
+                    self.run_input(node, NodeInput::Message(&message))?;
+                }
+            }
+            if nodes.is_empty() {
+                let Some(node) = unsettled_nodes.pop_first() else {
+                    return Ok(());
+                };
+                let is_condition = |kind, key: Option<ProcedureKey>| {
+                    matches!(kind, ActionKind::StartOnCondition | ActionKind::Sleep)
+                        && !key.is_some_and(|key| self.excluded.contains(&key))
+                };
+                if let Some(action) = self.find_action(node, is_condition) {
+                    if remaining_steps < STEP_LIMIT_PER_NODE / 10 {
+                        let cause =
+                            self.machine
+                                .describe_action(node, &self.state.nodes[node], action);
+                        return Err(create_error(format!(
+                            "it never ends; `Setup::exclude` can prevent: {cause}"
+                        )));
+                    }
+                    self.run_input(node, NodeInput::Action(action))?;
+                }
+            }
+            let remaining = remaining_steps.checked_sub(nodes.len());
+            remaining_steps = remaining.ok_or_else(|| create_error("it never ends".to_owned()))?;
+        }
+    }
+
+    fn start_procedure(&mut self, name: &str, nodes: &[usize]) -> Result<(), Violation> {
+        let expected = self
+            .machine
+            .plan
+            .find_procedure(name)
+            .map_err(create_error)?;
+        let is_start = |kind, key| {
+            matches!(
+                kind,
+                ActionKind::StartOnTimer | ActionKind::StartOnCondition
+            ) && key == Some(expected)
+        };
+        let found = nodes
+            .iter()
+            .find_map(|&node| Some((node, self.find_action(node, is_start)?)));
+        let message = || {
+            create_error(format!(
+                "`{name}` cannot start at any of the nodes {nodes:?}"
+            ))
+        };
+        let (node, action) = found.ok_or_else(message)?;
+        self.run_input(node, NodeInput::Action(action))
+    }
+
+    fn send_request(&mut self, request_index: usize) -> Result<(), Violation> {
+        let machine = self.machine;
+        let client_index = machine.scenario.clients.len();
+        let message =
+            encode_request(machine, client_index, request_index).expect("the request is constant");
+        let is_ready = |&node: &usize| {
+            machine.classify_message(node, &self.state.nodes[node], &message) == Readiness::Ready
+        };
+        let node = machine
+            .inspect_message(&message)
+            .destinations
+            .into_iter()
+            .find(is_ready);
+        let name = machine.clients[client_index][request_index].name;
+        let node =
+            node.ok_or_else(|| create_error(format!("no node accepts the request `{name}`")))?;
+        self.run_input(node, NodeInput::Message(&message))
+    }
+}

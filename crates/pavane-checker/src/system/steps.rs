@@ -1,0 +1,374 @@
+//! Runs one step of a real node, once for each sequence of choices.
+
+use pavane_core::{
+    Action, ActionKind, Delivery, Member, Message, Node, Output, Readiness as CoreReadiness,
+    Refusal, RefusalKind, encode,
+};
+
+use super::SystemMachine;
+use super::describe::get_site_id;
+use super::encoding::{ClientRequest, Envelope, StateHeader};
+use crate::machine::{NodeInput, Outcome, Readiness};
+use crate::scenario::{Disk, EncodedRequest, Goal, Observation, Occurrence};
+use crate::transitions::catch_panic;
+
+/// A step without a message.
+pub(super) enum NodeAction {
+    Core(Action),
+    Restart(Disk),
+}
+
+/// The step that is being built.
+struct StepBuilder<'a> {
+    machine: &'a SystemMachine,
+    index: usize,
+    header: StateHeader,
+    outcome: Outcome,
+    has_output: bool,
+    is_retransmission: bool,
+}
+
+impl SystemMachine {
+    /// Lists the actions of `node`: its own, then its restarts.
+    pub(super) fn list_actions(
+        &self,
+        index: usize,
+        header: &StateHeader,
+        node: &mut Node,
+    ) -> Vec<NodeAction> {
+        let rule = &self.plan.get_group(index).1;
+        let disks = rule
+            .disks
+            .iter()
+            .filter(|_| (header.restart_count as usize) < rule.per_node_limit);
+        let restarts = disks.map(|&disk| NodeAction::Restart(disk));
+        node.list_actions()
+            .into_iter()
+            .map(NodeAction::Core)
+            .chain(restarts)
+            .collect()
+    }
+
+    pub(super) fn get_request(&self, request: &ClientRequest) -> &EncodedRequest {
+        &self.clients[request.client_index as usize][request.request_index as usize]
+    }
+
+    /// Returns the state of a node that starts with an empty disk, with the outputs of its start.
+    pub(super) fn start_node(&self, index: usize) -> Vec<Outcome> {
+        enumerate_choices(|choices| {
+            self.with_scratch_node(index, |node| {
+                node.set_choices(choices);
+                self.finish_step(index, StateHeader::default(), node, |step, node| {
+                    step.boot_node(node, None)
+                })
+            })
+        })
+    }
+
+    pub(super) fn run_step(
+        &self,
+        index: usize,
+        state: &[u8],
+        input: NodeInput<'_>,
+    ) -> Vec<Outcome> {
+        enumerate_choices(|choices| {
+            self.with_node(index, state, |header, node| {
+                node.set_choices(choices);
+                self.finish_step(index, header, node, |step, node| match input {
+                    NodeInput::Action(action) => step.run_action(node, action),
+                    NodeInput::Message(bytes) => {
+                        step.deliver_envelope(node, Envelope::decode_message(bytes))
+                    }
+                })
+            })
+        })
+    }
+
+    /// Runs `input` and collects its effects. Also returns the option counts of its choices.
+    fn finish_step(
+        &self,
+        index: usize,
+        header: StateHeader,
+        node: &mut Node,
+        input: impl FnOnce(&mut StepBuilder<'_>, &mut Node),
+    ) -> (Outcome, Vec<usize>) {
+        let outcome = Outcome::default();
+        let mut step = StepBuilder {
+            machine: self,
+            index,
+            header,
+            outcome,
+            has_output: false,
+            is_retransmission: false,
+        };
+        let result = catch_panic(|| {
+            input(&mut step, node);
+            while let Some(output) = node.poll_output() {
+                step.handle_output(output);
+            }
+            step.outcome.state = step.header.encode_state(node);
+        });
+        let (observations, mut outcome) = (node.take_observations(), step.outcome);
+        outcome.is_partial &= !step.has_output && observations.sites.is_empty();
+        outcome.sites.extend(
+            observations
+                .sites
+                .iter()
+                .map(|&(procedure, site)| get_site_id(procedure, site)),
+        );
+        outcome.notes.extend(
+            observations
+                .event_texts
+                .iter()
+                .map(|text| format!("emits {text}")),
+        );
+        outcome.violation = result.err();
+        (outcome, observations.option_counts)
+    }
+
+    pub(super) fn classify_envelope(&self, index: usize, state: &[u8], bytes: &[u8]) -> Readiness {
+        let restart_count = StateHeader::split_state(state).0.restart_count;
+        match Envelope::decode_message(bytes) {
+            Envelope::Message {
+                local_restart_count: Some(count),
+                ..
+            } if count != restart_count => Readiness::Never,
+            Envelope::Message { message, .. } => self.read_node(index, state, |_, node| {
+                self.classify_core_message(node, &message)
+            }),
+            // A client retries until a node accepts its request.
+            Envelope::Request(request) => self.with_node(index, state, |_, node| {
+                node.set_choices(&[]);
+                self.send_request(node, &request);
+                let is_refused = |output: Output| match output {
+                    Output::Response {
+                        result: Err(refusal),
+                        ..
+                    } => refusal.kind != RefusalKind::Invalid,
+                    _ => false,
+                };
+                let has_started = !node.take_observations().sites.is_empty();
+                match !has_started && node.poll_output().is_some_and(is_refused) {
+                    true => Readiness::Later,
+                    false => Readiness::Ready,
+                }
+            }),
+            Envelope::Restore { .. } => {
+                match (restart_count as usize) < self.plan.get_group(index).1.per_node_limit {
+                    true => Readiness::Ready,
+                    false => Readiness::Never,
+                }
+            }
+        }
+    }
+
+    /// Corrects the node's classification where faults or a failover make it temporary or final.
+    fn classify_core_message(&self, node: &Node, message: &Message) -> Readiness {
+        let header = &message.header;
+        let (is_durable, is_replicated) = (
+            header.frame.is_durable(),
+            header.receiver.get_group_index().is_some(),
+        );
+        let follows_start = |(_, point): (_, &pavane_core::PointInfo)| {
+            point.arrival == pavane_core::Arrival::Follows
+        };
+        match node.classify_message(message) {
+            CoreReadiness::Ready => Readiness::Ready,
+            // An old disk, or the loss of uncommitted changes, brings a durable frame back.
+            CoreReadiness::Never if is_durable && (is_replicated || self.plan.has_old_disks) => {
+                Readiness::Later
+            }
+            CoreReadiness::Never => Readiness::Never,
+            // The volatile frame has already started, and a role that does not run has no frames.
+            CoreReadiness::Later
+                if is_replicated
+                    && !is_durable
+                    && node.get_leadership().is_none()
+                    && self.find_point(message).is_some_and(follows_start) =>
+            {
+                Readiness::Never
+            }
+            CoreReadiness::Later => Readiness::Later,
+        }
+    }
+
+    fn send_request(&self, node: &mut Node, request: &ClientRequest) {
+        let name = self.get_request(request).name;
+        let index = node
+            .list_requests()
+            .iter()
+            .position(|info| info.name == name);
+        let index = index.unwrap_or_else(|| panic!("the node does not serve the request `{name}`"));
+        node.handle_request(request.get_token(), index, &request.payload);
+    }
+}
+
+/// Calls `run` with every sequence of choices. It returns the option counts that it met.
+fn enumerate_choices(mut run: impl FnMut(&[usize]) -> (Outcome, Vec<usize>)) -> Vec<Outcome> {
+    let (mut outcomes, mut choices) = (Vec::new(), Vec::new());
+    loop {
+        let (mut outcome, option_counts) = run(&choices);
+        choices.resize(option_counts.len(), 0);
+        if !choices.is_empty() {
+            outcome.notes.insert(
+                0,
+                format!("chooses {choices:?} of {option_counts:?} options"),
+            );
+        }
+        outcomes.push(outcome);
+        let Some(last) = (0..choices.len()).rfind(|&i| choices[i] + 1 < option_counts[i]) else {
+            return outcomes;
+        };
+        choices.truncate(last + 1);
+        choices[last] += 1;
+    }
+}
+
+impl StepBuilder<'_> {
+    fn run_action(&mut self, node: &mut Node, action: usize) {
+        let actions = self.machine.list_actions(self.index, &self.header, node);
+        match actions
+            .get(action)
+            .expect("the guards of a state are deterministic")
+        {
+            NodeAction::Core(action) => {
+                self.is_retransmission = action.kind == ActionKind::Retransmit;
+                node.run_action(action);
+            }
+            NodeAction::Restart(Disk::Empty) => self.restart_node(node, None),
+            NodeAction::Restart(kind) => {
+                let mut disk = Vec::new();
+                node.encode_disk(&mut disk);
+                if *kind == Disk::Intact {
+                    return self.restart_node(node, Some(&disk));
+                }
+                let node = Member::from_node(self.index);
+                self.outcome
+                    .messages
+                    .push(encode(&Envelope::Restore { node, disk }));
+            }
+        }
+    }
+
+    fn deliver_envelope(&mut self, node: &mut Node, envelope: Envelope) {
+        match envelope {
+            Envelope::Message { message, .. } => {
+                // A disk fault can undo the storing of a reply in a durable frame, but not its delay.
+                let is_exposed = message.header.frame.is_durable()
+                    && (self.machine.plan.has_disk_faults
+                        || message.header.receiver.get_group_index().is_some());
+                self.outcome.is_partial =
+                    self.machine.find_gather(&message).is_some() && !is_exposed;
+                if let Err(rejection) = node.handle_message(message) {
+                    panic!("the node rejected the message: {rejection}");
+                }
+            }
+            Envelope::Request(request) => {
+                self.observe_request(&request, None);
+                self.machine.send_request(node, &request);
+                self.header.pending_requests.push(request);
+                self.header.pending_requests.sort();
+            }
+            Envelope::Restore { disk, .. } => self.restart_node(node, Some(&disk)),
+        }
+    }
+
+    fn restart_node(&mut self, node: &mut Node, disk: Option<&[u8]>) {
+        let blocked = node
+            .list_frames()
+            .filter_map(|status| Some((status.part, status.frame?.get_site())));
+        let crash_points =
+            blocked.map(|(part, site)| super::describe::get_crash_point_id(part.procedure, site));
+        self.outcome.sites.extend(crash_points);
+        for request in std::mem::take(&mut self.header.pending_requests) {
+            self.end_request(
+                &request,
+                Err(Refusal::new(RefusalKind::Unknown, "the node crashed")),
+            );
+        }
+        self.header.restart_count += 1;
+        self.boot_node(node, disk);
+    }
+
+    fn boot_node(&mut self, node: &mut Node, disk: Option<&[u8]>) {
+        node.decode_disk(disk).expect("a node decodes its own disk");
+        if let Err(error) = node.start(u64::from(self.header.restart_count) + 1) {
+            panic!("the node cannot start: {error}");
+        }
+    }
+
+    fn handle_output(&mut self, output: Output) {
+        self.has_output = true;
+        match output {
+            Output::Message(message) => {
+                let header = &message.header;
+                let is_reliable = header.frame.is_durable() && header.delivery == Delivery::Once;
+                let is_local = header.receiver.get_node_index() == Some(self.index) && !is_reliable;
+                self.outcome.messages.push(encode(&Envelope::Message {
+                    message,
+                    local_restart_count: is_local.then_some(self.header.restart_count),
+                    is_retransmission: self.is_retransmission,
+                }));
+            }
+            Output::Response { token, result } => {
+                let pending = &mut self.header.pending_requests;
+                let index = pending
+                    .iter()
+                    .position(|request| request.get_token() == token);
+                let request = pending.remove(index.expect("a request is answered once"));
+                self.end_request(&request, result.map(Vec::from));
+            }
+            Output::Event(event) => self.observe_occurrence(&Occurrence::Event(event)),
+        }
+    }
+
+    /// Reports the end of `request` and releases the next one of its client.
+    fn end_request(&mut self, request: &ClientRequest, result: Result<Vec<u8>, Refusal>) {
+        let machine = self.machine;
+        self.outcome
+            .notes
+            .push(machine.describe_response(request, &result));
+        let (client_index, request_index) = (request.client_index, request.request_index + 1);
+        let client = machine.scenario.clients.get(client_index as usize);
+        let next = client.and_then(|client| client.requests.get(request_index as usize));
+        if let Some(payload) = next.and_then(|next| (next.build)(result.as_deref().ok())) {
+            let next = ClientRequest {
+                client_index,
+                request_index,
+                payload,
+            };
+            self.outcome.messages.push(encode(&Envelope::Request(next)));
+        }
+        self.observe_request(request, Some(result));
+    }
+
+    fn observe_request(
+        &mut self,
+        request: &ClientRequest,
+        result: Option<Result<Vec<u8>, Refusal>>,
+    ) {
+        self.observe_occurrence(&Occurrence::Request {
+            client_index: request.client_index,
+            request_index: request.request_index,
+            name: self.machine.get_request(request).name.to_owned(),
+            payload: request.payload.clone(),
+            result,
+        });
+    }
+
+    fn observe_occurrence(&mut self, occurrence: &Occurrence) {
+        let scenario = &self.machine.scenario;
+        for (index, (_, goal)) in scenario.goals.iter().enumerate() {
+            if matches!(goal, Goal::Observation(holds) if holds(&Observation(occurrence))) {
+                self.outcome.goals |= 1 << index;
+            }
+        }
+        if scenario
+            .monitors
+            .iter()
+            .any(|monitor| (monitor.is_interested)(occurrence))
+        {
+            self.outcome.events.push(encode(occurrence));
+        }
+    }
+}

@@ -185,38 +185,56 @@ impl<'a> Semantics<'a> {
         list: &mut StepList<'a>,
     ) {
         list.steps.clear();
-        list.cutoffs = 0;
-        let transitions = self.transitions;
-        let exhausted = self.get_exhausted_budgets(state);
-        let mut add = |node: usize, input: Input, budgets: BudgetMask, is_mandatory: bool| {
-            if budgets & exhausted != 0 {
-                list.cutoffs |= budgets & exhausted;
-                return;
+        list.cutoffs = self.visit_inputs(state, is_selected, |enabled| {
+            let Some(cause) = enabled.step.input.get_cause() else {
+                return list.steps.push(enabled);
+            };
+            let source = state.nodes[enabled.step.node as usize];
+            for (transition, outcome) in self
+                .transitions
+                .list_transitions(source, cause)
+                .iter()
+                .zip(0..)
+            {
+                let step = Step {
+                    outcome,
+                    ..enabled.step
+                };
+                list.steps.push(EnabledStep {
+                    step,
+                    transition: Some(transition),
+                    ..enabled
+                });
             }
-            let create = |outcome: usize, transition| {
+        });
+    }
+
+    /// Visits each enabled input of the selected nodes as a step without its transition, which
+    /// runs no step. Returns the exhausted budgets that disabled one.
+    #[inline]
+    pub fn visit_inputs(
+        &self,
+        state: &GlobalState,
+        is_selected: impl Fn(usize) -> bool,
+        mut visit: impl FnMut(EnabledStep<'a>),
+    ) -> BudgetMask {
+        let transitions = self.transitions;
+        let (exhausted, mut cutoffs) = (self.get_exhausted_budgets(state), 0);
+        let mut add = |node: usize, input: Input, budgets: BudgetMask, is_mandatory: bool| {
+            cutoffs |= budgets & exhausted;
+            if budgets & exhausted == 0 {
                 let step = Step {
                     node: node as u32,
                     input,
-                    outcome: outcome as u32,
+                    outcome: 0,
                 };
-                EnabledStep {
+                visit(EnabledStep {
                     step,
-                    transition,
+                    transition: None,
                     budgets,
                     is_mandatory,
-                }
-            };
-            let Some(cause) = input.get_cause() else {
-                return list.steps.push(create(0, None));
-            };
-            let outcomes = transitions
-                .list_transitions(state.nodes[node], cause)
-                .iter();
-            list.steps.extend(
-                outcomes
-                    .enumerate()
-                    .map(|(index, next)| create(index, Some(next))),
-            );
+                });
+            }
         };
         for (node, &id) in state
             .nodes
@@ -255,13 +273,29 @@ impl<'a> Semantics<'a> {
                 }
             }
         }
+        cutoffs
     }
 
     /// Returns `step` with its effect if `state` allows it.
     pub fn find_step(&self, state: &GlobalState, step: Step) -> Option<EnabledStep<'a>> {
-        let mut list = StepList::default();
-        self.list_steps_where(state, |node| node == step.node as usize, &mut list);
-        list.steps.into_iter().find(|enabled| enabled.step == step)
+        let (node, mut found) = (step.node as usize, None);
+        self.visit_inputs(
+            state,
+            |other| other == node,
+            |enabled| {
+                if enabled.step.input == step.input {
+                    found = Some(EnabledStep { step, ..enabled });
+                }
+            },
+        );
+        let Some(cause) = found?.step.input.get_cause() else {
+            return found;
+        };
+        let outcomes = self.transitions.list_transitions(state.nodes[node], cause);
+        Some(EnabledStep {
+            transition: Some(outcomes.get(step.outcome as usize)?),
+            ..found?
+        })
     }
 
     /// Applies `enabled` to `state` and checks the safety properties. Returns whether the step is

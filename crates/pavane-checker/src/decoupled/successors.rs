@@ -274,7 +274,6 @@ impl<'a> Engine<'a> {
                 return None;
             }
             state.center.observer = observed.observer;
-            messages.extend(&observed.messages);
         }
         iterate_bits(label.budgets).for_each(|index| state.center.spent[index] += 1);
         if let Some(message) = step.consumed {

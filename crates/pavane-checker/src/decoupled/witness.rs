@@ -183,7 +183,6 @@ impl Engine<'_> {
                 for &event in &label.events {
                     let observed = model.transitions.observe_event(observer, event);
                     observer = observed.observer;
-                    messages.extend(&observed.messages);
                 }
             }
             let needed_sessions: Vec<SessionId> = steps[epoch..]

@@ -62,6 +62,11 @@ impl Classes {
         self.bits[node]
     }
 
+    /// Returns the node whose symmetric index is `bit`.
+    pub(crate) fn get_node(&self, bit: u64) -> usize {
+        self.members[bit.trailing_zeros() as usize].0
+    }
+
     fn get_class(&self, node: usize) -> usize {
         self.members[self.bits[node].trailing_zeros() as usize].1
     }

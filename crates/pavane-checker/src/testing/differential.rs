@@ -83,6 +83,16 @@ pub fn record_behaviour(
     explore: Explore<'_>,
     options: &SearchOptions,
 ) -> Option<(Behaviour, Exploration)> {
+    record_normalized_behaviour(machine, explore, options, <[u8]>::to_vec)
+}
+
+/// Like [`record_behaviour`], and passes each node state through `normalize_state`.
+pub fn record_normalized_behaviour(
+    machine: Arc<dyn Machine>,
+    explore: Explore<'_>,
+    options: &SearchOptions,
+    normalize_state: fn(&[u8]) -> Vec<u8>,
+) -> Option<(Behaviour, Exploration)> {
     let transitions = Transitions::with_watchdog(machine, Arc::default(), 0);
     let options = SearchOptions {
         collects_outcomes: true,
@@ -100,7 +110,8 @@ pub fn record_behaviour(
     let produced: BTreeSet<_> = produced.map(|transition| transition.state).collect();
     let rename_smallest = |id| {
         let record = transitions.get_state(id);
-        let item = Item::State(record.node, &record.bytes);
+        let bytes = normalize_state(&record.bytes);
+        let item = Item::State(record.node, &bytes);
         let rename = |p: &Vec<usize>| {
             (
                 p[record.node],

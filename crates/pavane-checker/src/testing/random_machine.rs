@@ -132,6 +132,13 @@ pub fn create_random_machine(seed: u64) -> Encoded<RandomProtocol> {
     Encoded(protocol)
 }
 
+/// Empties the open gathers of a state. A reduction may deliver their replies later.
+pub fn remove_stored_replies(state: &[u8]) -> Vec<u8> {
+    let mut state: RandomState = borsh::from_slice(state).expect("the machine encoded the state");
+    state.gathers.values_mut().for_each(BTreeMap::clear);
+    borsh::to_vec(&state).expect("writing to a vector succeeds")
+}
+
 impl RandomProtocol {
     fn draw_number(&self, name: &str, key: &[u8], bound: u8) -> u8 {
         (xxh3_64_with_seed(&[name.as_bytes(), key].concat(), self.seed) % u64::from(bound)) as u8

@@ -7,8 +7,9 @@ mod guard;
 mod memo;
 mod records;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::collections::HashSet;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -42,6 +43,9 @@ pub struct Transitions {
     observations: Memo<(ObserverId, EventId), ObserverTransition>,
     view_results: Memo<ViewKey, Result<bool, Violation>>,
     reached_goals: AtomicU64,
+    /// The sites that other layers over the same machine reached.
+    imported_sites: Mutex<HashSet<u64>>,
+    state_bytes: AtomicUsize,
 }
 
 impl Transitions {
@@ -68,6 +72,8 @@ impl Transitions {
             observations: Memo::new(12),
             view_results: Memo::new(14),
             reached_goals: AtomicU64::new(0),
+            imported_sites: Mutex::default(),
+            state_bytes: AtomicUsize::new(0),
         }
     }
 
@@ -103,12 +109,15 @@ impl Transitions {
     /// Interns a state of `node`.
     pub fn intern_state(&self, node: usize, bytes: &[u8]) -> StateId {
         let fingerprint = xxh3_128_with_seed(bytes, node as u64);
-        let create_record = || StateRecord {
-            node,
-            fingerprint,
-            bytes: bytes.into(),
-            details: OnceLock::new(),
-            shape: OnceLock::new(),
+        let create_record = || {
+            self.state_bytes.fetch_add(bytes.len(), Ordering::Relaxed);
+            StateRecord {
+                node,
+                fingerprint,
+                bytes: bytes.into(),
+                details: OnceLock::new(),
+                shape: OnceLock::new(),
+            }
         };
         StateId(self.states.get_or_insert(&fingerprint, create_record).0)
     }
@@ -379,6 +388,35 @@ impl Transitions {
                 .filter(|next| next.is_taken());
             taken.map(move |transition| (state, cause, transition))
         })
+    }
+
+    /// Returns the coverage sites of the recorded transitions.
+    pub fn list_reached_sites(&self) -> HashSet<u64> {
+        let mut sites = self
+            .imported_sites
+            .lock()
+            .expect("no thread panics under this lock")
+            .clone();
+        sites.extend(
+            self.iterate_taken()
+                .flat_map(|(_, _, transition)| &transition.sites),
+        );
+        sites
+    }
+
+    /// Adds the reached sites and `sometimes` properties of another layer over the same machine.
+    pub fn import_coverage(&self, other: &Self) {
+        self.record_goals(other.get_reached_goals());
+        let sites = other.list_reached_sites();
+        self.imported_sites
+            .lock()
+            .expect("no thread panics under this lock")
+            .extend(sites);
+    }
+
+    /// Returns the total length of the interned states.
+    pub fn count_state_bytes(&self) -> usize {
+        self.state_bytes.load(Ordering::Relaxed)
     }
 
     /// Returns the numbers of interned states, messages and values. Ids are dense from zero.

@@ -1,0 +1,162 @@
+//! The flags of `pavane check` and `pavane replay`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::scenario::Suite;
+use crate::search::{Engine, Reductions};
+
+/// A reduction that `--disable` turns off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Reduction {
+    /// The cache of visited states (DPOR engine only).
+    Hashing,
+    /// Permutations of interchangeable nodes.
+    Symmetry,
+    /// The removal of messages that can never be received.
+    DeadMessages,
+    /// The deferral of silent steps, and gathers as one step.
+    Deferral,
+    /// Sleep sets.
+    SleepSets,
+    /// Source sets.
+    SourceSets,
+    /// The inclusion test between decoupled states.
+    Subsumption,
+    /// Replies that stay with their sender until the gather ends.
+    HeldReplies,
+    /// Quorums as constraints instead of subsets.
+    CountedQuorums,
+    /// Groups of replicas as one member.
+    MergedGroups,
+}
+
+/// The flags of `pavane check`.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct CheckArguments {
+    /// Runs this scenario, at every size unless the name ends in one. Repeatable
+    #[arg(long, value_name = "NAME", conflicts_with = "suite")]
+    pub scenario: Vec<String>,
+    /// Runs this suite and those before it [default: quick]
+    #[arg(long, value_enum)]
+    pub suite: Option<Suite>,
+    /// Prints the report as JSON
+    #[arg(long)]
+    pub json: bool,
+    /// Lists the selected scenarios without running them
+    #[arg(long)]
+    pub list: bool,
+    /// Lists the statements, branches and crash points that were not reached
+    #[arg(long)]
+    pub coverage: bool,
+    /// Shows no progress
+    #[arg(long)]
+    pub quiet: bool,
+    /// Overrides the engine of each scenario
+    #[arg(long, value_enum)]
+    pub engine: Option<Engine>,
+    /// Turns reductions off
+    #[arg(long, value_enum, value_delimiter = ',', value_name = "REDUCTION")]
+    pub disable: Vec<Reduction>,
+    /// The number of threads [default: all cores]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub threads: Option<u16>,
+    /// The memory limit, such as 512M or 96G [default: three quarters of what is available]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub memory: Option<usize>,
+    /// The largest size of the state cache [default: half the memory limit]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub cache: Option<usize>,
+    /// Ends each scenario as incomplete after this time
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    pub time_limit: Option<Duration>,
+    /// Reports a step that runs longer than this as non-termination [default: 30]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    pub step_timeout: Option<Duration>,
+    /// The length of the longest execution [default: 10000; 2000 for random schedules]
+    #[arg(long, value_name = "STEPS")]
+    pub depth_limit: Option<usize>,
+    /// The seed of random schedules
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// The number of random schedules [default: 1000]
+    #[arg(long, value_name = "N")]
+    pub schedules: Option<u64>,
+    /// Runs only every N-th of the selected scenarios, beginning with number I, from 1
+    #[arg(long, value_name = "I/N", value_parser = parse_partition)]
+    pub partition: Option<(usize, usize)>,
+    /// Saves unfinished searches in this directory, and resumes them from it
+    #[arg(long, value_name = "DIRECTORY")]
+    pub checkpoint: Option<PathBuf>,
+    /// The time between two checkpoints [default: 600]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, requires = "checkpoint")]
+    pub checkpoint_interval: Option<Duration>,
+    /// Writes traces to this directory [default: $PAVANE_TRACE_DIRECTORY, or target/pavane/traces]
+    #[arg(long, value_name = "DIRECTORY")]
+    pub trace_directory: Option<PathBuf>,
+    /// Names a mutation of the protocol, which the scenario is expected to catch
+    #[arg(long, value_name = "NAME")]
+    pub mutation: Option<String>,
+    /// Resets this durable field at every restart. Repeatable
+    #[arg(long, value_name = "ROLE.FIELD")]
+    pub volatile_field: Vec<String>,
+}
+
+/// The flags of `pavane replay`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ReplayArguments {
+    /// The trace file
+    pub trace: PathBuf,
+    /// Reports a step that runs longer than this as non-termination [default: 30]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    pub step_timeout: Option<Duration>,
+}
+
+impl CheckArguments {
+    pub(super) fn get_reductions(&self) -> Reductions {
+        let is_on = |reduction| !self.disable.contains(&reduction);
+        Reductions {
+            hashing: is_on(Reduction::Hashing),
+            symmetry: is_on(Reduction::Symmetry),
+            dead_messages: is_on(Reduction::DeadMessages),
+            deferral: is_on(Reduction::Deferral),
+            sleep_sets: is_on(Reduction::SleepSets),
+            source_sets: is_on(Reduction::SourceSets),
+            subsumption: is_on(Reduction::Subsumption),
+            held_replies: is_on(Reduction::HeldReplies),
+            counted_quorums: is_on(Reduction::CountedQuorums),
+            merged_groups: is_on(Reduction::MergedGroups),
+        }
+    }
+}
+
+fn parse_size(text: &str) -> Result<usize, String> {
+    let digit_count = text.bytes().take_while(u8::is_ascii_digit).count();
+    let (digits, unit) = text.split_at(digit_count);
+    let unit = unit.trim().to_ascii_uppercase();
+    let prefix = unit.trim_end_matches('B').trim_end_matches('I');
+    let exponent = ["", "K", "M", "G", "T"]
+        .iter()
+        .position(|known| *known == prefix);
+    let size = digits.parse::<usize>().ok().zip(exponent);
+    let size = size.and_then(|(number, exponent)| number.checked_mul(1 << (10 * exponent)));
+    size.filter(|&size| size > 0)
+        .ok_or_else(|| "expected a positive size such as 512M or 96G".to_owned())
+}
+
+fn parse_seconds(text: &str) -> Result<Duration, String> {
+    let duration = text
+        .parse()
+        .ok()
+        .and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    let duration = duration.filter(|duration| duration.as_secs() < u64::from(u32::MAX));
+    duration.ok_or_else(|| "expected a number of seconds, such as 30 or 0.5".to_owned())
+}
+
+fn parse_partition(text: &str) -> Result<(usize, usize), String> {
+    let parts = text
+        .split_once('/')
+        .and_then(|(i, n)| Some((i.parse().ok()?, n.parse().ok()?)));
+    let parts = parts.filter(|&(index, count)| (1..=count).contains(&index));
+    parts.ok_or_else(|| "expected I/N with I from 1 to N, such as 2/8".to_owned())
+}

@@ -1,0 +1,109 @@
+//! The executable that `pavane check` and `pavane replay` build around a protocol crate.
+
+use std::io::Write;
+use std::process::ExitCode;
+
+use clap::Parser;
+use pavane_core::{NodeKind, System};
+use serde_json::json;
+
+use super::{CheckArguments, Checker, ReplayArguments, Verdict};
+use crate::scenario::Scenario;
+use crate::trace::ReplayEnd;
+
+const EXIT_VIOLATION: u8 = 1;
+const EXIT_USAGE: u8 = 2;
+const EXIT_INCOMPLETE: u8 = 3;
+
+#[derive(Parser)]
+#[command(name = "pavane")]
+enum Command {
+    /// Explores scenarios
+    Check(Box<CheckArguments>),
+    /// Replays a trace
+    Replay(ReplayArguments),
+}
+
+/// Runs the subcommand `check` or `replay` of the process's arguments.
+///
+/// The exit code is 0 if all passed, 1 after a violation, 2 after a usage error or a diverged
+/// replay, and 3 if a search is incomplete.
+pub fn run_main(
+    package: &str,
+    system: System,
+    _kinds: Vec<NodeKind>,
+    scenarios: Vec<Scenario>,
+) -> ExitCode {
+    let checker = Checker::new(package, system, &scenarios);
+    let result = match Command::parse() {
+        Command::Check(arguments) if arguments.list => list_scenarios(&checker, &arguments),
+        Command::Check(arguments) => run_check(&checker, &arguments),
+        Command::Replay(arguments) => run_replay(&checker, &arguments),
+    };
+    ExitCode::from(result.unwrap_or_else(|message| {
+        eprintln!("error: {message}");
+        EXIT_USAGE
+    }))
+}
+
+/// A reader that closes the pipe must not change the exit code.
+fn print_text(text: &str) {
+    let _ = std::io::stdout().write_all(text.as_bytes());
+}
+
+fn list_scenarios(checker: &Checker, arguments: &CheckArguments) -> Result<u8, String> {
+    let scenarios = checker.select_scenarios(arguments)?;
+    if arguments.json {
+        let entries = scenarios
+            .iter()
+            .map(|scenario| json!({"name": scenario.name, "suite": scenario.suite}));
+        print_text(&format!(
+            "{:#}\n",
+            json!({"scenarios": Vec::from_iter(entries)})
+        ));
+    } else {
+        print_text(&String::from_iter(
+            scenarios
+                .iter()
+                .map(|scenario| format!("{}\n", scenario.name)),
+        ));
+    }
+    Ok(0)
+}
+
+fn run_check(checker: &Checker, arguments: &CheckArguments) -> Result<u8, String> {
+    let reports = checker.check_scenarios(arguments, |report| {
+        match (arguments.json, arguments.coverage) {
+            (true, _) => {}
+            (false, true) => print_text(&format!("{report:#}")),
+            (false, false) => print_text(&format!("{report}")),
+        }
+    })?;
+    let count = |verdict| {
+        reports
+            .iter()
+            .filter(|report| report.result == verdict)
+            .count()
+    };
+    let [passed, violated, incomplete] =
+        [Verdict::Passed, Verdict::Violation, Verdict::Incomplete].map(count);
+    print_text(&match arguments.json {
+        true => format!("{:#}\n", json!({"scenarios": reports})),
+        false => format!("{passed} passed, {violated} with a violation, {incomplete} incomplete\n"),
+    });
+    Ok(match (violated, incomplete) {
+        (0, 0) => 0,
+        (0, _) => EXIT_INCOMPLETE,
+        _ => EXIT_VIOLATION,
+    })
+}
+
+fn run_replay(checker: &Checker, arguments: &ReplayArguments) -> Result<u8, String> {
+    let replay = checker.replay_trace(arguments)?;
+    print_text(&replay.text);
+    Ok(match replay.end {
+        ReplayEnd::Passed => 0,
+        ReplayEnd::Violation(_) => EXIT_VIOLATION,
+        ReplayEnd::Diverged(_) => EXIT_USAGE,
+    })
+}

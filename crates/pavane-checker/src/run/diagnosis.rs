@@ -1,0 +1,74 @@
+//! Names the fields and source lines that make a state space large.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::machine::Item;
+use crate::transitions::{StateId, Transitions};
+
+const SAMPLE_LIMIT: usize = 20_000;
+const LINE_LIMIT: usize = 6;
+
+/// The largest contributions to a search that did not finish.
+#[derive(Clone, Debug, Serialize)]
+pub struct Diagnosis {
+    /// The number of distinct states of single nodes.
+    pub node_state_count: usize,
+    /// The number of distinct messages.
+    pub message_count: usize,
+    /// Fields and frames, with the number of their distinct values in a sample of the node states.
+    pub fields: Vec<(String, usize)>,
+    /// Source lines, with the number of distinct transitions that begin there.
+    pub lines: Vec<(String, usize)>,
+}
+
+fn list_largest(counts: impl Iterator<Item = (String, usize)>) -> Vec<(String, usize)> {
+    let mut counts: Vec<_> = counts.filter(|entry| entry.1 > 1).collect();
+    counts.sort_by(|left, right| right.1.cmp(&left.1).then_with(|| left.0.cmp(&right.0)));
+    counts.truncate(LINE_LIMIT);
+    counts
+}
+
+pub(super) fn diagnose_explosion(transitions: &Transitions) -> Diagnosis {
+    let machine = transitions.get_machine();
+    let [node_state_count, message_count, _] = transitions.count_interned();
+    let mut values = BTreeMap::<String, HashSet<u64>>::new();
+    for id in (0..node_state_count as u32).step_by(node_state_count / SAMPLE_LIMIT + 1) {
+        let record = transitions.get_state(StateId(id));
+        for line in machine
+            .describe_item(Item::State(record.node, &record.bytes))
+            .lines()
+        {
+            let name = line.split([':', '@']).next().unwrap_or_default();
+            values
+                .entry(name.to_owned())
+                .or_default()
+                .insert(xxh3_64(line.as_bytes()));
+        }
+    }
+    let mut transition_counts = HashMap::<u64, usize>::new();
+    for site in transitions
+        .iterate_taken()
+        .filter_map(|(_, _, transition)| transition.sites.first())
+    {
+        *transition_counts.entry(*site).or_default() += 1;
+    }
+    let lines = machine.list_sites().into_iter().filter_map(|site| {
+        Some((
+            format!("{} ({}) {}", site.location, site.kind, site.description),
+            *transition_counts.get(&site.id)?,
+        ))
+    });
+    Diagnosis {
+        node_state_count,
+        message_count,
+        fields: list_largest(
+            values
+                .into_iter()
+                .map(|(name, values)| (name, values.len())),
+        ),
+        lines: list_largest(lines),
+    }
+}

@@ -1,0 +1,60 @@
+//! Runs an engine and the checks that need a whole search.
+
+use crate::search::{Engine, Exploration, SearchOptions};
+use crate::transitions::{MessageId, Transitions};
+use crate::violation::{Violation, ViolationKind};
+
+fn run_engine(transitions: &Transitions, engine: Engine, options: &SearchOptions) -> Exploration {
+    match engine {
+        Engine::Stateful => crate::stateful::explore(transitions, options),
+        Engine::Dpor => crate::stateful::explore(transitions, options),
+        Engine::Decoupled => crate::decoupled::explore(transitions, options),
+        Engine::Oracle => crate::oracle::explore(transitions, options),
+        Engine::Random => crate::random::explore(transitions, options),
+    }
+}
+
+/// Decides every property of the machine with `engine`.
+pub fn check_machine(
+    transitions: &Transitions,
+    engine: Engine,
+    options: &SearchOptions,
+) -> Exploration {
+    let layout = transitions.get_layout();
+    let is_passing = |result: &Exploration| {
+        result.counterexample.is_none() && result.incomplete_reason.is_none()
+    };
+    let mut result = run_engine(transitions, engine, options);
+    if is_passing(&result)
+        && layout.checks_quiescence
+        && result.has_checked_quiescence
+        && crate::cycles::may_contain_cycle(transitions)
+    {
+        let options = SearchOptions {
+            checks_livelock: true,
+            checkpoint: None,
+            ..options.clone()
+        };
+        result = run_engine(transitions, engine, &options);
+        result.notes.push(
+            "the steps may form a cycle, so every state was checked for a livelock".to_owned(),
+        );
+    }
+    if result.counterexample.is_none() {
+        let ids = (0..transitions.count_interned()[1] as u32).map(MessageId);
+        let mut messages = ids.map(|id| &*transitions.get_message(id).bytes);
+        if let Err(violation) = transitions.get_machine().check_messages(&mut messages) {
+            result.record_violation(violation, Vec::new);
+        }
+    }
+    let goals = layout.goals.iter().enumerate();
+    let missing = goals.filter(|(index, _)| transitions.get_reached_goals() >> index & 1 == 0);
+    let missing: Vec<&str> = missing.map(|(_, name)| name.as_str()).collect();
+    if is_passing(&result) && !missing.is_empty() {
+        result.record_violation(
+            Violation::new(ViolationKind::Vacuous, missing.join("; ")),
+            Vec::new,
+        );
+    }
+    result
+}

@@ -1,0 +1,424 @@
+//! Checks the scenarios of a protocol crate and replays their traces.
+
+mod arguments;
+mod command;
+mod diagnosis;
+mod engines;
+mod report;
+mod supervisor;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pavane_core::System;
+
+pub use self::arguments::{CheckArguments, Reduction, ReplayArguments};
+pub use self::command::run_main;
+pub use self::diagnosis::Diagnosis;
+pub use self::engines::check_machine;
+pub use self::report::{BoundReport, CoverageReport, ScenarioReport, Verdict};
+use self::supervisor::Supervision;
+use crate::machine::Machine;
+use crate::scenario::Scenario;
+use crate::search::{CheckpointOptions, Engine, SearchOptions};
+use crate::system::SystemMachine;
+use crate::trace::{self, Replay, Trace, TraceStep};
+use crate::transitions::Transitions;
+use crate::violation::ViolationKind;
+
+const DEFAULT_STEP_TIMEOUT: Duration = Duration::from_secs(30);
+/// A replay repeats each step this often, so that a nondeterministic one almost surely differs.
+const REPLAY_REPEAT_COUNT: usize = 24;
+
+/// The scenarios of one protocol crate.
+pub struct Checker {
+    package: String,
+    system: System,
+    scenarios: Vec<Scenario>,
+}
+
+/// What a search leaves, without interned ids.
+struct Finding {
+    report: ScenarioReport,
+    violation_steps: Option<Vec<TraceStep>>,
+    peak_steps: Vec<TraceStep>,
+}
+
+impl Checker {
+    /// Creates a checker, with one scenario for each size of each of `scenarios`.
+    pub fn new(package: &str, system: System, scenarios: &[Scenario]) -> Self {
+        let scenarios = scenarios.iter().flat_map(Scenario::expand_sizes).collect();
+        Self {
+            package: package.to_owned(),
+            system,
+            scenarios,
+        }
+    }
+
+    /// Lists the scenarios that `arguments` selects, at least one unless a partition is empty.
+    pub fn select_scenarios(&self, arguments: &CheckArguments) -> Result<Vec<&Scenario>, String> {
+        let is_named = |scenario: &Scenario, name: &String| {
+            *name == scenario.name || *name == scenario.base_name
+        };
+        for (index, scenario) in self.scenarios.iter().enumerate() {
+            if self.scenarios[..index]
+                .iter()
+                .any(|earlier| earlier.name == scenario.name)
+            {
+                return Err(format!("two scenarios are named `{}`", scenario.name));
+            }
+        }
+        for name in &arguments.scenario {
+            if !self
+                .scenarios
+                .iter()
+                .any(|scenario| is_named(scenario, name))
+            {
+                let names =
+                    Vec::from_iter(self.scenarios.iter().map(Scenario::get_name)).join(", ");
+                return Err(format!(
+                    "unknown scenario `{name}`; expected one of: {names}"
+                ));
+            }
+        }
+        let suite = arguments.suite.unwrap_or_default();
+        let is_selected = |scenario: &&Scenario| match arguments.scenario.is_empty() {
+            true => scenario.suite <= suite,
+            false => arguments
+                .scenario
+                .iter()
+                .any(|name| is_named(scenario, name)),
+        };
+        if !self.scenarios.iter().any(|scenario| is_selected(&scenario)) {
+            return Err(format!(
+                "package `{}` has no scenario in the suite {suite:?}",
+                self.package
+            ));
+        }
+        let (index, count) = arguments.partition.unwrap_or((1, 1));
+        Ok(self
+            .scenarios
+            .iter()
+            .filter(is_selected)
+            .skip(index - 1)
+            .step_by(count)
+            .collect())
+    }
+
+    fn create_machine(
+        &self,
+        scenario: &Scenario,
+        volatile_fields: &[String],
+    ) -> Result<Arc<SystemMachine>, String> {
+        let machine = SystemMachine::new(&self.system, scenario, volatile_fields);
+        machine
+            .map(Arc::new)
+            .map_err(|cause| format!("scenario `{}`: {cause}", scenario.name))
+    }
+
+    /// Checks the selected scenarios in turn, and passes each report to `on_report`.
+    ///
+    /// # Errors
+    /// If a scenario is invalid, before any of them runs.
+    pub fn check_scenarios(
+        &self,
+        arguments: &CheckArguments,
+        mut on_report: impl FnMut(&ScenarioReport),
+    ) -> Result<Vec<ScenarioReport>, String> {
+        let scenarios = self.select_scenarios(arguments)?;
+        let create =
+            |scenario: &&Scenario| self.create_machine(scenario, &arguments.volatile_field);
+        let machines = scenarios
+            .iter()
+            .map(create)
+            .collect::<Result<Vec<_>, _>>()?;
+        let reports = scenarios
+            .into_iter()
+            .zip(machines)
+            .map(|(s, m)| self.check_scenario(s, m, arguments));
+        Ok(reports.inspect(|report| on_report(report)).collect())
+    }
+
+    fn check_scenario(
+        &self,
+        scenario: &Scenario,
+        machine: Arc<SystemMachine>,
+        arguments: &CheckArguments,
+    ) -> ScenarioReport {
+        let start = Instant::now();
+        let engine = arguments
+            .engine
+            .or(scenario.engine)
+            .unwrap_or(Engine::Stateful);
+        let supervision = Supervision {
+            progress_label: (!arguments.quiet).then(|| scenario.name.clone()),
+            time_limit: arguments.time_limit,
+            memory_bytes: arguments
+                .memory
+                .unwrap_or_else(supervisor::get_default_memory_bytes),
+            step_timeout: arguments.step_timeout.unwrap_or(DEFAULT_STEP_TIMEOUT),
+            repeat_count: 1,
+        };
+        let options = self.create_options(scenario, engine, arguments, supervision.memory_bytes);
+        let protocol_fingerprint = format!("{:016x}", machine.compute_protocol_fingerprint());
+        let finding = supervision.run_job(
+            &(machine as Arc<dyn Machine>),
+            move |transitions, progress| {
+                run_search(
+                    transitions,
+                    engine,
+                    &SearchOptions {
+                        progress,
+                        ..options.clone()
+                    },
+                )
+            },
+        );
+        let mut report = finding.report;
+        report.name.clone_from(&scenario.name);
+        report.contracts.clone_from(&scenario.contracts);
+        report.client_count = scenario.clients.len();
+        report.node_count += report.client_count;
+        let save_trace = |suffix: &str, violation, steps, notes: &mut Vec<String>| {
+            let trace = Trace {
+                version: trace::FORMAT_VERSION,
+                package: self.package.clone(),
+                scenario: scenario.name.clone(),
+                mutation: arguments.mutation.clone(),
+                volatile_fields: arguments.volatile_field.clone(),
+                protocol_fingerprint: protocol_fingerprint.clone(),
+                seed: arguments.seed,
+                violation,
+                steps,
+            };
+            let path = get_trace_directory(arguments).join(format!(
+                "{}{suffix}.json",
+                get_file_stem(scenario, arguments)
+            ));
+            trace
+                .save(&path)
+                .map_err(|error| notes.push(format!("cannot write {error}")))
+                .ok()
+                .map(|()| path)
+        };
+        if let Some(steps) = finding.violation_steps {
+            report.trace_path = save_trace("", report.violation.clone(), steps, &mut report.notes);
+        } else if report.peak_in_flight > 0 && !finding.peak_steps.is_empty() {
+            report.peak_trace_path =
+                save_trace(".peak", None, finding.peak_steps, &mut report.notes);
+        }
+        report.elapsed_seconds = start.elapsed().as_secs_f64();
+        report
+    }
+
+    fn create_options(
+        &self,
+        scenario: &Scenario,
+        engine: Engine,
+        arguments: &CheckArguments,
+        memory_bytes: usize,
+    ) -> SearchOptions {
+        let defaults = SearchOptions::default();
+        let (schedule_count, step_limit) = scenario.random_schedules.unwrap_or((1_000, 2_000));
+        let reductions = arguments.get_reductions();
+        let create_checkpoint = |directory: &PathBuf| {
+            // Any change of the code or of the scenario changes the executable.
+            let executable = std::env::current_exe().and_then(std::fs::read).ok()?;
+            let settings = format!(
+                "{} {reductions:?} {:?}",
+                scenario.name, arguments.volatile_field
+            );
+            Some(CheckpointOptions {
+                path: directory.join(format!(
+                    "{}.{}.checkpoint",
+                    self.package,
+                    get_file_stem(scenario, arguments)
+                )),
+                interval: arguments
+                    .checkpoint_interval
+                    .unwrap_or(Duration::from_secs(600)),
+                key: xxhash_rust::xxh3::xxh3_128(&[&executable, settings.as_bytes()].concat()),
+            })
+        };
+        SearchOptions {
+            thread_count: arguments.threads.map_or_else(
+                || std::thread::available_parallelism().map_or(1, usize::from),
+                usize::from,
+            ),
+            reductions,
+            cache_bytes: arguments.cache.unwrap_or(memory_bytes / 2),
+            depth_limit: arguments
+                .depth_limit
+                .unwrap_or(if engine == Engine::Random {
+                    step_limit
+                } else {
+                    defaults.depth_limit
+                }),
+            seed: arguments.seed,
+            schedule_count: arguments.schedules.unwrap_or(schedule_count as u64),
+            checkpoint: arguments.checkpoint.as_ref().and_then(create_checkpoint),
+            ..defaults
+        }
+    }
+
+    fn run_trace<R: Send + 'static>(
+        &self,
+        trace: &Trace,
+        volatile_fields: &[String],
+        step_timeout: Option<Duration>,
+        run: fn(&Transitions, &[TraceStep]) -> R,
+    ) -> Result<(R, u64), String> {
+        let scenario = self
+            .scenarios
+            .iter()
+            .find(|scenario| scenario.name == trace.scenario);
+        let scenario = scenario.ok_or_else(|| {
+            format!(
+                "package `{}` has no scenario `{}`",
+                self.package, trace.scenario
+            )
+        })?;
+        let machine = self.create_machine(scenario, volatile_fields)?;
+        let is_nondeterministic = trace
+            .violation
+            .as_ref()
+            .is_some_and(|v| v.kind == ViolationKind::Nondeterminism);
+        let supervision = Supervision {
+            progress_label: None,
+            time_limit: None,
+            memory_bytes: usize::MAX,
+            step_timeout: step_timeout.unwrap_or(DEFAULT_STEP_TIMEOUT),
+            repeat_count: if is_nondeterministic {
+                REPLAY_REPEAT_COUNT
+            } else {
+                0
+            },
+        };
+        let (fingerprint, steps) = (machine.compute_protocol_fingerprint(), trace.steps.clone());
+        Ok((
+            supervision.run_job(&(machine as Arc<dyn Machine>), move |transitions, _| {
+                run(transitions, &steps)
+            }),
+            fingerprint,
+        ))
+    }
+
+    /// Replays a trace file exactly.
+    pub fn replay_trace(&self, arguments: &ReplayArguments) -> Result<Replay, String> {
+        let trace = Trace::load(&arguments.trace).map_err(|error| error.to_string())?;
+        let (mut replay, fingerprint) = self.run_trace(
+            &trace,
+            &trace.volatile_fields,
+            arguments.step_timeout,
+            trace::replay_steps,
+        )?;
+        let mut header = format!(
+            "package {}, scenario {}, {} steps\n",
+            trace.package,
+            trace.scenario,
+            trace.steps.len()
+        );
+        header.extend(
+            trace
+                .mutation
+                .iter()
+                .map(|name| format!("mutation {name}\n")),
+        );
+        header.extend(
+            trace
+                .volatile_fields
+                .iter()
+                .map(|name| format!("volatile field {name}\n")),
+        );
+        if format!("{fingerprint:016x}") != trace.protocol_fingerprint {
+            header += "The procedures have changed since the trace was recorded.\n";
+        }
+        replay.text.insert_str(0, &header);
+        Ok(replay)
+    }
+
+    /// A regression test: follows the trace at `path` as far as the current code allows.
+    ///
+    /// # Panics
+    /// If a property fails, or the file or its scenario does not exist.
+    pub fn assert_trace_passes(&self, path: impl AsRef<Path>) {
+        let path = path.as_ref();
+        let trace = Trace::load(path).unwrap_or_else(|error| panic!("{error}"));
+        let result = self.run_trace(&trace, &[], None, trace::replay_leniently);
+        if let Err(violation) = result
+            .unwrap_or_else(|error| panic!("{}: {error}", path.display()))
+            .0
+        {
+            panic!("{}: {violation}", path.display());
+        }
+    }
+
+    /// A test: checks the scenario `name`, at every size, on two threads.
+    ///
+    /// # Panics
+    /// Unless it passes.
+    pub fn assert_scenario_passes(&self, name: &str) {
+        let arguments = CheckArguments {
+            scenario: vec![name.to_owned()],
+            threads: Some(2),
+            quiet: true,
+            ..CheckArguments::default()
+        };
+        let assert_passed =
+            |report: &ScenarioReport| assert!(report.result == Verdict::Passed, "{report}");
+        self.check_scenarios(&arguments, assert_passed)
+            .unwrap_or_else(|error| panic!("{error}"));
+    }
+}
+
+fn get_trace_directory(arguments: &CheckArguments) -> PathBuf {
+    let from_environment = || std::env::var_os("PAVANE_TRACE_DIRECTORY").map(PathBuf::from);
+    let directory = arguments.trace_directory.clone().or_else(from_environment);
+    directory.unwrap_or_else(|| "target/pavane/traces".into())
+}
+
+fn get_file_stem(scenario: &Scenario, arguments: &CheckArguments) -> String {
+    let changes = arguments.mutation.iter().chain(
+        arguments
+            .volatile_field
+            .iter()
+            .filter(|_| arguments.mutation.is_none()),
+    );
+    let stem = changes.fold(scenario.name.clone(), |stem, change| {
+        format!("{stem}.{change}")
+    });
+    stem.replace(
+        |character: char| !character.is_alphanumeric() && !"-_.".contains(character),
+        "_",
+    )
+}
+
+fn run_search(transitions: &Transitions, engine: Engine, options: &SearchOptions) -> Finding {
+    let mut exploration = check_machine(transitions, engine, options);
+    let has_trace = |kind| !matches!(kind, ViolationKind::Vacuous | ViolationKind::JoinLaw);
+    let mut violation_steps = None;
+    if let Some(found) = exploration
+        .counterexample
+        .as_mut()
+        .filter(|found| has_trace(found.violation.kind))
+    {
+        *found = trace::minimize_counterexample(transitions, found);
+        violation_steps = Some(trace::record_steps(transitions, &found.steps));
+    }
+    let mut report = ScenarioReport::new(transitions, engine, &exploration);
+    match report.result {
+        Verdict::Passed => {
+            report.estimated_orderings_log10 = crate::random::estimate_ordering_count(transitions)
+        }
+        Verdict::Incomplete if engine != Engine::Random => {
+            report.diagnosis = Some(diagnosis::diagnose_explosion(transitions))
+        }
+        _ => {}
+    }
+    Finding {
+        report,
+        violation_steps,
+        peak_steps: trace::record_steps(transitions, &exploration.peak_steps),
+    }
+}

@@ -1,0 +1,314 @@
+//! The result of one scenario, as JSON and as text.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::PathBuf;
+
+use serde::Serialize;
+
+use super::diagnosis::Diagnosis;
+use crate::search::{Engine, Exploration};
+use crate::transitions::Transitions;
+use crate::violation::Violation;
+
+/// The verdict on one scenario.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    /// Every ordering within the budgets was covered, and every property holds.
+    Passed,
+    /// A limit other than a budget ended the search, and no property failed until then.
+    Incomplete,
+    /// A property failed.
+    Violation,
+}
+
+/// One budget of a scenario.
+#[derive(Clone, Debug, Serialize)]
+pub struct BoundReport {
+    /// What it limits.
+    pub name: String,
+    /// The limit.
+    pub limit: u16,
+    /// The number of states in which it disabled a step.
+    pub cutoff_count: u64,
+}
+
+/// The coverage of one kind of site.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct CoverageReport {
+    /// The number of sites that some step reached.
+    pub reached_count: usize,
+    /// The location and text of the others.
+    pub unreached: Vec<String>,
+}
+
+/// The result of one scenario.
+#[derive(Clone, Debug, Serialize)]
+pub struct ScenarioReport {
+    /// The scenario, with its size.
+    pub name: String,
+    /// The verdict.
+    pub result: Verdict,
+    /// The number of nodes and clients.
+    pub node_count: usize,
+    /// How many of `node_count` are clients.
+    pub client_count: usize,
+    /// The largest number of protocol messages between distinct nodes in flight.
+    pub peak_in_flight: usize,
+    /// The number of explored states.
+    pub state_count: u64,
+    /// The number of explored transitions.
+    pub transition_count: u64,
+    /// The number of executions, if the engine enumerates them.
+    pub execution_count: Option<u64>,
+    /// The length of the longest explored path.
+    pub depth: u64,
+    /// The wall time.
+    pub elapsed_seconds: f64,
+    /// The trace of the violation.
+    pub trace_path: Option<PathBuf>,
+    /// A trace that reaches `peak_in_flight`.
+    pub peak_trace_path: Option<PathBuf>,
+    /// The failed property.
+    pub violation: Option<Violation>,
+    /// Why the search is incomplete.
+    pub incomplete_reason: Option<String>,
+    /// The engine.
+    pub engine: Engine,
+    /// The reductions that were on.
+    pub reductions: Vec<&'static str>,
+    /// The contracts that the result assumes. It is compositional if there is one.
+    pub contracts: Vec<String>,
+    /// Whether deadlocks, leaked frames and progress were checked.
+    pub has_checked_quiescence: bool,
+    /// Every budget.
+    pub bounds: Vec<BoundReport>,
+    /// Whether each `sometimes` property was reached.
+    pub sometimes: BTreeMap<String, bool>,
+    /// The coverage of statements, branches and crash points.
+    pub coverage: BTreeMap<&'static str, CoverageReport>,
+    /// An estimate of the base-10 logarithm of the number of orderings within the budgets.
+    pub estimated_orderings_log10: Option<f64>,
+    /// An upper bound on the probability that a hash collision hid a state.
+    pub collision_probability: f64,
+    /// What makes an incomplete search large.
+    pub diagnosis: Option<Diagnosis>,
+    /// Remarks of the engine.
+    pub notes: Vec<String>,
+}
+
+impl ScenarioReport {
+    /// Creates the report without what only the runner knows: names, paths and times.
+    pub(super) fn new(
+        transitions: &Transitions,
+        engine: Engine,
+        exploration: &Exploration,
+    ) -> Self {
+        let layout = transitions.get_layout();
+        let budgets = layout
+            .budgets
+            .iter()
+            .enumerate()
+            .filter(|(_, budget)| !budget.name.is_empty());
+        let bounds = budgets.map(|(index, budget)| BoundReport {
+            name: budget.name.clone(),
+            limit: budget.limit,
+            cutoff_count: exploration.cutoff_counts.get(index).copied().unwrap_or(0),
+        });
+        let goals = layout.goals.iter().enumerate();
+        let (reached_sites, mut coverage) = (
+            transitions.list_reached_sites(),
+            BTreeMap::<_, CoverageReport>::new(),
+        );
+        for site in transitions.get_machine().list_sites() {
+            let entry = coverage.entry(site.kind).or_default();
+            match reached_sites.contains(&site.id) {
+                true => entry.reached_count += 1,
+                false => entry
+                    .unreached
+                    .push(format!("{} {}", site.location, site.description)),
+            }
+        }
+        // Fingerprints keep 126 bits. Under symmetry, nodes are also compared by 64-bit colours.
+        let (states, nodes) = (exploration.state_count as f64, layout.nodes.len() as f64);
+        let colour_pairs = if exploration.reductions.contains(&"symmetry") {
+            states * nodes * nodes
+        } else {
+            0.0
+        };
+        let violation = exploration
+            .counterexample
+            .as_ref()
+            .map(|found| found.violation.clone());
+        Self {
+            name: String::new(),
+            result: match (&violation, &exploration.incomplete_reason) {
+                (Some(_), _) => Verdict::Violation,
+                (None, Some(_)) => Verdict::Incomplete,
+                (None, None) => Verdict::Passed,
+            },
+            node_count: layout.nodes.len(),
+            client_count: 0,
+            peak_in_flight: exploration.peak_in_flight,
+            state_count: exploration.state_count,
+            transition_count: exploration.transition_count,
+            execution_count: exploration.execution_count,
+            depth: exploration.depth,
+            elapsed_seconds: 0.0,
+            trace_path: None,
+            peak_trace_path: None,
+            incomplete_reason: exploration
+                .incomplete_reason
+                .clone()
+                .filter(|_| violation.is_none()),
+            violation,
+            engine,
+            reductions: exploration.reductions.clone(),
+            contracts: Vec::new(),
+            has_checked_quiescence: exploration.has_checked_quiescence && layout.checks_quiescence,
+            bounds: bounds.collect(),
+            sometimes: goals
+                .map(|(i, name)| (name.clone(), transitions.get_reached_goals() >> i & 1 == 1))
+                .collect(),
+            coverage,
+            estimated_orderings_log10: None,
+            collision_probability: states * states / 2f64.powi(127) + colour_pairs / 2f64.powi(65),
+            diagnosis: None,
+            notes: exploration.notes.clone(),
+        }
+    }
+
+    fn write_headline(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let verdict = match self.result {
+            Verdict::Passed if self.contracts.is_empty() => "passed, complete",
+            Verdict::Passed => "passed, complete, compositional",
+            Verdict::Incomplete => "INCOMPLETE",
+            Verdict::Violation => "VIOLATION",
+        };
+        let Self {
+            name,
+            node_count,
+            client_count,
+            state_count,
+            transition_count,
+            ..
+        } = self;
+        writeln!(
+            formatter,
+            "{name}: {verdict} ({:.1} s)",
+            self.elapsed_seconds
+        )?;
+        self.violation
+            .iter()
+            .try_for_each(|violation| writeln!(formatter, "  {violation}"))?;
+        self.incomplete_reason
+            .iter()
+            .try_for_each(|reason| writeln!(formatter, "  {reason}"))?;
+        self.trace_path.iter().try_for_each(|path| {
+            writeln!(formatter, "  replay it: pavane replay {}", path.display())
+        })?;
+        write!(
+            formatter,
+            "  {node_count} nodes ({client_count} clients), {state_count} states, {transition_count} transitions"
+        )?;
+        self.execution_count
+            .iter()
+            .try_for_each(|count| write!(formatter, ", {count} executions"))?;
+        writeln!(
+            formatter,
+            ", depth {}, peak of {} messages in flight",
+            self.depth, self.peak_in_flight
+        )?;
+        write!(
+            formatter,
+            "  engine {}",
+            format!("{:?}", self.engine).to_lowercase()
+        )?;
+        if !self.reductions.is_empty() {
+            write!(formatter, " with {}", self.reductions.join(", "))?;
+        }
+        if let Some(logarithm) = self.estimated_orderings_log10 {
+            write!(
+                formatter,
+                "; an estimated 10^{logarithm:.0} orderings; collision probability {:.0e}",
+                self.collision_probability
+            )?;
+        }
+        writeln!(formatter)
+    }
+}
+
+/// The alternate form, `{:#}`, also lists the sites that were not reached.
+impl fmt::Display for ScenarioReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write_headline(formatter)?;
+        self.notes
+            .iter()
+            .try_for_each(|note| writeln!(formatter, "  note: {note}"))?;
+        if self.trace_path.is_some() {
+            return Ok(());
+        }
+        self.contracts
+            .iter()
+            .try_for_each(|contract| writeln!(formatter, "  assumes: {contract}"))?;
+        if !self.has_checked_quiescence {
+            writeln!(
+                formatter,
+                "  not checked: deadlocks, leaked frames and progress"
+            )?;
+        }
+        let bounds = self
+            .bounds
+            .iter()
+            .map(|b| format!("{} <= {} ({})", b.name, b.limit, b.cutoff_count));
+        writeln!(
+            formatter,
+            "  bounds (states cut off): {}",
+            Vec::from_iter(bounds).join("; ")
+        )?;
+        for (name, _) in self
+            .sometimes
+            .iter()
+            .filter(|(_, is_reached)| !**is_reached)
+        {
+            writeln!(formatter, "  not reached: {name}")?;
+        }
+        let describe = |(kind, coverage): (_, &CoverageReport)| {
+            format!(
+                "{kind} {}/{}",
+                coverage.reached_count,
+                coverage.reached_count + coverage.unreached.len()
+            )
+        };
+        writeln!(
+            formatter,
+            "  coverage: {}",
+            Vec::from_iter(self.coverage.iter().map(describe)).join(", ")
+        )?;
+        let lists_sites = formatter.alternate();
+        for (kind, coverage) in self.coverage.iter().filter(|_| lists_sites) {
+            coverage
+                .unreached
+                .iter()
+                .try_for_each(|site| writeln!(formatter, "    unreached {kind}: {site}"))?;
+        }
+        let Some(diagnosis) = &self.diagnosis else {
+            return Ok(());
+        };
+        let (state_count, message_count) = (diagnosis.node_state_count, diagnosis.message_count);
+        writeln!(
+            formatter,
+            "  {state_count} node states and {message_count} messages. The fields with the most values:"
+        )?;
+        diagnosis
+            .fields
+            .iter()
+            .try_for_each(|(name, count)| writeln!(formatter, "    {count:>9}  {name}"))?;
+        writeln!(formatter, "  The lines that begin the most transitions:")?;
+        diagnosis
+            .lines
+            .iter()
+            .try_for_each(|(name, count)| writeln!(formatter, "    {count:>9}  {name}"))
+    }
+}

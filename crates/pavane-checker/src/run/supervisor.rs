@@ -1,0 +1,174 @@
+//! Runs a job on its own thread and enforces the limits of time and memory.
+
+use std::io::IsTerminal;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use crate::machine::Machine;
+use crate::search::Progress;
+use crate::transitions::{Transitions, Watchdog};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The DPOR engine recurses once for each step of an execution.
+const STACK_BYTES: usize = 512 << 20;
+
+/// What the supervisor enforces and shows.
+#[derive(Clone, Debug)]
+pub(super) struct Supervision {
+    /// The scenario, if progress is to be shown.
+    pub progress_label: Option<String>,
+    pub time_limit: Option<Duration>,
+    pub memory_bytes: usize,
+    pub step_timeout: Duration,
+    /// The number of further runs of each step that must give the same result.
+    pub repeat_count: usize,
+}
+
+/// Reads a line such as `VmRSS: 4 kB` from a file of the Linux process file system.
+fn read_memory_bytes(path: &str, name: &str) -> Option<usize> {
+    let text = std::fs::read_to_string(path).ok()?;
+    let value = text.lines().find_map(|line| line.strip_prefix(name))?;
+    Some(value.split_whitespace().next()?.parse::<usize>().ok()? << 10)
+}
+
+/// Returns three quarters of the memory that is available to this process.
+pub(super) fn get_default_memory_bytes() -> usize {
+    let available = read_memory_bytes("/proc/meminfo", "MemAvailable:").unwrap_or(8 << 30);
+    let container = std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok();
+    let container = container
+        .and_then(|text| text.trim().parse().ok())
+        .unwrap_or(usize::MAX);
+    available.min(container) / 4 * 3
+}
+
+impl Supervision {
+    /// Returns the result of `job`. If user code does not return, the job starts again, and that
+    /// call then fails at once; the thread that ran it is left behind.
+    pub(super) fn run_job<R: Send + 'static>(
+        &self,
+        machine: &Arc<dyn Machine>,
+        job: impl Fn(&Transitions, Arc<Progress>) -> R + Send + Sync + 'static,
+    ) -> R {
+        let (job, watchdog, start) = (Arc::new(job), Arc::<Watchdog>::default(), Instant::now());
+        loop {
+            let (progress, (sender, receiver)) = (Arc::<Progress>::default(), mpsc::channel());
+            let transitions =
+                Transitions::with_watchdog(machine.clone(), watchdog.clone(), self.repeat_count);
+            let (job, job_progress) = (job.clone(), progress.clone());
+            let builder = std::thread::Builder::new().stack_size(STACK_BYTES);
+            let thread = builder.spawn(move || _ = sender.send(job(&transitions, job_progress)));
+            let thread = thread.expect("the system can start a thread");
+            let mut display = ProgressDisplay::new(self.progress_label.as_deref(), start);
+            loop {
+                match receiver.recv_timeout(POLL_INTERVAL) {
+                    Ok(result) => {
+                        // Its memory must be free before the next scenario is measured against the limit.
+                        thread.join().expect("the job has returned");
+                        return result;
+                    }
+                    Err(mpsc::RecvTimeoutError::Disconnected) => std::panic::resume_unwind(
+                        thread.join().expect_err("the job sent no result"),
+                    ),
+                    Err(mpsc::RecvTimeoutError::Timeout) => {}
+                }
+                if watchdog.mark_overdue_calls(self.step_timeout) {
+                    progress.request_stop("a step did not return");
+                    break;
+                }
+                self.enforce_limits(&progress, start);
+                display.show_progress(&progress);
+            }
+        }
+    }
+
+    fn enforce_limits(&self, progress: &Progress, start: Instant) {
+        if let Some(limit) = self.time_limit.filter(|&limit| start.elapsed() > limit) {
+            progress.request_stop(format!(
+                "the time limit of {} s was reached",
+                limit.as_secs_f64()
+            ));
+        }
+        // The margin covers the growth until the workers stop, and the report.
+        let resident_bytes = read_memory_bytes("/proc/self/status", "VmRSS:").unwrap_or(0);
+        if resident_bytes > self.memory_bytes / 100 * 85 {
+            progress.request_stop(format!(
+                "the memory limit of {} MiB was reached",
+                self.memory_bytes >> 20
+            ));
+        }
+    }
+}
+
+/// One line on standard error: redrawn on a terminal, and appended now and then otherwise.
+struct ProgressDisplay<'a> {
+    label: Option<&'a str>,
+    start: Instant,
+    last_shown: Instant,
+    is_terminal: bool,
+    has_shown: bool,
+    /// The last depth that was seen with the size of its level, and the growth from one to the next.
+    level: (u64, u64),
+    growth: f64,
+}
+
+impl<'a> ProgressDisplay<'a> {
+    fn new(label: Option<&'a str>, start: Instant) -> Self {
+        let is_terminal = std::io::stderr().is_terminal();
+        Self {
+            label,
+            start,
+            last_shown: Instant::now(),
+            is_terminal,
+            has_shown: false,
+            level: (0, 0),
+            growth: 1.0,
+        }
+    }
+
+    fn show_progress(&mut self, progress: &Progress) {
+        let level = (
+            progress.depth.load(Ordering::Relaxed),
+            progress.frontier_count.load(Ordering::Relaxed),
+        );
+        if level.0 > self.level.0 {
+            let ratio = level.1 as f64 / self.level.1.max(1) as f64;
+            self.growth = ratio.powf(1.0 / (level.0 - self.level.0) as f64);
+            self.level = level;
+        }
+        let interval = Duration::from_millis(if self.is_terminal { 250 } else { 15_000 });
+        let Some(label) = self.label.filter(|_| self.last_shown.elapsed() >= interval) else {
+            return;
+        };
+        let (state_count, seconds) = (
+            progress.state_count.load(Ordering::Relaxed),
+            self.start.elapsed().as_secs_f64(),
+        );
+        let rate = state_count as f64 / seconds;
+        let mut line = format!("{label}: {seconds:.0} s, {state_count} states, {rate:.0}/s");
+        if level.1 > 0 {
+            line += &format!(", depth {}, frontier {}", level.0, level.1);
+            line += &match self.growth < 1.0 {
+                true => format!(
+                    ", about {:.0} s left",
+                    level.1 as f64 / (1.0 - self.growth) / rate
+                ),
+                false => format!(" and growing {:.2}x a level", self.growth),
+            };
+        }
+        if self.is_terminal {
+            eprint!("\r{line}\x1b[K")
+        } else {
+            eprintln!("{line}")
+        }
+        (self.last_shown, self.has_shown) = (Instant::now(), true);
+    }
+}
+
+impl Drop for ProgressDisplay<'_> {
+    fn drop(&mut self) {
+        if self.has_shown && self.is_terminal {
+            eprint!("\r\x1b[K");
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! Takes a gather as one step: replies are delivered only right before a step that reads them.
+
+use std::collections::HashSet;
+
+use foldhash::fast::FixedState;
+use smallvec::SmallVec;
+
+use super::deferral::is_partial_step;
+use super::expansion::{Expander, Successor};
+use crate::machine::{BudgetMask, Readiness};
+use crate::semantics::{EnabledStep, Input, Step};
+use crate::symmetry::{Canonicalizer, Shape};
+use crate::transitions::{Cause, EventId, MessageId, StateId, Transition, Transitions};
+
+/// Replies that are interchangeable, so that only their number matters.
+type ReplyClass = SmallVec<[MessageId; 8]>;
+
+/// What distinguishes the results of two sets of replies.
+type Effect<'a> = (
+    StateId,
+    &'a [MessageId],
+    &'a [EventId],
+    BudgetMask,
+    Vec<MessageId>,
+);
+
+/// Enumerates the subsets of the replies of one gather.
+struct SubsetSearch<'a> {
+    transitions: &'a Transitions,
+    node: usize,
+    gather: u64,
+    exhausted_budgets: BudgetMask,
+    classes: Vec<ReplyClass>,
+    /// The number of delivered replies of each class.
+    counts: Vec<usize>,
+    path: Vec<EnabledStep<'a>>,
+    effects: HashSet<Effect<'a>, FixedState>,
+    /// The sequences that end in a step that reads the replies.
+    sequences: Vec<Vec<EnabledStep<'a>>>,
+}
+
+impl<'a> Expander<'a> {
+    /// Appends to the moves each set of stored replies, followed by a step that ends their gather.
+    pub(super) fn add_gather_moves(&mut self, node: usize, run_index: usize) {
+        let transitions = self.semantics.transitions;
+        let run = &self.deferral.runs[run_index];
+        let get_reply = |enabled: &EnabledStep<'_>| match enabled.step.input {
+            Input::Deliver(message) if enabled.step.outcome == 0 => {
+                Some((transitions.get_message(message).info.gather?, message))
+            }
+            _ => None,
+        };
+        let steps = &self.deferral.list.steps;
+        let partial_steps = steps.iter().filter(|enabled| is_partial_step(enabled));
+        let mut gathers: SmallVec<[u64; 4]> = partial_steps
+            .filter_map(get_reply)
+            .map(|reply| reply.0)
+            .collect();
+        gathers.sort_unstable();
+        gathers.dedup();
+        for gather in gathers {
+            let replies = steps
+                .iter()
+                .filter_map(get_reply)
+                .filter(|reply| reply.0 == gather);
+            let copies = replies
+                .flat_map(|reply| run.state.network.iter().filter(move |&&id| id == reply.1));
+            let replies: Vec<MessageId> = copies.copied().collect();
+            let classes = match &self.canonicalizer {
+                Some(canonicalizer) => {
+                    group_replies(canonicalizer, &self.twins, run, node, &replies)
+                }
+                None => replies
+                    .iter()
+                    .map(|&reply| ReplyClass::from_slice(&[reply]))
+                    .collect(),
+            };
+            let mut search = SubsetSearch {
+                transitions,
+                node,
+                gather,
+                exhausted_budgets: self.semantics.get_exhausted_budgets(&run.state),
+                counts: vec![0; classes.len()],
+                classes,
+                path: Vec::new(),
+                effects: HashSet::default(),
+                sequences: Vec::new(),
+            };
+            search.visit_subset(run.state.nodes[node], 0);
+            for sequence in search.sequences {
+                let next = self.deferral.moves.push_slot();
+                next.copy_from(run);
+                let mut is_silent = true;
+                for enabled in &sequence {
+                    is_silent &= next.apply_step(&self.semantics, enabled);
+                }
+                self.deferral.silent_moves.push(is_silent);
+            }
+        }
+    }
+}
+
+/// Groups the replies whose senders can be exchanged without changing the state after `run`.
+fn group_replies(
+    canonicalizer: &Canonicalizer<'_>,
+    twins: &[usize],
+    run: &Successor,
+    node: usize,
+    replies: &[MessageId],
+) -> Vec<ReplyClass> {
+    let symmetry = canonicalizer.get_classes();
+    let list_others =
+        |message| canonicalizer.get_message_shape(message).get_mentions() & !symmetry.get_bit(node);
+    // Twins stay twins unless the run consumed a message about one, or one has two replies.
+    let consumed = run.steps.iter().filter_map(|step| step.input.get_message());
+    let mut excluded = consumed.fold(0, |mask, message| mask | list_others(message));
+    replies.iter().fold(0, |seen, &reply| {
+        excluded |= seen & list_others(reply);
+        seen | list_others(reply)
+    });
+    let state_shape = canonicalizer.get_state_shape(run.state.nodes[node]);
+    let are_twins = |left: MessageId, right: MessageId| {
+        let (left_bit, right_bit) = (list_others(left), list_others(right));
+        let swap = |slot: u64| match (slot & (left_bit | right_bit)).count_ones() {
+            1 => slot ^ (left_bit | right_bit),
+            _ => slot,
+        };
+        let is_image = |from: &Shape, to: &Shape| {
+            from.hash == to.hash
+                && from
+                    .labelings
+                    .iter()
+                    .map(|&slot| swap(slot))
+                    .eq(to.labelings.iter().copied())
+        };
+        left_bit.is_power_of_two()
+            && right_bit.is_power_of_two()
+            && (left_bit | right_bit) & excluded == 0
+            && twins[symmetry.get_node(left_bit)] == twins[symmetry.get_node(right_bit)]
+            && is_image(
+                canonicalizer.get_message_shape(left),
+                canonicalizer.get_message_shape(right),
+            )
+            && is_image(state_shape, state_shape)
+    };
+    let mut classes: Vec<ReplyClass> = Vec::new();
+    for &reply in replies {
+        match classes.iter_mut().find(|class| are_twins(class[0], reply)) {
+            Some(class) => class.push(reply),
+            None => classes.push(ReplyClass::from_slice(&[reply])),
+        }
+    }
+    classes
+}
+
+impl<'a> SubsetSearch<'a> {
+    /// Visits the subset in `path`, which leaves the node in `state`, and its extensions by the
+    /// classes from `first_class` on.
+    fn visit_subset(&mut self, state: StateId, first_class: usize) {
+        let transitions = self.transitions;
+        for (index, action) in transitions.get_details(state).actions.iter().enumerate() {
+            if action.gather == Some(self.gather) && action.budgets & self.exhausted_budgets == 0 {
+                for (outcome, next) in transitions
+                    .list_transitions(state, Cause::Action(index))
+                    .iter()
+                    .enumerate()
+                {
+                    self.add_sequence(self.create_step(
+                        Input::Action(index as u32),
+                        outcome,
+                        next,
+                        action.budgets,
+                    ));
+                }
+            }
+        }
+        for class in 0..self.classes.len() {
+            let Some(&reply) = self.classes[class].get(self.counts[class]) else {
+                continue;
+            };
+            if transitions.classify_message(state, reply) != Readiness::Ready {
+                continue;
+            }
+            self.counts[class] += 1;
+            for (outcome, next) in transitions
+                .list_transitions(state, Cause::Message(reply))
+                .iter()
+                .enumerate()
+            {
+                let enabled = self.create_step(Input::Deliver(reply), outcome, next, 0);
+                if !next.is_partial {
+                    self.add_sequence(enabled);
+                } else if class >= first_class {
+                    self.path.push(enabled);
+                    self.visit_subset(next.state, class);
+                    self.path.pop();
+                }
+            }
+            self.counts[class] -= 1;
+        }
+    }
+
+    fn create_step(
+        &self,
+        input: Input,
+        outcome: usize,
+        next: &'a Transition,
+        budgets: BudgetMask,
+    ) -> EnabledStep<'a> {
+        let step = Step {
+            node: self.node as u32,
+            input,
+            outcome: outcome as u32,
+        };
+        EnabledStep {
+            step,
+            transition: Some(next),
+            budgets,
+            is_mandatory: false,
+        }
+    }
+
+    /// Keeps `path` followed by `last`, unless an earlier sequence has the same result.
+    fn add_sequence(&mut self, last: EnabledStep<'a>) {
+        let next = last.transition.expect("the last step is not a loss");
+        if self.path.is_empty() {
+            return;
+        }
+        self.transitions.record_transition(next);
+        let undelivered = self
+            .classes
+            .iter()
+            .zip(&self.counts)
+            .flat_map(|(class, &count)| &class[count..]);
+        let is_live = |&&reply: &&MessageId| {
+            self.transitions.classify_message(next.state, reply) != Readiness::Never
+        };
+        let effect = (
+            next.state,
+            &*next.messages,
+            &*next.events,
+            last.budgets,
+            undelivered.filter(is_live).copied().collect(),
+        );
+        if next.violation.is_some() || self.effects.insert(effect) {
+            self.sequences.push([&self.path[..], &[last]].concat());
+        }
+    }
+}

@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 
 mod build;
+mod check;
 mod cluster;
 mod files;
 mod harness;
@@ -26,6 +27,14 @@ enum Command {
     New(new::NewArguments),
     /// Builds one executable for each node kind
     Build(build::BuildArguments),
+    /// Explores every ordering of the scenarios
+    ///
+    /// Exit codes: 0 complete and passed, 1 violation, 2 usage or compile error, 3 incomplete.
+    Check(Box<check::CheckArguments>),
+    /// Replays a trace to standard output
+    ///
+    /// Exit codes: 0 no violation, 1 the violation was reproduced, 2 error or divergence.
+    Replay(check::ReplayArguments),
     /// Starts and operates a cluster
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
@@ -37,6 +46,12 @@ fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::New(arguments) => new::run_new(arguments)?,
         Command::Build(arguments) => build::run_build(arguments)?,
+        Command::Check(arguments) => {
+            return Ok(check::run_check(*arguments)?.get_exit_code().into());
+        }
+        Command::Replay(arguments) => {
+            return Ok(check::run_replay(arguments)?.get_exit_code().into());
+        }
         Command::Cluster(command) => cluster::run_cluster(command)?,
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -7,11 +7,12 @@ mod manifest;
 mod overlay;
 mod programs;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::IsTerminal;
+use std::io::{BufReader, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use cargo_metadata::Message;
@@ -171,24 +172,31 @@ impl<'a> Harness<'a> {
             update_file(&self.directory.join(format!("src/bin/{name}.rs")), source)?;
             command.args(["--bin", &name]);
         }
-        let output = command.output().context(CARGO_MISSING_MESSAGE)?;
+        let mut child = command.spawn().context(CARGO_MISSING_MESSAGE)?;
+        let messages = BufReader::new(child.stdout.take().expect("standard output is piped"));
+        let prefix = format!("{}-", self.name);
+        let mut paths = BTreeMap::new();
+        for message in Message::parse_stream(messages).map_while(Result::ok) {
+            match message {
+                Message::CompilerMessage(message) => {
+                    print_diagnostic(message.message.rendered.unwrap_or_default())
+                }
+                Message::CompilerArtifact(artifact) => {
+                    let name = artifact
+                        .target
+                        .name
+                        .strip_prefix(&prefix)
+                        .map(str::to_owned);
+                    paths.extend(name.zip(artifact.executable.map(PathBuf::from)));
+                }
+                _ => {}
+            }
+        }
         ensure!(
-            output.status.success(),
+            child.wait()?.success(),
             "cannot build package `{}`",
             self.package.name
         );
-        let mut paths = BTreeMap::new();
-        for message in Message::parse_stream(&output.stdout[..]) {
-            if let Message::CompilerArtifact(artifact) = message?
-                && let Some(path) = artifact.executable
-                && let Some(name) = artifact
-                    .target
-                    .name
-                    .strip_prefix(&format!("{}-", self.name))
-            {
-                paths.insert(name.to_owned(), path.into());
-            }
-        }
         ensure!(
             paths.keys().eq(sources.keys()),
             "cargo did not report the executables of `{}`",
@@ -200,12 +208,7 @@ impl<'a> Harness<'a> {
     fn create_build_command(&self) -> Command {
         let mut command = create_cargo_command();
         command
-            .args([
-                "build",
-                "--message-format=json-render-diagnostics",
-                "--profile",
-                &self.package.profile,
-            ])
+            .args(["build", "--profile", &self.package.profile])
             .arg("--manifest-path")
             .arg(self.directory.join("Cargo.toml"))
             .arg("--target-dir")
@@ -217,10 +220,25 @@ impl<'a> Harness<'a> {
                 "PAVANE_INNER_WRAPPER",
                 std::env::var_os("RUSTC_WRAPPER").unwrap_or_default(),
             )
-            .stderr(Stdio::inherit());
-        if !std::io::stderr().is_terminal() {
-            command.arg("--quiet");
+            .stdout(Stdio::piped());
+        if std::io::stderr().is_terminal() {
+            command.arg("--message-format=json-diagnostic-rendered-ansi");
+        } else {
+            command.args(["--message-format=json", "--quiet"]);
         }
         command
+    }
+}
+
+/// Prints each diagnostic once, although every run of cargo repeats the warnings.
+fn print_diagnostic(text: String) {
+    static PRINTED: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+
+    if PRINTED
+        .lock()
+        .expect("inserting does not panic")
+        .insert(text.clone())
+    {
+        eprint!("{text}");
     }
 }

@@ -43,8 +43,8 @@ impl Harness<'_> {
         Ok(paths.remove(name).expect("there is a path for each source"))
     }
 
-    fn describe_system(&self, cargo_arguments: &[String]) -> Result<Description> {
-        let path = self.build_program("describe", DESCRIBE_SOURCE.to_owned(), cargo_arguments)?;
+    fn describe_system(&self) -> Result<Description> {
+        let path = self.build_program("describe", DESCRIBE_SOURCE.to_owned(), &[])?;
         let create_message =
             || format!("cannot read the description that {} prints", path.display());
         let output = Command::new(&path)
@@ -57,11 +57,7 @@ impl Harness<'_> {
 
 /// Builds the protocol crate and returns what it declares.
 pub fn describe_system(package: &ProtocolPackage) -> Result<Description> {
-    Harness::generate(package, &Overlay::new())?.describe_system(&[])
-}
-
-fn format_kind_call(kind: &str) -> String {
-    format!("protocol::nodes::r#{kind}()")
+    Harness::generate(package, &Overlay::new())?.describe_system()
 }
 
 /// Builds one executable for each node kind, and returns their paths in `output_directory`.
@@ -70,7 +66,7 @@ pub fn build_nodes(
     output_directory: &Path,
 ) -> Result<BTreeMap<String, PathBuf>> {
     let harness = Harness::generate(package, &Overlay::new())?;
-    let kinds = harness.describe_system(&[])?.kinds;
+    let kinds = harness.describe_system()?.kinds;
     ensure!(
         !kinds.is_empty(),
         "the choreography of package `{}` has no `node` item",
@@ -78,8 +74,7 @@ pub fn build_nodes(
     );
     let create_source = |kind: &String| {
         let call = format!(
-            "pavane::runtime::run_main(protocol::describe_system(), {})",
-            format_kind_call(kind)
+            "pavane::runtime::run_main(protocol::describe_system(), protocol::nodes::r#{kind}())"
         );
         (format!("node-{kind}"), format_main(&call))
     };
@@ -105,13 +100,10 @@ pub fn build_checker(
         "--config=profile.{}.panic='unwind'",
         package.profile
     )];
-    let kinds = harness.describe_system(&cargo_arguments)?.kinds;
-    let kind_calls: Vec<_> = kinds.iter().map(|kind| format_kind_call(kind)).collect();
     let call = format!(
         "let scenarios = protocol::list_scenarios(); // A protocol crate exports this function.\n    \
-         pavane::checker::run_main({:?}, protocol::describe_system(), vec![{}], scenarios)",
-        package.name,
-        kind_calls.join(", ")
+         pavane::checker::run_main({:?}, protocol::describe_system(), Vec::new(), scenarios)",
+        package.name
     );
     let built_path = harness.build_program("check", format_main(&call), &cargo_arguments)?;
     copy_executable(&built_path, output_path)?;

@@ -1,0 +1,138 @@
+//! Runs the checker executable of one protocol crate.
+
+use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
+use std::process::{Command, ExitStatus, Stdio};
+
+use anyhow::{Context, Result};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use super::flags::Flags;
+use crate::files::create_directory;
+use crate::harness::{Overlay, build_checker};
+use crate::workspace::ProtocolPackage;
+
+/// The result of a check. Of several results, the greatest is reported.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    Passed,
+    Incomplete,
+    Error,
+    Violation,
+}
+
+impl Verdict {
+    pub fn get_exit_code(self) -> u8 {
+        match self {
+            Self::Passed => 0,
+            Self::Violation => 1,
+            Self::Error => crate::ERROR_EXIT_CODE,
+            Self::Incomplete => 3,
+        }
+    }
+
+    fn from_status(status: ExitStatus) -> Self {
+        if let Some(signal) = status.signal() {
+            eprintln!(
+                "error: the checker was ended by signal {signal}; signal 9 usually means that memory ran out"
+            );
+            return Self::Incomplete;
+        }
+        let has_exit_code = |verdict: &Self| Some(verdict.get_exit_code().into()) == status.code();
+        [Self::Passed, Self::Violation, Self::Incomplete]
+            .into_iter()
+            .find(has_exit_code)
+            .unwrap_or(Self::Error)
+    }
+}
+
+/// A built checker.
+pub struct Checker<'a> {
+    package: &'a ProtocolPackage,
+    path: PathBuf,
+    /// Holds the executable of a mutation, which no other invocation may replace.
+    private_directory: Option<TempDir>,
+}
+
+impl<'a> Checker<'a> {
+    pub fn build(package: &'a ProtocolPackage, overlay: &Overlay) -> Result<Self> {
+        let output_directory = package.get_output_directory();
+        create_directory(&output_directory)?;
+        let private_directory = (!overlay.is_empty())
+            .then(|| tempfile::tempdir_in(&output_directory))
+            .transpose()?;
+        let directory = private_directory
+            .as_ref()
+            .map_or(output_directory.join(&package.profile), |directory| {
+                directory.path().to_owned()
+            });
+        let path = directory.join("pavane-check");
+        build_checker(package, overlay, &path)?;
+        Ok(Self {
+            package,
+            path,
+            private_directory,
+        })
+    }
+
+    fn create_command(&self, subcommand: &str, flags: &Flags) -> Command {
+        let mut command = Command::new(&self.path);
+        command
+            .arg(subcommand)
+            .args(flags.format_arguments())
+            .stderr(Stdio::inherit());
+        if std::env::var_os("PAVANE_TRACE_DIRECTORY").is_none() {
+            command.env(
+                "PAVANE_TRACE_DIRECTORY",
+                self.package.get_output_directory().join("traces"),
+            );
+        }
+        command
+    }
+
+    /// Replaces this process, so that a signal for it reaches the checker. The executable of a
+    /// mutation runs as a child instead, since it must be deleted afterwards.
+    pub fn replace_process(self, subcommand: &str, flags: &Flags) -> Result<Verdict> {
+        if self.private_directory.is_some() {
+            return self.run_subcommand(subcommand, flags);
+        }
+        let error =
+            std::os::unix::process::CommandExt::exec(&mut self.create_command(subcommand, flags));
+        Err(error).context("cannot run the checker")
+    }
+
+    pub fn run_subcommand(&self, subcommand: &str, flags: &Flags) -> Result<Verdict> {
+        let status = self
+            .create_command(subcommand, flags)
+            .status()
+            .context("cannot run the checker")?;
+        Ok(Verdict::from_status(status))
+    }
+
+    pub fn capture_output(&self, subcommand: &str, flags: &Flags) -> Result<(Verdict, Vec<u8>)> {
+        let output = self
+            .create_command(subcommand, flags)
+            .output()
+            .context("cannot run the checker")?;
+        Ok((Verdict::from_status(output.status), output.stdout))
+    }
+
+    /// Runs `check --json` and returns its `scenarios`; none if it printed no report.
+    pub fn collect_scenarios(&self, flags: &Flags) -> Result<(Verdict, Vec<Value>)> {
+        let mut flags = flags.clone();
+        flags.set_flag("json", None);
+        let (verdict, output) = self.capture_output("check", &flags)?;
+        let report: Option<Value> = serde_json::from_slice(&output).ok();
+        match report
+            .as_ref()
+            .and_then(|report| report.get("scenarios")?.as_array())
+        {
+            Some(scenarios) => Ok((verdict, scenarios.clone())),
+            None if output.is_empty() && verdict != Verdict::Passed => Ok((verdict, Vec::new())),
+            None => anyhow::bail!(
+                "the checker's output is not a JSON report; protocol code must not print to standard output"
+            ),
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! `pavane check --mutations`: every mutation must be caught, and its trace must replay.
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+
+use super::checker::{Checker, Verdict};
+use super::flags::Flags;
+use super::mutation_file::{Mutation, load_mutations};
+use crate::harness::Overlay;
+use crate::output::{format_count, print_json, print_line};
+use crate::workspace::ProtocolPackage;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Outcome {
+    Caught,
+    /// The scenario passed, or only missed a `sometimes` property, so there is no trace.
+    Survived,
+    /// The trace did not reproduce the violation, or two replays printed different bytes.
+    NotReproduced,
+    Incomplete,
+    Error,
+}
+
+impl Outcome {
+    fn get_verdict(self) -> Verdict {
+        match self {
+            Self::Caught => Verdict::Passed,
+            Self::Survived | Self::NotReproduced => Verdict::Violation,
+            Self::Incomplete => Verdict::Incomplete,
+            Self::Error => Verdict::Error,
+        }
+    }
+
+    fn get_label(self) -> &'static str {
+        match self {
+            Self::Caught => "caught",
+            Self::Survived => "SURVIVED",
+            Self::NotReproduced => "NOT REPRODUCED",
+            Self::Incomplete => "INCOMPLETE",
+            Self::Error => "ERROR",
+        }
+    }
+}
+
+#[derive(Serialize)]
+struct MutationReport {
+    package: String,
+    name: String,
+    description: Option<String>,
+    scenario: String,
+    result: Outcome,
+    trace_path: Option<String>,
+}
+
+struct Candidate<'a> {
+    package: &'a ProtocolPackage,
+    mutation: Mutation,
+    overlay: Overlay,
+}
+
+fn list_scenario_names(checker: &Checker, flags: &Flags) -> Result<Vec<String>> {
+    let mut flags = flags.clone();
+    flags.set_flag("list", None);
+    let (verdict, scenarios) = checker.collect_scenarios(&flags)?;
+    ensure!(verdict == Verdict::Passed, "cannot list the scenarios");
+    Ok(scenarios
+        .iter()
+        .filter_map(|scenario| scenario["name"].as_str().map(str::to_owned))
+        .collect())
+}
+
+/// Lists the mutations whose scenario `flags` select. Every patch is verified, selected or not.
+fn list_candidates<'a>(package: &'a ProtocolPackage, flags: &Flags) -> Result<Vec<Candidate<'a>>> {
+    let mut candidates = Vec::new();
+    for mutation in load_mutations(&package.directory)? {
+        candidates.push(Candidate {
+            package,
+            overlay: mutation.apply_patches()?,
+            mutation,
+        });
+    }
+    if candidates.is_empty() {
+        return Ok(candidates);
+    }
+    let checker = Checker::build(package, &Overlay::new())?;
+    let is_filtered = flags.has_flag("suite") || flags.has_flag("scenario");
+    let selected_names = is_filtered
+        .then(|| list_scenario_names(&checker, flags))
+        .transpose()?;
+    let mut selected = Vec::new();
+    for candidate in candidates {
+        let mut scenario_flags = Flags::default();
+        scenario_flags.set_flag("scenario", Some(&candidate.mutation.scenario));
+        let names = list_scenario_names(&checker, &scenario_flags)
+            .context(candidate.mutation.location.clone())?;
+        if selected_names
+            .as_ref()
+            .is_none_or(|selected| names.iter().any(|name| selected.contains(name)))
+        {
+            selected.push(candidate);
+        }
+    }
+    Ok(selected)
+}
+
+/// Returns the outcome and the path of the trace.
+fn test_mutation(candidate: &Candidate, flags: &Flags) -> Result<(Outcome, Option<String>)> {
+    let checker = Checker::build(candidate.package, &candidate.overlay)?;
+    let mut flags = flags.clone();
+    flags.remove_flag("suite");
+    flags.remove_flag("scenario");
+    super::add_mutation_flags(&mut flags, &candidate.mutation);
+    let (verdict, scenarios) = checker.collect_scenarios(&flags)?;
+    let violations = scenarios
+        .iter()
+        .filter(|scenario| scenario["result"] == "violation");
+    let Some(trace_path) = violations
+        .filter_map(|scenario| scenario["trace_path"].as_str())
+        .next()
+    else {
+        let outcome = match verdict {
+            Verdict::Passed | Verdict::Violation => Outcome::Survived,
+            Verdict::Incomplete => Outcome::Incomplete,
+            Verdict::Error => Outcome::Error,
+        };
+        return Ok((outcome, None));
+    };
+    let mut replay_flags = Flags::default();
+    replay_flags.add_positional(trace_path);
+    let replay = checker.capture_output("replay", &replay_flags)?;
+    let is_reproduced = replay.0 == Verdict::Violation
+        && replay == checker.capture_output("replay", &replay_flags)?;
+    let outcome = if is_reproduced {
+        Outcome::Caught
+    } else {
+        Outcome::NotReproduced
+    };
+    Ok((outcome, Some(trace_path.to_owned())))
+}
+
+/// `partition` is `I/N`, with `I` from 1. It divides the mutations, not their scenarios.
+pub fn test_mutations(
+    packages: &[ProtocolPackage],
+    flags: &Flags,
+    partition: Option<(usize, usize)>,
+) -> Result<Verdict> {
+    let (partition_number, partition_count) = partition.unwrap_or((1, 1));
+    let mut flags = flags.clone();
+    flags.remove_flag("partition");
+    let mut candidates = Vec::new();
+    for package in packages {
+        candidates.extend(list_candidates(package, &flags)?);
+    }
+    ensure!(
+        !candidates.is_empty(),
+        "no mutation is selected; declare mutations in the crate's mutations.toml"
+    );
+
+    let mut reports = Vec::new();
+    for candidate in candidates
+        .iter()
+        .skip(partition_number - 1)
+        .step_by(partition_count)
+    {
+        let Mutation {
+            name,
+            scenario,
+            description,
+            location,
+            ..
+        } = &candidate.mutation;
+        let package = &candidate.package.name;
+        let (result, trace_path) = test_mutation(candidate, &flags).unwrap_or_else(|error| {
+            eprintln!("error: {location}: mutation `{name}`: {error:#}");
+            (Outcome::Error, None)
+        });
+        if !flags.has_flag("json") {
+            print_line(format_args!(
+                "{:<8} {package}: {name} (scenario {scenario})",
+                result.get_label()
+            ))?;
+        }
+        let (package, name, scenario) = (package.clone(), name.clone(), scenario.clone());
+        reports.push(MutationReport {
+            package,
+            name,
+            description: description.clone(),
+            scenario,
+            result,
+            trace_path,
+        });
+    }
+    if flags.has_flag("json") {
+        print_json(&serde_json::json!({ "mutations": reports }))?;
+    } else {
+        let caught_count = reports
+            .iter()
+            .filter(|report| report.result == Outcome::Caught)
+            .count();
+        print_line(format_args!(
+            "{caught_count} of {} caught and replayed",
+            format_count(reports.len(), "mutation")
+        ))?;
+    }
+    Ok(reports
+        .iter()
+        .map(|report| report.result.get_verdict())
+        .max()
+        .unwrap_or(Verdict::Passed))
+}

@@ -5,6 +5,7 @@
 
 pub mod cycles;
 pub mod decoupled;
+pub mod dpor;
 pub mod machine;
 pub mod oracle;
 pub mod quiescence;

@@ -85,11 +85,20 @@ pub struct Progress {
     pub frontier_count: AtomicU64,
     /// The current depth.
     pub depth: AtomicU64,
+    state_limit: Option<u64>,
     is_stopped: AtomicBool,
     stop_reason: OnceLock<String>,
 }
 
 impl Progress {
+    /// Creates counters that stop the search after about `state_limit` states.
+    pub fn with_state_limit(state_limit: u64) -> Self {
+        Self {
+            state_limit: Some(state_limit),
+            ..Self::default()
+        }
+    }
+
     /// Asks the engine to return an incomplete result, because of a time or memory limit.
     pub fn request_stop(&self, reason: impl Into<String>) {
         self.stop_reason.get_or_init(|| reason.into());
@@ -99,6 +108,12 @@ impl Progress {
     /// Returns why the engine must stop. Engines poll this often.
     #[inline]
     pub fn get_stop_reason(&self) -> Option<&String> {
+        if let Some(limit) = self
+            .state_limit
+            .filter(|&limit| self.state_count.load(Ordering::Relaxed) > limit)
+        {
+            self.request_stop(format!("the limit of {limit} states was reached"));
+        }
         let is_stopped = self.is_stopped.load(Ordering::Acquire);
         is_stopped.then(|| self.stop_reason.get()).flatten()
     }

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::process::ExitCode;
 
 use clap::Parser;
-use pavane_core::{NodeKind, System};
+use pavane_core::System;
 use serde_json::json;
 
 use super::{CheckArguments, Checker, ReplayArguments, Verdict};
@@ -28,12 +28,7 @@ enum Command {
 ///
 /// The exit code is 0 if all passed, 1 after a violation, 2 after a usage error or a diverged
 /// replay, and 3 if a search is incomplete.
-pub fn run_main(
-    package: &str,
-    system: System,
-    _kinds: Vec<NodeKind>,
-    scenarios: Vec<Scenario>,
-) -> ExitCode {
+pub fn run_main(package: &str, system: System, scenarios: Vec<Scenario>) -> ExitCode {
     let checker = Checker::new(package, system, &scenarios);
     let result = match Command::parse() {
         Command::Check(arguments) if arguments.list => list_scenarios(&checker, &arguments),

@@ -7,7 +7,7 @@ use crate::violation::{Violation, ViolationKind};
 fn run_engine(transitions: &Transitions, engine: Engine, options: &SearchOptions) -> Exploration {
     match engine {
         Engine::Stateful => crate::stateful::explore(transitions, options),
-        Engine::Dpor => crate::stateful::explore(transitions, options),
+        Engine::Dpor => crate::dpor::explore(transitions, options),
         Engine::Decoupled => crate::decoupled::explore(transitions, options),
         Engine::Oracle => crate::oracle::explore(transitions, options),
         Engine::Random => crate::random::explore(transitions, options),

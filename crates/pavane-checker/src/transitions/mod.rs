@@ -60,6 +60,8 @@ impl Transitions {
         watchdog: Arc<Watchdog>,
         repeat_count: usize,
     ) -> Self {
+        // Without repeats the layer serves a replay or a test, for which a large cache only costs time.
+        let cache_bits = if repeat_count == 0 { 12 } else { 20 };
         Self {
             layout: machine.get_layout().clone(),
             machine,
@@ -68,9 +70,9 @@ impl Transitions {
             states: Memo::new(0),
             messages: Memo::new(0),
             values: Memo::new(0),
-            deliveries: Memo::new(18),
-            observations: Memo::new(12),
-            view_results: Memo::new(14),
+            deliveries: Memo::new(cache_bits),
+            observations: Memo::new(cache_bits - 2),
+            view_results: Memo::new(cache_bits - 2),
             reached_goals: AtomicU64::new(0),
             imported_sites: Mutex::default(),
             state_bytes: AtomicUsize::new(0),

@@ -1,0 +1,181 @@
+//! The bounded cache of explored states, with their sleep sets and summaries.
+
+use std::collections::HashMap;
+
+use foldhash::fast::FixedState;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::races::{Access, Summary};
+use crate::semantics::{EnabledStep, GlobalState, Input, Semantics};
+use crate::symmetry::{Canonicalizer, iterate_bits};
+
+/// An estimate of the size of an entry without its summary.
+const ENTRY_BYTES: usize = 160;
+
+/// A state and its sleeping steps under the canonical renaming.
+pub(super) struct StateKey {
+    pub fingerprint: u128,
+    /// One hash for each sleeping step, in their order.
+    pub sleep_set: Vec<u128>,
+    /// The canonical index of each node.
+    node_images: Vec<usize>,
+}
+
+/// One exploration of a state.
+#[derive(Clone)]
+pub(super) struct Entry {
+    pub sleep_set: Vec<u128>,
+    summary: Summary,
+}
+
+pub(super) struct Cache<'a> {
+    pub canonicalizer: Option<Canonicalizer<'a>>,
+    /// The states of the current execution. They are never evicted, so every cycle is seen.
+    open: HashMap<u128, Entry, FixedState>,
+    finished: HashMap<u128, Entry, FixedState>,
+    entry_limit: usize,
+}
+
+fn rename_summary(summary: &Summary, images: &[usize]) -> Summary {
+    let accesses = summary.as_ref()?;
+    let mut renamed = vec![Access::default(); accesses.len()];
+    for (access, &image) in accesses.iter().zip(images) {
+        let destinations =
+            iterate_bits(access.destinations).fold(0, |set, node| set | 1 << images[node]);
+        renamed[image] = Access {
+            destinations,
+            ..*access
+        };
+    }
+    Some(renamed)
+}
+
+impl<'a> Cache<'a> {
+    pub fn new(
+        canonicalizer: Option<Canonicalizer<'a>>,
+        byte_limit: usize,
+        node_count: usize,
+    ) -> Self {
+        let entry_limit = byte_limit / (ENTRY_BYTES + node_count * size_of::<Access>());
+        Self {
+            canonicalizer,
+            open: HashMap::default(),
+            finished: HashMap::default(),
+            entry_limit,
+        }
+    }
+
+    /// Returns whether `enabled` can be named under a renaming, which a sleeping step needs.
+    pub fn can_sleep(&self, enabled: &EnabledStep<'_>) -> bool {
+        self.canonicalizer.is_none() || enabled.transition.is_none_or(|next| next.events.is_empty())
+    }
+
+    pub fn create_key(
+        &mut self,
+        semantics: &Semantics<'_>,
+        state: &GlobalState,
+        sleeping: &[EnabledStep<'_>],
+    ) -> StateKey {
+        let nodes = 0..state.nodes.len();
+        let Some(canonicalizer) = &mut self.canonicalizer else {
+            let hash_step = |enabled: &EnabledStep<'_>| {
+                let (kind, index) = split_input(enabled.step.input);
+                let words = [enabled.step.node, kind, index, enabled.step.outcome];
+                words
+                    .iter()
+                    .fold(0, |key, &word| key << 32 | u128::from(word))
+            };
+            let (fingerprint, sleep_set) = (
+                semantics.compute_fingerprint(state),
+                sleeping.iter().map(hash_step).collect(),
+            );
+            return StateKey {
+                fingerprint,
+                sleep_set,
+                node_images: nodes.collect(),
+            };
+        };
+        let fingerprint = canonicalizer.compute_fingerprint(state);
+        // The indices of actions and outcomes change under a renaming, so a step is named by its effect.
+        let hash_message = |id| canonicalizer.hash_renamed(canonicalizer.get_message_shape(id));
+        let hash_step = |enabled: &EnabledStep<'_>| {
+            let (step, next) = (enabled.step, enabled.transition);
+            let words = [
+                canonicalizer.get_canonical_node(step.node as usize) as u128,
+                u128::from(split_input(step.input).0) << 64 | u128::from(enabled.budgets),
+                step.input.get_message().map_or(0, hash_message),
+                next.map_or(0, |next| {
+                    canonicalizer.hash_renamed(canonicalizer.get_state_shape(next.state))
+                }),
+                super::races::list_sent(enabled)
+                    .iter()
+                    .map(|&id| hash_message(id))
+                    .fold(0, u128::wrapping_add),
+                next.map_or(0, |next| u128::from(next.goals)),
+            ];
+            xxh3_128(words.map(u128::to_le_bytes).as_flattened())
+        };
+        let node_images = nodes
+            .map(|node| canonicalizer.get_canonical_node(node))
+            .collect();
+        StateKey {
+            fingerprint,
+            sleep_set: sleeping.iter().map(hash_step).collect(),
+            node_images,
+        }
+    }
+
+    /// Returns the sleep set and the summary, in the ids of `key`, of an earlier exploration.
+    pub fn find_entry(&self, key: &StateKey) -> Option<(&[u128], Summary)> {
+        let entry = self
+            .open
+            .get(&key.fingerprint)
+            .or_else(|| self.finished.get(&key.fingerprint))?;
+        let mut inverse = vec![0; key.node_images.len()];
+        key.node_images
+            .iter()
+            .enumerate()
+            .for_each(|(node, &image)| inverse[image] = node);
+        Some((&entry.sleep_set, rename_summary(&entry.summary, &inverse)))
+    }
+
+    /// Marks the state as being explored. Returns the entry that [`Self::close_entry`] restores.
+    pub fn open_entry(&mut self, key: &StateKey) -> Option<Entry> {
+        self.open.insert(
+            key.fingerprint,
+            Entry {
+                sleep_set: key.sleep_set.clone(),
+                summary: None,
+            },
+        )
+    }
+
+    pub fn close_entry(&mut self, key: StateKey, outer: Option<Entry>, summary: &Summary) {
+        match outer {
+            Some(outer) => self.open.insert(key.fingerprint, outer),
+            None => self.open.remove(&key.fingerprint),
+        };
+        if self.finished.len() >= self.entry_limit {
+            self.finished.clear();
+        }
+        if self.entry_limit > 0 {
+            let summary = rename_summary(summary, &key.node_images);
+            self.finished.insert(
+                key.fingerprint,
+                Entry {
+                    sleep_set: key.sleep_set,
+                    summary,
+                },
+            );
+        }
+    }
+}
+
+fn split_input(input: Input) -> (u32, u32) {
+    match input {
+        Input::Action(index) => (0, index),
+        Input::Deliver(id) => (1, id.0),
+        Input::Duplicate(id) => (2, id.0),
+        Input::Lose(id) => (3, id.0),
+    }
+}

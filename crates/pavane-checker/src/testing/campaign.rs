@@ -1,0 +1,179 @@
+//! Runs every supported combination of reductions against the oracle on random protocols.
+
+use std::sync::Arc;
+
+use super::differential::{Behaviour, Explore, record_normalized_behaviour};
+use super::random_machine::{create_random_machine, remove_stored_replies};
+use crate::machine::Machine;
+use crate::search::{Exploration, Reductions, SearchOptions};
+use crate::transitions::Transitions;
+use crate::{dpor, oracle, stateful};
+
+/// The most states of a protocol that the oracle explores.
+const ORACLE_STATE_LIMIT: u64 = 4_000;
+/// The most states of a reduced search. Without a cache it can need more than the oracle.
+const ENGINE_STATE_LIMIT: u64 = 40_000;
+
+/// One engine with one set of switches.
+pub struct Configuration {
+    /// The engine and the switches that are on.
+    pub name: String,
+    /// The engine.
+    pub explore: fn(&Transitions, &SearchOptions) -> Exploration,
+    /// The switches.
+    pub options: SearchOptions,
+}
+
+/// Lists every combination of the switches of the stateful and the DPOR engine, and each engine
+/// with a cache that is far too small.
+pub fn list_configurations() -> Vec<Configuration> {
+    let mut configurations = Vec::new();
+    let mut add = |name: &str, explore, reductions: Reductions, cache_bytes| {
+        let options = SearchOptions {
+            reductions,
+            cache_bytes,
+            depth_limit: 200,
+            ..SearchOptions::default()
+        };
+        configurations.push(Configuration {
+            name: format!("{name} with {cache_bytes} bytes and {reductions:?}"),
+            explore,
+            options,
+        });
+    };
+    for bits in 0..32 {
+        let [symmetry, dead_messages, third, sleep_sets, hashing] =
+            [0, 1, 2, 3, 4].map(|bit| bits >> bit & 1 == 1);
+        let common = Reductions {
+            symmetry,
+            dead_messages,
+            ..Reductions::NONE
+        };
+        if bits < 8 {
+            add(
+                "stateful",
+                stateful::explore as fn(&_, &_) -> _,
+                Reductions {
+                    deferral: third,
+                    hashing: true,
+                    ..common
+                },
+                1 << 30,
+            );
+        }
+        if hashing || !symmetry {
+            add(
+                "dpor",
+                dpor::explore,
+                Reductions {
+                    source_sets: third,
+                    sleep_sets,
+                    hashing,
+                    ..common
+                },
+                1 << 30,
+            );
+        }
+    }
+    add("stateful", stateful::explore, Reductions::ALL, 1);
+    add("dpor", dpor::explore, Reductions::ALL, 4 << 10);
+    configurations
+}
+
+/// Runs `explore` on `machine`. Returns `None` if it needs more than `state_limit` states.
+fn record_run(
+    machine: &Arc<dyn Machine>,
+    explore: Explore<'_>,
+    options: &SearchOptions,
+    state_limit: u64,
+) -> Option<Behaviour> {
+    let options = SearchOptions {
+        progress: Arc::new(crate::search::Progress::with_state_limit(state_limit)),
+        ..options.clone()
+    };
+    Some(record_normalized_behaviour(machine.clone(), explore, &options, remove_stored_replies)?.0)
+}
+
+/// A random protocol that the oracle has explored.
+pub struct Subject {
+    machine: Arc<dyn Machine>,
+    /// What the oracle saw.
+    pub expected: Behaviour,
+}
+
+impl Subject {
+    /// Explores the protocol of `seed`. Returns `None` if it is too large or has almost no step.
+    pub fn new(seed: u64) -> Option<Self> {
+        let machine: Arc<dyn Machine> = Arc::new(create_random_machine(seed));
+        let expected = record_run(
+            &machine,
+            &oracle::explore,
+            &SearchOptions::default(),
+            ORACLE_STATE_LIMIT,
+        )?;
+        (expected.node_states.len() > 2).then_some(Self { machine, expected })
+    }
+
+    /// Returns whether the engine finished, or how its result differs from the oracle's.
+    pub fn compare_engine(
+        &self,
+        explore: Explore<'_>,
+        options: &SearchOptions,
+    ) -> Result<bool, String> {
+        let Some(actual) = record_run(&self.machine, explore, options, ENGINE_STATE_LIMIT) else {
+            return Ok(false);
+        };
+        let describe = |seen: &Behaviour| {
+            let counts = (seen.node_states.len(), seen.quiescent_states.len());
+            format!(
+                "{} node states, {} quiescent states, goals {:#b}, violations {:?}",
+                counts.0, counts.1, seen.goals, seen.violations
+            )
+        };
+        match actual == self.expected {
+            true => Ok(true),
+            false => Err(format!(
+                "{}; expected {}",
+                describe(&actual),
+                describe(&self.expected)
+            )),
+        }
+    }
+}
+
+/// The totals of a campaign.
+#[derive(Clone, Debug, Default)]
+pub struct CampaignResult {
+    /// The number of protocols that the oracle finished.
+    pub protocol_count: usize,
+    /// How many of them have a violation.
+    pub violating_count: usize,
+    /// The number of reduced searches that finished and agreed.
+    pub agreement_count: usize,
+    /// The number of reduced searches that hit their state limit.
+    pub unfinished_count: usize,
+    /// The disagreements.
+    pub failures: Vec<String>,
+}
+
+/// Compares all configurations on the first `protocol_count` usable protocols among `seeds`.
+pub fn run_campaign(seeds: impl Iterator<Item = u64>, protocol_count: usize) -> CampaignResult {
+    let (configurations, mut result) = (list_configurations(), CampaignResult::default());
+    for (seed, subject) in seeds
+        .filter_map(|seed| Some((seed, Subject::new(seed)?)))
+        .take(protocol_count)
+    {
+        result.protocol_count += 1;
+        result.violating_count += usize::from(!subject.expected.violations.is_empty());
+        for configuration in &configurations {
+            match subject.compare_engine(&configuration.explore, &configuration.options) {
+                Ok(true) => result.agreement_count += 1,
+                Ok(false) => result.unfinished_count += 1,
+                Err(cause) => result
+                    .failures
+                    .push(format!("seed {seed}, {}: {cause}", configuration.name)),
+            }
+        }
+    }
+    result
+}

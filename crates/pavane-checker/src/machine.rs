@@ -285,6 +285,12 @@ pub trait Machine: Send + Sync {
     /// The state of node `i` becomes a state of node `permutation[i]`.
     fn rename_item(&self, item: Item<'_>, permutation: &[usize]) -> Vec<u8>;
 
+    /// Returns the receive that `message` is addressed to, as a [`Site::id`], and a number that tells
+    /// its executions by one frame apart.
+    fn identify_receive(&self, _message: &[u8]) -> (u64, u64) {
+        (0, 0)
+    }
+
     /// Returns `reply` with its receiver as the sender, if it replies to a join gather: one that ends
     /// after a fixed number of replies, sees only their join, and ignores them at a timeout. Every
     /// reply but the last must be [`Outcome::is_partial`].

@@ -48,6 +48,8 @@ pub struct Reductions {
     pub held_replies: bool,
     /// Ends a join gather with a constraint instead of one successor for each quorum.
     pub counted_quorums: bool,
+    /// Keeps an answered message while it has no effect, so that fewer configurations are maximal.
+    pub answered_messages: bool,
     /// Treats each group of replicas as one member of a decoupled state, if there are several.
     pub merged_groups: bool,
 }
@@ -69,6 +71,7 @@ impl Reductions {
             subsumption: is_on,
             held_replies: is_on,
             counted_quorums: is_on,
+            answered_messages: is_on,
             merged_groups: is_on,
         }
     }

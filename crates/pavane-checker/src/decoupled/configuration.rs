@@ -1,6 +1,7 @@
 //! The configuration of one member, its steps, and the closure under local steps.
 
 use super::model::{GatherEnd, LOCAL_LABEL, LocalId, Model, Move, SequenceId};
+use super::settings::{Fallback, has_defect};
 use crate::machine::BudgetMask;
 use crate::transitions::MessageId;
 use foldhash::HashMap;
@@ -11,6 +12,12 @@ use smallvec::SmallVec;
 pub enum Item {
     /// A message to this member that has not been delivered.
     Message(MessageId),
+    /// This message was delivered and answered, and its copy among the items has no effect.
+    ///
+    /// The copy lets the configuration dominate those that have not delivered the message, which
+    /// would otherwise double the set for each gather. That the copy has no effect is an assumption,
+    /// checked in every configuration that has it.
+    Answered(MessageId),
     /// A gather reply from this member that has not been delivered.
     Reply(MessageId),
     /// The member could have been in the quorum of the gather that ended with this join.
@@ -80,6 +87,41 @@ impl Configuration {
                 .all(|item| remaining.find(|other| *other >= item) == Some(item))
     }
 
+    /// Whether the only copy of `message` is that of [`Item::Answered`].
+    fn is_answered(&self, message: MessageId) -> bool {
+        self.has_item(Item::Answered(message))
+            && self
+                .items
+                .iter()
+                .filter(|&&item| item == Item::Message(message))
+                .count()
+                == 1
+    }
+
+    /// Whether delivering `message` would only repeat a held reply, or send one that `is_live` denies.
+    fn is_redundant(
+        &self,
+        model: &Model,
+        message: MessageId,
+        is_live: &mut impl FnMut(MessageId) -> bool,
+    ) -> bool {
+        model.list_delivery_moves(self.state, message).iter().all(|next| {
+            next.is_stutter && next.items.iter().all(|&item| matches!(item, Item::Reply(reply) if self.has_item(item) || !is_live(reply)))
+        })
+    }
+
+    /// Keeps `message`, which `next` has just delivered, if it was answered and is now redundant.
+    fn keep_answered_message(&mut self, model: &Model, next: &Move, message: MessageId) {
+        if next.items.iter().any(|item| matches!(item, Item::Reply(_)))
+            && model.get_route(message).is_kept_after_answer
+            && !self.has_item(Item::Answered(message))
+            && self.is_redundant(model, message, &mut |_| true)
+        {
+            self.add_item(Item::Message(message));
+            self.add_item(Item::Answered(message));
+        }
+    }
+
     /// Calls `visit` with each move for `cause`, and the message that the move takes from `self`.
     pub fn visit_moves<'m, 'a>(
         &self,
@@ -94,7 +136,9 @@ impl Configuration {
                 visit_all(model.list_action_moves(self.state, budgets), None);
                 for &item in &self.items {
                     let Item::Message(message) = item else { break };
-                    if budgets == 0 {
+                    if self.is_answered(message) {
+                        continue;
+                    } else if budgets == 0 {
                         visit_all(
                             model.list_delivery_moves(self.state, message),
                             Some(message),
@@ -121,15 +165,16 @@ impl Configuration {
     }
 
     /// Returns the configuration after `next`, which takes the message `consumed` from `self`.
-    pub fn apply_move(&self, next: &Move, consumed: Option<MessageId>) -> Self {
+    pub fn apply_move(&self, model: &Model, next: &Move, consumed: Option<MessageId>) -> Self {
         let mut result = Self {
             state: next.state,
             items: SmallVec::from_slice(&self.items),
         };
+        next.items.iter().for_each(|&item| result.add_item(item));
         if let Some(message) = consumed {
             result.remove_item(Item::Message(message));
+            result.keep_answered_message(model, next, message);
         }
-        next.items.iter().for_each(|&item| result.add_item(item));
         result
     }
 
@@ -140,16 +185,24 @@ impl Configuration {
         is_open: &mut impl FnMut(MessageId) -> bool,
     ) {
         let state = self.state;
+        let mut is_live =
+            |reply| match model.get_route(reply).member == Some(model.get_member(state)) {
+                true => !model.is_dead(state, reply),
+                false => is_open(reply),
+            };
         self.items.retain(|item| match *item {
-            Item::Message(message) => !model.is_dead(state, message),
-            Item::Reply(reply)
-                if model.get_route(reply).member == Some(model.get_member(state)) =>
-            {
-                !model.is_dead(state, reply)
-            }
-            Item::Reply(reply) => is_open(reply),
-            _ => true,
+            Item::Message(message) | Item::Answered(message) => !model.is_dead(state, message),
+            Item::Reply(reply) => is_live(reply),
+            Item::Quorum(_) | Item::Witness(_) => true,
         });
+        for &item in &self.items {
+            if let Item::Answered(message) = item
+                && !self.is_redundant(model, message, &mut is_live)
+                && !has_defect!(model, UncheckedAnswers)
+            {
+                model.request_fallback(Fallback::ConsumedMessages(model.get_point(message)));
+            }
+        }
     }
 }
 
@@ -207,7 +260,7 @@ impl Antichain {
                     if next.label == LOCAL_LABEL
                         && (next.state != source.state || !next.items.is_empty())
                     {
-                        let mut result = source.apply_move(next, consumed);
+                        let mut result = source.apply_move(model, next, consumed);
                         result.remove_dead_items(model, is_open);
                         if self.insert_configuration(result) {
                             record(index, next);

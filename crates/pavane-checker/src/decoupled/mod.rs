@@ -27,7 +27,7 @@ mod tests;
 mod witness;
 
 use self::search::Search;
-use self::settings::Settings;
+use self::settings::{Fallback, Settings};
 use crate::search::{Exploration, SearchOptions};
 use crate::semantics::Semantics;
 use crate::transitions::Transitions;
@@ -46,7 +46,7 @@ pub fn explore(transitions: &Transitions, options: &SearchOptions) -> Exploratio
     )
 }
 
-/// Runs the search, and again with sent replies if a gather does not fit held ones. `inspect`
+/// Runs the search, and again without each assumption that it refutes. `inspect`
 /// receives the last pass.
 fn run_passes(
     transitions: &Transitions,
@@ -74,22 +74,36 @@ fn run_passes(
     };
     let mut notes = Vec::new();
     loop {
-        let search = Search::new(transitions, options, settings, &initial);
+        let search = Search::new(transitions, options, settings.clone(), &initial);
         let mut result = search.run_pass();
         let model = &search.engine.sets.model;
-        if !model.needs_sent_replies() {
-            result.reductions = list_reductions(model);
-            result.notes.append(&mut notes);
-            inspect(&search);
-            return result;
+        match model.get_fallback() {
+            None => {
+                result.reductions = list_reductions(model);
+                result.notes.append(&mut notes);
+                inspect(&search);
+                return result;
+            }
+            Some(Fallback::SentReplies) => {
+                settings.held_replies = false;
+                notes.push("every gather reply is a global step, because a reply can arrive twice or was in flight after the setup".into());
+            }
+            Some(Fallback::ConsumedMessages(point)) => {
+                settings.consumed_points.push(point);
+                let site = transitions
+                    .get_machine()
+                    .list_sites()
+                    .into_iter()
+                    .find(|site| site.id == point);
+                let location = site.map_or_else(|| "a receive".into(), |site| site.location);
+                notes.push(format!("the search started again after {} states, because an answered message to {location} can have an effect later", result.state_count));
+            }
         }
-        settings.held_replies = false;
-        notes.push("every gather reply is a global step, because a reply can arrive twice or was in flight after the setup".into());
     }
 }
 
 fn list_reductions(model: &model::Model) -> Vec<&'static str> {
-    let settings = model.settings;
+    let settings = &model.settings;
     let switches = [
         ("decoupling", true),
         ("symmetry", settings.symmetry),
@@ -99,6 +113,10 @@ fn list_reductions(model: &model::Model) -> Vec<&'static str> {
         (
             "counted-quorums",
             settings.held_replies && settings.counted_quorums,
+        ),
+        (
+            "answered-messages",
+            settings.held_replies && settings.answered_messages,
         ),
         ("merged-groups", model.members.has_merged_groups()),
     ];

@@ -4,7 +4,7 @@ use super::configuration::Item;
 use super::interner::Interner;
 use super::members::Members;
 use super::renaming::Renamings;
-use super::settings::{Settings, has_defect};
+use super::settings::{Fallback, Settings, has_defect};
 use crate::machine::{BudgetMask, GoalMask, Readiness};
 use crate::search::Progress;
 use crate::semantics::{Input, Step};
@@ -22,6 +22,9 @@ pub type SequenceId = u32;
 pub type CoverageId = u32;
 /// A gather, represented by the first reply to it that was seen.
 pub type SessionId = MessageId;
+
+/// The frame of a gather, its receive and the iteration of that.
+type GatherKey = (u64, u64, u64);
 
 /// The label of the steps that the rest of the system cannot notice.
 pub const LOCAL_LABEL: LabelId = 0;
@@ -45,6 +48,8 @@ pub struct Move<'a> {
     pub state: LocalId,
     pub label: LabelId,
     pub coverage: CoverageId,
+    /// Whether the step is local, keeps the state and satisfies no further `sometimes` property.
+    pub is_stutter: bool,
     /// The messages that stay with the member: those to itself, and held replies.
     pub items: SmallVec<[Item; 2]>,
 }
@@ -80,6 +85,8 @@ pub struct Route {
     pub session: Option<SessionId>,
     /// The budgets of a second delivery, if they allow one.
     pub duplicate_budgets: Option<BudgetMask>,
+    /// See [`Item::Answered`].
+    pub is_kept_after_answer: bool,
     join_value: OnceLock<Option<MessageId>>,
 }
 
@@ -91,13 +98,13 @@ pub struct Model<'a> {
     pub sequences: Interner<Vec<MessageId>>,
     pub renamings: Renamings,
     progress: &'a Progress,
-    needs_sent_replies: AtomicBool,
+    fallback: OnceLock<Fallback>,
     locals: Memo<SmallVec<[StateId; 4]>, LocalRecord<'a>>,
     deliveries: Memo<(LocalId, MessageId), Delivery<'a>>,
     duplicates: Memo<(LocalId, MessageId), Moves<'a>>,
     gathers: Memo<(LocalId, SequenceId, GatherEnd), Moves<'a>>,
     routes: Memo<MessageId, Route>,
-    sessions: Memo<(usize, u64), SessionId>,
+    sessions: Memo<(usize, GatherKey), SessionId>,
     joins: Memo<(MessageId, MessageId), MessageId>,
     coverage: Memo<(&'a [u64], GoalMask), AtomicBool>,
 }
@@ -121,7 +128,7 @@ impl<'a> Model<'a> {
             sequences: Interner::default(),
             renamings: Renamings::new(),
             progress,
-            needs_sent_replies: AtomicBool::new(false),
+            fallback: OnceLock::new(),
             locals: Memo::new(12),
             deliveries: Memo::new(18),
             duplicates: Memo::new(0),
@@ -133,18 +140,18 @@ impl<'a> Model<'a> {
         }
     }
 
-    /// Ends the pass, because a gather does not fit [`Settings::held_replies`].
-    pub fn request_sent_replies(&self) {
-        self.needs_sent_replies.store(true, Ordering::Relaxed);
+    /// Ends the pass, because one of its assumptions is false.
+    pub fn request_fallback(&self, fallback: Fallback) {
+        self.fallback.get_or_init(|| fallback);
     }
 
-    pub fn needs_sent_replies(&self) -> bool {
-        self.needs_sent_replies.load(Ordering::Relaxed)
+    pub fn get_fallback(&self) -> Option<Fallback> {
+        self.fallback.get().copied()
     }
 
     /// Whether the pass must end without a verdict. Later results may then be partial.
     pub fn is_stopped(&self) -> bool {
-        self.needs_sent_replies() || self.progress.get_stop_reason().is_some()
+        self.get_fallback().is_some() || self.progress.get_stop_reason().is_some()
     }
 
     /// Returns whether a closure that has expanded `size` configurations may continue.
@@ -189,7 +196,13 @@ impl<'a> Model<'a> {
     }
 
     fn compute_route(&self, message: MessageId) -> Route {
-        let info = &self.transitions.get_message(message).info;
+        let record = self.transitions.get_message(message);
+        let (info, (point, iteration)) = (
+            &record.info,
+            self.transitions
+                .get_machine()
+                .identify_receive(&record.bytes),
+        );
         let mut members = info
             .destinations
             .iter()
@@ -198,7 +211,7 @@ impl<'a> Model<'a> {
             .next()
             .filter(|&first| members.all(|other| other == first));
         let key = member
-            .zip(info.gather)
+            .zip(info.gather.map(|gather| (gather, point, iteration)))
             .filter(|_| self.settings.held_replies);
         let budgets = self.transitions.get_layout().budgets.iter().enumerate();
         let empty_budgets: BudgetMask = budgets
@@ -208,15 +221,25 @@ impl<'a> Model<'a> {
             .duplicate_budgets
             .filter(|budgets| budgets & empty_budgets == 0);
         if key.is_some() && duplicate_budgets.is_some() {
-            self.request_sent_replies();
+            self.request_fallback(Fallback::SentReplies);
         }
         let session = key.map(|key| *self.sessions.get_or_insert(&key, || message).1);
         Route {
             member,
             session,
             duplicate_budgets,
+            is_kept_after_answer: self.settings.answered_messages
+                && duplicate_budgets.is_none()
+                && !self.settings.consumed_points.contains(&point),
             join_value: OnceLock::new(),
         }
+    }
+
+    pub fn get_point(&self, message: MessageId) -> u64 {
+        self.transitions
+            .get_machine()
+            .identify_receive(&self.transitions.get_message(message).bytes)
+            .0
     }
 
     /// Returns the gather of a held reply.
@@ -459,7 +482,11 @@ impl<'a> Model<'a> {
             let mut next_nodes = nodes.clone();
             next_nodes[slot] = transition.state;
             let coverage = (&*transition.sites, transition.goals);
+            let is_stutter = transition.state == nodes[slot]
+                && label == Label::default()
+                && transition.goals == self.transitions.get_details(transition.state).goals;
             moves.push(Move {
+                is_stutter,
                 step: Step {
                     node,
                     input,

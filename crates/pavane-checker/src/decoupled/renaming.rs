@@ -112,6 +112,7 @@ impl Model<'_> {
 
     pub fn rename_item(&self, mut item: Item, permutation: PermutationId) -> Item {
         let (Item::Message(message)
+        | Item::Answered(message)
         | Item::Reply(message)
         | Item::Quorum(message)
         | Item::Witness(message)) = &mut item;

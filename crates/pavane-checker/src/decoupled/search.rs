@@ -49,11 +49,12 @@ impl<'a> Search<'a> {
         settings: Settings,
         global_initial: &'a GlobalState,
     ) -> Self {
+        let frontier = Frontier::new(settings.subsumption);
         let engine = Engine::new(Model::new(transitions, settings, &options.progress));
         let initial = engine.convert_state(global_initial);
         Self {
             engine,
-            frontier: Frontier::new(settings.subsumption),
+            frontier,
             options,
             global_initial,
             initial,
@@ -106,7 +107,7 @@ impl<'a> Search<'a> {
         workers
             .iter()
             .for_each(|worker| result.merge_counts(&worker.counts));
-        if !engine.sets.model.needs_sent_replies() {
+        if engine.sets.model.get_fallback().is_none() {
             self.report_violations(&workers, &mut result);
             self.report_peak(&workers, &mut result);
             self.report_branching(&workers, &mut result);

@@ -5,7 +5,7 @@ use super::interner::Interner;
 use super::model::{CoverageId, LOCAL_LABEL, LabelId, LocalId, Model, Move, SessionId};
 use super::packed_set::PackedSet;
 use super::renaming::PermutationId;
-use super::settings::has_defect;
+use super::settings::{Fallback, has_defect};
 use super::state::Constraint;
 use crate::machine::BudgetMask;
 use crate::transitions::{Memo, MessageId};
@@ -179,7 +179,7 @@ impl<'a> SetStore<'a> {
                     budget_masks.extend(model.get_route(message).duplicate_budgets)
                 }
                 Item::Reply(reply) => sessions.push(model.get_session(reply)),
-                Item::Quorum(_) | Item::Witness(_) => {}
+                Item::Answered(_) | Item::Quorum(_) | Item::Witness(_) => {}
             }
         }
         budget_masks.sort_unstable();
@@ -196,7 +196,7 @@ impl<'a> SetStore<'a> {
                 if self.take_reply(&mut configuration, session).is_some()
                     && self.take_reply(&mut configuration, session).is_some()
                 {
-                    model.request_sent_replies();
+                    model.request_fallback(Fallback::SentReplies);
                 }
             }
         }
@@ -250,7 +250,7 @@ impl<'a> SetStore<'a> {
                     && !model.list_delivery_moves(next.state, value).is_empty()
             };
             if is_ended && moves.iter().any(takes_more) {
-                model.request_sent_replies();
+                model.request_fallback(Fallback::SentReplies);
             }
             is_ended.then_some(index as u8 + 1)
         };
@@ -284,7 +284,7 @@ impl<'a> SetStore<'a> {
                     let entry = images
                         .entry(next.label)
                         .or_insert_with(|| (next.transition.sites.last().copied(), Vec::new()));
-                    entry.1.push(source.apply_move(next, consumed));
+                    entry.1.push(source.apply_move(&self.model, next, consumed));
                 }
             });
         }
@@ -436,7 +436,10 @@ impl<'a> SetStore<'a> {
                     .list_delivery_moves(configuration.state, message)
                     .iter();
                 let local_moves = moves.filter(|next| next.label == LOCAL_LABEL);
-                seeds.extend(local_moves.map(|next| configuration.apply_move(next, Some(message))));
+                seeds.extend(
+                    local_moves
+                        .map(|next| configuration.apply_move(&self.model, next, Some(message))),
+                );
             }
             configuration.remove_dead_items(model, is_open);
             antichain.insert_configuration(configuration);

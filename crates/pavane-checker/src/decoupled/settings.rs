@@ -4,9 +4,11 @@ use crate::search::Reductions;
 use std::ops::{Deref, DerefMut};
 
 /// The reductions of a pass. `journal/decoupled-search.md` has the gain of each.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Settings {
     reductions: Reductions,
+    /// The receives whose messages are not kept after they are answered.
+    pub consumed_points: Vec<u64>,
     /// An unsound variant that the differential tests must detect.
     #[cfg(test)]
     pub defect: Option<Defect>,
@@ -16,10 +18,20 @@ impl Settings {
     pub fn new(reductions: Reductions) -> Self {
         Self {
             reductions,
+            consumed_points: Vec::new(),
             #[cfg(test)]
             defect: None,
         }
     }
+}
+
+/// What the next pass must do without, because this one refuted an assumption.
+#[derive(Clone, Copy, Debug)]
+pub enum Fallback {
+    /// A reply can arrive twice or was in flight after the setup, so replies cannot be held.
+    SentReplies,
+    /// A message to this receive could have an effect a second time.
+    ConsumedMessages(u64),
 }
 
 impl Deref for Settings {
@@ -52,6 +64,8 @@ pub enum Defect {
     MissingRename,
     /// Quorum constraints count as satisfiable without a check.
     IgnoredConstraints,
+    /// An answered message is assumed to have no effect, without a check.
+    UncheckedAnswers,
 }
 
 /// Whether the settings plant the named [`Defect`]. Constant outside tests.

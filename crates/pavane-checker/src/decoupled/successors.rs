@@ -5,6 +5,7 @@ use super::constraints::{ConstraintSolver, simplify_constraints};
 use super::model::{LabelId, Model, Route, SessionId};
 use super::properties::ViewChecker;
 use super::sets::{SelectionId, SetId, SetStore, Transform};
+use super::settings::Fallback;
 use super::state::{Center, Draft, Origins, State};
 use super::symmetry::{PendingStep, Symmetry};
 use crate::machine::BudgetMask;
@@ -265,7 +266,6 @@ impl<'a> Engine<'a> {
             return None;
         }
         let state = &mut draft.state;
-        let mut messages = label.messages.clone();
         for &event in &label.events {
             let observed = model
                 .transitions
@@ -287,7 +287,7 @@ impl<'a> Engine<'a> {
         simplify_constraints(&self.sets, state).expect("the constraints are satisfiable");
         state.members[step.actor] = self.close_member(state, step.actor, &[]);
         self.drop_dead_replies(state);
-        self.send_messages(state, &messages);
+        self.send_messages(state, &label.messages);
         self.symmetry.sort_members(&mut draft);
         Some(draft)
     }
@@ -334,7 +334,7 @@ impl<'a> Engine<'a> {
             match *model.get_route(message) {
                 Route {
                     session: Some(_), ..
-                } => model.request_sent_replies(),
+                } => model.request_fallback(Fallback::SentReplies),
                 Route {
                     member: Some(member),
                     ..

@@ -239,7 +239,7 @@ impl Engine<'_> {
             source.visit_moves(&sets.model, step.cause, |next, consumed| {
                 if next.label == step.label {
                     members[step.actor].push((
-                        source.apply_move(next, consumed),
+                        source.apply_move(&sets.model, next, consumed),
                         extend_history(&history, epoch, Record::Global(next.step)),
                     ));
                 }

@@ -29,6 +29,8 @@ pub enum Reduction {
     CountedQuorums,
     /// Groups of replicas as one member.
     MergedGroups,
+    /// Answered messages that stay in a decoupled configuration.
+    AnsweredMessages,
 }
 
 /// The flags of `pavane check`.
@@ -125,6 +127,7 @@ impl CheckArguments {
             subsumption: is_on(Reduction::Subsumption),
             held_replies: is_on(Reduction::HeldReplies),
             counted_quorums: is_on(Reduction::CountedQuorums),
+            answered_messages: is_on(Reduction::AnsweredMessages),
             merged_groups: is_on(Reduction::MergedGroups),
         }
     }

@@ -67,6 +67,22 @@ impl Envelope {
     pub fn decode_message(bytes: &[u8]) -> Self {
         decode(bytes).expect("the checker encoded this message")
     }
+
+    /// Encodes the first transmission of a message that outlives its sender.
+    pub fn encode_remote(message: Message) -> Vec<u8> {
+        encode(&Self::Message {
+            message,
+            local_restart_count: None,
+            is_retransmission: false,
+        })
+    }
+
+    pub fn into_message(self) -> Option<Message> {
+        match self {
+            Self::Message { message, .. } => Some(message),
+            Self::Request(_) | Self::Restore { .. } => None,
+        }
+    }
 }
 
 /// A node, and its encoded state if that is known.

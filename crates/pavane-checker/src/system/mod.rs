@@ -116,6 +116,14 @@ impl SystemMachine {
         is_gather.then(|| get_gather_key(message.header.frame))
     }
 
+    /// Whether `message` is a gather reply whose storing commutes with the other steps of its node.
+    fn can_delay_reply(&self, message: &Message) -> bool {
+        // A disk fault can undo the storing of a reply in a durable frame, but not its delay.
+        let is_exposed = message.header.frame.is_durable()
+            && (self.plan.has_disk_faults || message.header.receiver.get_group_index().is_some());
+        self.find_gather(message).is_some() && !is_exposed
+    }
+
     fn inspect_action(&self, node: usize, action: &NodeAction) -> ActionInfo {
         use pavane_core::ActionKind as Core;
         let restarts = &self.plan.get_group(node).1;
@@ -317,6 +325,49 @@ impl Machine for SystemMachine {
 
     fn rename_item(&self, item: Item<'_>, permutation: &[usize]) -> Vec<u8> {
         self.rename_bytes(item, permutation)
+    }
+
+    fn identify_receive(&self, bytes: &[u8]) -> (u64, u64) {
+        let receive = Envelope::decode_message(bytes)
+            .into_message()
+            .and_then(|message| {
+                let (part, point) = self.find_point(&message)?;
+                let execution =
+                    xxh3_64(&encode(&(message.header.point, &message.header.iteration)));
+                Some((describe::get_site_id(part.procedure, point.site), execution))
+            });
+        receive.unwrap_or_default()
+    }
+
+    fn remove_sender(&self, reply: &[u8]) -> Option<Vec<u8>> {
+        let mut message = Envelope::decode_message(reply).into_message()?;
+        message.header.sender = message.header.receiver;
+        let is_join = self.find_point(&message)?.1.join.is_some();
+        (is_join && self.can_delay_reply(&message)).then(|| Envelope::encode_remote(message))
+    }
+
+    fn join_replies(&self, left: &[u8], right: &[u8]) -> Vec<u8> {
+        let [mut left, right] = [left, right].map(|bytes| {
+            Envelope::decode_message(bytes)
+                .into_message()
+                .expect("a reply is a message")
+        });
+        let join = self
+            .find_point(&left)
+            .and_then(|(_, point)| point.join)
+            .expect("the gather has a join");
+        left.payload = join(&left.payload, &right.payload)
+            .expect("a reply decodes")
+            .into();
+        Envelope::encode_remote(left)
+    }
+
+    fn list_replicated_groups(&self) -> Vec<usize> {
+        let membership = &self.plan.membership;
+        let groups = membership.list_groups().iter().enumerate();
+        let replicated = groups
+            .filter(|(_, group)| group.kind.is_replicated() && membership.is_replication_enabled());
+        replicated.map(|(index, _)| index).collect()
     }
 
     fn describe_item(&self, item: Item<'_>) -> String {

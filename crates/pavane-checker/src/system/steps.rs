@@ -253,12 +253,7 @@ impl StepBuilder<'_> {
     fn deliver_envelope(&mut self, node: &mut Node, envelope: Envelope) {
         match envelope {
             Envelope::Message { message, .. } => {
-                // A disk fault can undo the storing of a reply in a durable frame, but not its delay.
-                let is_exposed = message.header.frame.is_durable()
-                    && (self.machine.plan.has_disk_faults
-                        || message.header.receiver.get_group_index().is_some());
-                self.outcome.is_partial =
-                    self.machine.find_gather(&message).is_some() && !is_exposed;
+                self.outcome.is_partial = self.machine.can_delay_reply(&message);
                 if let Err(rejection) = node.handle_message(message) {
                     panic!("the node rejected the message: {rejection}");
                 }

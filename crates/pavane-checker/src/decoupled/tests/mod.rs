@@ -1,14 +1,17 @@
 //! Differential tests: decoupled search must denote exactly the reachable states.
 
 mod comparison;
+mod log_machine;
 mod quorum_machine;
 
 use self::comparison::Reference;
+use self::log_machine::create_log_machine;
 use self::quorum_machine::create_quorum_machine;
 use super::settings::{Defect, Settings};
 use crate::machine::Machine;
-use crate::search::Reductions;
+use crate::search::{Exploration, Reductions, SearchOptions};
 use crate::testing::random_machine::create_random_machine;
+use crate::transitions::Transitions;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -31,6 +34,7 @@ fn create_settings(mask: u64) -> Settings {
         held_replies,
         counted_quorums,
         merged_groups,
+        answered_messages,
         ..
     } = &mut *settings;
     for (index, switch) in [
@@ -40,6 +44,7 @@ fn create_settings(mask: u64) -> Settings {
         held_replies,
         counted_quorums,
         merged_groups,
+        answered_messages,
     ]
     .into_iter()
     .enumerate()
@@ -54,9 +59,9 @@ fn create_settings(mask: u64) -> Settings {
 fn compare_protocols(seeds: impl Iterator<Item = u64>) -> usize {
     let references = seeds.filter_map(|seed| Some((seed, explore_reference(seed)?)));
     let compared = references.map(|(seed, reference)| {
-        for (mask, thread_count) in [(0, 1), (seed / 2 % 64, 2)] {
+        for (mask, thread_count) in [(0, 1), (seed / 2 % 128, 2)] {
             let settings = create_settings(mask);
-            if let Err(difference) = reference.compare_search(settings, thread_count) {
+            if let Err(difference) = reference.compare_search(settings.clone(), thread_count) {
                 panic!("seed {seed} with {settings:?}: {difference}");
             }
         }
@@ -106,6 +111,7 @@ fn planted_defects_are_detected() {
         Defect::EarlyMessageDrop,
         Defect::MissingRename,
         Defect::IgnoredConstraints,
+        Defect::UncheckedAnswers,
     ];
     for reference in (0..1_000).filter_map(explore_reference) {
         defects.retain(|&defect| {
@@ -119,4 +125,40 @@ fn planted_defects_are_detected() {
         }
     }
     panic!("no protocol detects {defects:?}");
+}
+
+fn explore_log(replica_count: u8, quorum_size: u8) -> Exploration {
+    let transitions = Transitions::new(Arc::new(create_log_machine(
+        replica_count,
+        quorum_size,
+        2,
+        1,
+    )));
+    super::explore(&transitions, &SearchOptions::default())
+}
+
+#[test]
+fn state_count_of_a_log_does_not_grow_with_its_replicas() {
+    let [small, large] =
+        [13, 31].map(|replica_count| explore_log(replica_count, replica_count / 2 + 1));
+    for result in [&small, &large] {
+        assert!(
+            result.counterexample.is_none() && result.incomplete_reason.is_none(),
+            "{result:?}"
+        );
+    }
+    assert_eq!(small.state_count, large.state_count);
+    assert!(
+        small.peak_in_flight >= 48,
+        "peak_in_flight is {}",
+        small.peak_in_flight
+    );
+}
+
+#[test]
+fn half_of_fourteen_replicas_is_no_quorum() {
+    let counterexample = explore_log(14, 7)
+        .counterexample
+        .expect("two halves commit different entries");
+    assert_eq!(counterexample.violation.message, "committed entries agree");
 }

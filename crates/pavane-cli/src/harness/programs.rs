@@ -102,7 +102,7 @@ pub fn build_checker(
     )];
     let call = format!(
         "let scenarios = protocol::list_scenarios(); // A protocol crate exports this function.\n    \
-         pavane::checker::run_main({:?}, protocol::describe_system(), Vec::new(), scenarios)",
+         pavane::checker::run_main({:?}, protocol::describe_system(), scenarios)",
         package.name
     );
     let built_path = harness.build_program("check", format_main(&call), &cargo_arguments)?;

@@ -104,7 +104,11 @@ pub struct Subject {
 impl Subject {
     /// Explores the protocol of `seed`. Returns `None` if it is too large or has almost no step.
     pub fn new(seed: u64) -> Option<Self> {
-        let machine: Arc<dyn Machine> = Arc::new(create_random_machine(seed));
+        Self::from_machine(Arc::new(create_random_machine(seed)))
+    }
+
+    /// Like [`Self::new`], for a machine with the states of a random protocol.
+    pub fn from_machine(machine: Arc<dyn Machine>) -> Option<Self> {
         let expected = record_run(
             &machine,
             &oracle::explore,

@@ -2,5 +2,8 @@
 
 pub mod campaign;
 pub mod differential;
+#[cfg(test)]
+mod planted_faults;
 pub mod random_machine;
+pub mod specifications;
 pub mod typed_machine;

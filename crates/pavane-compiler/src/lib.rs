@@ -1,4 +1,93 @@
 //! The compiler from Pavane choreographies to role programs.
+//!
+//! | Module | From | To |
+//! |---|---|---|
+//! | [`parse`] | Tokens | [`ast`] |
+//! | `check` | [`ast`] | `program`: resolved names, and actions of one name each |
+//! | `project` | `program` | One state machine for each name |
+//! | `emit` | State machines | Rust |
+//! | `describe` | State machines | Text, JSON and a diagram |
+//!
+//! It does no I/O, and knows the node only by the paths in the code that it emits.
+
+#![warn(missing_docs)]
+
 pub mod ast;
+mod check;
+mod describe;
 pub mod diagnostic;
+mod emit;
+mod local_code;
 pub mod parse;
+mod program;
+mod project;
+mod source_text;
+
+pub use program::MAX_PART_COUNT;
+
+use diagnostic::{Diagnostic, Diagnostics};
+use proc_macro2::TokenStream;
+
+/// The attribute of a `protocol` item that sets [`Options::broadcast_labels`] for it.
+const BROADCAST_ATTRIBUTE: &str = "broadcast_projection";
+
+/// The switches of the compiler.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// Also sends the label of every choice to every node. It gains nothing, and costs one message
+    /// for each node and choice, so it is off; turn it on only to measure the inferred projection
+    /// against it. See `journal/knowledge-of-choice.md`.
+    pub broadcast_labels: bool,
+}
+
+/// The result of [`compile_choreography`].
+#[derive(Debug)]
+pub struct Compilation {
+    /// The generated items. After an error they omit the procedures.
+    pub items: TokenStream,
+    /// The errors and warnings, in source order.
+    pub diagnostics: Vec<Diagnostic>,
+    /// What `pavane project` prints, or null after a syntax error in the `protocol` item.
+    pub projection: serde_json::Value,
+}
+
+impl Compilation {
+    /// Returns the items, with tokens that make rustc report the diagnostics.
+    pub fn into_tokens(self) -> TokenStream {
+        let diagnostics = self.diagnostics.iter().map(emit::emit_diagnostic);
+        diagnostics.chain([self.items]).collect()
+    }
+}
+
+/// Compiles the contents of a `choreography!` block.
+pub fn compile_choreography(tokens: TokenStream, options: Options) -> Compilation {
+    let mut diagnostics = Diagnostics::default();
+    let (mut items, mut projection) = Default::default();
+    if let Some(choreography) = parse::parse_choreography(tokens, &mut diagnostics) {
+        // A statement that did not parse is missing, so checking would report its variables too.
+        let has_valid_syntax = diagnostics.get_error_count() == 0;
+        let roles = check::check_items(&choreography, &mut diagnostics);
+        let mut projections = Vec::new();
+        for source in choreography.procedures.iter().filter(|_| has_valid_syntax) {
+            let error_count = diagnostics.get_error_count();
+            let procedure = check::check_procedure(source, &choreography, &roles, &mut diagnostics);
+            if diagnostics.get_error_count() == error_count {
+                projections.extend(project::project_procedure(procedure, &mut diagnostics));
+            }
+        }
+        if diagnostics.get_error_count() > 0 {
+            projections.clear();
+        }
+        let mut attributes = choreography.attributes.iter();
+        let is_broadcast = options.broadcast_labels
+            || attributes.any(|attribute| attribute.path().is_ident(BROADCAST_ATTRIBUTE));
+        projection = describe::describe_projections(&choreography, &projections);
+        let json = serde_json::Value::to_string(&projection);
+        items = emit::emit_choreography(&choreography, &roles, &projections, &json, is_broadcast);
+    }
+    Compilation {
+        items,
+        diagnostics: diagnostics.into_sorted(),
+        projection,
+    }
+}

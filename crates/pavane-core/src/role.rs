@@ -30,6 +30,15 @@ pub struct RoleInfo {
 }
 
 impl RoleInfo {
+    /// Returns whether this role is the role `id` or includes it, at any depth.
+    pub const fn contains_role(&self, id: RoleId) -> bool {
+        let mut index = 0;
+        while index < self.includes.len() && !self.includes[index].contains_role(id) {
+            index += 1;
+        }
+        self.id.0 == id.0 || index < self.includes.len()
+    }
+
     /// Lists this role and those that it includes, at any depth.
     pub fn list_roles(&self) -> Vec<&RoleInfo> {
         let included = self.includes.iter().flat_map(Self::list_roles);

@@ -1,1 +1,45 @@
-//! The choreography! macro of Pavane.
+//! The `choreography!` macro of Pavane, and the `data` attribute. Use them through `pavane`.
+
+#![warn(missing_docs)]
+
+use pavane_compiler::{Options, compile_choreography};
+use proc_macro::TokenStream;
+use quote::{quote, quote_spanned};
+
+/// Declares a protocol: its roles, node kinds and procedures. `docs/language.md` is the reference.
+#[proc_macro]
+pub fn choreography(input: TokenStream) -> TokenStream {
+    let options = Options {
+        broadcast_labels: cfg!(feature = "broadcast-projection"),
+    };
+    compile_choreography(input.into(), options)
+        .into_tokens()
+        .into()
+}
+
+/// Derives what a field, variable or message needs: `Clone`, `Debug`, `PartialEq`, `Eq` and the
+/// traits of Borsh. `#[pavane::data(json)]` adds those of serde, for requests and their results.
+#[proc_macro_attribute]
+pub fn data(arguments: TokenStream, item: TokenStream) -> TokenStream {
+    let arguments = proc_macro2::TokenStream::from(arguments);
+    let item = proc_macro2::TokenStream::from(item);
+    let (mut error, mut serde) = (None, None);
+    if arguments.to_string() == "json" {
+        serde = Some(quote! {
+            #[derive(::pavane::serde::Serialize, ::pavane::serde::Deserialize)]
+            #[serde(crate = "::pavane::serde")]
+        });
+    } else if let Some(argument) = arguments.into_iter().next() {
+        error = Some(quote_spanned! {argument.span()=>
+            ::core::compile_error!("expected `#[pavane::data]` or `#[pavane::data(json)]`");
+        });
+    }
+    quote! {
+        #error
+        #[derive(Clone, Debug, PartialEq, Eq, ::pavane::borsh::BorshSerialize, ::pavane::borsh::BorshDeserialize)]
+        #[borsh(crate = "::pavane::borsh")]
+        #serde
+        #item
+    }
+    .into()
+}

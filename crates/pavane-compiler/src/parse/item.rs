@@ -210,8 +210,7 @@ impl HeaderClauses {
                 (Some(period), None) => Trigger::Periodic { period },
                 (None, Some(field)) => Trigger::Timer { field },
                 _ => {
-                    let message =
-                        "`on timer` needs either `every (duration)` or `from self.field`";
+                    let message = "`on timer` needs either `every (duration)` or `from self.field`";
                     return Err(syn::Error::new(name.span(), message));
                 }
             },

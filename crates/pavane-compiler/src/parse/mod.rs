@@ -195,4 +195,3 @@ fn starts_with_operator(input: ParseStream) -> bool {
     let punctuation = input.cursor().punct();
     punctuation.is_some_and(|(punctuation, _)| punctuation.as_char() != '#')
 }
-

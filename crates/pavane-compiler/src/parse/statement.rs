@@ -126,8 +126,7 @@ impl Parser<'_> {
         input.parse::<Token![.]>()?;
         let mut variable = parse_variable(input)?;
         if input.parse::<Option<Token![:]>>()?.is_none() {
-            let message =
-                format!("a message needs a type: write `-> {receiver}.variable: Type`");
+            let message = format!("a message needs a type: write `-> {receiver}.variable: Type`");
             return Err(syn::Error::new(receiver.span(), message));
         }
         let is_join = !input.peek2(Token![::]) && take_keyword(input, "join");

@@ -1,0 +1,513 @@
+//! The code of each action.
+
+use super::naming::{PartEmitter, emit_payload, emit_tuple};
+use crate::local_code::dereference_variables;
+use crate::program::{
+    ActionId, ActionKind, BodyId, Call, Code, Effect, NameId, Pattern, Quorum, RegionId,
+    RegionKind, VariableId, list_counts,
+};
+use crate::project::{Fact, Flow, Local, VertexKind};
+use crate::source_text::format_tokens;
+use proc_macro2::{Span, TokenStream};
+use quote::{ToTokens, quote_spanned};
+use std::collections::BTreeSet;
+use syn::spanned::Spanned;
+use syn::{Expr, Ident, Path, Type};
+
+/// Returns whether `expression` names a location that can be borrowed while `context` is used.
+fn is_place(expression: &Expr) -> bool {
+    match expression {
+        Expr::Path(_) => true,
+        Expr::Field(field) => is_place(&field.base),
+        Expr::Index(index) => is_place(&index.expr),
+        Expr::Group(group) => is_place(&group.expr),
+        _ => false,
+    }
+}
+
+/// Returns a span that reports errors at `tokens`, and resolves names like generated code.
+fn locate_at(tokens: &impl Spanned) -> Span {
+    Span::mixed_site().located_at(tokens.span())
+}
+
+impl PartEmitter<'_> {
+    /// Declares the names that `code` uses as expressions.
+    fn emit_members(&self, code: &Code) -> TokenStream {
+        let declarations = code.names.iter().map(|&name| {
+            let (ident, binding) = (
+                &self.procedure[name].ident,
+                self.emit_fact(Fact::Name(name)),
+            );
+            match self.procedure.is_group_for(name, self.part.name) {
+                true => code!(#[allow(unused_variables)] let #ident = #binding.members.clone();),
+                false => code!(#[allow(unused_variables)] let #ident = #binding.member;),
+            }
+        });
+        declarations.collect()
+    }
+
+    /// Returns the value of `code`, as an expression that binds tighter than any operator.
+    pub(super) fn emit_value(&self, code: &Code) -> TokenStream {
+        self.emit_with_members(code, TokenStream::new(), &code.expression)
+    }
+
+    fn emit_with_members(
+        &self,
+        code: &Code,
+        prefix: TokenStream,
+        expression: &Expr,
+    ) -> TokenStream {
+        let members = self.emit_members(code);
+        let is_atom = matches!(
+            expression,
+            Expr::Path(_) | Expr::Lit(_) | Expr::Call(_) | Expr::MethodCall(_) | Expr::Field(_)
+        );
+        match members.is_empty() && prefix.is_empty() {
+            true if is_atom => expression.to_token_stream(),
+            true => quote_spanned!(locate_at(expression)=> (#expression)),
+            false => quote_spanned!(locate_at(expression)=> ({ #members #prefix #expression })),
+        }
+    }
+
+    /// Like [`Self::emit_value`], where the frame's values are references into the frame.
+    pub(super) fn emit_borrowing_code(&self, code: &Code) -> TokenStream {
+        let variables: Vec<_> = code
+            .variables
+            .iter()
+            .map(|&id| self.procedure[id].ident.clone())
+            .collect();
+        let (expression, opaque) = dereference_variables(&code.expression, &variables);
+        self.emit_with_members(
+            code,
+            code!(#(let #opaque = ::core::clone::Clone::clone(#opaque);)*),
+            &expression,
+        )
+    }
+
+    /// Returns the pattern of `state` that binds what `codes` use.
+    pub(super) fn emit_borrowing_pattern<'a>(
+        &self,
+        state: usize,
+        codes: impl IntoIterator<Item = &'a Code>,
+    ) -> TokenStream {
+        let mut locals = BTreeSet::new();
+        for code in codes {
+            locals.extend(
+                code.variables
+                    .iter()
+                    .map(|&id| Local::Variable(self.procedure.resolve_variable(id))),
+            );
+            locals.extend(code.names.iter().map(|&name| Local::Fact(Fact::Name(name))));
+        }
+        let fields = locals
+            .intersection(&self.part.vertices[state].live)
+            .map(|&local| self.get_ident(local));
+        let path = self.emit_variant_path(state);
+        code!(#path { #(#fields,)* .. })
+    }
+
+    /// Declares `value` as a reference to the value of `code`. A variable or field is not moved.
+    fn emit_reference(&self, code: &Code, ty: Option<TokenStream>) -> TokenStream {
+        let (members, expression) = (self.emit_members(code), &code.expression);
+        let ty = ty.unwrap_or(code!(_));
+        match is_place(expression) {
+            true => {
+                let reference = quote_spanned!(locate_at(expression)=> &#expression);
+                code!(#members let value: &#ty = #reference;)
+            }
+            false => code!(#members let value: #ty = #expression; let value = &value;),
+        }
+    }
+
+    pub(super) fn emit_site_marks(&self, action: ActionId) -> TokenStream {
+        let (action, context) = (&self.procedure[action], &self.context);
+        let sites = std::iter::once(&action.site)
+            .chain(&action.merged_sites)
+            .map(|site| site.0 as u32);
+        code!(#(#context.mark_site(#sites);)*)
+    }
+
+    fn emit_declaration(&self, variable: Option<VariableId>, ty: Option<&Type>) -> TokenStream {
+        let binding = variable.map_or(code!(_), |id| self.emit_binding(Local::Variable(id)));
+        let ty = ty.into_iter();
+        code!(let #binding #(: #ty)*)
+    }
+
+    /// Returns the code of the operation at `vertex`, with the flows of its first edges.
+    pub(super) fn emit_operation(&self, vertex: usize, arms: &[Flow]) -> TokenStream {
+        let VertexKind::Operation(action) = self.part.vertices[vertex].kind else {
+            unreachable!("only the head of a segment is a step");
+        };
+        let arms: Vec<_> = arms.iter().map(|arm| self.emit_flow(arm)).collect();
+        let (context, blocked) = (&self.context, arms.first());
+        let statements = match &self.procedure[action].kind {
+            ActionKind::Branch { value, patterns } => self.emit_branch(value, patterns, &arms),
+            ActionKind::Wait { condition, .. } => {
+                let condition = self.emit_value(condition);
+                code!(if !pavane_core::Condition::from(#condition).is_ready() { #blocked })
+            }
+            ActionKind::Gather { .. } => {
+                let (accumulator, is_complete) = (
+                    self.emit_gather_start(action),
+                    self.emit_gather_test(action),
+                );
+                code!(#accumulator if !#is_complete { #blocked })
+            }
+            &ActionKind::Enter(region) => {
+                let (value, slot) = (
+                    self.emit_value(self.procedure[region].kind.get_code()),
+                    self.get_region_slot(region),
+                );
+                match self.procedure[region].kind {
+                    RegionKind::Within { .. } => {
+                        code!({ let duration = #value; #context.start_timeout(#slot, duration); })
+                    }
+                    RegionKind::Scope { .. } => code!(if !#value { #blocked }),
+                }
+            }
+            ActionKind::Call(call) => self.emit_call(vertex, action, call),
+            ActionKind::Par(bodies) => self.emit_par(vertex, action, bodies),
+            ActionKind::Spawn { path, arguments } => {
+                let child = self.emit_child(vertex, path, 0, code!(()), arguments);
+                code!({ #child #context.spawn(part, child); })
+            }
+            _ => return self.emit_simple_action(action),
+        };
+        let marks = self.emit_site_marks(action);
+        code!(#marks #statements)
+    }
+
+    /// Returns the code of an action that neither branches, blocks nor creates a frame.
+    pub(super) fn emit_simple_action(&self, action: ActionId) -> TokenStream {
+        let context = &self.context;
+        let statements = match &self.procedure[action].kind {
+            ActionKind::Local(effect, code) => self.emit_local(effect, code),
+            ActionKind::Bind {
+                name,
+                value,
+                ordinal,
+            } => {
+                let ident = self.get_ident(Local::Fact(Fact::Name(*name)));
+                let node = self.graph.action_nodes[&action];
+                let indices =
+                    self.emit_indices(self.graph.list_counted_loops(node, self.part.name));
+                let (ty, function) = match self.procedure[*name].is_group {
+                    true => (code!(pavane_core::MemberSet), code!(bind_group)),
+                    false => (code!(pavane_core::Member), code!(bind)),
+                };
+                let value = self.emit_value(value);
+                code!(let #ident = { let value: #ty = #value; #context.#function(value, #ordinal, #indices) };)
+            }
+            ActionKind::Send { value: None, .. } => return self.emit_send(action),
+            ActionKind::Send { .. } => self.emit_send(action),
+            &ActionKind::Leave(region) => return self.emit_region_exit(region),
+            ActionKind::Arm { is_choice: false } => return TokenStream::new(),
+            ActionKind::Arm { is_choice: true } if self.parent.is_broadcast => {
+                let label = self.procedure[action].site.0 as u32;
+                code!(#context.broadcast_label(&#label);)
+            }
+            _ => TokenStream::new(),
+        };
+        let marks = self.emit_site_marks(action);
+        code!(#marks #statements)
+    }
+
+    pub(super) fn emit_region_exit(&self, region: RegionId) -> TokenStream {
+        let (context, slot) = (&self.context, self.get_region_slot(region));
+        match self.procedure[region].kind {
+            RegionKind::Within { .. } => code!(#context.cancel_timeout(#slot);),
+            RegionKind::Scope { .. } => TokenStream::new(),
+        }
+    }
+
+    fn emit_local(&self, effect: &Effect, code: &Code) -> TokenStream {
+        let (context, members, expression) =
+            (&self.context, self.emit_members(code), &code.expression);
+        match effect {
+            Effect::Run => code!(#members #expression;),
+            Effect::Let(variable, ty) => {
+                let declaration = self.emit_declaration(*variable, ty.as_ref());
+                code!(#members #declaration = #expression;)
+            }
+            Effect::Choose(variable, ty) => {
+                let declaration = self.emit_declaration(*variable, None);
+                let ty = ty.as_ref().map_or(code!(_), ToTokens::to_token_stream);
+                code! {
+                    #members
+                    #declaration = {
+                        let mut options: ::std::vec::Vec<#ty> = #expression;
+                        options.swap_remove(#context.choose(options.len()))
+                    };
+                }
+            }
+            Effect::Emit => {
+                let value = self.emit_reference(code, None);
+                let call = quote_spanned!(locate_at(expression)=> #context.emit(value));
+                code!({ #value #call; })
+            }
+            Effect::Return => {
+                let value =
+                    self.emit_reference(code, Some(self.procedure.header.result.to_token_stream()));
+                code!({ #value #context.set_result(value); })
+            }
+            Effect::Refuse => {
+                code!({ #members let refusal: pavane_core::Refusal = #expression; #context.refuse(refusal); })
+            }
+        }
+    }
+
+    fn emit_branch(&self, value: &Code, patterns: &[Pattern], arms: &[TokenStream]) -> TokenStream {
+        let guards = patterns.iter().filter_map(|pattern| pattern.guard.as_ref());
+        let members: TokenStream = guards
+            .chain([value])
+            .map(|code| self.emit_members(code))
+            .collect();
+        let expression = &value.expression;
+        let value = quote_spanned!(locate_at(expression)=> (#expression));
+        match (patterns, arms) {
+            ([], [then_arm, else_arm]) => {
+                code!(#members if #value { #then_arm } else { #else_arm })
+            }
+            ([Pattern { pattern, .. }, Pattern { pattern: None, .. }], [then_arm, else_arm]) => {
+                code!(#members if let #pattern = #value { #then_arm } else { #else_arm })
+            }
+            _ => {
+                let heads = patterns.iter().map(|Pattern { pattern, guard, .. }| {
+                    let guard = guard.iter().map(|guard| &guard.expression);
+                    code!(#pattern #(if #guard)*)
+                });
+                code!(#members match #value { #(#heads => { #arms })* })
+            }
+        }
+    }
+
+    fn emit_send(&self, action: ActionId) -> TokenStream {
+        let ActionKind::Send {
+            message: id,
+            value,
+            member,
+            is_optional,
+        } = &self.procedure[action].kind
+        else {
+            unreachable!("the action is a send");
+        };
+        let (context, message, point) = (
+            &self.context,
+            &self.procedure[*id],
+            &self.projection.points[id],
+        );
+        let (part, index) = (
+            &self
+                .get_part_items(point.body, message.receiver)
+                .id_constant,
+            point.index,
+        );
+        let indices = self.emit_indices(self.graph.list_message_loops(self.procedure, *id));
+        let facts = point
+            .facts
+            .iter()
+            .map(|&fact| self.emit_fact(fact))
+            .map(|fact| code!(&#fact));
+        let payload = emit_payload(
+            if value.is_some() {
+                code!(value)
+            } else {
+                code!(&())
+            },
+            facts,
+        );
+        let payload = if point.facts.is_empty() {
+            payload
+        } else {
+            code!(&#payload)
+        };
+        let receiver = self.emit_fact(Fact::Name(message.receiver));
+        let is_group = self
+            .procedure
+            .is_group_for(message.receiver, self.part.name);
+        let mut send = match member {
+            Some(_) => code!(#context.send(receiver, #part, #index, #indices, #payload);),
+            None if is_group => {
+                code!(#context.multicast(&#receiver, #part, #index, #indices, #payload);)
+            }
+            None => code!(#context.send(#receiver, #part, #index, #indices, #payload);),
+        };
+        let Some(value) = value else {
+            return send;
+        };
+        let mut ty = message.ty.to_token_stream();
+        if *is_optional {
+            ty = code!(::core::option::Option<#ty>);
+            send = code!(if let ::core::option::Option::Some(value) = value { #send });
+        }
+        let Some(member) = member else {
+            let value = self.emit_reference(value, Some(ty));
+            return code!({ #value #send });
+        };
+        // The names are declared first, because the parameter of the closure may shadow one.
+        let members = self.emit_members(value);
+        let value = self.emit_reference(
+            &Code {
+                names: Vec::new(),
+                ..value.clone()
+            },
+            Some(ty),
+        );
+        code!(#members for receiver in #receiver.list_names() { let #member = receiver.member; #value #send })
+    }
+
+    fn emit_gather_start(&self, action: ActionId) -> TokenStream {
+        let ActionKind::Gather {
+            message,
+            variable,
+            thresholds,
+            ..
+        } = &self.procedure[action].kind
+        else {
+            unreachable!("the action is a gather");
+        };
+        let group = self.emit_fact(Fact::Name(self.procedure[*message].sender));
+        let declaration =
+            self.emit_declaration(Some(*variable), self.procedure[*variable].ty.as_ref());
+        if !self.projection.points[message].is_join {
+            let counts: Vec<_> = list_counts(thresholds)
+                .map(|count| self.emit_value(count))
+                .collect();
+            let (ident, ty) = (
+                self.get_ident(Local::Counts(action)),
+                self.emit_type(Local::Counts(action)),
+            );
+            let counts = (!counts.is_empty()).then(|| code!(let #ident: #ty = [#(#counts),*];));
+            return code!(#counts #declaration = pavane_core::Replies::new(#group.members.len()););
+        }
+        let counts = thresholds.iter().map(|threshold| match &threshold.quorum {
+            Quorum::All => code!(#group.members.len()),
+            Quorum::Majority => code!(#group.members.len() / 2 + 1),
+            Quorum::Any => code!(1),
+            Quorum::Count(count) => self.emit_value(count),
+        });
+        let least = counts.reduce(|first, second| code!(usize::min(#first, #second)));
+        code!(#declaration = pavane_core::Joined::new(#least);)
+    }
+
+    /// Returns whether `local` is live after the operation at `vertex`.
+    fn is_live_after(&self, vertex: usize, local: Local) -> bool {
+        let vertices = &self.part.vertices;
+        vertices[vertex].edges.iter().any(|edge| {
+            let timeout = edge
+                .timeout
+                .and_then(|action| self.procedure[action].kind.get_timeout());
+            let mut timeout_variables = timeout.iter().flat_map(|code| &code.variables);
+            vertices[edge.target].live.contains(&local)
+                || timeout_variables
+                    .any(|&id| Local::Variable(self.procedure.resolve_variable(id)) == local)
+        })
+    }
+
+    /// Declares `part` and `child`, the frame of participant `index` of the procedure at `path`.
+    fn emit_child(
+        &self,
+        vertex: usize,
+        path: &Path,
+        index: usize,
+        names: TokenStream,
+        arguments: &[Code],
+    ) -> TokenStream {
+        // A variable that is passed as it is gets cloned if it is needed again, and moved otherwise.
+        let values = arguments.iter().enumerate().map(|(position, code)| {
+            let value = self.emit_value(code);
+            let is_needed = |id: &VariableId| {
+                self.is_live_after(vertex, Local::Variable(self.procedure.resolve_variable(*id)))
+                    || arguments[position + 1..].iter().any(|later| later.variables.contains(id))
+            };
+            match matches!(code.expression, Expr::Path(_)) && code.variables.iter().any(is_needed) {
+                true => quote_spanned!(locate_at(&code.expression)=> ::core::clone::Clone::clone(&#value)),
+                false => value,
+            }
+        });
+        let (span, name) = (locate_at(path), &self.procedure[self.part.name]);
+        let role_constant = Ident::new(&format!("ROLE_{index}"), span);
+        let function = Ident::new(&format!("create_frame_{index}"), span);
+        let role = &name.role;
+        let message = format!(
+            "{} cannot take this position in `{}`, which has a role that it neither is nor includes",
+            self.procedure.describe_name(self.part.name),
+            format_tokens(path),
+        );
+        quote_spanned! {span=>
+            const _: () = ::core::assert!(<#role as pavane_core::Role>::INFO.contains_role(#path::#role_constant), #message);
+            let (part, child) = #path::#function(#names, #(#values),*);
+        }
+    }
+
+    fn emit_child_name(&self, name: NameId, ordinal: u32, indices: &TokenStream) -> TokenStream {
+        let name = self.emit_fact(Fact::Name(name));
+        code!(#name.derive_child(#ordinal, #indices))
+    }
+
+    fn emit_call(&self, vertex: usize, action: ActionId, call: &Call) -> TokenStream {
+        let (context, ordinal) = (&self.context, call.ordinal);
+        let indices = self.emit_indices(
+            self.graph
+                .list_frame_loops(self.graph.action_nodes[&action], &call.participants),
+        );
+        let others = call
+            .participants
+            .iter()
+            .filter(|&&name| name != self.part.name);
+        let names: Vec<_> = others
+            .map(|&name| self.emit_child_name(name, ordinal, &indices))
+            .collect();
+        let child = self.emit_child(
+            vertex,
+            &call.path,
+            call.index,
+            emit_tuple(&names),
+            &call.arguments,
+        );
+        match call.key.as_ref().map(|key| self.emit_reference(key, None)) {
+            Some(key) => code!({
+                let key = { #key pavane_core::encode(value) };
+                #child
+                #context.call_keyed(part, child, &key);
+            }),
+            None => code!({ #child #context.call(part, child, #ordinal, #indices, 0); }),
+        }
+    }
+
+    fn emit_par(&self, vertex: usize, action: ActionId, bodies: &[BodyId]) -> TokenStream {
+        let (context, node) = (&self.context, self.graph.action_nodes[&action]);
+        let get_emitter = |&body: &BodyId| {
+            PartEmitter::new(
+                self.parent,
+                self.projection.get_part_index(body, self.part.name),
+            )
+        };
+        let children: Vec<_> = bodies.iter().map(get_emitter).collect();
+        let calls = children.iter().zip(0..=u8::MAX).map(|(child, branch)| {
+            let body = &self.procedure[child.part.body];
+            let (ordinal, indices) = (body.ordinal, self.emit_indices(self.graph.list_frame_loops(node, &body.participants)));
+            let fields = child.emit_fields(0, |local| {
+                let ident = self.get_ident(local);
+                let mut later = children[usize::from(branch) + 1..].iter();
+                match local {
+                    Local::Fact(Fact::Name(name)) if body.participants.contains(&name) => {
+                        let value = self.emit_child_name(name, ordinal, &indices);
+                        code!(#ident: #value)
+                    }
+                    _ if self.is_live_after(vertex, local) || later.any(|later| later.part.vertices[0].live.contains(&local)) => {
+                        code!(#ident: ::core::clone::Clone::clone(&#ident))
+                    }
+                    _ => code!(#ident),
+                }
+            });
+            let (info, path) = (&child.items.info_static, child.emit_variant_path(0));
+            let result = self.get_ident(Local::BlockResult(child.part.body));
+            code! {
+                #context.call(&#info, ::std::boxed::Box::new(#path #fields), #ordinal, #indices, #branch);
+                let #result = ::core::option::Option::None;
+            }
+        });
+        calls.collect()
+    }
+}

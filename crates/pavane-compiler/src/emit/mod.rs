@@ -1,0 +1,153 @@
+//! Projections to Rust, against the contract in `pavane-core`'s `program` module.
+//!
+//! The user's tokens keep their spans, so rustc reports errors in local code at the user's line.
+//! Generated locals have mixed-site hygiene and cannot collide with the user's variables.
+
+/// Like `quote!`, with the hygiene of `macro_rules!`.
+macro_rules! code {
+    ($($tokens:tt)*) => {
+        quote::quote_spanned!(proc_macro2::Span::mixed_site()=> $($tokens)*)
+    };
+}
+
+mod action;
+mod classify;
+mod frame;
+mod naming;
+mod procedure;
+mod role;
+mod step;
+
+use crate::ast::Choreography;
+use crate::check::Roles;
+use crate::diagnostic::{Diagnostic, Severity};
+use crate::project::Projection;
+use proc_macro2::{TokenStream, TokenTree};
+use procedure::ProcedureEmitter;
+use quote::{ToTokens, quote_spanned};
+use syn::{Attribute, Ident};
+
+/// Returns the items of a choreography. `projections` is empty if any procedure has an error.
+pub(crate) fn emit_choreography(
+    choreography: &Choreography,
+    roles: &Roles,
+    projections: &[Projection],
+    projection_json: &str,
+    is_broadcast: bool,
+) -> TokenStream {
+    let name = &choreography.name;
+    let mut attributes = choreography.attributes.clone();
+    attributes.retain(|attribute| !attribute.path().is_ident(crate::BROADCAST_ATTRIBUTE));
+    let attributes = emit_documented(&attributes, &format!("The protocol `{name}`."));
+    let (role_structs, role_impls): (Vec<_>, Vec<_>) = choreography
+        .roles
+        .iter()
+        .map(|role| role::emit_role(role, roles))
+        .unzip();
+    let interfaces = choreography
+        .procedures
+        .iter()
+        .map(procedure::emit_interface);
+    let nodes = role::emit_nodes(choreography, roles);
+    let imports = choreography
+        .used_roles
+        .iter()
+        .filter(|path| path.segments.len() > 1);
+
+    let emitters = projections
+        .iter()
+        .map(|projection| ProcedureEmitter::new(name, projection, is_broadcast));
+    let emitters: Vec<_> = emitters.collect();
+    let procedures = emitters.iter().map(ProcedureEmitter::emit_procedure);
+    let infos = emitters.iter().map(|emitter| &emitter.info_static);
+    let registrations = emitters.iter().map(ProcedureEmitter::emit_registrations);
+    let (used, name_text) = (&choreography.used_protocols, name.to_string());
+    code! {
+        #attributes
+        #[derive(Clone, Copy, Debug)]
+        pub struct #name;
+
+        #(#role_structs)*
+        #(#interfaces)*
+        #nodes
+
+        const _: () = {
+            use ::pavane::__private as pavane_core;
+            #(#[allow(unused_imports)] use #imports;)*
+
+            #(#role_impls)*
+            #(#procedures)*
+
+            impl pavane_core::Protocol for #name {
+                const INFO: pavane_core::ProtocolInfo = pavane_core::ProtocolInfo {
+                    name: #name_text,
+                    uses: &[#(<#used as pavane_core::Protocol>::INFO),*],
+                    procedures: &[#(&#infos),*],
+                    projection_json: #projection_json,
+                };
+
+                fn register_parts<HostedRole: pavane_core::Role>(
+                    parts: &mut ::std::vec::Vec<&'static pavane_core::PartInfo>,
+                ) {
+                    #(#registrations)*
+                    #(<#used as pavane_core::Protocol>::register_parts::<HostedRole>(parts);)*
+                }
+            }
+        };
+    }
+}
+
+/// Returns tokens that make rustc report `diagnostic`.
+pub(crate) fn emit_diagnostic(diagnostic: &Diagnostic) -> TokenStream {
+    let text = diagnostic.to_string();
+    match diagnostic.severity {
+        Severity::Error => syn::Error::new(diagnostic.span, text).into_compile_error(),
+        // A macro has no other way to warn on stable Rust.
+        Severity::Warning => quote_spanned! {diagnostic.span=>
+            const _: () = {
+                #[deprecated(note = #text)]
+                const CHOREOGRAPHY_WARNING: () = ();
+                CHOREOGRAPHY_WARNING
+            };
+        },
+    }
+}
+
+/// Returns `attributes`, with `default_text` as documentation if they have none.
+fn emit_documented(attributes: &[Attribute], default_text: &str) -> TokenStream {
+    let has_documentation = attributes
+        .iter()
+        .any(|attribute| attribute.path().is_ident("doc"));
+    let default_text = (!has_documentation).then_some(default_text).into_iter();
+    code!(#(#[doc = #default_text])* #(#attributes)*)
+}
+
+/// Adapts a type or path for use in a child module that glob-imports its parent and declares
+/// `shadowed` itself.
+fn emit_in_child_module(tokens: &impl ToTokens, shadowed: &str) -> TokenStream {
+    let mut output = TokenStream::new();
+    let mut is_continuation = false;
+    let mut follows_colon = false;
+    for token in tokens.to_token_stream() {
+        let is_colon = matches!(&token, TokenTree::Punct(mark) if mark.as_char() == ':');
+        output.extend(match &token {
+            TokenTree::Ident(ident) if !is_continuation && ident == "self" => {
+                Ident::new("super", ident.span()).into_token_stream()
+            }
+            TokenTree::Ident(ident)
+                if !is_continuation && (ident == "super" || ident == shadowed) =>
+            {
+                quote_spanned!(ident.span()=> super::#ident)
+            }
+            TokenTree::Group(group) => {
+                let contents = emit_in_child_module(&group.stream(), shadowed);
+                let mut adapted = proc_macro2::Group::new(group.delimiter(), contents);
+                adapted.set_span(group.span());
+                adapted.into_token_stream()
+            }
+            _ => token.into_token_stream(),
+        });
+        (is_continuation, follows_colon) = (follows_colon && is_colon, is_colon);
+    }
+    output
+}

@@ -1,0 +1,349 @@
+//! The static description of a procedure, its trigger, and its interface to clients and callers.
+
+use super::naming::{PartEmitter, PartItems, create_ident, emit_tuple, name_parts};
+use super::{emit_documented, emit_in_child_module};
+use crate::ast::{self, Trigger};
+use crate::program::{NameId, Procedure};
+use crate::project::{Fact, Local, Projection};
+use crate::source_text::format_tokens;
+use proc_macro2::TokenStream;
+use quote::ToTokens;
+use std::collections::{BTreeMap, HashSet};
+use syn::ext::IdentExt;
+use syn::{Expr, Ident};
+
+/// The default `limit` of a request procedure.
+const DEFAULT_REQUEST_LIMIT: usize = 65_536;
+
+fn emit_result_type(header: &ast::Procedure) -> TokenStream {
+    header
+        .result
+        .as_ref()
+        .map_or(code!(()), ToTokens::to_token_stream)
+}
+
+/// Returns the public item that stands for a request or a callable procedure.
+pub(super) fn emit_interface(source: &ast::Procedure) -> TokenStream {
+    let name = &source.name;
+    let list_attributes = |names: &[&str]| {
+        let attributes = source.attributes.iter();
+        Vec::from_iter(
+            attributes
+                .filter(|attribute| names.iter().any(|name| attribute.path().is_ident(name)))
+                .cloned(),
+        )
+    };
+    let documentation = emit_documented(
+        &list_attributes(&["doc"]),
+        &format!("The procedure `{name}`."),
+    );
+    match source.trigger {
+        Trigger::Call => code! {
+            #documentation
+            #[allow(non_camel_case_types)]
+            #[derive(Debug)]
+            pub enum #name {}
+        },
+        Trigger::Request => emit_request_module(
+            source,
+            &documentation,
+            &list_attributes(&["derive", "serde"]),
+        ),
+        _ => TokenStream::new(),
+    }
+}
+
+fn emit_request_module(
+    source: &ast::Procedure,
+    documentation: &TokenStream,
+    attributes: &[syn::Attribute],
+) -> TokenStream {
+    let (name, name_text) = (&source.name, source.name.unraw().to_string());
+    let parameters = &source.participants[0].parameters;
+    let fields = parameters.iter().map(|parameter| {
+        let (name, ty) = (
+            &parameter.variable.name,
+            emit_in_child_module(&parameter.variable.ty, "Request"),
+        );
+        let attributes = emit_documented(
+            &parameter.attributes,
+            &format!("The parameter `{}`.", format_tokens(name)),
+        );
+        code!(#attributes pub #name: #ty)
+    });
+    let result = emit_result_type(source);
+    let types = parameters
+        .iter()
+        .map(|parameter| format_tokens(&parameter.variable.ty));
+    let signature = format!("{:?} {}", types.collect::<Vec<_>>(), format_tokens(&result));
+    let fingerprint = xxhash_rust::xxh3::xxh3_64(signature.as_bytes());
+    let request_text = format!("The parameters of `{name}`.");
+    code! {
+        #documentation
+        pub mod #name {
+            #[allow(unused_imports)]
+            use super::*;
+
+            #[doc = #request_text]
+            #[derive(
+                Clone,
+                Debug,
+                ::pavane::borsh::BorshSerialize,
+                ::pavane::borsh::BorshDeserialize,
+                ::pavane::serde::Serialize,
+                ::pavane::serde::Deserialize,
+            )]
+            #[borsh(crate = "::pavane::borsh")]
+            #[serde(crate = "::pavane::serde")]
+            #(#attributes)*
+            pub struct Request { #(#fields),* }
+        }
+
+        impl ::pavane::Call for #name::Request {
+            type Response = #result;
+            const NAME: &'static str = #name_text;
+            const FINGERPRINT: u64 = #fingerprint;
+        }
+    }
+}
+
+/// Emits the code of one procedure.
+pub(super) struct ProcedureEmitter<'a> {
+    pub projection: &'a Projection,
+    pub parts: Vec<PartItems>,
+    pub info_static: Ident,
+    /// The names whose identifier an earlier name of the procedure also has.
+    pub repeated_names: HashSet<NameId>,
+    pub is_broadcast: bool,
+    protocol: &'a Ident,
+}
+
+impl<'a> ProcedureEmitter<'a> {
+    pub fn new(protocol: &'a Ident, projection: &'a Projection, is_broadcast: bool) -> Self {
+        let procedure = &projection.procedure;
+        let name = procedure.header.name.unraw().to_string();
+        let mut idents = HashSet::new();
+        let names = (0..procedure.names.len()).map(NameId);
+        Self {
+            projection,
+            parts: name_parts(projection),
+            info_static: create_ident(&format!("{}_PROCEDURE_INFO", name.to_ascii_uppercase())),
+            repeated_names: names
+                .filter(|&name| !idents.insert(&procedure[name].ident))
+                .collect(),
+            is_broadcast,
+            protocol,
+        }
+    }
+
+    pub fn emit_procedure(&self) -> TokenStream {
+        let procedure = &self.projection.procedure;
+        let (protocol, name) = (
+            self.protocol.to_string(),
+            procedure.header.name.unraw().to_string(),
+        );
+        let (fingerprint, is_durable) = (self.projection.fingerprint, procedure.header.is_durable);
+        let sites = procedure.sites.iter().map(|site| {
+            let kind = if site.is_branch { code!(Branch) } else { code!(Statement) };
+            let (line, text) = (site.span.start().line as u32, &site.text);
+            code!(pavane_core::SiteInfo { kind: pavane_core::SiteKind::#kind, line: #line, text: #text })
+        });
+        let qualified_name = format!("{protocol}::{name}");
+        let ids = self.parts.iter().zip(0..=u8::MAX).map(|(items, index)| {
+            let id = &items.id_constant;
+            code!(const #id: pavane_core::PartId = pavane_core::PartId::new(#qualified_name, #fingerprint, #index);)
+        });
+        let parts = (0..self.parts.len()).map(|index| PartEmitter::new(self, index).emit_part());
+        let callee = matches!(procedure.header.trigger, Trigger::Call).then(|| self.emit_callee());
+        let info_static = &self.info_static;
+        code! {
+            static #info_static: pavane_core::ProcedureInfo = pavane_core::ProcedureInfo {
+                protocol: #protocol,
+                name: #name,
+                file: ::core::file!(),
+                fingerprint: #fingerprint,
+                is_durable: #is_durable,
+                sites: &[#(#sites),*],
+            };
+            #(#ids)*
+            #(#parts)*
+            #callee
+        }
+    }
+
+    /// Returns the statements that register the parts of `HostedRole`.
+    pub fn emit_registrations(&self) -> TokenStream {
+        let mut parts_by_role = BTreeMap::<_, (_, Vec<_>)>::new();
+        for (part, items) in self.projection.parts.iter().zip(&self.parts) {
+            let role = &self.projection.procedure[part.name].role;
+            let entry = parts_by_role
+                .entry(format_tokens(role))
+                .or_insert((role, Vec::new()));
+            entry.1.push(&items.info_static);
+        }
+        let registrations = parts_by_role.into_values().map(|(role, parts)| {
+            code! {
+                if const { HostedRole::INFO.id.0 == <#role as pavane_core::Role>::INFO.id.0 } {
+                    parts.extend([#(&#parts),*]);
+                }
+            }
+        });
+        registrations.collect()
+    }
+
+    /// Returns what a `call` in any crate uses. Each participant has its own functions, so that an
+    /// executable links only the parts of its roles.
+    fn emit_callee(&self) -> TokenStream {
+        let procedure = &self.projection.procedure;
+        let body = &procedure[Procedure::ROOT_BODY];
+        let participants = body.participants.iter().enumerate().map(|(index, &name)| {
+            let emitter = PartEmitter::new(self, index);
+            let others = body.participants.iter().filter(|&&other| other != name);
+            let others: Vec<_> = others.map(|&other| Local::Fact(Fact::Name(other))).collect();
+            let emit_ident = |&local: &Local| emitter.get_ident(local).into_token_stream();
+            let names = emit_tuple(&others.iter().map(emit_ident).collect::<Vec<_>>());
+            let name_types = emit_tuple(&others.iter().map(|&local| emitter.emit_type(local)).collect::<Vec<_>>());
+            let parameters = body.parameters.iter().map(|&id| &procedure[id]).filter(|variable| variable.owner == name);
+            let (idents, types): (Vec<_>, Vec<_>) = parameters.map(|variable| (&variable.ident, &variable.ty)).unzip();
+            let (role, info, start) = (&procedure[name].role, &emitter.items.info_static, emitter.emit_state(0));
+            let (role_constant, function) = (create_ident(&format!("ROLE_{index}")), create_ident(&format!("create_frame_{index}")));
+            code! {
+                pub const #role_constant: pavane_core::RoleId = <#role as pavane_core::Role>::INFO.id;
+
+                pub fn #function(
+                    #names: #name_types,
+                    #(#idents: #types),*
+                ) -> (&'static pavane_core::PartInfo, ::std::boxed::Box<dyn pavane_core::Frame>) {
+                    (&#info, ::std::boxed::Box::new(#start))
+                }
+            }
+        });
+        let (name, result) = (&procedure.header.name, emit_result_type(&procedure.header));
+        let protocol = self.protocol.to_string();
+        code! {
+            #[doc(hidden)]
+            #[allow(private_interfaces, clippy::too_many_arguments)]
+            impl #name {
+                pub const PROTOCOL: &'static str = #protocol;
+
+                #(#participants)*
+
+                pub fn decode_result(payload: &[u8]) -> ::std::io::Result<#result> {
+                    pavane_core::decode(payload)
+                }
+            }
+        }
+    }
+}
+
+/// A function of the role for an expression of a header.
+pub(super) struct HeaderMethod {
+    pub signature: TokenStream,
+    pub body: TokenStream,
+}
+
+impl PartEmitter<'_> {
+    /// Returns the `TriggerInfo` of the part, and adds the methods that it calls to `methods`.
+    pub(super) fn emit_trigger(
+        &self,
+        steps_trait: &Ident,
+        methods: &mut Vec<HeaderMethod>,
+    ) -> Option<TokenStream> {
+        let header = &self.procedure.header;
+        if (self.part.body, self.part.name) != (Procedure::ROOT_BODY, Procedure::INITIATOR) {
+            return None;
+        }
+        let (role, context, role_type) = (
+            &self.role,
+            &self.context,
+            &self.procedure[self.part.name].role,
+        );
+        let mut emit_expression = |name: &str,
+                                   ty: TokenStream,
+                                   expression: Option<&Expr>,
+                                   default: TokenStream| {
+            let Some(expression) = expression else {
+                return code!(|_, _| #default);
+            };
+            let (name, initiator) = (create_ident(name), &self.procedure[self.part.name].ident);
+            methods.push(HeaderMethod {
+                signature: code!(fn #name(&#role, #[allow(unused_variables)] #context: &pavane_core::Context) -> #ty),
+                body: code!(#[allow(unused_variables)] let #initiator = #context.get_member(); #expression),
+            });
+            code!(|role, context| <#role_type as #steps_trait>::#name(role.downcast_ref().expect("the role of the part"), context))
+        };
+        let (duration, zero) = (
+            code!(::core::time::Duration),
+            code!(::core::time::Duration::ZERO),
+        );
+        let parameters = self.procedure[Procedure::ROOT_BODY].parameters.iter();
+        let parameters: Vec<_> = parameters.map(|&id| &self.procedure[id]).collect();
+        let (mut default_limit, mut decoding) = (code!(1), TokenStream::new());
+        let kind = match &header.trigger {
+            Trigger::Call => return None,
+            Trigger::Start => code!(Start),
+            Trigger::Condition { interval } => {
+                let interval = emit_expression("get_interval", duration, interval.as_ref(), zero);
+                code!(Condition(#interval))
+            }
+            Trigger::Periodic { period } => {
+                let period = emit_expression("get_period", duration, Some(period), zero);
+                code!(Periodic(#period))
+            }
+            Trigger::Request => {
+                let (name, idents) = (
+                    &header.name,
+                    parameters.iter().map(|parameter| &parameter.ident),
+                );
+                default_limit = code!(#DEFAULT_REQUEST_LIMIT);
+                decoding =
+                    code!(let #name::Request { #(#idents),* } = pavane_core::decode(input)?;);
+                code!(Request(pavane_core::RequestInfo::of::<#name::Request>()))
+            }
+            Trigger::Timer { .. } => {
+                if let Some(key) = parameters.first() {
+                    let (ident, ty) = (&key.ident, &key.ty);
+                    default_limit = code!(usize::MAX);
+                    decoding = code!(let #ident: #ty = pavane_core::decode(input)?;);
+                }
+                code!(Timer(|role| <#role_type as #steps_trait>::get_timer(role.downcast_mut().expect("the role of the part"))))
+            }
+        };
+        let guard = emit_expression(
+            "is_enabled",
+            code!(bool),
+            header.guard.as_ref(),
+            code!(true),
+        );
+        let limit = emit_expression(
+            "get_limit",
+            code!(usize),
+            header.limit.as_ref(),
+            default_limit,
+        );
+        if let Trigger::Timer { field } = &header.trigger {
+            let ty = match parameters.first().map(|key| &key.ty) {
+                Some(key) => code!(pavane_core::Timers<#key>),
+                None => code!(pavane_core::Timer),
+            };
+            let span =
+                proc_macro2::Span::mixed_site().located_at(syn::spanned::Spanned::span(field));
+            methods.push(HeaderMethod {
+                signature: code!(fn get_timer(&mut #role) -> &mut #ty),
+                body: quote::quote_spanned!(span=> &mut #field),
+            });
+        }
+        let start = self.emit_state(0);
+        Some(code! {
+            pavane_core::TriggerInfo {
+                kind: pavane_core::TriggerKind::#kind,
+                guard: #guard,
+                limit: #limit,
+                create: |input| {
+                    #decoding
+                    ::core::result::Result::Ok(::std::boxed::Box::new(#start))
+                },
+            }
+        })
+    }
+}

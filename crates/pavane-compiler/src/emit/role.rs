@@ -1,0 +1,195 @@
+//! Roles and node kinds.
+
+use super::{emit_documented, emit_in_child_module};
+use crate::ast::{Cardinality, Choreography, Field, FieldKind, Role};
+use crate::check::Roles;
+use proc_macro2::{Span, TokenStream};
+use quote::{ToTokens, quote_spanned};
+use syn::Type;
+use syn::ext::IdentExt;
+use syn::spanned::Spanned;
+
+fn emit_field_type(field: &Field, roles: &Roles) -> TokenStream {
+    match &field.ty {
+        Type::Path(ty) if field.kind == FieldKind::Include => {
+            roles.get_path(&ty.path).into_token_stream()
+        }
+        ty => ty.to_token_stream(),
+    }
+}
+
+/// Returns the struct of `role`, and its trait implementations.
+pub(super) fn emit_role(role: &Role, roles: &Roles) -> (TokenStream, TokenStream) {
+    let (name, name_text) = (&role.name, role.name.to_string());
+    let attributes = emit_documented(
+        &role.attributes,
+        &format!("The state of one member of the role `{name}`."),
+    );
+    let fields = role.fields.iter().map(|field| {
+        let (name, ty) = (&field.name, emit_field_type(field, roles));
+        let attributes = emit_documented(&field.attributes, &format!("The field `{name}`."));
+        code!(#attributes pub #name: #ty)
+    });
+    let definition = code! {
+        #attributes
+        #[derive(Debug)]
+        pub struct #name { #(#fields),* }
+    };
+
+    let list_fields = |kind| role.fields.iter().filter(move |field| field.kind == kind);
+    let included_names: Vec<_> = list_fields(FieldKind::Include)
+        .map(|field| &field.name)
+        .collect();
+    let included_types: Vec<_> = list_fields(FieldKind::Include)
+        .map(|field| &field.ty)
+        .collect();
+    let parameters = list_fields(FieldKind::Parameter).map(|field| {
+        let (ty, name) = (&field.ty, field.name.unraw().to_string());
+        code!(pavane_core::ParameterInfo::of::<#ty>(#name))
+    });
+    let initializers = role
+        .fields
+        .iter()
+        .map(|field| emit_initializer(&name_text, field));
+    let visits = role
+        .fields
+        .iter()
+        .map(|field| emit_visit(&name_text, field));
+    let (family, ordered_impl) = match role.cardinality {
+        Cardinality::Single => (code!(Single), None),
+        Cardinality::Family => (code!(Unordered), None),
+        Cardinality::Ordered => (
+            code!(Ordered),
+            Some(code!(impl pavane_core::Ordered for #name {})),
+        ),
+    };
+    let implementations = code! {
+        impl pavane_core::Role for #name {
+            const INFO: pavane_core::RoleInfo = pavane_core::RoleInfo {
+                name: #name_text,
+                id: pavane_core::RoleId::new(#name_text),
+                family: pavane_core::Family::#family,
+                includes: &[#(<#included_types as pavane_core::Role>::INFO),*],
+                parameters: &[#(#parameters),*],
+            };
+
+            fn create(parameters: &pavane_core::Parameters) -> Self {
+                Self { #(#initializers),* }
+            }
+
+            fn register_parts<RootProtocol: pavane_core::Protocol>(
+                parts: &mut ::std::vec::Vec<&'static pavane_core::PartInfo>,
+            ) {
+                RootProtocol::register_parts::<Self>(parts);
+                #(<#included_types as pavane_core::Role>::register_parts::<RootProtocol>(parts);)*
+            }
+        }
+
+        impl pavane_core::RoleState for #name {
+            fn find_role(&mut self, id: pavane_core::RoleId) -> ::core::option::Option<&mut dyn ::core::any::Any> {
+                if id == <Self as pavane_core::Role>::INFO.id {
+                    return ::core::option::Option::Some(self);
+                }
+                ::core::option::Option::None
+                    #(.or_else(|| pavane_core::RoleState::find_role(&mut self.#included_names, id)))*
+            }
+
+            fn list_roles<'a>(&'a self, roles: &mut ::std::vec::Vec<&'a dyn ::core::any::Any>) {
+                roles.push(self);
+                #(pavane_core::RoleState::list_roles(&self.#included_names, roles);)*
+            }
+
+            fn visit_fields(&mut self, visit: &mut dyn FnMut(&'static str, pavane_core::Field)) {
+                #(#visits)*
+            }
+        }
+
+        #ordered_impl
+    };
+    (definition, implementations)
+}
+
+fn emit_initializer(role_name: &str, field: &Field) -> TokenStream {
+    let (name, ty) = (&field.name, &field.ty);
+    let value = match (field.kind, &field.initializer) {
+        (FieldKind::Include, _) => code!(<#ty as pavane_core::Role>::create(parameters)),
+        (FieldKind::Parameter, Some(default)) => {
+            let field_name = name.unraw().to_string();
+            code!(parameters.get_or(#role_name, #field_name, #default))
+        }
+        (_, Some(value)) => value.to_token_stream(),
+        (_, None) => code!(<#ty as ::core::default::Default>::default()),
+    };
+    code!(#name: #value)
+}
+
+fn emit_visit(role_name: &str, field: &Field) -> TokenStream {
+    let name = &field.name;
+    let text = format!("{role_name}.{}", name.unraw());
+    // A missing trait is reported at the type of the field.
+    let value = quote_spanned!(Span::mixed_site().located_at(field.ty.span())=> &mut self.#name);
+    match field.kind {
+        FieldKind::Volatile => code!(visit(#text, pavane_core::Field::Volatile(#value));),
+        FieldKind::Durable => code!(visit(#text, pavane_core::Field::Durable(#value));),
+        FieldKind::Include => code!(pavane_core::RoleState::visit_fields(#value, visit);),
+        FieldKind::Parameter => TokenStream::new(),
+    }
+}
+
+/// Returns the module `nodes` and the function `describe_system`, if there are `node` items.
+pub(super) fn emit_nodes(choreography: &Choreography, roles: &Roles) -> TokenStream {
+    if choreography.nodes.is_empty() {
+        return TokenStream::new();
+    }
+    let protocol = &choreography.name;
+    let (mut functions, mut kinds) = (Vec::new(), Vec::new());
+    for node in &choreography.nodes {
+        let (name, name_text) = (&node.name, node.name.unraw().to_string());
+        let attributes = emit_documented(
+            &node.attributes,
+            &format!("Returns the node kind `{name}`."),
+        );
+        let paths: Vec<_> = node
+            .roles
+            .iter()
+            .map(|hosted| roles.get_path(&hosted.role))
+            .collect();
+        let inner_paths = paths.iter().map(|path| emit_in_child_module(path, ""));
+        let flags: Vec<_> = node
+            .roles
+            .iter()
+            .map(|hosted| hosted.is_replicated)
+            .collect();
+        functions.push(code! {
+            #attributes
+            pub fn #name() -> ::pavane::NodeKind {
+                ::pavane::NodeKind::new(#name_text) #(.add_role::<#protocol, #inner_paths>(#flags))*
+            }
+        });
+        kinds.push(code! {
+            pavane_core::KindInfo {
+                name: #name_text,
+                roles: &[#(pavane_core::HostedRole { info: <#paths as pavane_core::Role>::INFO, is_replicated: #flags }),*],
+            }
+        });
+    }
+    code! {
+        /// The node kinds, each with the code of its own roles only.
+        pub mod nodes {
+            use super::*;
+
+            #(#functions)*
+        }
+
+        /// Returns the protocol and its node kinds, without their code.
+        pub fn describe_system() -> ::pavane::System {
+            use ::pavane::__private as pavane_core;
+            const {
+                ::pavane::System {
+                    protocol: <#protocol as pavane_core::Protocol>::INFO,
+                    kinds: &[#(#kinds),*],
+                }
+            }
+        }
+    }
+}

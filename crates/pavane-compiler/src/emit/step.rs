@@ -1,0 +1,444 @@
+//! The method that runs one step of a part: a `match` on the state and the wake, then a loop over
+//! the joins at which several steps meet.
+
+use super::naming::{PartEmitter, create_ident, emit_payload};
+use super::procedure::HeaderMethod;
+use crate::program::{ActionId, ActionKind, Procedure, Quorum, RegionId, RegionKind};
+use crate::project::{
+    Fact, Flow, Instruction, Local, State, Update, VertexKind, Wake, list_cleanups,
+};
+use proc_macro2::{Span, TokenStream};
+use std::collections::BTreeSet;
+use syn::Lifetime;
+
+/// The slot of the timeout of the statement that a frame is blocked at. Regions use the others.
+const STATEMENT_SLOT: u8 = 0;
+
+fn create_label(prefix: &str, vertex: usize) -> Lifetime {
+    Lifetime::new(&format!("'{prefix}_{vertex}"), Span::mixed_site())
+}
+
+/// Adds the loop indices that `flow` resets to `locals`.
+fn collect_resets(flow: &Flow, locals: &mut BTreeSet<Local>) {
+    for instruction in flow {
+        match instruction {
+            Instruction::Update(Update::Reset(id)) => {
+                locals.extend([Local::Fact(Fact::Iteration(*id))])
+            }
+            Instruction::Run { arms, .. } => {
+                arms.iter().for_each(|arm| collect_resets(arm, locals))
+            }
+            Instruction::Block { body, .. } | Instruction::Loop { body, .. } => {
+                collect_resets(body, locals)
+            }
+            _ => {}
+        }
+    }
+}
+
+impl PartEmitter<'_> {
+    pub(super) fn emit_step_method(&self) -> HeaderMethod {
+        let (role, context, frame_type) = (&self.role, &self.context, &self.items.frame_type);
+        let vertices = &self.part.vertices;
+        let steps = self
+            .part
+            .states
+            .iter()
+            .flat_map(|&state| &vertices[state].edges);
+        let steps = steps.map(|edge| self.emit_step(edge.target));
+        let dispatch = code! {
+            match (&*frame, wake) {
+                #(#steps)*
+                (_, pavane_core::Wake::Abandon) => return ::core::result::Result::Ok(pavane_core::Wait::Done),
+                (frame, wake) => ::core::unreachable!("the frame {:?} does not wait for {:?}", frame, wake),
+            }
+        };
+        let is_join = |head: &usize| matches!(vertices[*head].kind, VertexKind::Operation(_));
+        let joins: Vec<_> = self.part.flows.keys().copied().filter(is_join).collect();
+        let body = if joins.is_empty() {
+            dispatch
+        } else {
+            let join_type = create_ident(&format!("{frame_type}Join"));
+            let variants: Vec<_> = joins
+                .iter()
+                .map(|&join| create_ident(&format!("At{join}")))
+                .collect();
+            let declarations = joins.iter().map(|&join| self.emit_field_declarations(join));
+            let patterns = joins
+                .iter()
+                .map(|&join| self.emit_fields(join, |local| self.emit_binding(local)));
+            let segments = joins
+                .iter()
+                .map(|&join| self.emit_segment(join, &self.part.flows[&join]));
+            code! {
+                enum #join_type { #(#variants #declarations),* }
+                let mut join = 'step: { #dispatch };
+                loop {
+                    join = 'step: { match join { #(#join_type::#variants #patterns => { #segments })* } };
+                }
+            }
+        };
+        let signature = code! {
+            fn run_step(
+                &mut #role,
+                frame: &mut #frame_type,
+                #[allow(unused_variables)] #context: &mut pavane_core::Context,
+                wake: pavane_core::Wake,
+            ) -> ::std::io::Result<pavane_core::Wait>
+        };
+        HeaderMethod { signature, body }
+    }
+
+    fn emit_segment(&self, head: usize, flow: &[Instruction]) -> TokenStream {
+        let mut resets = BTreeSet::new();
+        collect_resets(&self.part.flows[&head], &mut resets);
+        let indices = resets
+            .difference(&self.part.vertices[head].live)
+            .map(|&local| self.get_ident(local));
+        let flow = self.emit_flow(flow);
+        code!(#(let mut #indices: u64;)* #flow)
+    }
+
+    pub(super) fn emit_flow(&self, flow: &[Instruction]) -> TokenStream {
+        flow.iter()
+            .map(|instruction| self.emit_instruction(instruction))
+            .collect()
+    }
+
+    fn emit_instruction(&self, instruction: &Instruction) -> TokenStream {
+        let context = &self.context;
+        match instruction {
+            Instruction::Run { vertex, arms } => self.emit_operation(*vertex, arms),
+            Instruction::Update(update) => {
+                let index = self.get_index_ident(update.get_loop());
+                match update {
+                    Update::Reset(_) => code!(#index = 0;),
+                    Update::Increment(_) => code!(#index += 1;),
+                }
+            }
+            Instruction::StartTimeout(action) => {
+                let duration = self.procedure[*action]
+                    .kind
+                    .get_timeout()
+                    .map(|code| self.emit_value(code));
+                code!({ let duration = #duration; #context.start_timeout(#STATEMENT_SLOT, duration); })
+            }
+            Instruction::Suspend(vertex) => self.emit_suspension(*vertex),
+            Instruction::Jump(join) => {
+                let join_type = create_ident(&format!("{}Join", self.items.frame_type));
+                let (variant, fields) = (
+                    create_ident(&format!("At{join}")),
+                    self.emit_field_names(*join),
+                );
+                code!(break 'step #join_type::#variant #fields;)
+            }
+            Instruction::Block { next, body } => {
+                let (label, body) = (create_label("before", *next), self.emit_flow(body));
+                code!(#label: { #body })
+            }
+            Instruction::Break(next) => {
+                let label = create_label("before", *next);
+                code!(break #label;)
+            }
+            Instruction::Loop { header, body } => {
+                let (label, body) = (create_label("repeat", *header), self.emit_flow(body));
+                code!(#label: loop { #body })
+            }
+            Instruction::Continue(header) => {
+                let label = create_label("repeat", *header);
+                code!(continue #label;)
+            }
+        }
+    }
+
+    fn emit_suspension(&self, vertex: usize) -> TokenStream {
+        let context = &self.context;
+        if self.part.vertices[vertex].kind == VertexKind::End {
+            let results = (self.part.body != Procedure::ROOT_BODY).then(|| {
+                let results = self.emit_results(self.part.body, |local| {
+                    let ident = self.get_ident(local);
+                    code!(&#ident)
+                });
+                code!(#context.set_result(&#results);)
+            });
+            return code!(#results return ::core::result::Result::Ok(pavane_core::Wait::Done););
+        }
+        let wait = match self.get_blocking_kind(vertex) {
+            Some(ActionKind::Wait { .. }) => code!(Condition),
+            Some(ActionKind::Sleep(_)) => code!(Sleep),
+            Some(ActionKind::Yield) => code!(Yield),
+            Some(ActionKind::Call(_) | ActionKind::Par(_)) => code!(Children),
+            _ => code!(Message),
+        };
+        let state = self.emit_state(vertex);
+        code!(*frame = #state; return ::core::result::Result::Ok(pavane_core::Wait::#wait);)
+    }
+
+    /// Returns the arm of the step at `vertex`. It decodes its input before it takes the state, so
+    /// that a malformed payload leaves the frame unchanged.
+    fn emit_step(&self, vertex: usize) -> TokenStream {
+        let VertexKind::Step { state, wake } = &self.part.vertices[vertex].kind else {
+            unreachable!("the edges of a state lead to steps");
+        };
+        let Some((Instruction::Run { arms, .. }, rest)) = self.part.flows[&vertex].split_first()
+        else {
+            unreachable!("a segment starts with its head");
+        };
+        let (path, frame_type) = (self.emit_variant_path(*state), &self.items.frame_type);
+        let mut step = StepCode {
+            state: code!(#path { .. }),
+            retry: arms.first().map(|arm| self.emit_flow(arm)),
+            ..StepCode::default()
+        };
+        self.fill_step(*state, wake, &mut step);
+        let bindings = self.emit_fields(*state, |local| self.emit_binding(local));
+        let StepCode {
+            state,
+            wake,
+            guard,
+            decoding,
+            prologue,
+            ..
+        } = step;
+        let rest = self.emit_segment(vertex, rest);
+        code! {
+            (#state, #wake) #guard => {
+                #decoding
+                #[allow(unused_variables)]
+                let #path #bindings = ::core::mem::replace(frame, #frame_type::Done) else { ::core::unreachable!() };
+                #prologue
+                #rest
+            }
+        }
+    }
+
+    fn fill_step(&self, state: usize, wake: &Wake, step: &mut StepCode) {
+        let context = &self.context;
+        let action = self.part.get_state(state).get_action();
+        let has_timeout =
+            action.is_some_and(|action| self.procedure[action].kind.get_timeout().is_some());
+        let cancellation = has_timeout.then(|| code!(#context.cancel_timeout(#STATEMENT_SLOT);));
+        match wake {
+            Wake::Continue => step.wake = code!(pavane_core::Wake::Continue),
+            Wake::Condition => {
+                step.wake = code!(pavane_core::Wake::Condition);
+                step.prologue = code!(#cancellation);
+            }
+            &Wake::Timeout(action) => {
+                step.wake = code!(pavane_core::Wake::Timeout(#STATEMENT_SLOT));
+                if let ActionKind::Gather {
+                    message, variable, ..
+                } = &self.procedure[action].kind
+                    && self.projection.points[message].is_join
+                {
+                    let (replies, binding) = self.emit_accumulator(*variable);
+                    step.prologue = code!(let #binding = { let mut replies = #replies; replies.expire(); replies };);
+                }
+            }
+            Wake::Message(alternative) => {
+                self.fill_receive(alternative.action, step);
+                step.prologue.extend(cancellation);
+            }
+            &Wake::Reply(action) => {
+                self.fill_reply(action, step);
+                step.prologue.extend(cancellation);
+            }
+            &Wake::Returned(action) => self.fill_return(action, step),
+            Wake::Abandon => {
+                step.wake = code!(pavane_core::Wake::Abandon);
+                step.prologue = self.emit_cleanups(&self.part.vertices[state].regions);
+            }
+            &Wake::Interrupted(region) => {
+                step.prologue.extend(cancellation);
+                self.fill_interruption(state, region, step);
+            }
+        }
+    }
+
+    fn fill_receive(&self, action: ActionId, step: &mut StepCode) {
+        let ActionKind::Receive {
+            message,
+            variable,
+            guard,
+            ..
+        } = &self.procedure[action].kind
+        else {
+            unreachable!("an alternative is a receive");
+        };
+        let point = &self.projection.points[message];
+        let (index, ty) = (point.index, self.emit_payload_type(*message));
+        step.wake = code!(pavane_core::Wake::Message { point: #index, payload, .. });
+        step.decoding = code!(let message: #ty = pavane_core::decode(payload)?;);
+        let value = variable.map_or(code!(_), |id| self.emit_binding(Local::Variable(id)));
+        let pattern = emit_payload(
+            value,
+            point
+                .facts
+                .iter()
+                .map(|&fact| self.emit_binding(Local::Fact(fact))),
+        );
+        let retry = &step.retry;
+        let guard = guard
+            .as_ref()
+            .map(|guard| self.emit_value(guard))
+            .map(|guard| code!(if !#guard { #retry }));
+        step.prologue = code!(let #pattern = message; #guard);
+    }
+
+    fn emit_accumulator(&self, variable: crate::program::VariableId) -> (syn::Ident, TokenStream) {
+        let (ident, binding) = (
+            self.get_ident(Local::Variable(variable)),
+            self.emit_binding(Local::Variable(variable)),
+        );
+        (ident, code!(#binding))
+    }
+
+    fn fill_reply(&self, action: ActionId, step: &mut StepCode) {
+        let ActionKind::Gather {
+            message, variable, ..
+        } = &self.procedure[action].kind
+        else {
+            unreachable!("a reply belongs to a gather");
+        };
+        let point = &self.projection.points[message];
+        let (index, ty) = (point.index, &self.procedure[*message].ty);
+        let sender = (!point.is_join).then(|| code!(sender,));
+        step.wake = code!(pavane_core::Wake::Message { point: #index, #sender payload, .. });
+        step.decoding = code!(let reply: #ty = pavane_core::decode(payload)?;);
+        let ((replies, binding), retry) = (self.emit_accumulator(*variable), &step.retry);
+        let (is_complete, marks) = (self.emit_gather_test(action), self.emit_site_marks(action));
+        step.prologue = code! {
+            let #binding = { let mut replies = #replies; replies.add_reply(#sender reply); replies };
+            if !#is_complete { #retry }
+            #marks
+        };
+    }
+
+    /// Returns whether the gather `action` is complete.
+    pub(super) fn emit_gather_test(&self, action: ActionId) -> TokenStream {
+        let ActionKind::Gather {
+            message,
+            variable,
+            thresholds,
+            ..
+        } = &self.procedure[action].kind
+        else {
+            unreachable!("only a gather has thresholds");
+        };
+        let replies = self.get_ident(Local::Variable(*variable));
+        if self.projection.points[message].is_join {
+            return code!(#replies.is_met());
+        }
+        let (counts, mut count_indices) = (self.get_ident(Local::Counts(action)), 0_usize..);
+        let tests = thresholds.iter().filter_map(|threshold| {
+            let count = match &threshold.pattern {
+                Some(pattern) => {
+                    code!(#replies.count_values(|reply| ::core::matches!(*reply, #pattern)))
+                }
+                None => code!(#replies.len()),
+            };
+            match threshold.quorum {
+                Quorum::All => None,
+                Quorum::Majority => Some(code!(#count > #replies.get_member_count() / 2)),
+                Quorum::Any => Some(code!(#count >= 1)),
+                Quorum::Count(_) => count_indices
+                    .next()
+                    .map(|index| code!(#count >= #counts[#index])),
+            }
+        });
+        // No reply can follow that of the last member, so it ends the gather whatever it matches.
+        code!((#replies.is_complete() #(|| #tests)*))
+    }
+
+    fn fill_return(&self, action: ActionId, step: &mut StepCode) {
+        match &self.procedure[action].kind {
+            ActionKind::Call(call) => {
+                step.wake = code!(pavane_core::Wake::Returned { payload, .. });
+                if let Some(result) = call.result {
+                    let path = &call.path;
+                    let ty = self.procedure[result].ty.as_ref().map(|ty| code!(: #ty));
+                    let binding = self.emit_binding(Local::Variable(result));
+                    let span = Span::mixed_site().located_at(syn::spanned::Spanned::span(path));
+                    let value = quote::quote_spanned!(span=> #path::decode_result(payload)?);
+                    step.decoding = code!(let result #ty = #value;);
+                    step.prologue = code!(let #binding = result;);
+                }
+            }
+            ActionKind::Par(bodies) => {
+                step.wake = code!(pavane_core::Wake::Returned { branch, payload });
+                let results: Vec<_> = bodies
+                    .iter()
+                    .map(|&body| self.get_ident(Local::BlockResult(body)))
+                    .collect();
+                let patterns = bodies
+                    .iter()
+                    .map(|&body| self.emit_results(body, |local| self.emit_binding(local)));
+                let (branches, retry) = ((0..=u8::MAX).take(bodies.len()), &step.retry);
+                step.prologue = code! {
+                    match branch {
+                        #(#branches => #results = ::core::option::Option::Some(pavane_core::decode(payload)?),)*
+                        _ => ::core::unreachable!("the `par` has no block {}", branch),
+                    }
+                    if #(#results.is_none())||* { #retry }
+                    #(let #patterns = #results.expect("every block has returned");)*
+                };
+            }
+            _ => unreachable!("only a call or a `par` has children"),
+        }
+    }
+
+    pub(super) fn get_region_slot(&self, region: RegionId) -> u8 {
+        STATEMENT_SLOT + 1 + self.procedure[region].enclosing_regions.len() as u8
+    }
+
+    fn emit_cleanups(&self, regions: &[RegionId]) -> TokenStream {
+        let cleanups = list_cleanups(self.procedure, regions).into_iter();
+        cleanups
+            .map(|cleanup| self.emit_simple_action(cleanup))
+            .collect()
+    }
+
+    fn fill_interruption(&self, state: usize, region: RegionId, step: &mut StepCode) {
+        let context = &self.context;
+        match &self.procedure[region].kind {
+            RegionKind::Within { .. } => {
+                let slot = self.get_region_slot(region);
+                step.wake = code!(pavane_core::Wake::Timeout(#slot));
+            }
+            // The condition is tested at every wake, so that no step runs after it has failed.
+            RegionKind::Scope { condition, .. } => {
+                let holds = self.emit_borrowing_code(condition);
+                step.state = self.emit_borrowing_pattern(state, [condition]);
+                (step.wake, step.guard) = (code!(_), code!(if !#holds));
+            }
+        }
+        if let State::Blocked(action) = self.part.get_state(state)
+            && matches!(
+                self.procedure[*action].kind,
+                ActionKind::Call(_) | ActionKind::Par(_)
+            )
+        {
+            step.prologue.extend(code!(#context.cancel_children();));
+        }
+        let inner_regions = &self.part.vertices[state].regions
+            [self.procedure[region].enclosing_regions.len() + 1..];
+        step.prologue.extend(
+            inner_regions
+                .iter()
+                .map(|&inner| self.emit_region_exit(inner)),
+        );
+        step.prologue.extend(self.emit_cleanups(inner_regions));
+    }
+}
+
+/// The pieces of one arm of the step method.
+#[derive(Default)]
+struct StepCode {
+    state: TokenStream,
+    wake: TokenStream,
+    guard: TokenStream,
+    decoding: TokenStream,
+    prologue: TokenStream,
+    /// The code that returns to the same state.
+    retry: Option<TokenStream>,
+}

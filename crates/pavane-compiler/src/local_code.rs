@@ -1,0 +1,372 @@
+//! Finds the free identifiers of Rust code, with Rust's scoping rules.
+
+use proc_macro2::{Span, TokenStream, TokenTree};
+use quote::{ToTokens, quote};
+use syn::parse::{ParseStream, Parser};
+use syn::punctuated::Punctuated;
+use syn::spanned::Spanned;
+use syn::visit_mut::{self, VisitMut};
+use syn::{Expr, Ident, Lifetime, Pat, Token};
+
+/// How certain it is that a free identifier refers to a variable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Usage {
+    Value,
+    /// It is called, so it is probably a function.
+    Callee,
+    /// It occurs in a format string, or in a macro whose syntax is unknown.
+    Opaque,
+}
+
+/// What a piece of code refers to outside itself.
+#[derive(Default)]
+pub(crate) struct Analysis {
+    pub identifiers: Vec<(Ident, Usage)>,
+    /// Each `return`, `?`, `break` and `continue` that would leave the code.
+    pub escapes: Vec<(Span, &'static str)>,
+}
+
+/// Analyzes `expression`, in which the variables of `pattern` are bound.
+pub(crate) fn analyze_code(expression: &Expr, pattern: Option<&Pat>) -> Analysis {
+    let mut visitor = Visitor::default();
+    if let Some(pattern) = pattern {
+        visitor.bind_pattern(pattern);
+    }
+    visitor.visit_expr_mut(&mut expression.clone());
+    visitor.analysis
+}
+
+/// Replaces each free occurrence of `variables` with a dereference, so that code written for
+/// values runs on references. Also returns the variables with an occurrence that it cannot replace;
+/// those are left alone everywhere.
+pub(crate) fn dereference_variables(expression: &Expr, variables: &[Ident]) -> (Expr, Vec<Ident>) {
+    let analysis = analyze_code(expression, None);
+    let is_opaque = |variable: &Ident| {
+        let mut identifiers = analysis.identifiers.iter();
+        identifiers.any(|(ident, usage)| ident == variable && *usage == Usage::Opaque)
+    };
+    let (opaque, dereferenced) = variables.iter().cloned().partition(is_opaque);
+    let mut visitor = Visitor {
+        dereferenced,
+        ..Visitor::default()
+    };
+    let mut expression = expression.clone();
+    visitor.visit_expr_mut(&mut expression);
+    (expression, opaque)
+}
+
+/// Lists the variables that `pattern` binds, each with whether it is mutable.
+pub(crate) fn list_bindings(pattern: &Pat) -> Vec<(Ident, bool)> {
+    struct Bindings(Vec<(Ident, bool)>);
+    impl VisitMut for Bindings {
+        fn visit_pat_ident_mut(&mut self, pattern: &mut syn::PatIdent) {
+            // Only name resolution can tell a variable from a constant or a unit variant.
+            let is_constant = pattern.ident.to_string().starts_with(char::is_uppercase);
+            if !is_constant && self.0.iter().all(|(ident, _)| *ident != pattern.ident) {
+                let is_mutable = pattern.mutability.is_some();
+                self.0.push((pattern.ident.clone(), is_mutable));
+            }
+            visit_mut::visit_pat_ident_mut(self, pattern);
+        }
+
+        fn visit_expr_mut(&mut self, _: &mut Expr) {}
+    }
+    let mut bindings = Bindings(Vec::new());
+    bindings.visit_pat_mut(&mut pattern.clone());
+    bindings.0
+}
+
+#[derive(Default)]
+struct Visitor {
+    analysis: Analysis,
+    dereferenced: Vec<Ident>,
+    bound: Vec<Ident>,
+    labels: Vec<Lifetime>,
+    loop_depth: usize,
+    closure_depth: usize,
+}
+
+impl Visitor {
+    fn bind_pattern(&mut self, pattern: &Pat) {
+        let bindings = list_bindings(pattern).into_iter();
+        self.bound.extend(bindings.map(|(ident, _)| ident));
+    }
+
+    fn visit_scope(&mut self, visit: impl FnOnce(&mut Self)) {
+        let (bound_count, label_count) = (self.bound.len(), self.labels.len());
+        visit(self);
+        self.bound.truncate(bound_count);
+        self.labels.truncate(label_count);
+    }
+
+    fn visit_loop_body(&mut self, label: &Option<syn::Label>, body: &mut syn::Block) {
+        self.labels
+            .extend(label.iter().map(|label| label.name.clone()));
+        self.loop_depth += 1;
+        self.visit_block_mut(body);
+        self.loop_depth -= 1;
+    }
+
+    /// Returns whether `ident` is free.
+    fn add_identifier(&mut self, ident: &Ident, usage: Usage) -> bool {
+        let is_free = !self.bound.contains(ident);
+        if is_free {
+            self.analysis.identifiers.push((ident.clone(), usage));
+        }
+        is_free
+    }
+
+    fn add_escape(&mut self, span: Span, keyword: &'static str) {
+        if self.closure_depth == 0 {
+            self.analysis.escapes.push((span, keyword));
+        }
+    }
+
+    fn check_jump(&mut self, label: &Option<Lifetime>, span: Span, keyword: &'static str) {
+        let is_local = match label {
+            Some(label) => self.labels.contains(label),
+            None => self.loop_depth > 0,
+        };
+        if !is_local {
+            self.add_escape(span, keyword);
+        }
+    }
+
+    fn scan_tokens(&mut self, tokens: TokenStream) {
+        let mut follows_dot = false;
+        let mut is_range = false;
+        for token in tokens {
+            match &token {
+                TokenTree::Ident(ident) if !follows_dot => {
+                    self.add_identifier(ident, Usage::Opaque);
+                }
+                TokenTree::Group(group) => self.scan_tokens(group.stream()),
+                TokenTree::Literal(literal) => {
+                    if let syn::Lit::Str(text) = syn::Lit::new(literal.clone()) {
+                        self.scan_format_string(&text);
+                    }
+                }
+                _ => {}
+            }
+            let is_dot = matches!(&token, TokenTree::Punct(mark) if mark.as_char() == '.');
+            (follows_dot, is_range) = (is_dot && !is_range, is_dot);
+        }
+    }
+
+    /// Finds `{name}`, `{name:...}` and `{:name$}`.
+    fn scan_format_string(&mut self, literal: &syn::LitStr) {
+        let text = literal.value().replace("{{", "");
+        for argument in text.split('{').skip(1) {
+            let argument = argument.split('}').next().unwrap_or_default();
+            let (name, format) = argument.split_once(':').unwrap_or((argument, ""));
+            let widths = format.split_inclusive('$').filter_map(|piece| {
+                let is_separator =
+                    |character: char| !character.is_alphanumeric() && character != '_';
+                piece.strip_suffix('$')?.rsplit(is_separator).next()
+            });
+            for word in std::iter::once(name.trim_end()).chain(widths) {
+                let is_word = word
+                    .chars()
+                    .all(|character| character.is_alphanumeric() || character == '_');
+                let starts_with_letter =
+                    word.starts_with(|character: char| !character.is_numeric());
+                if is_word
+                    && starts_with_letter
+                    && let Ok(mut ident) = syn::parse_str::<Ident>(word)
+                {
+                    ident.set_span(literal.span());
+                    self.add_identifier(&ident, Usage::Opaque);
+                }
+            }
+        }
+    }
+
+    /// Visits `matches!(value, pattern if guard)`, and returns its new tokens.
+    fn visit_matches(&mut self, tokens: TokenStream) -> syn::Result<TokenStream> {
+        let parse_arguments = |input: ParseStream| {
+            let value: Expr = input.parse()?;
+            input.parse::<Token![,]>()?;
+            let pattern = Pat::parse_multi_with_leading_vert(input)?;
+            let keyword = input.parse::<Option<Token![if]>>()?;
+            let guard = keyword.map(|_| input.parse::<Expr>()).transpose()?;
+            input.parse::<Option<Token![,]>>()?;
+            Ok((value, pattern, keyword, guard))
+        };
+        let (mut value, pattern, keyword, mut guard) = parse_arguments.parse2(tokens)?;
+        self.visit_expr_mut(&mut value);
+        self.visit_scope(|visitor| {
+            visitor.bind_pattern(&pattern);
+            guard
+                .iter_mut()
+                .for_each(|guard| visitor.visit_expr_mut(guard));
+        });
+        Ok(quote!(#value, #pattern #keyword #guard))
+    }
+
+    /// Visits the arguments of a macro that takes expressions, and returns their new tokens.
+    fn visit_arguments(&mut self, tokens: TokenStream) -> syn::Result<TokenStream> {
+        let mut arguments = Punctuated::<Expr, Token![,]>::parse_terminated.parse2(tokens)?;
+        for argument in &mut arguments {
+            match argument {
+                Expr::Lit(syn::ExprLit {
+                    lit: syn::Lit::Str(text),
+                    ..
+                }) => self.scan_format_string(text),
+                // `name = value` is a named format argument.
+                Expr::Assign(assignment) => self.visit_expr_mut(&mut assignment.right),
+                _ => self.visit_expr_mut(argument),
+            }
+        }
+        Ok(arguments.into_token_stream())
+    }
+}
+
+/// The standard macros whose arguments are expressions.
+const EXPRESSION_MACROS: [&str; 19] = [
+    "assert",
+    "assert_eq",
+    "assert_ne",
+    "dbg",
+    "debug_assert",
+    "debug_assert_eq",
+    "debug_assert_ne",
+    "eprint",
+    "eprintln",
+    "format",
+    "format_args",
+    "panic",
+    "print",
+    "println",
+    "unimplemented",
+    "unreachable",
+    "vec",
+    "write",
+    "writeln",
+];
+
+impl VisitMut for Visitor {
+    fn visit_expr_mut(&mut self, expression: &mut Expr) {
+        match expression {
+            Expr::Path(path) => {
+                if let Some(ident) = path.path.get_ident().filter(|_| path.qself.is_none())
+                    && self.add_identifier(ident, Usage::Value)
+                    && self.dereferenced.contains(ident)
+                {
+                    let span = Span::call_site().located_at(ident.span());
+                    *expression = syn::parse_quote_spanned!(span=> (*#ident));
+                }
+            }
+            Expr::Call(call) => {
+                match &*call.func {
+                    Expr::Path(path) if let Some(ident) = path.path.get_ident() => {
+                        self.add_identifier(ident, Usage::Callee);
+                    }
+                    _ => self.visit_expr_mut(&mut call.func),
+                }
+                call.args
+                    .iter_mut()
+                    .for_each(|argument| self.visit_expr_mut(argument));
+            }
+            Expr::Let(binding) => {
+                self.visit_expr_mut(&mut binding.expr);
+                self.bind_pattern(&binding.pat);
+            }
+            Expr::If(branch) => {
+                self.visit_scope(|visitor| {
+                    visitor.visit_expr_mut(&mut branch.cond);
+                    visitor.visit_block_mut(&mut branch.then_branch);
+                });
+                if let Some((_, alternative)) = &mut branch.else_branch {
+                    self.visit_expr_mut(alternative);
+                }
+            }
+            Expr::While(repetition) => self.visit_scope(|visitor| {
+                visitor.visit_expr_mut(&mut repetition.cond);
+                visitor.visit_loop_body(&repetition.label, &mut repetition.body);
+            }),
+            Expr::ForLoop(repetition) => self.visit_scope(|visitor| {
+                visitor.visit_expr_mut(&mut repetition.expr);
+                visitor.bind_pattern(&repetition.pat);
+                visitor.visit_loop_body(&repetition.label, &mut repetition.body);
+            }),
+            Expr::Loop(repetition) => self.visit_scope(|visitor| {
+                visitor.visit_loop_body(&repetition.label, &mut repetition.body);
+            }),
+            Expr::Block(block) => self.visit_scope(|visitor| {
+                let labels = block.label.iter().map(|label| label.name.clone());
+                visitor.labels.extend(labels);
+                visitor.visit_block_mut(&mut block.block);
+            }),
+            Expr::Closure(closure) => self.visit_scope(|visitor| {
+                closure
+                    .inputs
+                    .iter()
+                    .for_each(|input| visitor.bind_pattern(input));
+                visitor.closure_depth += 1;
+                visitor.visit_expr_mut(&mut closure.body);
+                visitor.closure_depth -= 1;
+            }),
+            _ => {
+                match expression {
+                    Expr::Return(jump) => self.add_escape(jump.return_token.span, "return"),
+                    Expr::Try(attempt) => self.add_escape(attempt.question_token.span(), "?"),
+                    Expr::Break(jump) => {
+                        self.check_jump(&jump.label, jump.break_token.span, "break")
+                    }
+                    Expr::Continue(jump) => {
+                        self.check_jump(&jump.label, jump.continue_token.span, "continue");
+                    }
+                    _ => {}
+                }
+                visit_mut::visit_expr_mut(self, expression);
+            }
+        }
+    }
+
+    fn visit_field_value_mut(&mut self, field: &mut syn::FieldValue) {
+        self.visit_expr_mut(&mut field.expr);
+        if !matches!(field.expr, Expr::Path(_)) {
+            field.colon_token.get_or_insert_default();
+        }
+    }
+
+    fn visit_block_mut(&mut self, block: &mut syn::Block) {
+        self.visit_scope(|visitor| visit_mut::visit_block_mut(visitor, block));
+    }
+
+    fn visit_local_mut(&mut self, local: &mut syn::Local) {
+        if let Some(initializer) = &mut local.init {
+            self.visit_local_init_mut(initializer);
+        }
+        self.bind_pattern(&local.pat);
+    }
+
+    fn visit_arm_mut(&mut self, arm: &mut syn::Arm) {
+        self.visit_scope(|visitor| {
+            visitor.bind_pattern(&arm.pat);
+            if let Some((_, guard)) = &mut arm.guard {
+                visitor.visit_expr_mut(guard);
+            }
+            visitor.visit_expr_mut(&mut arm.body);
+        });
+    }
+
+    /// An item cannot capture variables.
+    fn visit_item_mut(&mut self, _: &mut syn::Item) {}
+
+    fn visit_macro_mut(&mut self, invocation: &mut syn::Macro) {
+        let tokens = invocation.tokens.clone();
+        let name = crate::program::get_last_ident(&invocation.path);
+        let visited = if name == "matches" {
+            self.visit_matches(tokens.clone()).ok()
+        } else if EXPRESSION_MACROS.iter().any(|known| name == known) {
+            self.visit_arguments(tokens.clone()).ok()
+        } else {
+            None
+        };
+        match visited {
+            Some(visited) => invocation.tokens = visited,
+            None => self.scan_tokens(tokens),
+        }
+    }
+}

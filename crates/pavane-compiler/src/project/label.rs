@@ -1,0 +1,216 @@
+//! Adds the messages that the projection needs beyond those of the program: activations and labels.
+
+use super::choice::{can_start_part, infer_labels};
+use super::graph::{Anchor, Graph, Insertions, NodeKind};
+use super::knowledge::{Fact, Holders};
+use super::view::View;
+use crate::diagnostic::Diagnostics;
+use crate::program::{Action, ActionKind, BodyId, Message, MessageKind, NameId, Procedure, SiteId};
+
+/// A message to add.
+struct Insertion {
+    anchor: Anchor,
+    sender: NameId,
+    receiver: NameId,
+    kind: MessageKind,
+    site: SiteId,
+}
+
+/// Returns the graph of `body` in which every name can follow every choice that concerns it.
+pub(super) fn insert_labels(
+    procedure: &mut Procedure,
+    body: BodyId,
+    diagnostics: &mut Diagnostics,
+) -> Option<Graph> {
+    let mut insertions = Insertions::new();
+    let mut graph = Graph::build(procedure, body, &insertions);
+    let names = Vec::from_iter(graph.scopes.keys().copied());
+    let activations = names
+        .iter()
+        .flat_map(|&name| list_activations(procedure, &graph, name));
+    let mut additions: Vec<_> = activations.collect();
+    let mut labelled_arms = std::collections::HashSet::new();
+    // A label is an action of its sender and its receiver, so it can make further labels necessary.
+    loop {
+        for addition in additions.drain(..) {
+            add_message(procedure, addition, &mut insertions);
+        }
+        graph = Graph::build(procedure, body, &insertions);
+        let error_count = diagnostics.get_error_count();
+        for &name in &names {
+            for node in infer_labels(&View::new(procedure, &graph, name)).new_labels {
+                match create_label(procedure, &graph, node, name) {
+                    Some(label) if labelled_arms.insert((label.anchor, name)) => {
+                        additions.push(label)
+                    }
+                    _ => report_unreachable_name(procedure, &graph, node, name, diagnostics),
+                }
+            }
+        }
+        if diagnostics.get_error_count() > error_count {
+            return None;
+        }
+        if additions.is_empty() {
+            return Some(graph);
+        }
+    }
+}
+
+fn create_label(
+    procedure: &Procedure,
+    graph: &Graph,
+    node: usize,
+    receiver: NameId,
+) -> Option<Insertion> {
+    let arm = graph.get_action(node)?;
+    let Action {
+        name, site, kind, ..
+    } = &procedure[arm];
+    procedure.get_fanout(*name, receiver)?;
+    matches!(kind, ActionKind::Arm { .. }).then_some(Insertion {
+        anchor: Anchor::AfterArm(arm),
+        sender: *name,
+        receiver,
+        kind: MessageKind::Label,
+        site: *site,
+    })
+}
+
+fn report_unreachable_name(
+    procedure: &Procedure,
+    graph: &Graph,
+    node: usize,
+    name: NameId,
+    diagnostics: &mut Diagnostics,
+) {
+    let description = procedure.describe_name(name);
+    let action = graph.nodes.get(node).and_then(|_| graph.get_action(node));
+    let (span, message) = match action.map(|action| &procedure[action]) {
+        Some(action) => {
+            let decider = procedure.describe_name(action.name);
+            let message =
+                format!("{description} depends on this choice, but {decider} cannot address it");
+            (procedure[action.site].span, message)
+        }
+        None => {
+            let message = format!("{description} depends on a choice that no name can tell it");
+            (procedure[name].ident.span(), message)
+        }
+    };
+    let hint = format!(
+        "bind `{}` after the choice, or inside its arms",
+        procedure[name].ident
+    );
+    diagnostics.add_error(span, message).set_hint(hint);
+}
+
+/// Lists a message before each first action of `name` that cannot start its part by itself.
+fn list_activations(procedure: &Procedure, graph: &Graph, name: NameId) -> Vec<Insertion> {
+    let Some(binder) = graph.scopes[&name].binder else {
+        return Vec::new();
+    };
+    let view = View::new(procedure, graph, name);
+    let get_site = |node| graph.get_action(node).map(|action| procedure[action].site);
+    let mut holders = None;
+    let mut activations = Vec::new();
+    for (&node, _) in view
+        .nodes
+        .iter()
+        .filter(|(_, node)| !node.is_started_on_entry)
+    {
+        let (anchor, first) = match graph.nodes[node].kind {
+            NodeKind::LoopStart(id) if graph.is_participant(name, id) => {
+                (Anchor::BeforeLoop(id), node)
+            }
+            NodeKind::Action(action)
+                if procedure[action].name == name && !can_start_part(&view, node) =>
+            {
+                // The other names of a statement may block in it, so the message precedes them all.
+                let is_same_statement = |&other: &usize| match graph.nodes[other].kind {
+                    NodeKind::PerMember { .. } => true,
+                    _ => get_site(other) == get_site(node),
+                };
+                let statement = (view.get_start()..=node)
+                    .rev()
+                    .take_while(is_same_statement);
+                let actions = statement.filter_map(|other| Some((graph.get_action(other)?, other)));
+                let (action, first) = actions.last().unwrap_or((action, node));
+                (Anchor::BeforeAction(action), first)
+            }
+            _ => continue,
+        };
+        // A name that acts in the statement, or just before it, already knows that it is reached.
+        let holders =
+            holders.get_or_insert_with(|| Holders::compute(procedure, graph, Fact::Name(name)));
+        let statement = (first..)
+            .take_while(|&other| get_site(other).is_some() && get_site(other) == get_site(node));
+        let earlier = std::iter::successors(Some(first), |&other| {
+            match graph.nodes[other].predecessors[..] {
+                [previous] if previous >= view.get_start() => Some(previous),
+                _ => None,
+            }
+        });
+        let actors = statement
+            .chain(earlier.skip(1))
+            .filter_map(|other| graph.get_action(other));
+        let sender = actors.map(|action| procedure[action].name).find(|&actor| {
+            actor != name
+                && holders.is_known_before(first, actor)
+                && graph.scopes[&actor].nodes.contains(&first)
+                && procedure.get_fanout(actor, name).is_some()
+        });
+        activations.push(Insertion {
+            anchor,
+            sender: sender.unwrap_or(binder),
+            receiver: name,
+            kind: MessageKind::Activation,
+            site: (node..)
+                .find_map(get_site)
+                .expect("the name acts at or after the node"),
+        });
+    }
+    activations
+}
+
+fn add_message(procedure: &mut Procedure, insertion: Insertion, insertions: &mut Insertions) {
+    let Insertion {
+        sender,
+        receiver,
+        kind,
+        site,
+        ..
+    } = insertion;
+    let name = match kind {
+        MessageKind::Label => format!("label: {}", procedure[site].text),
+        _ => "start".into(),
+    };
+    let message = procedure.add_message(Message {
+        sender,
+        receiver,
+        kind,
+        ty: syn::parse_quote!(()),
+        name,
+        site,
+    });
+    let send = ActionKind::Send {
+        message,
+        value: None,
+        member: None,
+        is_optional: false,
+    };
+    let receive = ActionKind::Receive {
+        message,
+        variable: None,
+        guard: None,
+        timeout: None,
+    };
+    for (name, kind) in [(sender, send), (receiver, receive)] {
+        let action = procedure.add_action(Action {
+            name,
+            site,
+            kind,
+            merged_sites: Vec::new(),
+        });
+        insertions.entry(insertion.anchor).or_default().push(action);
+    }
+}

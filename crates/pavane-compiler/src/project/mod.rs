@@ -1,0 +1,236 @@
+//! [`program`](crate::program) to one state machine for each name.
+//!
+//! | Module | Pass |
+//! |---|---|
+//! | `merge` | Moves actions that are identical in all arms before their branch |
+//! | `graph`, `view` | The control-flow graph, and how one name sees it |
+//! | `choice`, `label` | Which name needs a label in which arm; adds labels and activations |
+//! | `knowledge` | Which bindings and loop indices travel with which messages |
+//! | `machine`, `liveness` | Each name's states and steps, and the values that they hold |
+//! | `flow` | The structured code of each step |
+
+mod choice;
+mod fingerprint;
+mod flow;
+mod graph;
+mod knowledge;
+mod label;
+mod lint;
+mod liveness;
+mod machine;
+mod merge;
+mod view;
+
+pub(crate) use choice::Means;
+pub(crate) use flow::{Flow, Instruction};
+pub(crate) use graph::{Graph, NodeKind};
+pub(crate) use knowledge::Fact;
+pub(crate) use liveness::{list_cleanups, list_results};
+pub(crate) use machine::{Alternative, Local, State, Update, Vertex, VertexKind, Wake};
+
+use crate::diagnostic::Diagnostics;
+use crate::program::{ActionId, BodyId, MAX_PART_COUNT, MessageId, MessageKind, NameId, Procedure};
+use knowledge::Holders;
+use liveness::Dataflow;
+use std::collections::{BTreeMap, HashMap};
+use view::View;
+
+/// The greatest number of messages that one name receives, and of its states: both are `u16`.
+const MAX_POINT_COUNT: usize = u16::MAX as usize;
+
+/// A procedure with the state machines of its names.
+pub(crate) struct Projection {
+    pub procedure: Procedure,
+    /// The graph of each body.
+    pub graphs: BTreeMap<BodyId, Graph>,
+    /// The participants of the procedure come first, in order.
+    pub parts: Vec<Part>,
+    pub points: Points,
+    /// The names that learn of each arm.
+    pub informed_names: HashMap<ActionId, Vec<(NameId, Means)>>,
+    pub fingerprint: u64,
+}
+
+/// The projection of one body to one name.
+pub(crate) struct Part {
+    pub body: BodyId,
+    pub name: NameId,
+    /// The first is the initial state.
+    pub vertices: Vec<Vertex>,
+    /// The states in program order. A stored frame holds an index into this list.
+    pub states: Vec<usize>,
+    /// The code of each step and join.
+    pub flows: BTreeMap<usize, Flow>,
+    /// The messages that the part receives, by point index.
+    pub messages: Vec<MessageId>,
+}
+
+pub(crate) type Points = HashMap<MessageId, Point>;
+
+/// The address and payload of one message.
+pub(crate) struct Point {
+    pub body: BodyId,
+    pub index: u16,
+    /// The facts that follow the value in the payload.
+    pub facts: Vec<Fact>,
+    pub is_join: bool,
+    /// Whether the send causally follows the start of the receiving frame.
+    pub follows_start: bool,
+}
+
+impl Projection {
+    /// Returns the index of the part of `name` in `body`.
+    pub fn get_part_index(&self, body: BodyId, name: NameId) -> usize {
+        let mut parts = self.parts.iter();
+        parts
+            .position(|part| (part.body, part.name) == (body, name))
+            .expect("a name that acts has a part")
+    }
+}
+
+impl Part {
+    /// Returns the state at the vertex `index`.
+    pub fn get_state(&self, index: usize) -> &State {
+        match &self.vertices[index].kind {
+            VertexKind::State(state) => state,
+            other => unreachable!("vertex {index} is {other:?}, not a state"),
+        }
+    }
+}
+
+impl State {
+    /// Returns the action that the state blocks at, or the first of them.
+    pub fn get_action(&self) -> Option<ActionId> {
+        match self {
+            Self::Start => None,
+            Self::Receive(alternatives) => Some(alternatives[0].action),
+            Self::Blocked(action) => Some(*action),
+        }
+    }
+}
+
+/// Projects a procedure that was checked without errors. Returns `None` after reporting any.
+pub(crate) fn project_procedure(
+    mut procedure: Procedure,
+    diagnostics: &mut Diagnostics,
+) -> Option<Projection> {
+    let inner_part_count: usize = procedure.bodies[1..]
+        .iter()
+        .map(|body| body.participants.len())
+        .sum();
+    if procedure.names.len() + inner_part_count > MAX_PART_COUNT
+        || procedure.actions.len() > MAX_POINT_COUNT / 2
+    {
+        let message = format!(
+            "`{}` has more than {MAX_PART_COUNT} names, counting them again in each `par` block, or more than {} actions",
+            procedure.header.name,
+            MAX_POINT_COUNT / 2,
+        );
+        let error = diagnostics.add_error(procedure.header.name.span(), message);
+        error.set_hint("split it into several procedures");
+        return None;
+    }
+    merge::merge_identical_actions(&mut procedure);
+    let error_count = diagnostics.get_error_count();
+    let mut projection = Projection {
+        procedure,
+        graphs: BTreeMap::new(),
+        parts: Vec::new(),
+        points: Points::new(),
+        informed_names: HashMap::new(),
+        fingerprint: 0,
+    };
+    // A `par` needs the values that are live at the entry of its blocks, which have greater ids.
+    for body in (0..projection.procedure.bodies.len()).rev().map(BodyId) {
+        if let Some(graph) = label::insert_labels(&mut projection.procedure, body, diagnostics) {
+            project_body(&mut projection, body, &graph, diagnostics);
+            projection.graphs.insert(body, graph);
+        }
+    }
+    if diagnostics.get_error_count() > error_count {
+        return None;
+    }
+    projection.parts.sort_by_key(|part| (part.body, part.name));
+    projection.fingerprint = fingerprint::compute_fingerprint(&projection);
+    Some(projection)
+}
+
+fn project_body(
+    projection: &mut Projection,
+    body: BodyId,
+    graph: &Graph,
+    diagnostics: &mut Diagnostics,
+) {
+    let procedure = &projection.procedure;
+    lint::check_partial_gathers(procedure, graph, diagnostics);
+    let dataflow = Dataflow {
+        procedure,
+        graph,
+        body,
+        inner_parts: &projection.parts,
+    };
+    let mut facts = knowledge::route_facts(procedure, graph, dataflow.list_demands(), diagnostics);
+    let mut messages_by_name = BTreeMap::<_, Vec<_>>::new();
+    for &message in graph.receive_nodes.keys() {
+        messages_by_name
+            .entry(procedure[message].receiver)
+            .or_default()
+            .push(message);
+    }
+    for (&name, messages) in &mut messages_by_name {
+        messages.sort_by_key(|message| graph.send_nodes[message]);
+        let holders = Holders::compute(procedure, graph, Fact::Started(name));
+        for (&message, index) in messages.iter().zip(0..=u16::MAX) {
+            let point = Point {
+                body,
+                index,
+                facts: Vec::from_iter(facts.remove(&message).unwrap_or_default()),
+                is_join: procedure[message].kind == MessageKind::Reply { is_join: true },
+                follows_start: holders
+                    .is_known_before(graph.send_nodes[&message], procedure[message].sender),
+            };
+            projection.points.insert(message, point);
+        }
+    }
+    let mut parts = Vec::new();
+    for (&name, scope) in &graph.scopes {
+        let messages = messages_by_name.remove(&name).unwrap_or_default();
+        if scope.binder.is_some() && messages.is_empty() {
+            continue;
+        }
+        let view = View::new(procedure, graph, name);
+        let inference = choice::infer_labels(&view);
+        for (&node, &means) in &inference.informed_arms {
+            if let Some(arm) = graph.get_action(node) {
+                projection
+                    .informed_names
+                    .entry(arm)
+                    .or_default()
+                    .push((name, means));
+            }
+        }
+        let mut vertices = machine::build_machine(&view, &inference);
+        dataflow.compute_liveness(&mut vertices, name, &projection.points, diagnostics);
+        let mut part = Part {
+            body,
+            name,
+            flows: flow::structure_machine(procedure, graph, &vertices),
+            states: (0..vertices.len())
+                .filter(|&index| matches!(vertices[index].kind, VertexKind::State(_)))
+                .collect(),
+            vertices,
+            messages,
+        };
+        let mut states = std::mem::take(&mut part.states);
+        states.sort_by_key(|&index| {
+            (
+                index > 0,
+                part.get_state(index)
+                    .get_action()
+                    .map(|action| graph.action_nodes[&action]),
+            )
+        });
+        parts.push(Part { states, ..part });
+    }
+    projection.parts.extend(parts);
+}

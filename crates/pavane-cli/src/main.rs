@@ -9,6 +9,7 @@ mod files;
 mod harness;
 mod new;
 mod output;
+mod project;
 mod workspace;
 
 use std::process::ExitCode;
@@ -25,6 +26,8 @@ const ERROR_EXIT_CODE: u8 = 2;
 enum Command {
     /// Creates a protocol crate with a scenario and a topology
     New(new::NewArguments),
+    /// Prints each role's program, and for each branch who learns of it and how
+    Project(project::ProjectArguments),
     /// Builds one executable for each node kind
     Build(build::BuildArguments),
     /// Explores every ordering of the scenarios
@@ -45,6 +48,7 @@ enum Command {
 fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::New(arguments) => new::run_new(arguments)?,
+        Command::Project(arguments) => project::run_project(arguments)?,
         Command::Build(arguments) => build::run_build(arguments)?,
         Command::Check(arguments) => {
             return Ok(check::run_check(*arguments)?.get_exit_code().into());

@@ -25,7 +25,7 @@ use manifest::{
 };
 pub use overlay::Overlay;
 use overlay::{Copies, copy_changed_crates};
-pub use programs::{Description, build_checker, build_nodes, describe_system};
+pub use programs::{build_checker, build_nodes, describe_system};
 
 /// A generated crate, locked against other invocations until it is dropped.
 struct Harness<'a> {

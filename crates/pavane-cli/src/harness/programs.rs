@@ -9,6 +9,7 @@ use serde::Deserialize;
 
 use super::{Harness, Overlay};
 use crate::files::copy_executable;
+use crate::project::Projection;
 use crate::workspace::ProtocolPackage;
 
 /// Prints a [`Description`]. It links no role code, so it needs no list of node kinds.
@@ -26,7 +27,7 @@ pub struct Description {
     /// The names of the `node` items.
     pub kinds: Vec<String>,
     /// The projection of the crate's protocol, then of those that it uses.
-    pub projections: Vec<serde_json::Value>,
+    pub projections: Vec<Projection>,
 }
 
 impl Harness<'_> {

@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 use crate::machine::{
     ActionKind, BudgetMask, COUNTED_BUDGET_LIMIT, MessageKind, Readiness, ViewPropertyKind,
 };
+use crate::symmetry::iterate_bits;
 use crate::transitions::{Cause, MessageId, ObserverId, StateId, Transition, Transitions, ViewId};
 use crate::violation::{Violation, ViolationKind};
 
@@ -300,51 +301,70 @@ impl<'a> Semantics<'a> {
 
     /// Applies `enabled` to `state` and checks the safety properties. Returns whether the step is
     /// silent: it adds no message to the network, emits no event and changes no view.
-    #[inline]
     pub fn apply_step(
         &self,
         state: &mut GlobalState,
         enabled: &EnabledStep<'_>,
     ) -> Result<bool, Violation> {
-        let mut budgets = if self.ignores_budgets {
-            0
-        } else {
-            enabled.budgets
-        };
-        while budgets != 0 {
-            state.spent[budgets.trailing_zeros() as usize] += 1;
-            budgets &= budgets - 1;
+        self.apply_hashed_step(state, enabled, &mut 0)
+    }
+
+    /// Like [`Self::apply_step`], and keeps `fingerprint` equal to [`Self::compute_fingerprint`].
+    #[inline]
+    pub fn apply_hashed_step(
+        &self,
+        state: &mut GlobalState,
+        enabled: &EnabledStep<'_>,
+        fingerprint: &mut u128,
+    ) -> Result<bool, Violation> {
+        let transitions = self.transitions;
+        let mut replace_hash =
+            |old: u128, new: u128| *fingerprint = fingerprint.wrapping_sub(old).wrapping_add(new);
+        if enabled.budgets != 0 && !self.ignores_budgets {
+            let old_hash = hash_spent_budgets(&state.spent);
+            iterate_bits(enabled.budgets).for_each(|index| state.spent[index] += 1);
+            replace_hash(old_hash, hash_spent_budgets(&state.spent));
         }
         if let Input::Deliver(message) | Input::Lose(message) = enabled.step.input {
             let index = state.network.binary_search(&message);
             state
                 .network
                 .remove(index.expect("the message of an enabled step is in flight"));
+            replace_hash(transitions.get_message(message).fingerprint, 0);
         }
         let Some(transition) = enabled.transition else {
             return Ok(true);
         };
         if self.records_coverage {
-            self.transitions.record_transition(transition);
+            transitions.record_transition(transition);
         }
         let node = enabled.step.node as usize;
         let previous = std::mem::replace(&mut state.nodes[node], transition.state);
+        replace_hash(0, transition.fingerprint_change);
         if let Some(violation) = &transition.violation {
             return Err((**violation).clone());
         }
         if self.drops_dead_messages && previous != transition.state {
             let GlobalState { nodes, network, .. } = state;
             network.retain(|&message| {
-                let destinations = &self.transitions.get_message(message).info.destinations;
-                !destinations.contains(&node) || !self.is_dead(nodes, message)
+                let record = transitions.get_message(message);
+                let is_dead = record.has_destination(node) && self.is_dead(nodes, message);
+                replace_hash(if is_dead { record.fingerprint } else { 0 }, 0);
+                !is_dead
             });
         }
         let mut is_silent = transition.events.is_empty() && !transition.changes_views;
         for &message in &transition.messages {
-            is_silent &= !self.add_message(state, message);
+            if self.add_message(state, message) {
+                replace_hash(0, transitions.get_message(message).fingerprint);
+                is_silent = false;
+            }
         }
         for &event in &transition.events {
-            let observed = self.transitions.observe_event(state.observer, event);
+            let observed = transitions.observe_event(state.observer, event);
+            let [old, new] = [state.observer, observed.observer]
+                .map(|id| transitions.get_value(id.0).fingerprint);
+            replace_hash(old, new);
             state.observer = observed.observer;
             if let Some(violation) = &observed.violation {
                 return Err(violation.clone());
@@ -402,15 +422,17 @@ impl<'a> Semantics<'a> {
             match property.kind {
                 ViewPropertyKind::Pair | ViewPropertyKind::GroupPair => {
                     let Some(view) = view else { continue };
+                    let mut checked = SmallVec::<[ViewId; 8]>::new();
                     for (other, &id) in state.nodes.iter().enumerate() {
                         let is_in_scope = property.kind == ViewPropertyKind::Pair
                             || layout.nodes[other].group == layout.nodes[node].group;
                         if other != node
                             && is_in_scope
                             && let Some(other_view) = get_view(id)
+                            && !checked.contains(&other_view)
                         {
-                            holds &=
-                                evaluate(&[view, other_view])? && evaluate(&[other_view, view])?;
+                            checked.push(other_view);
+                            holds &= transitions.evaluate_pair(index, view, other_view)?;
                         }
                     }
                 }

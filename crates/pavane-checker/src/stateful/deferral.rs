@@ -116,9 +116,16 @@ fn is_obligation(semantics: &Semantics<'_>, enabled: &EnabledStep<'_>) -> bool {
 
 impl Expander<'_> {
     /// Expands `state`, whose steps are in `self.list`.
-    pub(super) fn expand_deferred(&mut self, state: &GlobalState, is_closing: bool) {
+    pub(super) fn expand_deferred(
+        &mut self,
+        state: &GlobalState,
+        fingerprint: u128,
+        is_closing: bool,
+    ) {
         self.deferral.ends.truncate(0);
         self.deferral.end_nodes.clear();
+        self.deferral.runs.truncate(0);
+        self.deferral.runs.push_slot().reset_to(state, fingerprint);
         let mut can_close = self.needs_quiescence;
         for node in 0..state.nodes.len() {
             let root_steps = self
@@ -129,7 +136,8 @@ impl Expander<'_> {
             self.deferral.list.steps.clear();
             self.deferral.list.steps.extend(root_steps);
             if !self.deferral.list.steps.is_empty() {
-                can_close = self.expand_node(state, node, is_closing, can_close);
+                self.deferral.runs.truncate(1);
+                can_close = self.expand_node(node, is_closing, can_close);
             }
         }
         if !can_close {
@@ -152,16 +160,8 @@ impl Expander<'_> {
     }
 
     /// Adds the successors of `node`. Returns `can_close` and whether it can silently become quiescent.
-    fn expand_node(
-        &mut self,
-        state: &GlobalState,
-        node: usize,
-        is_closing: bool,
-        can_close: bool,
-    ) -> bool {
+    fn expand_node(&mut self, node: usize, is_closing: bool, can_close: bool) -> bool {
         let (first_successor, first_end) = (self.successors.len(), self.deferral.ends.len());
-        self.deferral.runs.truncate(0);
-        self.deferral.runs.push_slot().reset_to(state);
         self.deferral.seen.clear();
         let mut index = 0;
         while index < self.deferral.runs.len() {
@@ -238,11 +238,7 @@ impl Expander<'_> {
     fn sort_moves(&mut self, is_closing: bool) {
         let buffers = &mut self.deferral;
         for (next, &is_silent) in buffers.moves.iter_mut().zip(&buffers.silent_moves) {
-            if is_silent
-                && !buffers
-                    .seen
-                    .insert(self.semantics.compute_fingerprint(&next.state))
-            {
+            if is_silent && !buffers.seen.insert(next.fingerprint) {
                 continue;
             }
             if is_silent && buffers.runs.len() < RUN_LIMIT {
@@ -292,15 +288,12 @@ impl Expander<'_> {
         for index in first_successor..self.successors.len() {
             let successor = &self.successors[index];
             if successor.violation.is_none() {
-                if !buffers
-                    .covered
-                    .insert(semantics.compute_fingerprint(&successor.state))
-                {
+                if !buffers.covered.insert(successor.fingerprint) {
                     continue;
                 }
                 // A silent successor stands for runs that were cut off, so it must not hide others.
                 if buffers.runs.len() < RUN_LIMIT && index + 1 < self.successors.len() {
-                    buffers.cover_silent_closure(semantics, node, &successor.state);
+                    buffers.cover_silent_closure(semantics, node, successor);
                 }
             }
             self.successors.swap(kept_count, index);
@@ -311,14 +304,9 @@ impl Expander<'_> {
 }
 
 impl<'a> Buffers<'a> {
-    fn cover_silent_closure(
-        &mut self,
-        semantics: &Semantics<'a>,
-        node: usize,
-        state: &GlobalState,
-    ) {
+    fn cover_silent_closure(&mut self, semantics: &Semantics<'a>, node: usize, start: &Successor) {
         self.covered_runs.truncate(0);
-        self.covered_runs.push_slot().reset_to(state);
+        self.covered_runs.push_slot().copy_from(start);
         let mut index = 0;
         while index < self.covered_runs.len().min(RUN_LIMIT) {
             semantics.list_steps_where(
@@ -337,13 +325,9 @@ impl<'a> Buffers<'a> {
                 let length = self.covered_runs.len();
                 self.covered_runs.push_slot();
                 let (earlier, next) = self.covered_runs.split_at_mut(length);
-                next[0].reset_to(&earlier[index].state);
+                next[0].reset_to(&earlier[index].state, earlier[index].fingerprint);
                 let is_silent = next[0].apply_step(semantics, enabled);
-                if !is_silent
-                    || !self
-                        .covered
-                        .insert(semantics.compute_fingerprint(&next[0].state))
-                {
+                if !is_silent || !self.covered.insert(next[0].fingerprint) {
                     self.covered_runs.truncate(length);
                 }
             }

@@ -16,6 +16,8 @@ const CLOSING_SALT: u128 = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835;
 #[derive(Default)]
 pub(super) struct Successor {
     pub state: GlobalState,
+    /// The fingerprint of `state` without symmetry.
+    pub fingerprint: u128,
     pub steps: Vec<Step>,
     pub violation: Option<Box<Violation>>,
     /// The state exists only to reach a quiescent one, by silent steps.
@@ -26,12 +28,14 @@ impl Successor {
     #[inline]
     pub fn copy_from(&mut self, source: &Self) {
         self.state.clone_from(&source.state);
+        self.fingerprint = source.fingerprint;
         self.steps.clone_from(&source.steps);
         (self.violation, self.is_closing) = (None, false);
     }
 
     #[inline]
-    pub fn reset_to(&mut self, state: &GlobalState) {
+    pub fn reset_to(&mut self, state: &GlobalState, fingerprint: u128) {
+        self.fingerprint = fingerprint;
         self.state.clone_from(state);
         self.steps.clear();
         (self.violation, self.is_closing) = (None, false);
@@ -42,7 +46,7 @@ impl Successor {
     pub fn apply_step(&mut self, semantics: &Semantics<'_>, enabled: &EnabledStep<'_>) -> bool {
         self.steps.push(enabled.step);
         semantics
-            .apply_step(&mut self.state, enabled)
+            .apply_hashed_step(&mut self.state, enabled, &mut self.fingerprint)
             .unwrap_or_else(|violation| {
                 self.violation = Some(Box::new(violation));
                 false
@@ -153,50 +157,39 @@ impl<'a> Expander<'a> {
             .list_steps_where(state, |node| twins[node] == node, &mut self.list);
         self.cutoffs = self.list.cutoffs;
         self.is_quiescent = !self.list.steps.iter().any(|enabled| enabled.is_mandatory);
+        let fingerprint = self.semantics.compute_fingerprint(state);
         if self.defers_steps {
-            return self.expand_deferred(state, is_closing);
+            return self.expand_deferred(state, fingerprint, is_closing);
         }
         for enabled in &self.list.steps {
             let successor = self.successors.push_slot();
-            successor.reset_to(state);
+            successor.reset_to(state, fingerprint);
             successor.apply_step(&self.semantics, enabled);
         }
     }
 
-    #[inline]
-    pub fn compute_fingerprint(&mut self, state: &GlobalState, is_closing: bool) -> u128 {
-        compute_fingerprint(&self.semantics, &mut self.canonicalizer, state, is_closing)
+    /// Returns the key of `state` in the table of visited states.
+    pub fn compute_fingerprint(&mut self, state: &GlobalState) -> u128 {
+        match &mut self.canonicalizer {
+            Some(canonicalizer) => canonicalizer.compute_fingerprint(state),
+            None => self.semantics.compute_fingerprint(state),
+        }
     }
 
-    /// Replaces `fingerprints` by those of the successors.
+    /// Replaces `fingerprints` by the keys of the successors.
     #[inline]
     pub fn list_fingerprints(&mut self, fingerprints: &mut Vec<u128>) {
         fingerprints.clear();
         fingerprints.extend(self.successors.iter().map(|next| {
-            compute_fingerprint(
-                &self.semantics,
-                &mut self.canonicalizer,
-                &next.state,
-                next.is_closing,
-            )
+            let fingerprint = match &mut self.canonicalizer {
+                Some(canonicalizer) => canonicalizer.compute_fingerprint(&next.state),
+                None => next.fingerprint,
+            };
+            if next.is_closing {
+                fingerprint ^ CLOSING_SALT
+            } else {
+                fingerprint
+            }
         }));
-    }
-}
-
-#[inline]
-fn compute_fingerprint(
-    semantics: &Semantics<'_>,
-    canonicalizer: &mut Option<Canonicalizer<'_>>,
-    state: &GlobalState,
-    is_closing: bool,
-) -> u128 {
-    let fingerprint = match canonicalizer {
-        Some(canonicalizer) => canonicalizer.compute_fingerprint(state),
-        None => semantics.compute_fingerprint(state),
-    };
-    if is_closing {
-        fingerprint ^ CLOSING_SALT
-    } else {
-        fingerprint
     }
 }

@@ -76,7 +76,7 @@ pub fn explore(transitions: &Transitions, options: &SearchOptions) -> Exploratio
             false,
             Link::default(),
         );
-        table.insert(expander.compute_fingerprint(&initial, false));
+        table.insert(expander.compute_fingerprint(&initial));
         snapshot.frontier.next.push(chunk);
         snapshot
     });

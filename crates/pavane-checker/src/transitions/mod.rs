@@ -42,6 +42,7 @@ pub struct Transitions {
     deliveries: Memo<(StateId, MessageId), Delivery>,
     observations: Memo<(ObserverId, EventId), ObserverTransition>,
     view_results: Memo<ViewKey, Result<bool, Violation>>,
+    pair_results: Memo<(u32, ViewId, ViewId), bool>,
     reached_goals: AtomicU64,
     /// The sites that other layers over the same machine reached.
     imported_sites: Mutex<HashSet<u64>>,
@@ -73,6 +74,7 @@ impl Transitions {
             deliveries: Memo::new(cache_bits),
             observations: Memo::new(cache_bits - 2),
             view_results: Memo::new(cache_bits - 2),
+            pair_results: Memo::new(cache_bits - 2),
             reached_goals: AtomicU64::new(0),
             imported_sites: Mutex::default(),
             state_bytes: AtomicUsize::new(0),
@@ -127,11 +129,18 @@ impl Transitions {
     /// Interns a message.
     pub fn intern_message(&self, bytes: &[u8]) -> MessageId {
         let fingerprint = xxh3_128_with_seed(bytes, MESSAGE_SEED);
-        let create_record = || MessageRecord {
-            fingerprint,
-            bytes: bytes.into(),
-            info: self.machine.inspect_message(bytes),
-            shape: OnceLock::new(),
+        let create_record = || {
+            let info = self.machine.inspect_message(bytes);
+            MessageRecord {
+                fingerprint,
+                bytes: bytes.into(),
+                destination_bits: info
+                    .destinations
+                    .iter()
+                    .fold(0, |bits, node| bits | 1 << (node % 64)),
+                info,
+                shape: OnceLock::new(),
+            }
         };
         MessageId(self.messages.get_or_insert(&fingerprint, create_record).0)
     }
@@ -281,6 +290,10 @@ impl Transitions {
             is_partial: outcome.is_partial,
             changes_views,
             sites: outcome.sites.into(),
+            fingerprint_change: self
+                .get_state(state)
+                .fingerprint
+                .wrapping_sub(self.get_state(source).fingerprint),
             is_taken: AtomicBool::new(false),
         }
     }
@@ -324,6 +337,28 @@ impl Transitions {
             catch_panic(|| self.machine.evaluate_views(property, &views))
         };
         self.view_results.get_or_insert(&key, evaluate).1.clone()
+    }
+
+    /// Evaluates a pair invariant in both orders.
+    #[inline]
+    pub fn evaluate_pair(
+        &self,
+        property: usize,
+        left: ViewId,
+        right: ViewId,
+    ) -> Result<bool, Violation> {
+        let evaluate = || {
+            Ok(self.evaluate_views(property, &[left, right])?
+                && self.evaluate_views(property, &[right, left])?)
+        };
+        match self
+            .pair_results
+            .get_or_insert(&(property as u32, left, right), || evaluate() == Ok(true))
+            .1
+        {
+            true => Ok(true),
+            false => evaluate(),
+        }
     }
 
     /// Renames a state, which moves it to the node `permutation[node]`. Not memoised.

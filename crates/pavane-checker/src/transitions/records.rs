@@ -67,7 +67,17 @@ pub struct MessageRecord {
     pub bytes: Box<[u8]>,
     /// The destinations and budgets.
     pub info: MessageInfo,
+    /// The destinations modulo 64, which rejects most nodes without following a pointer.
+    pub(super) destination_bits: u64,
     pub(crate) shape: OnceLock<Shape>,
+}
+
+impl MessageRecord {
+    /// Returns whether `node` can be the receiver.
+    #[inline]
+    pub fn has_destination(&self, node: usize) -> bool {
+        self.destination_bits >> (node % 64) & 1 == 1 && self.info.destinations.contains(&node)
+    }
 }
 
 /// An interned event, view or state of the observer.
@@ -104,6 +114,8 @@ pub struct Transition {
     pub changes_views: bool,
     /// The coverage sites that the step reached.
     pub sites: Box<[u64]>,
+    /// The fingerprint of `state` minus that of the source.
+    pub fingerprint_change: u128,
     pub(super) is_taken: AtomicBool,
 }
 

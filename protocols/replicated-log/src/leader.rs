@@ -1,0 +1,197 @@
+//! The local code of the [`Leader`] role.
+
+use crate::Leader;
+use crate::messages::{Append, Ballot, Entry, Position, Term};
+use pavane::prelude::*;
+
+/// Until its first entry is committed, a leader sends heartbeats this many times as often: the
+/// group is not serving, and a follower that has caught up acknowledges only the next round.
+const TAKEOVER_HEARTBEAT_FACTOR: u32 = 8;
+
+/// The state of a leader in one term. At most one batch is uncommitted.
+#[pavane::data]
+pub struct Tenure {
+    /// The last entry, which is of this term.
+    pub last: Position,
+    /// The last committed index, or 0 until the first entry of this term is committed.
+    pub commit_index: u64,
+    /// The number of batches that the role has produced.
+    batch_count: u64,
+    /// Whether the last batch, or the first entry, still needs a majority.
+    is_batch_pending: bool,
+    has_started_role: bool,
+    /// Whether a rejoin waits for the next entry.
+    needs_entry: bool,
+}
+
+/// The batch that a round confirms: the last one that was taken before the round began.
+#[pavane::data]
+#[derive(Copy)]
+pub struct Round {
+    term: Term,
+    batch_count: u64,
+}
+
+impl Tenure {
+    fn get_round(&self) -> Round {
+        Round {
+            term: self.last.term,
+            batch_count: self.batch_count,
+        }
+    }
+
+    fn create_append(&mut self, payload: Option<Bytes>) -> Append {
+        let Self {
+            last: previous,
+            commit_index,
+            ..
+        } = *self;
+        let term = previous.term;
+        let entries: Vec<Entry> = payload
+            .into_iter()
+            .map(|payload| Entry { term, payload })
+            .collect();
+        self.last.index += entries.len() as u64;
+        Append {
+            term,
+            previous,
+            entries,
+            commit_index,
+        }
+    }
+}
+
+impl Leader {
+    /// Returns the term that this node leads, or 0.
+    pub fn get_term(&self) -> Term {
+        self.tenure.as_ref().map_or(0, |tenure| tenure.last.term)
+    }
+
+    /// Returns the last entry that this leader has committed.
+    pub fn get_committed_entry(&self) -> Option<Position> {
+        let tenure = self
+            .tenure
+            .as_ref()
+            .filter(|tenure| tenure.commit_index > 0)?;
+        Some(Position {
+            index: tenure.commit_index,
+            ..tenure.last
+        })
+    }
+
+    /// Whether this node leads the term of `entry` and has committed it.
+    pub(crate) fn has_committed(&self, entry: Position) -> bool {
+        self.get_term() == entry.term && self.get_committed_entry() >= Some(entry)
+    }
+
+    fn get_tenure(&mut self) -> &mut Tenure {
+        self.tenure
+            .as_mut()
+            .expect("the guard of the procedure requires a tenure")
+    }
+
+    /// Starts to lead `ballot.term`, and returns the append of its first entry.
+    pub(crate) fn begin_tenure(&mut self, ballot: Ballot, context: &mut Context) -> Append {
+        self.end_tenure(context);
+        self.quorum_timer.set(self.quorum_timeout, context);
+        self.tenure = Some(Tenure {
+            last: ballot.last.get_next(ballot.term),
+            commit_index: 0,
+            batch_count: 0,
+            is_batch_pending: true,
+            has_started_role: false,
+            needs_entry: false,
+        });
+        let entries = vec![Entry {
+            term: ballot.term,
+            payload: Bytes::new(),
+        }];
+        Append {
+            term: ballot.term,
+            previous: ballot.last,
+            entries,
+            commit_index: 0,
+        }
+    }
+
+    pub(crate) fn end_tenure(&mut self, context: &mut Context) {
+        self.tenure = None;
+        self.heartbeat_timer.cancel();
+        self.quorum_timer.cancel();
+        context.get_port_mut().stop_role();
+    }
+
+    /// Whether the whole log, which ends in this term, is committed and applied.
+    pub(crate) fn can_start_role(&self, context: &Context) -> bool {
+        self.tenure.as_ref().is_some_and(|tenure| {
+            !tenure.has_started_role
+                && !tenure.is_batch_pending
+                && context.get_port().get_applied_index() == tenure.last.index
+        })
+    }
+
+    pub(crate) fn start_role(&mut self, context: &mut Context) {
+        self.get_tenure().has_started_role = true;
+        context.get_port_mut().start_role(self.get_term());
+    }
+
+    pub(crate) fn can_append(&self, context: &Context) -> bool {
+        let port = context.get_port();
+        self.tenure.as_ref().is_some_and(|tenure| {
+            port.is_running()
+                && !tenure.is_batch_pending
+                && (port.has_batch() || tenure.needs_entry)
+        })
+    }
+
+    /// Takes the role's next batch, and returns the append that replicates it.
+    pub(crate) fn take_batch(&mut self, context: &mut Context) -> Append {
+        let tenure = self.get_tenure();
+        tenure.batch_count += 1;
+        tenure.is_batch_pending = true;
+        let payload = context.get_port_mut().take_batch();
+        let has_entry = std::mem::take(&mut tenure.needs_entry) || !payload.is_empty();
+        tenure.create_append(has_entry.then_some(payload))
+    }
+
+    pub(crate) fn create_heartbeat(&mut self) -> Append {
+        self.get_tenure().create_append(None)
+    }
+
+    /// Makes the next batch an entry even if it is empty, and returns its position.
+    pub(crate) fn request_entry(&mut self) -> Position {
+        let tenure = self.get_tenure();
+        tenure.needs_entry = true;
+        tenure.last.get_next(tenure.last.term)
+    }
+
+    pub(crate) fn begin_round(&mut self, context: &Context) -> Round {
+        let factor = if self.get_tenure().commit_index == 0 {
+            TAKEOVER_HEARTBEAT_FACTOR
+        } else {
+            1
+        };
+        self.heartbeat_timer
+            .set(self.heartbeat_interval / factor, context);
+        self.get_tenure().get_round()
+    }
+
+    /// Handles the acknowledgement of `round` by a majority.
+    pub(crate) fn commit_round(&mut self, round: Round, context: &mut Context) {
+        let Some(tenure) = self
+            .tenure
+            .as_mut()
+            .filter(|tenure| tenure.get_round() == round)
+        else {
+            return;
+        };
+        self.quorum_timer.set(self.quorum_timeout, context);
+        if std::mem::take(&mut tenure.is_batch_pending) {
+            tenure.commit_index = tenure.last.index;
+            // The replica stops the role when it learns of a later leader's commits.
+            if context.get_port().is_running() {
+                context.get_port_mut().commit_batch(tenure.commit_index);
+            }
+        }
+    }
+}

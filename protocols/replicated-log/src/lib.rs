@@ -1,0 +1,28 @@
+//! A replicated log that stores a `replicated` role.
+//!
+//! ```ignore
+//! choreography! {
+//!     protocol Store;
+//!     use protocol replicated_log::ReplicatedLog;
+//!     use role replicated_log::Leader;
+//!     use role replicated_log::Replica;
+//!
+//!     role Shard[] { durable items: Table<String, String> }
+//!     node shard { Leader, Replica, replicated Shard }
+//! }
+//! ```
+//!
+//! Start reading at `protocol.rs`, which holds all communication. The other modules are the local
+//! code of its two roles. [`register`] is a small replicated role that the scenarios run.
+
+mod leader;
+mod messages;
+mod protocol;
+pub mod register;
+mod replica;
+mod scenarios;
+
+pub use messages::{Elected, Position, Term};
+pub use protocol::{Leader, Replica, ReplicatedLog};
+pub use register::{describe_system, nodes};
+pub use scenarios::{bootstrap_log, configure_log, list_scenarios};

@@ -1,0 +1,234 @@
+//! The choreography. Section numbers refer to Ongaro and Ousterhout, "In Search of an
+//! Understandable Consensus Algorithm (Extended Version)", the Raft paper.
+//!
+//! A replica that refuses a message does not reply, so a reply carries no data and a quorum is a
+//! count. Timers drive all retries, and each retry is a new instance.
+
+use crate::leader::{Round, Tenure};
+use crate::messages::{Append, Ballot, Chunk, Elected, Position, Pull, Term};
+use crate::replica::{Backlog, CatchUp, VotingStatus};
+use pavane::prelude::*;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+const QUORUM_TIMEOUT: Duration = Duration::from_millis(1500);
+
+choreography! {
+    protocol ReplicatedLog;
+
+    /// Stores the log, votes, and applies committed entries to the replicated role.
+    role Replica[] {
+        /// The highest term seen. A replica votes only by raising it, so at most once in a term.
+        durable term: Cell<Term>,
+        /// The term and payload of each entry.
+        durable log: SpillSequence<Term>,
+        /// The highest index that is known to be committed.
+        commit_index: u64,
+        /// Whether votes and acknowledgements count. After a start they do not: the disk may be old.
+        voting_status: VotingStatus,
+        /// Whether this node won the election of `term`.
+        is_elected: bool,
+        /// Whether entries are missing.
+        catch_up: CatchUp,
+        /// The appends that arrived while entries before them were missing.
+        backlog: Backlog,
+        /// Armed while the leader of `term` is presumed alive.
+        leader_timer: Timer,
+        /// Starts `elect`.
+        election_timer: Timer,
+        /// Starts `recover`.
+        recovery_timer: Timer,
+
+        /// The time without a message from the leader after which it is presumed dead.
+        parameter election_timeout: Duration = Duration::from_millis(350),
+        /// The longest random delay before an election.
+        parameter election_jitter: Duration = Duration::from_millis(250),
+        /// The least time between two attempts at an election or a rejoin.
+        parameter heartbeat_interval: Duration = HEARTBEAT_INTERVAL,
+        /// The time for which a round waits for its replies.
+        parameter quorum_timeout: Duration = QUORUM_TIMEOUT,
+        /// The size of one catch-up reply.
+        parameter chunk_bytes: usize = 8 << 20,
+        /// The limit on `backlog`.
+        parameter catch_up_buffer_bytes: usize = 32 << 20,
+        /// The entries that one step applies.
+        parameter apply_bytes: usize = 1 << 20,
+        /// Presumes the leader dead at all times. Off by default, because a cluster would hold
+        /// elections without end. Scenarios turn it on: it allows every election that the timers
+        /// allow, and keeps `leader_timer` out of the state (journal/log-design.md).
+        parameter always_suspect_leader: bool = false,
+    }
+
+    /// Runs the replicated role and multicasts its batches. It stores nothing, so it never waits
+    /// for the disk of its own node.
+    role Leader[] {
+        /// The term that this node leads, if any.
+        tenure: Option<Tenure>,
+        /// Starts `send_heartbeat`.
+        heartbeat_timer: Timer,
+        /// Starts `step_down`.
+        quorum_timer: Timer,
+
+        /// The least time between two batches. An idle leader starts a batch at once.
+        parameter batch_interval: Duration = Duration::ZERO,
+        /// The longest time between two rounds.
+        parameter heartbeat_interval: Duration = HEARTBEAT_INTERVAL,
+        /// The time without a majority after which the leader steps down.
+        parameter quorum_timeout: Duration = QUORUM_TIMEOUT,
+    }
+
+    // Leader election (5.2, 5.4.1).
+
+    on start start_replica at replica: Replica {
+        replica.{ self.suspect_leader(context); }
+    }
+
+    on timer suspect_leader at replica: Replica from self.leader_timer {
+        replica.{ self.suspect_leader(context); }
+    }
+
+    /// Elects a leader with the votes of a majority. The pre-vote raises no term and fails while
+    /// a majority hears from a leader, so a replica that is cut off disturbs nobody.
+    on timer elect at candidate: Replica from self.election_timer
+        when (self.is_voting() && !self.has_leader()) limit (32)
+    {
+        let ballot: Ballot = candidate.(self.create_ballot());
+        candidate.{ self.election_timer.set(self.draw_retry_delay(context), context); }
+        let voters: [Replica] = candidate.(context.list_group());
+        candidate.(ballot) -> voters.ballot: Ballot when (self.is_voting());
+        voters.(self.grant_pre_vote(ballot, context))? -> candidate.pre_votes: join ()
+            until majority or timeout (self.quorum_timeout);
+        if candidate.(pre_votes.is_met() && self.can_campaign(ballot)) {
+            spawn request_votes(ballot) at candidate;
+        }
+    }
+
+    procedure request_votes(ballot: Ballot) at candidate: Replica {
+        let ballot: Ballot = candidate.(self.begin_campaign(ballot, context));
+        let voters: [Replica] = candidate.(context.list_group());
+        candidate.(ballot) -> voters.ballot: Ballot when (self.is_voting());
+        voters.(self.grant_vote(ballot, candidate, context))? -> candidate.votes: join ()
+            until majority or timeout (self.quorum_timeout);
+        if candidate.(votes.is_met() && *self.term == ballot.term) {
+            call take_office(ballot) at candidate;
+        }
+    }
+
+    /// Begins a term with an empty entry, which commits the entries of earlier terms (5.4.2, 8).
+    procedure take_office(ballot: Ballot) at winner: Replica {
+        winner.{ self.record_election(context); }
+        let leader: Leader = winner.(context.get_member());
+        winner.(ballot) -> leader.ballot: Ballot when (self.get_term() < ballot.term);
+        emit leader.(Elected { term: ballot.term, last: ballot.last });
+        let first_append: Append = leader.(self.begin_tenure(ballot, context));
+        call replicate(first_append) at leader;
+
+        // The role starts once the replica on this node has applied that entry.
+        if leader.(self.get_term() == ballot.term) {
+            let own_replica: Replica = leader.(context.get_member());
+            leader.(self.create_heartbeat()) -> own_replica.heartbeat: Append;
+            own_replica.{ self.accept_append(heartbeat, context); }
+        }
+    }
+
+    on condition start_role at leader: Leader when (self.can_start_role(context)) {
+        leader.{ self.start_role(context); }
+    }
+
+    on timer step_down at leader: Leader from self.quorum_timer {
+        leader.{ self.end_tenure(context); }
+    }
+
+    // Log replication (5.3) and reads (8).
+
+    /// Replicates what the role did since the last batch. A batch of reads has no entry.
+    on condition append_batch at leader: Leader when (self.can_append(context))
+        limit (64) interval (self.batch_interval)
+    {
+        let append: Append = leader.(self.take_batch(context));
+        call replicate(append) at leader;
+    }
+
+    /// A heartbeat names the leader's last entry, so it also retries a lost round: a replica
+    /// acknowledges it if it has that entry, and otherwise catches up.
+    on timer send_heartbeat at leader: Leader from self.heartbeat_timer limit (256) {
+        let heartbeat: Append = leader.(self.create_heartbeat());
+        call replicate(heartbeat) at leader;
+    }
+
+    /// One round. An acknowledgement leaves a replica only when its log is on disk.
+    procedure replicate(append: Append) at leader: Leader {
+        let round: Round = leader.(self.begin_round(context));
+        let replicas: [Replica] = leader.(context.list_group());
+        leader.(append) -> replicas.append: Append;
+        replicas.(self.accept_append(append, context))? -> leader.acknowledgements: join ()
+            until majority or timeout (self.quorum_timeout);
+        if leader.(acknowledgements.is_met()) {
+            leader.{ self.commit_round(round, context); }
+        }
+    }
+
+    /// Applies the committed entries that did not fit into the step that learned of them.
+    on condition apply_entries at replica: Replica when (self.has_unapplied_entries(context))
+        interval (Duration::from_millis(1))
+    {
+        replica.{ self.apply_entries(context); }
+    }
+
+    // Catch-up (5.3, 7). The leader keeps no state about followers: a follower pulls what it lacks.
+
+    on condition catch_up at follower: Replica when (self.catch_up == CatchUp::Needed) limit (8) {
+        let term: Term = follower.(*self.term);
+        let sources: [Replica] = follower.(context.list_group());
+        follower.(self.begin_pull()) -> sources.pull: Pull when (self.can_serve_pull(&pull));
+        sources.(Max(self.read_chunk(&pull, context))) -> follower.chunk: join Max<Chunk>
+            until count(1) or timeout (self.quorum_timeout);
+        follower.{ self.end_pull(term, chunk.into_value().map(|chunk| chunk.0), context); }
+    }
+
+    // Rejoin. Raft trusts a restarted replica's disk; this log does not.
+
+    /// Admits a restarted replica once it holds an entry that was created after its restart and
+    /// committed without it. That entry makes a majority refuse every candidate that the replica
+    /// may have voted for before. The address of the reply contains the replica's boot nonce.
+    on condition rejoin at joiner: Replica when (self.can_request_admission())
+        limit (32) interval (self.heartbeat_interval)
+    {
+        let leaders: [Leader] = joiner.(context.list_group());
+        joiner.(()) -> leaders._: () when (self.tenure.is_some());
+        let entry: Position = leaders.(self.request_entry());
+        wait leaders.(self.has_committed(entry) || self.get_term() != entry.term);
+        leaders.(self.has_committed(entry).then_some(Min(entry)))? -> joiner.admission: join Min<Position>
+            until count(1) or timeout (self.quorum_timeout);
+        if let Some(Min(entry)) = joiner.(admission.into_value()) {
+            joiner.{ self.admit(entry, context); }
+        }
+    }
+
+    /// Elects a leader when no majority is voting: at bootstrap, or after a majority restarted.
+    /// Every replica must vote, and the leader's first entry admits them all. A voter's frame dies
+    /// with its node, so all rounds reach the same processes, and these were all alive at once.
+    #[allow(partial_gather)]
+    on timer recover at candidate: Replica from self.recovery_timer when (!self.has_leader()) limit (32) {
+        let ballot: Ballot = candidate.(self.create_ballot());
+        candidate.{ self.recovery_timer.set(self.draw_retry_delay(context), context); }
+        let voters: [Replica] = candidate.(context.list_group());
+        candidate.(ballot) -> voters.proposal: Ballot;
+        voters.(self.grant_pre_vote(proposal, context))? -> candidate.pre_votes: join ()
+            until all or timeout (self.quorum_timeout);
+        if candidate.(!pre_votes.is_met() || !self.can_campaign(ballot)) {
+            return;
+        }
+
+        let ballot: Ballot = candidate.(self.begin_campaign(ballot, context));
+        candidate.(ballot) -> voters.ballot: Ballot;
+        voters.(self.grant_vote(ballot, candidate, context))? -> candidate.votes: join ()
+            until all or timeout (self.quorum_timeout);
+        if candidate.(!votes.is_met() || *self.term != ballot.term) {
+            return;
+        }
+
+        candidate.(ballot.last.get_next(ballot.term)) -> voters.first_entry: Position;
+        voters.{ self.admit(first_entry, context); }
+        call take_office(ballot) at candidate;
+    }
+}

@@ -1,0 +1,166 @@
+//! Pulling missing entries.
+
+use crate::Replica;
+use crate::messages::{Append, Chunk, Entry, Position, Pull, Term, get_entry_bytes};
+use pavane::prelude::*;
+use std::collections::VecDeque;
+
+/// A pull takes about twice as long as a round of the leader, so a chunk needs more than two
+/// entries to gain on it. Large entries may therefore exceed `chunk_bytes` by this factor.
+const LEAST_CHUNK_ENTRY_COUNT: usize = 4;
+
+/// The progress of a replica's catch-up in the current term.
+#[pavane::data]
+#[derive(Copy, Default)]
+pub enum CatchUp {
+    /// No entry is known to be missing.
+    #[default]
+    Idle,
+    /// Entries are missing.
+    Needed,
+    /// A pull is outstanding.
+    Pulling,
+}
+
+/// The newest appends that did not match. Without them a follower would never reach a busy
+/// leader, which sends further entries while each chunk is in flight.
+#[pavane::data]
+#[derive(Default)]
+pub struct Backlog {
+    appends: VecDeque<Append>,
+    byte_count: usize,
+}
+
+impl Backlog {
+    fn count_bytes(append: &Append) -> usize {
+        append
+            .entries
+            .iter()
+            .map(|entry| get_entry_bytes(&entry.payload))
+            .sum()
+    }
+
+    fn push_append(&mut self, append: Append, byte_limit: usize) {
+        self.byte_count += Self::count_bytes(&append);
+        self.appends.push_back(append);
+        while self.byte_count > byte_limit {
+            self.pop_append();
+        }
+    }
+
+    fn pop_append(&mut self) -> Append {
+        let append = self.appends.pop_front().expect("the backlog is not empty");
+        self.byte_count -= Self::count_bytes(&append);
+        append
+    }
+}
+
+impl Replica {
+    /// Handles an append whose previous entry is missing.
+    pub(super) fn defer_append(&mut self, append: Append) {
+        if self.catch_up == CatchUp::Idle {
+            self.catch_up = CatchUp::Needed;
+        }
+        if !append.entries.is_empty() {
+            self.backlog.push_append(append, self.catch_up_buffer_bytes);
+        }
+    }
+
+    pub(crate) fn begin_pull(&mut self) -> Pull {
+        self.catch_up = CatchUp::Pulling;
+        let get_previous_end = |end: &Position| self.find_term_end(end.term.checked_sub(1)?);
+        let term_ends = std::iter::successors(Some(self.get_last()), get_previous_end).collect();
+        Pull {
+            term: *self.term,
+            term_ends,
+            is_elected: self.is_elected,
+        }
+    }
+
+    /// The replica on the leader's node serves the others, and they serve it.
+    pub(crate) fn can_serve_pull(&self, pull: &Pull) -> bool {
+        pull.term == *self.term && self.has_current_entry() && pull.is_elected != self.is_elected
+    }
+
+    /// Returns the last position that this log shares with the one that `term_ends` describes.
+    fn find_common_position(&self, term_ends: &[Position]) -> Option<Position> {
+        term_ends.iter().find_map(|&other_end| {
+            let own_end = self.find_term_end(other_end.term)?;
+            let position = self.get_position(own_end.index.min(other_end.index))?;
+            (position.term == other_end.term).then_some(position)
+        })
+    }
+
+    pub(crate) fn read_chunk(&self, pull: &Pull, context: &Context) -> Chunk {
+        let previous = self
+            .find_common_position(&pull.term_ends)
+            .unwrap_or(self.get_base());
+        let mut entries = Vec::new();
+        let mut byte_count = 0;
+        while let Some(Position { term, index }) =
+            self.get_position(previous.index + 1 + entries.len() as u64)
+        {
+            let factor = if entries.len() < LEAST_CHUNK_ENTRY_COUNT {
+                LEAST_CHUNK_ENTRY_COUNT
+            } else {
+                1
+            };
+            if byte_count > self.chunk_bytes.saturating_mul(factor) {
+                break;
+            }
+            let payload = self
+                .log
+                .read_payload(index, context)
+                .expect("the entry is retained");
+            byte_count += get_entry_bytes(&payload);
+            entries.push(Entry { term, payload });
+        }
+        Chunk {
+            is_first: previous == self.get_base(),
+            is_last: previous.index + entries.len() as u64 == self.get_last().index,
+            append: Append {
+                term: pull.term,
+                previous,
+                entries,
+                commit_index: self.commit_index,
+            },
+        }
+    }
+
+    /// Handles the reply to a pull of `term`. After a timeout, the leader's next message starts
+    /// the catch-up again.
+    pub(crate) fn end_pull(&mut self, term: Term, chunk: Option<Chunk>, context: &mut Context) {
+        if term != *self.term {
+            return;
+        }
+        self.catch_up = CatchUp::Idle;
+        let Some(Chunk {
+            append,
+            is_first,
+            is_last,
+        }) = chunk
+        else {
+            return;
+        };
+        // The source's log begins with a checkpoint, so it replaces the entries that it dropped.
+        if is_first && !self.matches_leader(append.previous) {
+            self.reset_log(append.previous);
+        }
+        if self.matches_leader(append.previous) {
+            self.store_append(append, context);
+        }
+        while self
+            .backlog
+            .appends
+            .front()
+            .is_some_and(|append| self.matches_leader(append.previous))
+        {
+            let append = self.backlog.pop_append();
+            self.store_append(append, context);
+        }
+        if !is_last || !self.backlog.appends.is_empty() {
+            self.catch_up = CatchUp::Needed;
+        }
+        self.apply_entries(context);
+    }
+}

@@ -1,0 +1,75 @@
+//! The stored entries.
+//!
+//! The first element of `log` is the *base*: the last entry of the dropped prefix, or index 0. Only
+//! its position is used. It and all entries before it are committed.
+
+use crate::Replica;
+use crate::messages::{Entry, Position, Term};
+use pavane::prelude::*;
+
+impl Replica {
+    /// Returns the position of the entry at `index`, from the base to the last entry.
+    pub fn get_position(&self, index: u64) -> Option<Position> {
+        let term = if self.log.get_range().is_empty() && index == 0 {
+            0
+        } else {
+            *self.log.get_metadata(index)?
+        };
+        Some(Position { term, index })
+    }
+
+    /// Returns the position before the first retained entry.
+    pub fn get_base(&self) -> Position {
+        self.get_position(self.log.get_range().start)
+            .unwrap_or_default()
+    }
+
+    /// Returns the position of the last entry.
+    pub fn get_last(&self) -> Position {
+        self.get_position(self.log.get_range().end.saturating_sub(1))
+            .unwrap_or_default()
+    }
+
+    /// Whether the log contains an entry of the current term, and so is a prefix of its leader's.
+    pub(super) fn has_current_entry(&self) -> bool {
+        *self.term > 0 && self.get_last().term == *self.term
+    }
+
+    /// Whether the log agrees with that of the current leader up to the leader's `position`.
+    pub(super) fn matches_leader(&self, position: Position) -> bool {
+        position.index < self.get_base().index
+            || self.get_position(position.index) == Some(position)
+    }
+
+    /// Returns the last entry whose term is at most `term`, unless it precedes the base.
+    pub(super) fn find_term_end(&self, term: Term) -> Option<Position> {
+        let end = self
+            .log
+            .find_partition_point(|&entry_term| entry_term <= term);
+        self.get_position(end.checked_sub(1)?)
+    }
+
+    /// Discards all entries, and continues after the committed entry at `base`.
+    pub(super) fn reset_log(&mut self, base: Position) {
+        self.log.reset(base.index);
+        self.log.push(base.term, Bytes::new());
+    }
+
+    /// Adds the leader's `entries` after `previous`, which matches. It truncates only at a conflict:
+    /// a delayed message must not remove entries that were acknowledged since.
+    pub(super) fn merge_entries(&mut self, previous: Position, entries: Vec<Entry>) {
+        if self.log.get_range().is_empty() {
+            self.reset_log(Position::default());
+        }
+        for (index, Entry { term, payload }) in (previous.index + 1..).zip(entries) {
+            if !self.matches_leader(Position { term, index }) {
+                assert!(
+                    index > self.commit_index,
+                    "entry {index} of term {term} conflicts with a committed entry"
+                );
+                self.log.truncate(index);
+                self.log.push(term, payload);
+            }
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! The local code of the [`Replica`](crate::Replica) role.
+
+mod catch_up;
+mod election;
+mod log;
+mod rejoin;
+mod replication;
+
+pub use catch_up::{Backlog, CatchUp};
+pub use rejoin::VotingStatus;

@@ -1,0 +1,64 @@
+//! When a restarted replica counts in quorums again.
+
+use crate::Replica;
+use crate::messages::Position;
+use pavane::prelude::*;
+
+/// Whether the votes and acknowledgements of a replica count.
+#[pavane::data]
+#[derive(Copy, Default)]
+pub enum VotingStatus {
+    /// They do not, because the disk may lack what the replica promised before it started.
+    #[default]
+    Joining,
+    /// They count once the log has reached this position.
+    Admitted(Position),
+    /// They count.
+    Voting,
+}
+
+impl Replica {
+    /// Whether this replica counts in quorums.
+    pub fn is_voting(&self) -> bool {
+        self.voting_status == VotingStatus::Voting
+    }
+
+    /// An admission costs the leader an entry, and is of no use before the log has reached its term.
+    pub(crate) fn can_request_admission(&self) -> bool {
+        self.voting_status == VotingStatus::Joining && self.has_current_entry()
+    }
+
+    pub(crate) fn admit(&mut self, entry: Position, context: &mut Context) {
+        if self.voting_status == VotingStatus::Joining {
+            self.voting_status = VotingStatus::Admitted(entry);
+            self.complete_admission(context);
+        }
+    }
+
+    /// A log that ends in a later term has reached the position too: it contains the first entry
+    /// of a later leader, and so everything that was committed before.
+    pub(super) fn complete_admission(&mut self, context: &mut Context) {
+        if matches!(self.voting_status, VotingStatus::Admitted(entry) if self.get_last() >= entry) {
+            self.voting_status = VotingStatus::Voting;
+            self.report_status(context);
+        }
+    }
+
+    /// Publishes the voting status, and the reason why this replica or its group is not serving.
+    pub(super) fn report_status(&self, context: &mut Context) {
+        let problem = match (self.has_leader(), self.is_voting()) {
+            (true, true) => None,
+            (true, false) => {
+                Some("rejoining: copying the log, until a majority without this replica admits it")
+            }
+            (false, true) => Some(
+                "no leader: an election needs a majority of voting replicas, or else all replicas",
+            ),
+            (false, false) => Some(
+                "no leader, and not voting since its start: unless a majority is voting, the group needs all replicas",
+            ),
+        };
+        context.set_voting(self.is_voting());
+        context.set_problem(problem.map(String::from));
+    }
+}

@@ -1,0 +1,34 @@
+//! The checker scenarios of the log.
+
+mod bounds;
+mod properties;
+
+use bounds::{Bounds, NONE, create_scenario};
+use pavane::checker::prelude::*;
+
+/// Prepares a scenario whose nodes run the log: any election may start at any time within the
+/// budget of `elect`, which is 0, and a lagging replica buffers no appends.
+pub fn configure_log(scenario: Scenario) -> Scenario {
+    scenario
+        .set_parameter("always_suspect_leader", true)
+        .set_parameter("catch_up_buffer_bytes", 0)
+}
+
+/// Returns the setup step that elects the first leader of the group of `target`.
+pub fn bootstrap_log(target: Target) -> Setup {
+    Setup::start("recover", target)
+}
+
+/// Returns the scenarios of all suites.
+pub fn list_scenarios() -> Vec<Scenario> {
+    vec![create_scenario(
+        "failover",
+        3,
+        Bounds {
+            elections: 2,
+            writes: 1,
+            restarts: 1,
+            ..NONE
+        },
+    )]
+}

@@ -1,0 +1,69 @@
+//! Tests of nodes that run as processes, with real sockets and disks.
+//!
+//! This executable is also the node program: the tests start it with `--data-dir`.
+
+mod fixture;
+mod guards;
+mod lifecycle;
+mod protocol;
+mod requests;
+mod transport;
+
+use libtest_mimic::{Arguments, Trial};
+
+use protocol::{describe_system, nodes};
+
+macro_rules! list_trials {
+    ($($module:ident::{$($name:ident),* $(,)?}),* $(,)?) => {
+        vec![$($(Trial::test(concat!(stringify!($module), "::", stringify!($name)), || {
+            tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+                Ok(tokio::time::timeout(fixture::TEST_TIMEOUT, $module::$name()).await?)
+            })
+        }),)*)*]
+    };
+}
+
+fn main() {
+    if let Ok(name) = std::env::var(fixture::KIND_VARIABLE) {
+        let kind = [nodes::front(), nodes::back(), nodes::replica()]
+            .into_iter()
+            .find(|kind| kind.name == name);
+        pavane_runtime::run_main(describe_system(), kind.expect("the fixture names a kind"));
+    }
+    // A test that is missing here is reported as dead code.
+    let trials = list_trials![
+        guards::{
+            malformed_bytes_are_rejected_with_their_cause,
+            invalid_requests_are_refused_and_the_connection_survives,
+            requests_past_the_limit_are_refused_as_overloaded,
+            client_that_stops_reading_has_a_bounded_queue,
+            other_cluster_is_refused_as_client_and_as_peer,
+            tls_node_refuses_clients_without_its_certificate,
+            client_certificate_cannot_act_as_a_peer,
+            address_outside_loopback_requires_tls,
+        },
+        lifecycle::{
+            acknowledged_writes_survive_a_kill_and_compaction,
+            sigterm_drains_durable_instances,
+            sigterm_refuses_requests_that_do_not_end,
+            failed_write_stops_the_node_without_an_acknowledgement,
+            corrupt_data_stops_a_plain_node_and_empties_a_replica,
+            node_refuses_to_start_with_the_cause,
+        },
+        requests::{
+            pipelined_calls_get_their_own_responses,
+            channel_and_codec_work_without_tokio,
+            pipelined_http_requests_are_answered_in_order,
+            http_client_that_expects_continue_gets_it,
+            status_names_the_statement_of_stuck_instances,
+            embedded_node_delivers_events_and_releases_its_resources,
+        },
+        transport::{
+            message_waits_for_a_peer_that_starts_later,
+            messages_to_a_peer_that_stops_reading_are_dropped,
+            partition_drops_messages_in_one_direction,
+            messages_follow_the_leader,
+        },
+    ];
+    libtest_mimic::run(&Arguments::from_args(), trials).exit();
+}

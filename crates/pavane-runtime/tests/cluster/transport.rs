@@ -1,0 +1,156 @@
+//! Connections between nodes, and routing to leaders.
+
+use pavane_runtime::client::{Client, Partition};
+use rustix::process::Signal;
+
+use crate::fixture::*;
+use crate::protocol::{ask_leader, count_posts, post, set_term};
+
+async fn get_post_count(back: &Client) -> u64 {
+    back.call(&count_posts::Request {}).await.unwrap()
+}
+
+async fn appoint_leader(cluster: &Cluster, name: &str, term: Option<u64>) {
+    cluster
+        .connect_client(name)
+        .await
+        .call(&set_term::Request { term })
+        .await
+        .unwrap();
+}
+
+pub async fn message_waits_for_a_peer_that_starts_later() {
+    // With a host name, each connection attempt goes through the resolver thread.
+    let machines = "[[machine]]\nname = 'a'\nhost = 'localhost'\n[[machine]]\nname = 'b'\nhost = 'localhost'\n[[machine]]\nname = 'localhost'";
+    for prefix in ["", machines] {
+        let mut cluster = Cluster::start(prefix, &[FRONT]).await;
+        let front = cluster.connect_client(FRONT).await;
+        let call = front.call(&create_put("a", "b"));
+        wait_until(async || {
+            cluster
+                .read_metric(FRONT, "pavane_messages_sent_total")
+                .await
+                == 1.0
+        })
+        .await;
+        cluster.start_node(BACK).await;
+        assert!(call.await.unwrap());
+    }
+}
+
+pub async fn messages_to_a_peer_that_stops_reading_are_dropped() {
+    let cluster = Cluster::start("[runtime]\nmax_queue_bytes = 1048576", &[FRONT, BACK]).await;
+    let (front, back) = (
+        cluster.connect_client(FRONT).await,
+        cluster.connect_client(BACK).await,
+    );
+    front.call(&create_put("a", "b")).await.unwrap();
+    cluster.pause_node(BACK);
+    let mut sent_count = 0;
+    while cluster
+        .read_metric(FRONT, "pavane_messages_dropped_total")
+        .await
+        == 0.0
+    {
+        front
+            .call(&post::Request { length: 1 << 20 })
+            .await
+            .unwrap();
+        sent_count += 1;
+    }
+    cluster.send_signal(BACK, Signal::CONT);
+    // A put may be dropped too, while the queue drains.
+    let mut calls = Vec::new();
+    wait_until(async || {
+        calls.push(front.call(&create_put("a", "after")));
+        get_value(&back, "a").await.unwrap() == "after"
+    })
+    .await;
+    assert!(get_post_count(&back).await < sent_count);
+}
+
+pub async fn partition_drops_messages_in_one_direction() {
+    let cluster = Cluster::start("[runtime]\nallow_fault_injection = true", &[FRONT, BACK]).await;
+    let (front, back) = (
+        cluster.connect_client(FRONT).await,
+        cluster.connect_client(BACK).await,
+    );
+    front
+        .set_partition(Partition {
+            drop_to: vec![BACK.to_owned()],
+            ..Partition::default()
+        })
+        .await
+        .unwrap();
+    front.call(&post::Request { length: 1 }).await.unwrap();
+
+    front
+        .set_partition(Partition {
+            drop_from: vec![BACK.to_owned()],
+            ..Partition::default()
+        })
+        .await
+        .unwrap();
+    let _unanswered = front.call(&create_put("a", "b"));
+    wait_until(async || get_value(&back, "a").await.is_some()).await;
+    assert_eq!(get_post_count(&back).await, 0);
+    assert_eq!(
+        cluster
+            .read_metric(FRONT, "pavane_messages_received_total")
+            .await,
+        0.0
+    );
+
+    front.set_partition(Partition::default()).await.unwrap();
+    assert!(front.call(&create_put("c", "d")).await.unwrap());
+}
+
+pub async fn messages_follow_the_leader() {
+    let mut cluster = Cluster::start("", &[FRONT, REPLICAS[0], REPLICAS[1], REPLICAS[2]]).await;
+    let front = cluster.connect_client(FRONT).await;
+    let ask_leader = || front.call(&ask_leader::Request {});
+    // The reply timeout exceeds the test's, so only a leader change can end a lost request.
+    let find_term = async || loop {
+        if let Some(term) = ask_leader().await.unwrap() {
+            break term;
+        }
+    };
+
+    let held = ask_leader();
+    wait_until(async || {
+        cluster
+            .read_metric(FRONT, "pavane_leader_probes_total")
+            .await
+            > 0.0
+    })
+    .await;
+    appoint_leader(&cluster, REPLICAS[0], Some(1)).await;
+    assert_eq!(held.await.unwrap(), Some(1));
+    let status = cluster
+        .connect_client(REPLICAS[0])
+        .await
+        .get_status()
+        .await
+        .unwrap();
+    assert_eq!((status.is_leader, status.term), (Some(true), Some(1)));
+
+    appoint_leader(&cluster, REPLICAS[0], None).await;
+    appoint_leader(&cluster, REPLICAS[1], Some(2)).await;
+    assert_eq!(find_term().await, 2);
+
+    // A paused leader keeps its connections, and still claims to lead after it resumes.
+    cluster.pause_node(REPLICAS[1]);
+    let lost = ask_leader();
+    appoint_leader(&cluster, REPLICAS[2], Some(3)).await;
+    assert_ne!(lost.await.unwrap(), Some(2));
+    cluster.send_signal(REPLICAS[1], Signal::CONT);
+    assert_eq!(find_term().await, 3);
+
+    // A restarted replica has no subscribers, so only a probe finds it.
+    for name in REPLICAS {
+        cluster.kill_node(name).await;
+    }
+    cluster.start_node(REPLICAS[0]).await;
+    appoint_leader(&cluster, REPLICAS[0], Some(4)).await;
+    assert_eq!(find_term().await, 4);
+}

@@ -1,6 +1,6 @@
 //! The configuration of one member, its steps, and the closure under local steps.
 
-use super::model::{GatherEnd, LOCAL_LABEL, LocalId, Model, Move, SequenceId};
+use super::model::{GatherEnd, LocalId, Model, Move, SequenceId};
 use super::settings::{Fallback, has_defect};
 use crate::machine::BudgetMask;
 use crate::transitions::MessageId;
@@ -26,6 +26,20 @@ pub enum Item {
     Witness(MessageId),
 }
 
+impl Item {
+    /// Returns an injective encoding.
+    pub fn to_bits(self) -> u64 {
+        let (kind, message) = match self {
+            Self::Message(message) => (0, message),
+            Self::Answered(message) => (1, message),
+            Self::Reply(message) => (2, message),
+            Self::Quorum(message) => (3, message),
+            Self::Witness(message) => (4, message),
+        };
+        kind << 32 | u64::from(message.0)
+    }
+}
+
 /// The reason for a group of steps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Cause {
@@ -35,6 +49,8 @@ pub enum Cause {
     SharedMessage(MessageId),
     /// The same, while a copy stays in flight.
     SharedDuplicate(MessageId, BudgetMask),
+    /// The end of a join gather with this result, if it lacks this number of replies.
+    Join(MessageId, u8),
     /// The end of a gather that has received these replies.
     Gather(SequenceId, GatherEnd),
 }
@@ -158,6 +174,14 @@ impl Configuration {
                 model.list_duplicate_moves(self.state, message, budgets),
                 None,
             ),
+            Cause::Join(result, count) => {
+                if let Some((_, state)) = model
+                    .fill_join(self.state, result)
+                    .filter(|pair| pair.0 == count)
+                {
+                    visit_all(model.list_delivery_moves(state, result), None);
+                }
+            }
             Cause::Gather(sequence, end) => {
                 visit_all(model.list_gather_moves(self.state, sequence, end), None)
             }
@@ -257,9 +281,7 @@ impl Antichain {
             if self.is_maximal[index] {
                 let source = self.configurations[index].clone();
                 source.visit_moves(model, Cause::FREE, |next, consumed| {
-                    if next.label == LOCAL_LABEL
-                        && (next.state != source.state || !next.items.is_empty())
-                    {
+                    if next.is_local_change() {
                         let mut result = source.apply_move(model, next, consumed);
                         result.remove_dead_items(model, is_open);
                         if self.insert_configuration(result) {

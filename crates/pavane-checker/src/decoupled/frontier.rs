@@ -5,9 +5,10 @@
 //! a trie with one level for each named member, so one failed inclusion excludes a whole subtree.
 
 use super::interner::Interner;
+use super::paths::PathId;
 use super::sets::{SetId, SetStore};
 use super::state::{Center, SortKey, State};
-use super::symmetry::Symmetry;
+use super::successors::Engine;
 use dashmap::DashMap;
 use foldhash::fast::RandomState;
 use smallvec::SmallVec;
@@ -19,7 +20,7 @@ pub type StateId = u32;
 
 struct Entry {
     center: u32,
-    parent: Option<StateId>,
+    path: PathId,
     members: Box<[SetId]>,
     /// Without the empty keys at the end.
     sort_keys: Box<[SortKey]>,
@@ -47,12 +48,14 @@ enum Direction {
 /// A direct-mapped cache of inclusions between sets. Each thread has its own.
 pub struct InclusionCache(Vec<(SetId, SetId, bool)>);
 
-impl InclusionCache {
-    const INDEX_BITS: u32 = 16;
-
-    pub fn new() -> Self {
+impl Default for InclusionCache {
+    fn default() -> Self {
         Self(vec![(0, 0, true); 1 << Self::INDEX_BITS])
     }
+}
+
+impl InclusionCache {
+    const INDEX_BITS: u32 = 14;
 
     fn is_included(&mut self, sets: &SetStore, left: SetId, right: SetId) -> bool {
         if left == right {
@@ -159,9 +162,9 @@ impl Frontier {
         }
     }
 
-    pub fn get_state(&self, id: StateId) -> State {
+    pub fn get_state(&self, id: StateId) -> (State, PathId) {
         let entry = &self.entries[id as usize];
-        State {
+        let state = State {
             center: self.centers.get_value(entry.center).clone(),
             members: SmallVec::from_slice(&entry.members),
             sort_keys: entry
@@ -171,15 +174,16 @@ impl Frontier {
                 .chain(std::iter::repeat(SortKey::EMPTY))
                 .take(entry.members.len())
                 .collect(),
-        }
+        };
+        (state, entry.path)
     }
 
-    /// Lists the states from the initial one to `id`.
-    pub fn list_path(&self, id: StateId) -> Vec<State> {
-        let ids = std::iter::successors(Some(id), |&id| self.entries[id as usize].parent);
-        let mut path: Vec<_> = ids.map(|id| self.get_state(id)).collect();
-        path.reverse();
-        path
+    pub fn get_center_id(&self, id: StateId) -> u32 {
+        self.entries[id as usize].center
+    }
+
+    pub fn count_states(&self) -> usize {
+        self.entries.count()
     }
 
     pub fn is_subsumed(&self, id: StateId) -> bool {
@@ -188,20 +192,13 @@ impl Frontier {
             .load(Ordering::Relaxed)
     }
 
-    /// Lists the states that no other subsumes.
-    #[cfg(test)]
-    pub fn list_maximal_states(&self) -> impl Iterator<Item = StateId> {
-        (0..self.entries.count() as StateId).filter(|&id| !self.is_subsumed(id))
-    }
-
     /// Stores `state` and marks the states that it subsumes. Returns `None` if it is subsumed itself.
     pub fn insert_state(
         &self,
-        sets: &SetStore,
-        symmetry: &Symmetry,
+        Engine { sets, symmetry, .. }: &Engine,
         cache: &mut InclusionCache,
         state: State,
-        parent: Option<StateId>,
+        create_path: impl FnOnce() -> PathId,
     ) -> Option<StateId> {
         let State {
             center,
@@ -214,7 +211,7 @@ impl Frontier {
                 .iter()
                 .any(|range: &Range<_>| range.contains(member))
         });
-        let path: SmallVec<[_; 16]> = named
+        let keys: SmallVec<[_; 16]> = named
             .map(|member| (members[member], sets.get_summary(members[member]).features))
             .collect();
         let mut query = Query {
@@ -227,11 +224,11 @@ impl Frontier {
         let center = self.centers.intern_value(center);
         let root = Arc::clone(&self.tries.entry(center).or_default());
         let mut trie = &mut *root.lock().expect("no thread panics during an insertion");
-        if self.has_superset(trie, &path, &mut query) {
+        if self.has_superset(trie, &keys, &mut query) {
             return None;
         }
-        self.remove_subsets(trie, &path, &mut query);
-        for &(set, features) in &path {
+        self.remove_subsets(trie, &keys, &mut query);
+        for &(set, features) in &keys {
             let index = trie
                 .branches
                 .iter()
@@ -254,7 +251,7 @@ impl Frontier {
         let entry = Entry {
             sort_keys: sort_keys[..key_count].into(),
             center,
-            parent,
+            path: create_path(),
             members: members.as_slice().into(),
             is_subsumed: AtomicBool::new(false),
         };
@@ -264,8 +261,8 @@ impl Frontier {
         Some(id)
     }
 
-    fn has_superset(&self, trie: &Trie, path: &[(SetId, u128)], query: &mut Query) -> bool {
-        let Some((&first, rest)) = path.split_first() else {
+    fn has_superset(&self, trie: &Trie, keys: &[(SetId, u128)], query: &mut Query) -> bool {
+        let Some((&first, rest)) = keys.split_first() else {
             let mut entries = trie
                 .states
                 .iter()
@@ -279,8 +276,8 @@ impl Frontier {
         })
     }
 
-    fn remove_subsets(&self, trie: &mut Trie, path: &[(SetId, u128)], query: &mut Query) {
-        let Some((&first, rest)) = path.split_first() else {
+    fn remove_subsets(&self, trie: &mut Trie, keys: &[(SetId, u128)], query: &mut Query) {
+        let Some((&first, rest)) = keys.split_first() else {
             return trie.states.retain(|&mut id| {
                 let entry = &self.entries[id as usize];
                 let is_subsumed = query.has_matching(&entry.members, Direction::Subsets);

@@ -136,16 +136,12 @@ impl Engine<'_> {
                 let constraints = &mut draft.state.center.constraints;
                 constraints.extend(selection.list_constraints(count));
                 constraints.sort_unstable();
-                // The join is idempotent, so its copies have the effect of the quorum's replies.
-                let sequence = model
-                    .sequences
-                    .intern_value(vec![selection.result; count.into()]);
-                let selection = sets.selections.intern_value(selection);
+                let cause = Cause::Join(selection.result, count);
+                let selection = sets.model.selections.intern_value(selection);
                 for holder in holders {
                     let set = &mut draft.state.members[holder.member];
                     *set = sets.apply_total_transform(*set, Transform::CountReplies(selection));
                 }
-                let cause = Cause::Gather(sequence, GatherEnd::Reply);
                 self.add_steps(
                     expansion,
                     &draft,

@@ -14,8 +14,10 @@ mod members;
 mod model;
 mod multicover;
 mod packed_set;
+mod paths;
 mod properties;
 mod renaming;
+mod report;
 mod search;
 mod sets;
 mod settings;
@@ -26,7 +28,7 @@ mod symmetry;
 mod tests;
 mod witness;
 
-use self::search::Search;
+use self::search::{Inspector, Search};
 use self::settings::{Fallback, Settings};
 use crate::search::{Exploration, SearchOptions};
 use crate::semantics::Semantics;
@@ -42,17 +44,16 @@ pub fn explore(transitions: &Transitions, options: &SearchOptions) -> Exploratio
         transitions,
         options,
         Settings::new(options.reductions),
-        |_| {},
+        &|_, _, _| {},
     )
 }
 
-/// Runs the search, and again without each assumption that it refutes. `inspect`
-/// receives the last pass.
+/// Runs the search, and again without each assumption that it refutes.
 fn run_passes(
     transitions: &Transitions,
     options: &SearchOptions,
     mut settings: Settings,
-    inspect: impl FnOnce(&Search),
+    inspect: Inspector,
 ) -> Exploration {
     let node_count = transitions.get_layout().nodes.len();
     if node_count > NODE_LIMIT {
@@ -74,14 +75,13 @@ fn run_passes(
     };
     let mut notes = Vec::new();
     loop {
-        let search = Search::new(transitions, options, settings.clone(), &initial);
-        let mut result = search.run_pass();
+        let mut search = Search::new(transitions, options, settings.clone(), &initial);
+        let mut result = search.run_pass(inspect);
         let model = &search.engine.sets.model;
         match model.get_fallback() {
             None => {
                 result.reductions = list_reductions(model);
                 result.notes.append(&mut notes);
-                inspect(&search);
                 return result;
             }
             Some(Fallback::SentReplies) => {

@@ -4,14 +4,15 @@ use super::configuration::Item;
 use super::interner::Interner;
 use super::members::Members;
 use super::renaming::Renamings;
+use super::sets::Selection;
 use super::settings::{Fallback, Settings, has_defect};
-use crate::machine::{BudgetMask, GoalMask, Readiness};
+use crate::machine::{BudgetMask, GoalMask, NodeInput, Outcome, Readiness};
 use crate::search::Progress;
 use crate::semantics::{Input, Step};
 use crate::transitions::{EventId, Memo, MessageId, StateId, Transition, Transitions};
 use smallvec::SmallVec;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 /// An interned state of one member: the states of its nodes.
 pub type LocalId = u32;
@@ -52,6 +53,13 @@ pub struct Move<'a> {
     pub is_stutter: bool,
     /// The messages that stay with the member: those to itself, and held replies.
     pub items: SmallVec<[Item; 2]>,
+}
+
+impl Move<'_> {
+    /// Whether the move is local, and its result is not dominated by its source.
+    pub fn is_local_change(&self) -> bool {
+        self.label == LOCAL_LABEL && !(self.is_stutter && self.items.is_empty())
+    }
 }
 
 pub type Moves<'a> = Box<[Move<'a>]>;
@@ -96,7 +104,9 @@ pub struct Model<'a> {
     pub members: Members,
     pub labels: Interner<Label>,
     pub sequences: Interner<Vec<MessageId>>,
+    pub selections: Interner<Selection>,
     pub renamings: Renamings,
+    max_set_size: AtomicUsize,
     progress: &'a Progress,
     fallback: OnceLock<Fallback>,
     locals: Memo<SmallVec<[StateId; 4]>, LocalRecord<'a>>,
@@ -105,6 +115,7 @@ pub struct Model<'a> {
     gathers: Memo<(LocalId, SequenceId, GatherEnd), Moves<'a>>,
     routes: Memo<MessageId, Route>,
     sessions: Memo<(usize, GatherKey), SessionId>,
+    filled_joins: Memo<(LocalId, MessageId), Option<(u8, LocalId)>>,
     joins: Memo<(MessageId, MessageId), MessageId>,
     coverage: Memo<(&'a [u64], GoalMask), AtomicBool>,
 }
@@ -126,15 +137,22 @@ impl<'a> Model<'a> {
             members,
             labels,
             sequences: Interner::default(),
+            selections: Interner::default(),
             renamings: Renamings::new(),
+            max_set_size: AtomicUsize::new(0),
             progress,
             fallback: OnceLock::new(),
             locals: Memo::new(12),
-            deliveries: Memo::new(18),
+            deliveries: Memo::new(if transitions.get_layout().nodes.len() > 5 {
+                22
+            } else {
+                16
+            }),
             duplicates: Memo::new(0),
             gathers: Memo::new(12),
             routes: Memo::new(14),
             sessions: Memo::new(0),
+            filled_joins: Memo::new(14),
             joins: Memo::new(10),
             coverage: Memo::new(10),
         }
@@ -164,6 +182,16 @@ impl<'a> Model<'a> {
             ));
         }
         size % 1024 != 1023 || !self.is_stopped()
+    }
+
+    pub fn record_set_size(&self, size: usize) {
+        if size > self.get_max_set_size() {
+            self.max_set_size.fetch_max(size, Ordering::Relaxed);
+        }
+    }
+
+    pub fn get_max_set_size(&self) -> usize {
+        self.max_set_size.load(Ordering::Relaxed)
     }
 
     pub fn intern_local(&self, nodes: SmallVec<[StateId; 4]>) -> LocalId {
@@ -410,6 +438,70 @@ impl<'a> Model<'a> {
             [next] if next.transition.is_partial && next.label == LOCAL_LABEL => Some(next.state),
             _ => None,
         }
+    }
+
+    /// Returns the number of replies that the join gather of `value` lacks, and the state after all
+    /// but one. The join is idempotent, so copies of its result stand for the replies of any quorum.
+    pub fn fill_join(&self, state: LocalId, value: MessageId) -> Option<(u8, LocalId)> {
+        *self
+            .filled_joins
+            .get_or_insert(&(state, value), || self.compute_filled_join(state, value))
+            .1
+    }
+
+    fn compute_filled_join(&self, state: LocalId, value: MessageId) -> Option<(u8, LocalId)> {
+        self.classify_message(state, value)
+            .find(|pair| pair.1 == Readiness::Ready)?;
+        let (record, message) = (
+            self.transitions.get_state(self.list_node_states(state)[0]),
+            self.transitions.get_message(value),
+        );
+        // The states in between are not interned: they would outnumber all others.
+        let mut bytes = record.bytes.to_vec();
+        for count in 1..=self.members.count_members() as u8 {
+            let key = record
+                .fingerprint
+                .wrapping_add(message.fingerprint)
+                .wrapping_add(count.into());
+            let outcomes = self.transitions.run_guarded(key, |machine| {
+                machine.run_input(record.node, &bytes, NodeInput::Message(&message.bytes))
+            });
+            if let Ok(
+                [
+                    Outcome {
+                        state,
+                        is_partial: true,
+                        violation: None,
+                        ..
+                    },
+                ],
+            ) = outcomes.map(<[_; 1]>::try_from).unwrap_or(Err(Vec::new()))
+            {
+                bytes = state;
+                continue;
+            }
+            let filled = self.intern_local(
+                [self.transitions.intern_state(record.node, &bytes)]
+                    .into_iter()
+                    .collect(),
+            );
+            // Counting discards the other replies, so nothing may take them afterwards.
+            let takes_more = |next: &Move| {
+                next.transition.violation.is_none()
+                    && self
+                        .classify_message(next.state, value)
+                        .any(|pair| pair.1 == Readiness::Ready)
+            };
+            if self
+                .list_delivery_moves(filled, value)
+                .iter()
+                .any(takes_more)
+            {
+                self.request_fallback(Fallback::SentReplies);
+            }
+            return Some((count, filled));
+        }
+        None
     }
 
     /// Lists the moves that end a gather, after the replies before them were stored.

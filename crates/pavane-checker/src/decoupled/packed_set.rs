@@ -6,14 +6,15 @@
 use super::configuration::{Configuration, Item};
 use super::model::LocalId;
 use smallvec::{SmallVec, smallvec};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 const WORD_BITS: usize = u32::BITS as usize;
 
 type Row = SmallVec<[u32; 4]>;
 
-/// A canonical encoding: equal sets have equal values.
-#[derive(PartialEq, Eq, Hash)]
 pub struct PackedSet {
+    /// A 128-bit hash of the other fields, which are canonical.
+    fingerprint: [u64; 2],
     /// Sorted. An item is repeated as often as one configuration holds it.
     dictionary: Box<[Item]>,
     /// Sorted rows, each a state followed by its mask.
@@ -39,10 +40,28 @@ impl PackedSet {
         }
         rows.sort_unstable();
         rows.dedup();
+        let words = rows.concat();
+        let mut bytes = Vec::with_capacity(8 * dictionary.len() + 4 * words.len());
+        bytes.extend(
+            dictionary
+                .iter()
+                .flat_map(|item| item.to_bits().to_le_bytes()),
+        );
+        bytes.extend(words.iter().flat_map(|word| word.to_le_bytes()));
+        let hash = xxh3_128_with_seed(&bytes, dictionary.len() as u64);
         Self {
+            fingerprint: [hash as u64, (hash >> 64) as u64],
             dictionary: dictionary.into(),
-            words: rows.concat().into(),
+            words: words.into(),
         }
+    }
+
+    pub fn get_fingerprint(&self) -> [u64; 2] {
+        self.fingerprint
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        size_of_val(&*self.dictionary) + size_of_val(&*self.words)
     }
 
     /// Lists the items that some configuration holds.

@@ -1,45 +1,70 @@
 //! One pass: a parallel breadth-first search over global steps.
+//!
+//! When the sets outgrow the cache, the search drops all but those of the states that wait for
+//! their expansion. An expanded state then subsumes only its exact repeats, through a fingerprint.
 
 use super::frontier::{Frontier, InclusionCache, StateId};
 use super::initial::ConcreteState;
 use super::model::Model;
+use super::paths::{PathId, Paths};
+use super::report::PEAK_CANDIDATE_COUNT;
 use super::settings::Settings;
 use super::state::State;
 use super::successors::Engine;
 use super::witness::Ending;
 use crate::search::{Exploration, SearchOptions, describe_depth_limit};
-use crate::semantics::{GlobalState, Semantics, Step};
+use crate::semantics::GlobalState;
 use crate::transitions::Transitions;
-use crate::violation::Violation;
-use foldhash::HashMap;
+use dashmap::DashSet;
+use foldhash::{HashMap, fast::RandomState};
 use std::cmp::Reverse;
+use std::mem::replace;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 
-/// The number of states with the most messages from which a concrete peak is derived.
-const PEAK_CANDIDATE_COUNT: usize = 8;
-/// The most violations that are expanded into schedules.
-const REPLAYED_VIOLATION_COUNT: usize = 16;
-/// The number of statements that the report names as causes of branching.
-const REPORTED_SITE_COUNT: usize = 5;
+/// Is called with each expanded state.
+pub type Inspector<'i> = &'i (dyn Fn(&Search, &State, PathId) + Sync);
 
 /// What one thread has found.
-struct Worker {
+#[derive(Default)]
+pub struct Worker {
     cache: InclusionCache,
     counts: Exploration,
+    /// The states of the current layer that were moved to a new frontier.
+    moved_states: Vec<StateId>,
     next_states: Vec<StateId>,
-    violations: Vec<(StateId, Ending)>,
+    pub violations: Vec<(PathId, Ending)>,
     /// States with an upper bound of their messages in flight; the largest first.
-    peak_candidates: Vec<(Reverse<usize>, StateId)>,
-    steps_by_site: HashMap<u64, u64>,
+    pub peak_candidates: Vec<(Reverse<usize>, PathId)>,
+    pub steps_by_site: HashMap<u64, u64>,
 }
 
 pub struct Search<'a> {
     pub engine: Engine<'a>,
-    pub frontier: Frontier,
-    options: &'a SearchOptions,
-    global_initial: &'a GlobalState,
-    initial: ConcreteState,
+    pub paths: Paths,
+    pub options: &'a SearchOptions,
+    pub global_initial: &'a GlobalState,
+    pub initial: ConcreteState,
+    pub dropped_set_count: usize,
+    collection_count: usize,
+    frontier: Frontier,
+    /// The tables before the last collection. One thread frees them while the others continue.
+    garbage: Mutex<Option<(Engine<'a>, Frontier)>>,
+    dropped_states: DashSet<u128, RandomState>,
+    /// The size of the sets at which the next collection starts.
+    byte_limit: usize,
     has_violation: AtomicBool,
+}
+
+/// Calls `run` once for each worker, in parallel.
+fn run_workers(workers: &mut [Worker], run: impl Fn(&mut Worker) + Sync) {
+    let (first, others) = workers.split_first_mut().expect("there is a worker");
+    std::thread::scope(|scope| {
+        for worker in others {
+            scope.spawn(|| run(worker));
+        }
+        run(first);
+    });
 }
 
 impl<'a> Search<'a> {
@@ -50,56 +75,65 @@ impl<'a> Search<'a> {
         global_initial: &'a GlobalState,
     ) -> Self {
         let frontier = Frontier::new(settings.subsumption);
-        let engine = Engine::new(Model::new(transitions, settings, &options.progress));
-        let initial = engine.convert_state(global_initial);
+        let engine = Engine::new(Arc::new(Model::new(
+            transitions,
+            settings,
+            &options.progress,
+        )));
         Self {
+            initial: engine.convert_state(global_initial),
             engine,
-            frontier,
+            paths: Paths::default(),
             options,
             global_initial,
-            initial,
+            dropped_set_count: 0,
+            collection_count: 0,
+            frontier,
+            garbage: Mutex::new(None),
+            dropped_states: DashSet::default(),
+            byte_limit: options.cache_bytes,
             has_violation: AtomicBool::new(false),
         }
     }
 
-    pub fn run_pass(&self) -> Exploration {
-        let (engine, progress) = (&self.engine, &self.options.progress);
-        let create_worker = |_| Worker {
-            cache: InclusionCache::new(),
-            counts: Exploration::default(),
-            next_states: Vec::new(),
-            violations: Vec::new(),
-            peak_candidates: Vec::new(),
-            steps_by_site: HashMap::default(),
-        };
+    pub fn run_pass(&mut self, inspect: Inspector) -> Exploration {
+        let progress = &self.options.progress;
         let mut workers: Vec<_> = (0..self.options.thread_count.max(1))
-            .map(create_worker)
+            .map(|_| Worker::default())
             .collect();
-        self.insert_state(
-            &mut workers[0],
-            engine.create_initial_draft(&self.initial).state,
-            None,
-        );
+        let initial = self.engine.create_initial_draft(&self.initial).state;
+        let mut layer = Vec::from_iter(self.frontier.insert_state(
+            &self.engine,
+            &mut workers[0].cache,
+            initial,
+            || Paths::EMPTY,
+        ));
         let mut result = Exploration::default();
-        for depth in 0.. {
-            let mut layer: Vec<_> = workers
-                .iter_mut()
-                .flat_map(|worker| worker.next_states.drain(..))
-                .collect();
-            layer.retain(|&id| !self.frontier.is_subsumed(id));
-            if layer.is_empty() || self.is_finished() {
-                break;
-            }
-            if depth > self.options.depth_limit {
+        while !layer.is_empty() && !self.is_finished() {
+            if result.depth > self.options.depth_limit as u64 {
                 result.incomplete_reason = Some(describe_depth_limit(self.options));
                 break;
             }
-            result.depth = depth as u64;
             progress.depth.store(result.depth, Ordering::Relaxed);
             progress
                 .frontier_count
                 .store(layer.len() as u64, Ordering::Relaxed);
-            self.expand_layer(&layer, &mut workers);
+            let expanded_count = self.expand_layer(&layer, &mut workers, inspect);
+            layer.drain(..expanded_count);
+            if self.is_over_limit() && !self.is_finished() {
+                layer = self.collect_garbage(&layer, &mut workers);
+            }
+            if layer.is_empty() {
+                layer.extend(
+                    workers
+                        .iter_mut()
+                        .flat_map(|worker| worker.next_states.drain(..)),
+                );
+                layer.retain(|&id| !self.frontier.is_subsumed(id));
+                // States of one center are compared with each other, and share many sets.
+                layer.sort_by_cached_key(|&id| self.frontier.get_center_id(id));
+                result.depth += u64::from(!layer.is_empty());
+            }
         }
         result.incomplete_reason = result
             .incomplete_reason
@@ -107,7 +141,7 @@ impl<'a> Search<'a> {
         workers
             .iter()
             .for_each(|worker| result.merge_counts(&worker.counts));
-        if engine.sets.model.get_fallback().is_none() {
+        if self.engine.sets.model.get_fallback().is_none() {
             self.report_violations(&workers, &mut result);
             self.report_peak(&workers, &mut result);
             self.report_branching(&workers, &mut result);
@@ -120,45 +154,52 @@ impl<'a> Search<'a> {
             || !self.options.collects_outcomes && self.has_violation.load(Ordering::Relaxed)
     }
 
-    fn expand_layer(&self, layer: &[StateId], workers: &mut [Worker]) {
-        let next_index = AtomicUsize::new(0);
-        let run_worker = |worker: &mut Worker| {
-            while let Some(&id) = layer
-                .get(next_index.fetch_add(1, Ordering::Relaxed))
-                .filter(|_| !self.is_finished())
-            {
-                if !self.frontier.is_subsumed(id) {
-                    self.expand_state(worker, id);
-                }
-            }
-        };
-        let (first, others) = workers.split_first_mut().expect("there is a worker");
-        std::thread::scope(|scope| {
-            for worker in others.iter_mut().take(layer.len() - 1) {
-                scope.spawn(|| run_worker(worker));
-            }
-            run_worker(first);
-        });
+    fn is_over_limit(&self) -> bool {
+        self.engine.sets.estimate_bytes() > self.byte_limit
     }
 
-    fn expand_state(&self, worker: &mut Worker, id: StateId) {
+    /// Expands a prefix of `layer`, and returns its length.
+    fn expand_layer(&self, layer: &[StateId], workers: &mut [Worker], inspect: Inspector) -> usize {
+        let next_index = AtomicUsize::new(0);
+        let worker_count = workers.len().min(layer.len());
+        run_workers(&mut workers[..worker_count], |worker| {
+            let garbage = self
+                .garbage
+                .lock()
+                .expect("no thread panics under this lock")
+                .take();
+            drop(garbage);
+            while let Some(&id) = layer.get(next_index.fetch_add(1, Ordering::Relaxed)) {
+                if !self.frontier.is_subsumed(id) {
+                    self.expand_state(worker, id, inspect);
+                }
+                if self.is_finished() || self.is_over_limit() {
+                    break;
+                }
+            }
+        });
+        next_index.into_inner().min(layer.len())
+    }
+
+    fn expand_state(&self, worker: &mut Worker, id: StateId, inspect: Inspector) {
         let (engine, progress) = (&self.engine, &self.options.progress);
-        let state = self.frontier.get_state(id);
+        let (state, path) = self.frontier.get_state(id);
         let message_count: usize = state
             .members
             .iter()
             .map(|&set| engine.sets.get_summary(set).max_message_count)
             .sum();
-        worker.peak_candidates.push((Reverse(message_count), id));
+        worker.peak_candidates.push((Reverse(message_count), path));
         worker.peak_candidates.sort_unstable();
         worker.peak_candidates.truncate(PEAK_CANDIDATE_COUNT);
         worker.violations.extend(
             engine
                 .check_views(&state)
                 .into_iter()
-                .map(|target| (id, Ending::Views(target))),
+                .map(|target| (path, Ending::Views(target))),
         );
         let expansion = engine.expand_state(&state);
+        inspect(self, &state, path);
         worker.counts.state_count += 1;
         worker.counts.transition_count += expansion.successors.len() as u64;
         worker.counts.record_cutoffs(expansion.cutoffs);
@@ -170,11 +211,27 @@ impl<'a> Search<'a> {
             if let Some(site) = successor.transition.site {
                 *worker.steps_by_site.entry(site).or_default() += 1;
             }
-            match successor.draft {
-                Some(draft) => self.insert_state(worker, draft.state, Some(id)),
-                None => worker
+            let Some(draft) = successor.draft else {
+                worker
                     .violations
-                    .push((id, Ending::Step(successor.transition))),
+                    .push((path, Ending::Step(successor.transition)));
+                continue;
+            };
+            if self.collection_count == 0
+                || !self
+                    .dropped_states
+                    .contains(&draft.state.compute_fingerprint(&engine.sets))
+            {
+                let extend_path = || {
+                    self.paths
+                        .extend_path(path, (successor.transition, draft.origins))
+                };
+                worker.next_states.extend(self.frontier.insert_state(
+                    engine,
+                    &mut worker.cache,
+                    draft.state,
+                    extend_path,
+                ));
             }
         }
         if !worker.violations.is_empty() {
@@ -182,119 +239,55 @@ impl<'a> Search<'a> {
         }
     }
 
-    fn insert_state(&self, worker: &mut Worker, state: State, parent: Option<StateId>) {
-        let Engine { sets, symmetry, .. } = &self.engine;
-        worker.next_states.extend(self.frontier.insert_state(
-            sets,
-            symmetry,
-            &mut worker.cache,
-            state,
-            parent,
-        ));
-    }
-
-    /// Runs a schedule for the path to `id` on the concrete semantics.
-    pub fn replay_path(&self, id: StateId, ending: &Ending) -> Option<Replay> {
-        let steps =
-            self.engine
-                .build_schedule(&self.initial, &self.frontier.list_path(id), ending)?;
-        let semantics = Semantics::new(self.engine.sets.model.transitions);
-        let mut state = self.global_initial.clone();
-        let mut replay = Replay {
-            steps,
-            violation: None,
-            peak: (semantics.count_in_flight(&state), Reverse(0)),
-        };
-        for (index, &step) in replay.steps.iter().enumerate() {
-            let enabled = semantics.find_step(&state, step)?;
-            if let Err(violation) = semantics.apply_step(&mut state, &enabled) {
-                replay.violation = Some(violation);
-                replay.steps.truncate(index + 1);
-                break;
-            }
-            replay.peak = replay
-                .peak
-                .max((semantics.count_in_flight(&state), Reverse(index + 1)));
-        }
-        Some(replay)
-    }
-
-    fn report_violations(&self, workers: &[Worker], result: &mut Exploration) {
-        for (id, ending) in workers
+    /// Moves the states of `layer` and of the next layer to new tables. Returns the new `layer`.
+    fn collect_garbage(&mut self, layer: &[StateId], workers: &mut [Worker]) -> Vec<StateId> {
+        let engine = Engine::new(Arc::clone(&self.engine.sets.model));
+        let frontier = Frontier::new(engine.sets.model.settings.subsumption);
+        let mut waiting = vec![None; self.frontier.count_states()];
+        layer
             .iter()
-            .flat_map(|worker| &worker.violations)
-            .take(REPLAYED_VIOLATION_COUNT)
+            .for_each(|&id| waiting[id as usize] = Some(true));
+        for id in workers
+            .iter_mut()
+            .flat_map(|worker| worker.next_states.drain(..))
         {
-            match self.replay_path(*id, ending) {
-                Some(Replay { steps, violation: Some(violation), .. }) => result.record_violation(violation, || steps),
-                _ => drop(result.incomplete_reason.get_or_insert_with(|| {
-                    "decoupled search found a violation that has no concrete schedule; a step may depend on the order of member ids or of replies".into()
-                })),
+            waiting[id as usize] = Some(false);
+        }
+        let next_id = AtomicUsize::new(0);
+        run_workers(workers, |worker| {
+            worker.cache = InclusionCache::default();
+            let ids = std::iter::repeat_with(|| next_id.fetch_add(1, Ordering::Relaxed));
+            for id in ids
+                .take_while(|&id| id < waiting.len())
+                .filter(|&id| !self.frontier.is_subsumed(id as StateId))
+            {
+                let (mut state, path) = self.frontier.get_state(id as StateId);
+                let Some(is_in_layer) = waiting[id] else {
+                    self.dropped_states
+                        .insert(state.compute_fingerprint(&self.engine.sets));
+                    continue;
+                };
+                for set in &mut state.members {
+                    *set = engine.sets.import_set(&self.engine.sets, *set);
+                }
+                let states = if is_in_layer {
+                    &mut worker.moved_states
+                } else {
+                    &mut worker.next_states
+                };
+                states.extend(frontier.insert_state(&engine, &mut worker.cache, state, || path));
             }
-            if result.counterexample.is_some() && !self.options.collects_outcomes {
-                return;
-            }
-        }
+        });
+        self.dropped_set_count += self.engine.sets.count_sets() - engine.sets.count_sets();
+        self.collection_count += 1;
+        self.byte_limit = self.byte_limit.max(2 * engine.sets.estimate_bytes());
+        self.garbage = Mutex::new(Some((
+            replace(&mut self.engine, engine),
+            replace(&mut self.frontier, frontier),
+        )));
+        workers
+            .iter_mut()
+            .flat_map(|worker| worker.moved_states.drain(..))
+            .collect()
     }
-
-    fn report_peak(&self, workers: &[Worker], result: &mut Exploration) {
-        let mut candidates: Vec<_> = workers
-            .iter()
-            .flat_map(|worker| &worker.peak_candidates)
-            .collect();
-        candidates.sort_unstable();
-        let replays = candidates
-            .iter()
-            .take(PEAK_CANDIDATE_COUNT)
-            .filter_map(|&&(_, id)| self.replay_path(id, &Ending::Traffic));
-        if let Some(Replay {
-            mut steps,
-            peak: (peak_in_flight, Reverse(length)),
-            ..
-        }) = replays.max_by_key(|replay| replay.peak)
-        {
-            steps.truncate(length);
-            (result.peak_in_flight, result.peak_steps) = (peak_in_flight, steps);
-        }
-    }
-
-    fn report_branching(&self, workers: &[Worker], result: &mut Exploration) {
-        let sets = &self.engine.sets;
-        result.notes.push(format!(
-            "each state stands for a product of sets: {} sets of at most {} configurations, over {} member states",
-            sets.count_sets(),
-            sets.get_max_set_size(),
-            sets.model.count_locals()
-        ));
-        let count_steps = |site| {
-            workers
-                .iter()
-                .filter_map(|worker| worker.steps_by_site.get(&site))
-                .sum::<u64>()
-        };
-        let sites = sets
-            .model
-            .transitions
-            .get_machine()
-            .list_sites()
-            .into_iter();
-        let mut sites: Vec<_> = sites
-            .map(|site| (count_steps(site.id), site))
-            .filter(|pair| pair.0 > 0)
-            .collect();
-        sites.sort_by_key(|pair| Reverse(pair.0));
-        for (count, site) in sites.into_iter().take(REPORTED_SITE_COUNT) {
-            result.notes.push(format!(
-                "{count} global steps end at {} ({})",
-                site.location, site.description
-            ));
-        }
-    }
-}
-
-pub struct Replay {
-    steps: Vec<Step>,
-    violation: Option<Violation>,
-    /// The most messages in flight, and the number of steps that lead there.
-    peak: (usize, Reverse<usize>),
 }

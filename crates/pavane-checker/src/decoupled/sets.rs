@@ -1,8 +1,7 @@
 //! Interned sets of configurations, and the memoised operations on them.
 
 use super::configuration::{Antichain, Cause, Configuration, Item};
-use super::interner::Interner;
-use super::model::{CoverageId, LOCAL_LABEL, LabelId, LocalId, Model, Move, SessionId};
+use super::model::{CoverageId, LOCAL_LABEL, LabelId, LocalId, Model, SessionId};
 use super::packed_set::PackedSet;
 use super::renaming::PermutationId;
 use super::settings::{Fallback, has_defect};
@@ -14,6 +13,7 @@ use foldhash::fast::RandomState;
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 pub type SetId = u32;
 pub type SelectionId = u32;
@@ -89,45 +89,70 @@ type ClosureKey = (SetId, SmallVec<[MessageId; 2]>);
 /// A closure, with the answers about open gathers that it depends on.
 type ClosureEntry = (Box<[(SessionId, bool)]>, SetId);
 
+/// The measured share of one set in the memo tables and in the frontier.
+const TABLE_BYTES_PER_SET: usize = 640;
+
+struct SetRecord {
+    packed: Arc<PackedSet>,
+    summary: OnceLock<Box<Summary>>,
+}
+
 pub struct SetStore<'a> {
-    pub model: Model<'a>,
-    pub selections: Interner<Selection>,
-    sets: Interner<PackedSet>,
-    summaries: Memo<SetId, Summary>,
+    pub model: Arc<Model<'a>>,
+    sets: Memo<[u64; 2], SetRecord>,
     transforms: Memo<(SetId, Transform), Option<SetId>>,
     closures: DashMap<ClosureKey, SmallVec<[ClosureEntry; 1]>, RandomState>,
     steps: Memo<(SetId, Cause), Steps>,
     open_sessions: Memo<(SetId, SessionId), bool>,
     missing_counts: Memo<(SetId, MessageId), SmallVec<[u8; 8]>>,
-    max_set_size: AtomicUsize,
+    byte_count: AtomicUsize,
 }
 
 impl<'a> SetStore<'a> {
-    pub fn new(model: Model<'a>) -> Self {
+    pub fn new(model: Arc<Model<'a>>) -> Self {
         Self {
             model,
-            selections: Interner::default(),
-            sets: Interner::default(),
-            summaries: Memo::new(16),
+            sets: Memo::new(0),
             transforms: Memo::new(16),
             closures: DashMap::default(),
             steps: Memo::new(16),
             open_sessions: Memo::new(16),
             missing_counts: Memo::new(14),
-            max_set_size: AtomicUsize::new(0),
+            byte_count: AtomicUsize::new(0),
         }
     }
 
     pub fn get_set(&self, set: SetId) -> &PackedSet {
-        self.sets.get_value(set)
+        &self.sets.get(set).packed
     }
 
     pub fn count_sets(&self) -> usize {
-        self.sets.count_values()
+        self.sets.count_entries()
     }
 
-    pub fn get_max_set_size(&self) -> usize {
-        self.max_set_size.load(Ordering::Relaxed)
+    /// Estimates the memory of the sets and of the tables that are indexed by them.
+    pub fn estimate_bytes(&self) -> usize {
+        self.byte_count.load(Ordering::Relaxed)
+    }
+
+    /// Adds `set` of the store `other`.
+    pub fn import_set(&self, other: &Self, set: SetId) -> SetId {
+        self.intern_set(Arc::clone(&other.sets.get(set).packed))
+    }
+
+    fn intern_set(&self, packed: Arc<PackedSet>) -> SetId {
+        let fingerprint = packed.get_fingerprint();
+        let create_record = || {
+            self.byte_count.fetch_add(
+                packed.count_bytes() + TABLE_BYTES_PER_SET,
+                Ordering::Relaxed,
+            );
+            SetRecord {
+                packed,
+                summary: OnceLock::new(),
+            }
+        };
+        self.sets.get_or_insert(&fingerprint, create_record).0
     }
 
     /// Interns the maximal elements of `configurations`, unless there are none.
@@ -151,18 +176,15 @@ impl<'a> SetStore<'a> {
             configurations.sort_by_key(|configuration| configuration.state);
             configurations.dedup_by_key(|configuration| configuration.state);
         }
-        if configurations.len() > self.get_max_set_size() {
-            self.max_set_size
-                .fetch_max(configurations.len(), Ordering::Relaxed);
-        }
-        self.sets
-            .intern_value(PackedSet::pack_configurations(&configurations))
+        self.model.record_set_size(configurations.len());
+        self.intern_set(Arc::new(PackedSet::pack_configurations(&configurations)))
     }
 
     pub fn get_summary(&self, set: SetId) -> &Summary {
-        self.summaries
-            .get_or_insert(&set, || self.compute_summary(set))
-            .1
+        self.sets
+            .get(set)
+            .summary
+            .get_or_init(|| Box::new(self.compute_summary(set)))
     }
 
     fn compute_summary(&self, set: SetId) -> Summary {
@@ -235,25 +257,7 @@ impl<'a> SetStore<'a> {
     /// Lists the distinct numbers of replies that end the join gather of `value` in `set`.
     pub fn list_missing_counts(&self, set: SetId, value: MessageId) -> &[u8] {
         let model = &self.model;
-        let get_missing_count = |state| {
-            let states =
-                std::iter::successors(Some(state), |&state| model.store_reply(state, value));
-            let (index, last) = states
-                .take(model.members.count_members())
-                .enumerate()
-                .last()?;
-            let moves = model.list_delivery_moves(last, value);
-            let is_ended = !moves.is_empty() && model.store_reply(last, value).is_none();
-            // Counting discards the other replies, so nothing may take them afterwards.
-            let takes_more = |next: &Move| {
-                next.transition.violation.is_none()
-                    && !model.list_delivery_moves(next.state, value).is_empty()
-            };
-            if is_ended && moves.iter().any(takes_more) {
-                model.request_fallback(Fallback::SentReplies);
-            }
-            is_ended.then_some(index as u8 + 1)
-        };
+        let get_missing_count = |state| Some(model.fill_join(state, value)?.0);
         let compute = || {
             let counts: BTreeSet<_> = self
                 .get_set(set)
@@ -326,7 +330,7 @@ impl<'a> SetStore<'a> {
         let model = &self.model;
         match transform {
             Transform::CountReplies(selection) => {
-                let selection = self.selections.get_value(selection);
+                let selection = self.model.selections.get_value(selection);
                 if let Some(reply) = self.take_reply(&mut configuration, selection.session) {
                     let value = model
                         .get_join_value(reply)
@@ -426,22 +430,27 @@ impl<'a> SetStore<'a> {
         let model = &self.model;
         let (mut antichain, mut seeds) = (Antichain::default(), Vec::new());
         for mut configuration in self.get_set(set).list_configurations() {
+            if messages.is_empty() {
+                configuration.remove_dead_items(model, is_open);
+            }
             // The earlier local steps of a closed set commute with the arrival of a message, so
             // only its deliveries lead to configurations that are not in the set.
-            for &message in messages {
+            let state = configuration.state;
+            for &message in messages
+                .iter()
+                .filter(|&&message| !model.is_dead(state, message))
+            {
                 configuration.add_item(Item::Message(message));
             }
             for &message in messages {
-                let moves = model
-                    .list_delivery_moves(configuration.state, message)
-                    .iter();
-                let local_moves = moves.filter(|next| next.label == LOCAL_LABEL);
+                let local_moves = model
+                    .list_delivery_moves(state, message)
+                    .iter()
+                    .filter(|next| next.is_local_change());
                 seeds.extend(
-                    local_moves
-                        .map(|next| configuration.apply_move(&self.model, next, Some(message))),
+                    local_moves.map(|next| configuration.apply_move(model, next, Some(message))),
                 );
             }
-            configuration.remove_dead_items(model, is_open);
             antichain.insert_configuration(configuration);
         }
         let first_index = if messages.is_empty() {

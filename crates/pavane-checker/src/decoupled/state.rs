@@ -2,9 +2,11 @@
 
 use super::configuration::Item;
 use super::model::LabelId;
-use super::sets::SetId;
+use super::sets::{SetId, SetStore};
 use crate::transitions::{MessageId, ObserverId};
 use smallvec::SmallVec;
+use std::hash::Hash;
+use xxhash_rust::xxh3::Xxh3;
 
 /// At least `count` members hold `token`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -38,6 +40,22 @@ pub struct State {
     pub members: SmallVec<[SetId; 16]>,
     /// What orders the named members. It is no part of what the state denotes.
     pub sort_keys: SmallVec<[SortKey; 16]>,
+}
+
+impl State {
+    /// Returns a hash that does not depend on the ids of the sets.
+    pub fn compute_fingerprint(&self, sets: &SetStore) -> u128 {
+        let mut hasher = Xxh3::new();
+        self.center.hash(&mut hasher);
+        // A set holds the states of one member, so only anonymous members can trade theirs.
+        let fingerprints = self
+            .members
+            .iter()
+            .map(|&set| sets.get_set(set).get_fingerprint());
+        fingerprints.fold(hasher.digest128(), |sum, [low, high]| {
+            sum.wrapping_add(u128::from(high) << 64 | u128::from(low))
+        })
+    }
 }
 
 /// The labels of the first global steps of a named member, in lexicographic order.

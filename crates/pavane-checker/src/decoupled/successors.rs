@@ -12,6 +12,7 @@ use crate::machine::BudgetMask;
 use crate::symmetry::iterate_bits;
 use crate::transitions::MessageId;
 use smallvec::SmallVec;
+use std::sync::Arc;
 
 /// The tables that all threads of one pass share.
 pub struct Engine<'a> {
@@ -22,7 +23,7 @@ pub struct Engine<'a> {
 }
 
 /// The members whose held replies a step takes.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Repliers {
     /// Each member with its reply, in the order of delivery. Empty unless the step ends a gather.
     Listed(Vec<(usize, MessageId)>),
@@ -31,7 +32,7 @@ pub enum Repliers {
 }
 
 /// A global step, in the member indices of the draft that it was applied to.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Transition {
     /// The origins of that draft.
     pub origins: Origins,
@@ -67,7 +68,7 @@ impl Expansion {
 }
 
 impl<'a> Engine<'a> {
-    pub fn new(model: Model<'a>) -> Self {
+    pub fn new(model: Arc<Model<'a>>) -> Self {
         let symmetry = Symmetry::new(model.members.list_families().to_vec());
         Self {
             sets: SetStore::new(model),
@@ -196,7 +197,7 @@ impl<'a> Engine<'a> {
             }
             let consumed = match cause {
                 Cause::SharedMessage(message) | Cause::SharedDuplicate(message, _) => Some(message),
-                Cause::Budgets(_) | Cause::Gather(..) => None,
+                Cause::Budgets(_) | Cause::Join(..) | Cause::Gather(..) => None,
             };
             let has_asymmetric_images =
                 matches!(repliers, Repliers::Listed(repliers) if !repliers.is_empty());

@@ -8,10 +8,11 @@ use super::constraints::compute_mask;
 use super::initial::ConcreteState;
 use super::model::{GatherEnd, LabelId, SessionId};
 use super::multicover::{retain_maximal_masks, solve_multicover};
+use super::paths::Edge;
 use super::properties::{ViewTarget, get_member_view};
 use super::renaming::{Permutation, PermutationId};
 use super::sets::{Selection, Transform};
-use super::state::{Constraint, State};
+use super::state::Constraint;
 use super::successors::{Engine, Repliers, Transition};
 use crate::semantics::{Input, Step};
 use crate::transitions::MessageId;
@@ -65,11 +66,11 @@ fn extend_history(
 }
 
 impl Engine<'_> {
-    /// Returns a schedule from `initial` along `path`, which starts with the search's first state.
+    /// Returns a schedule from `initial` along `path`.
     pub fn build_schedule(
         &self,
         initial: &ConcreteState,
-        path: &[State],
+        path: &[&Edge],
         ending: &Ending,
     ) -> Option<Vec<Step>> {
         let model = &self.sets.model;
@@ -81,16 +82,9 @@ impl Engine<'_> {
         };
         let mut ids = self.create_initial_draft(initial).origins;
         let mut steps = Vec::new();
-        for edge in path.windows(2) {
-            let mut successors = self.expand_state(&edge[0]).successors.into_iter();
-            let (transition, draft) = successors.find_map(|next| {
-                Some((
-                    next.transition,
-                    next.draft.filter(|draft| draft.state == edge[1])?,
-                ))
-            })?;
-            steps.push(self.rename_transition(&transition, compose(&ids, &transition.origins)));
-            ids = compose(&ids, &draft.origins);
+        for (transition, origins) in path {
+            steps.push(self.rename_transition(transition, compose(&ids, &transition.origins)));
+            ids = compose(&ids, origins);
         }
         if let Ending::Step(transition) = ending {
             steps.push(self.rename_transition(transition, compose(&ids, &transition.origins)));
@@ -122,6 +116,7 @@ impl Engine<'_> {
             Cause::SharedDuplicate(message, budgets) => {
                 Cause::SharedDuplicate(rename(message), budgets)
             }
+            Cause::Join(result, count) => Cause::Join(rename(result), count),
             Cause::Gather(sequence, end) => Cause::Gather(
                 model.sequences.intern_value(
                     model
@@ -156,9 +151,12 @@ impl Engine<'_> {
     }
 
     fn rename_selection(&self, selection: u32, permutation: PermutationId) -> u32 {
-        let (model, selection) = (&self.sets.model, self.sets.selections.get_value(selection));
+        let (model, selection) = (
+            &self.sets.model,
+            self.sets.model.selections.get_value(selection),
+        );
         let result = model.rename_message(selection.result, permutation);
-        self.sets.selections.intern_value(Selection {
+        self.sets.model.selections.intern_value(Selection {
             session: model.get_session(result),
             result,
             allowed: model.rename_messages(&selection.allowed, permutation),
@@ -188,6 +186,7 @@ impl Engine<'_> {
             let needed_sessions: Vec<SessionId> = steps[epoch..]
                 .iter()
                 .filter_map(|step| match step.cause {
+                    Cause::Join(result, _) => Some(model.get_session(result)),
                     Cause::Gather(sequence, _) => {
                         Some(model.get_session(model.sequences.get_value(sequence)[0]))
                     }
@@ -223,7 +222,7 @@ impl Engine<'_> {
                 for (configuration, history) in members.iter_mut().flatten() {
                     if let Some(reply) = sets.take_reply(
                         &mut configuration.clone(),
-                        sets.selections.get_value(selection).session,
+                        sets.model.selections.get_value(selection).session,
                     ) {
                         *history = extend_history(history, epoch, Record::Reply(reply));
                         let counted = sets.transform_configuration(
@@ -286,6 +285,7 @@ impl Engine<'_> {
             if let Repliers::Counted { selection, count } = step.repliers {
                 constraints.extend(
                     self.sets
+                        .model
                         .selections
                         .get_value(selection)
                         .list_constraints(count),
@@ -345,7 +345,7 @@ impl Engine<'_> {
                     ..last
                 }));
                 match step.cause {
-                    Cause::Gather(_, GatherEnd::Reply) => {
+                    Cause::Join(..) | Cause::Gather(_, GatherEnd::Reply) => {
                         schedule.last_mut()?.outcome = last.outcome
                     }
                     _ => schedule.push(last),
@@ -367,7 +367,7 @@ impl Engine<'_> {
         let (selection, count) = match step.repliers {
             Repliers::Listed(ref pairs) => return Some(pairs.iter().map(|pair| pair.1).collect()),
             Repliers::Counted { selection, count } => {
-                (self.sets.selections.get_value(selection), count)
+                (self.sets.model.selections.get_value(selection), count)
             }
         };
         let get_value = |reply| self.sets.model.get_join_value(reply);

@@ -13,12 +13,11 @@ use crate::testing::differential::list_permutations;
 use crate::transitions::{StateId, Transitions};
 use crate::violation::{Violation, ViolationKind};
 use foldhash::{HashMap, HashSet};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
 /// Protocols with more concrete states are skipped.
 const STATE_LIMIT: usize = 40_000;
-/// The number of decoupled states of each search whose schedule is replayed.
-const REPLAYED_STATE_COUNT: usize = 10;
 
 /// A global state without its network: the nodes, the observer and the spent budgets.
 type Projection = (Vec<StateId>, Box<[u8]>, SpentBudgets);
@@ -148,27 +147,34 @@ impl Reference {
     }
 
     /// Runs decoupled search and describes the first difference.
-    pub fn compare_search(&self, settings: Settings, thread_count: usize) -> Result<(), String> {
+    pub fn compare_search(
+        &self,
+        settings: Settings,
+        options: &SearchOptions,
+    ) -> Result<(), String> {
         let transitions = self.transitions.create_empty_copy();
         let options = SearchOptions {
             collects_outcomes: true,
-            thread_count,
-            ..SearchOptions::default()
+            progress: Arc::default(),
+            ..options.clone()
         };
-        let (mut projections, mut has_schedules) = (HashSet::default(), true);
-        let exploration = run_passes(&transitions, &options, settings, |search| {
-            let ids: Vec<_> = search.frontier.list_maximal_states().collect();
-            projections.extend(
-                ids.iter()
-                    .flat_map(|&id| self.expand_state(search, &search.frontier.get_state(id))),
-            );
-            has_schedules = ids
-                .iter()
-                .rev()
-                .take(REPLAYED_STATE_COUNT)
-                .all(|&id| search.replay_path(id, &Ending::Traffic).is_some());
+        let (projections, has_schedules) = (Mutex::new(HashSet::default()), AtomicBool::new(true));
+        let exploration = run_passes(&transitions, &options, settings, &|search, state, path| {
+            let expanded = self.expand_state(search, state);
+            let is_sampled = path.is_power_of_two() || path % 50 == 7;
+            let is_real = !is_sampled || search.replay_path(path, &Ending::Traffic).is_some();
+            // A pass that is being abandoned has partial sets.
+            if !search.engine.sets.model.is_stopped() {
+                projections
+                    .lock()
+                    .expect("no thread panics")
+                    .extend(expanded);
+                has_schedules.fetch_and(is_real, Ordering::Relaxed);
+            }
         });
-        let projections = self.normalize_projections(projections);
+        let has_schedules = has_schedules.into_inner();
+        let projections =
+            self.normalize_projections(projections.into_inner().expect("no thread panics"));
         let violations = &exploration.outcomes.violations;
         if let Some(reason) = exploration.incomplete_reason {
             Err(reason)

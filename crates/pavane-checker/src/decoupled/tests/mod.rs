@@ -59,9 +59,14 @@ fn create_settings(mask: u64) -> Settings {
 fn compare_protocols(seeds: impl Iterator<Item = u64>) -> usize {
     let references = seeds.filter_map(|seed| Some((seed, explore_reference(seed)?)));
     let compared = references.map(|(seed, reference)| {
-        for (mask, thread_count) in [(0, 1), (seed / 2 % 128, 2)] {
+        let small_cache = SearchOptions {
+            thread_count: 2,
+            cache_bytes: 50_000,
+            ..SearchOptions::default()
+        };
+        for (mask, options) in [(0, SearchOptions::default()), (seed / 2 % 128, small_cache)] {
             let settings = create_settings(mask);
-            if let Err(difference) = reference.compare_search(settings.clone(), thread_count) {
+            if let Err(difference) = reference.compare_search(settings.clone(), &options) {
                 panic!("seed {seed} with {settings:?}: {difference}");
             }
         }
@@ -117,7 +122,7 @@ fn planted_defects_are_detected() {
         defects.retain(|&defect| {
             let mut settings = create_settings(0);
             settings.defect = Some(defect);
-            let compare = || reference.compare_search(settings, 1);
+            let compare = || reference.compare_search(settings, &SearchOptions::default());
             matches!(crate::transitions::catch_panic(compare), Ok(Ok(())))
         });
         if defects.is_empty() {

@@ -1,0 +1,38 @@
+//! How each state was reached. A path names no set, so it outlives the states along it.
+
+use super::interner::Interner;
+use super::state::Origins;
+use super::successors::Transition;
+
+pub type PathId = u32;
+
+/// A global step, and the index in its source state of each member of its target.
+pub type Edge = (Transition, Origins);
+
+#[derive(Default)]
+pub struct Paths {
+    edges: Interner<Edge>,
+    /// The previous path and the edge of each path after the empty one.
+    extensions: boxcar::Vec<(PathId, u32)>,
+}
+
+impl Paths {
+    /// The path to the initial state.
+    pub const EMPTY: PathId = 0;
+
+    pub fn extend_path(&self, path: PathId, edge: Edge) -> PathId {
+        let index = self.extensions.push((path, self.edges.intern_value(edge)));
+        PathId::try_from(index + 1).expect("the state count fits in 32 bits")
+    }
+
+    pub fn list_edges(&self, mut path: PathId) -> Vec<&Edge> {
+        let mut edges = Vec::new();
+        while path != Self::EMPTY {
+            let (previous, edge) = self.extensions[path as usize - 1];
+            edges.push(self.edges.get_value(edge));
+            path = previous;
+        }
+        edges.reverse();
+        edges
+    }
+}

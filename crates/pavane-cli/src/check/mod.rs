@@ -18,6 +18,7 @@ use flags::{Flags, Forwarded};
 use mutation_file::{Mutation, find_mutation};
 
 #[derive(clap::Args, Debug)]
+#[group(skip)]
 pub struct CheckArguments {
     #[command(flatten)]
     checker: Forwarded<pavane_checker::CheckArguments>,
@@ -30,6 +31,7 @@ pub struct CheckArguments {
 }
 
 #[derive(clap::Args, Debug)]
+#[group(skip)]
 pub struct ReplayArguments {
     #[command(flatten)]
     checker: Forwarded<pavane_checker::ReplayArguments>,

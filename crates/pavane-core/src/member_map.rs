@@ -159,6 +159,15 @@ impl<V> Default for MemberMap<V> {
     }
 }
 
+impl<V> std::ops::Index<Member> for MemberMap<V> {
+    type Output = V;
+
+    fn index(&self, member: Member) -> &V {
+        self.get(member)
+            .unwrap_or_else(|| panic!("the map has no value for {member:?}"))
+    }
+}
+
 impl<V> FromIterator<(Member, V)> for MemberMap<V> {
     fn from_iter<I: IntoIterator<Item = (Member, V)>>(entries: I) -> Self {
         let mut map = Self::new();

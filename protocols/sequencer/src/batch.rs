@@ -1,0 +1,212 @@
+//! The reports and transactions that wait for the next cut.
+
+use crate::ledger::{Boundary, SourceRecord};
+use crate::{
+    Cut, Decision, Ledger, Notice, Progress, Report, Run, Slice, Transaction, TransactionKey,
+    Verdict,
+};
+use pavane::prelude::*;
+
+/// The changes to one source. Each field is zero or empty unless it exceeds the ledger.
+#[pavane::data]
+#[derive(Default)]
+struct Update {
+    progress: Progress,
+    abort_floor: u64,
+    /// Positions are relative to the first transaction of the cut.
+    decisions: Vec<Decision>,
+}
+
+/// The input of the next cut.
+#[pavane::data]
+#[derive(Default)]
+pub struct Batch {
+    updates: MemberMap<Update>,
+    /// These are stored with the next cut, but do not cause one.
+    applied_cuts: MemberMap<u64>,
+    /// The sources with new entries, by arrival, since member ids have no order.
+    appenders: Vec<Member>,
+    /// The subscriber and key of each accepted transaction.
+    accepted: Vec<(Member, TransactionKey)>,
+    refused: Vec<(Member, TransactionKey)>,
+    transaction_bytes: u64,
+}
+
+impl Batch {
+    pub(crate) fn is_cut_needed(&self) -> bool {
+        !self.updates.is_empty() || !self.refused.is_empty()
+    }
+
+    fn get_count(&self, ledger: &Ledger, source: Member) -> u64 {
+        let stored = ledger
+            .sources
+            .get(source)
+            .map_or(0, |record| record.frontier.count);
+        stored.max(
+            self.updates
+                .get(source)
+                .map_or(0, |update| update.progress.count),
+        )
+    }
+
+    fn get_abort_floor(&self, ledger: &Ledger, source: Member) -> u64 {
+        let stored = ledger
+            .sources
+            .get(source)
+            .map_or(0, |record| record.abort_floor);
+        stored.max(
+            self.updates
+                .get(source)
+                .map_or(0, |update| update.abort_floor),
+        )
+    }
+
+    pub(crate) fn add_report(&mut self, ledger: &Ledger, source: Member, report: &Report) {
+        if report.progress.count > self.get_count(ledger, source) {
+            let update = self.updates.get_or_default(source);
+            if update.progress.count == 0 {
+                self.appenders.push(source);
+            }
+            update.progress = report.progress;
+        }
+        if report.abort_floor > self.get_abort_floor(ledger, source) {
+            self.updates.get_or_default(source).abort_floor = report.abort_floor;
+        }
+        if is_acknowledgement(ledger, source, report) {
+            let applied_cut = self.applied_cuts.get_or_default(source);
+            *applied_cut = report.applied_cut.max(*applied_cut);
+        }
+    }
+
+    pub(crate) fn add_transaction(
+        &mut self,
+        ledger: &Ledger,
+        subscriber: Member,
+        transaction: &Transaction,
+        context: &mut Context,
+    ) {
+        let votes = &transaction.votes;
+        let aborted = votes
+            .select_members(|source, vote| vote.prepare_id < self.get_abort_floor(ledger, source));
+        if !aborted.is_empty() {
+            self.refused.push((subscriber, transaction.get_key()));
+            return;
+        }
+
+        // The entries that a source appended before it voted precede the transaction. Their own
+        // report has usually arrived, and any order of the remaining sources is valid.
+        let mut unreported = votes.select_members(|source, vote| {
+            vote.report.progress.count > self.get_count(ledger, source)
+        });
+        while !unreported.is_empty() {
+            let source = context.choose_member(&unreported);
+            unreported.remove(source);
+            self.add_report(ledger, source, &votes[source].report);
+        }
+
+        let position = self.accepted.len() as u64;
+        self.updates.merge(votes, |update, vote| {
+            update.decisions.push(Decision {
+                prepare_id: vote.prepare_id,
+                position,
+                version: transaction.version,
+            });
+        });
+        let mut acknowledgements = votes.clone();
+        acknowledgements.retain(|source, vote| is_acknowledgement(ledger, source, &vote.report));
+        self.applied_cuts.merge(&acknowledgements, |cut, vote| {
+            *cut = vote.report.applied_cut.max(*cut)
+        });
+        self.accepted.push((subscriber, transaction.get_key()));
+        self.transaction_bytes += transaction.byte_count;
+    }
+
+    pub(crate) fn build_cut(&self, ledger: &Ledger, retained_bytes: u64) -> Cut {
+        let (empty_record, empty_update) = (SourceRecord::default(), Update::default());
+        let get_record = |source| ledger.sources.get(source).unwrap_or(&empty_record);
+        let get_update = |source| self.updates.get(source).unwrap_or(&empty_update);
+
+        let mut end = ledger.end;
+        let mut run_positions = MemberMap::new();
+        for &source in &self.appenders {
+            let (before, after) = (
+                get_record(source).get_progress(),
+                get_update(source).progress,
+            );
+            run_positions.insert(source, end.position);
+            end.position += after.count - before.count;
+            end.byte_count += after.byte_count - before.byte_count;
+        }
+        let transaction_position = end.position;
+        let end = Boundary {
+            position: end.position + self.accepted.len() as u64,
+            byte_count: end.byte_count + self.transaction_bytes,
+        };
+
+        let number = ledger.cut_number + 1;
+        let first_position = ledger.find_first_position(end, retained_bytes);
+        let mut involved = self.updates.map_values(|_, _| ());
+        if first_position > ledger.get_first_position() {
+            // Idle sources must trim their logs too.
+            involved.merge(&ledger.sources, |(), _| ());
+        }
+        let slices = involved.map_values(|source, ()| {
+            let (record, update) = (get_record(source), get_update(source));
+            let progress = record.get_progress().max(update.progress);
+            let decisions = update.decisions.iter();
+            Slice {
+                cut: number,
+                previous_cut: record.last_cut,
+                run: Run {
+                    first_index: record.frontier.count,
+                    first_position: run_positions.get(source).copied().unwrap_or_default(),
+                    length: progress.count - record.frontier.count,
+                },
+                byte_count: progress.byte_count,
+                decisions: decisions
+                    .map(|decision| Decision {
+                        position: transaction_position + decision.position,
+                        ..*decision
+                    })
+                    .collect(),
+                abort_floor: record.abort_floor.max(update.abort_floor),
+                first_position,
+            }
+        });
+        let is_trim_point = ledger.is_trim_point_due(end, retained_bytes);
+        Cut {
+            number,
+            end,
+            is_trim_point,
+            first_position,
+            slices,
+            applied_cuts: self.applied_cuts.clone(),
+        }
+    }
+
+    pub(crate) fn build_notice(&self, cut: &Cut, subscriber: Member) -> Notice {
+        let positions = cut.end.position - self.accepted.len() as u64..;
+        let committed = self.accepted.iter().zip(positions.map(Verdict::Committed));
+        let refused = self.refused.iter().map(|entry| (entry, Verdict::Refused));
+        let verdicts = committed
+            .chain(refused)
+            .filter(|(entry, _)| entry.0 == subscriber);
+        let get_run = |&source| (source, cut.slices[source].run);
+        Notice {
+            cut: cut.number,
+            runs: self.appenders.iter().map(get_run).collect(),
+            verdicts: verdicts
+                .map(|(entry, verdict)| (entry.1, verdict))
+                .collect(),
+        }
+    }
+}
+
+/// Whether `report` lets the ledger forget a slice.
+fn is_acknowledgement(ledger: &Ledger, source: Member, report: &Report) -> bool {
+    let oldest = ledger
+        .sources
+        .get(source)
+        .and_then(|record| record.slices.front());
+    oldest.is_some_and(|slice| slice.cut <= report.applied_cut)
+}

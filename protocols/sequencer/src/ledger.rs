@@ -1,0 +1,158 @@
+//! The sequencer's durable state: the sum of all cuts.
+
+use crate::{Frontier, Progress, Slice, Snapshot};
+use pavane::prelude::*;
+use std::collections::VecDeque;
+
+/// The global log is trimmed in steps of this fraction of the retained size, since each step costs
+/// a write at every source.
+const RETENTION_STEP_COUNT: u64 = 8;
+
+/// The boundary after a cut.
+#[pavane::data]
+#[derive(Copy)]
+pub struct Boundary {
+    pub(crate) position: u64,
+    /// The size of the global log before `position`.
+    pub(crate) byte_count: u64,
+}
+
+/// One change of the [`Ledger`].
+#[pavane::data]
+pub struct Cut {
+    pub(crate) number: u64,
+    pub(crate) end: Boundary,
+    /// Whether the log may later be trimmed at `end`.
+    pub(crate) is_trim_point: bool,
+    pub(crate) first_position: u64,
+    pub(crate) slices: MemberMap<Slice>,
+    pub(crate) applied_cuts: MemberMap<u64>,
+}
+
+#[pavane::data]
+#[derive(Default)]
+pub(crate) struct SourceRecord {
+    pub frontier: Frontier,
+    pub byte_count: u64,
+    pub abort_floor: u64,
+    pub last_cut: u64,
+    /// The slices that the source has not yet reported as applied. A source that is down reports
+    /// and prepares nothing, so they stay few.
+    pub slices: VecDeque<Slice>,
+}
+
+impl SourceRecord {
+    pub fn get_progress(&self) -> Progress {
+        Progress {
+            count: self.frontier.count,
+            byte_count: self.byte_count,
+        }
+    }
+
+    fn add_slice(&mut self, slice: &Slice) {
+        self.frontier.count = slice.run.get_end_index();
+        if slice.run.length > 0 {
+            self.frontier.end_position = slice.run.get_end_position();
+        }
+        if let Some(decision) = slice.decisions.last() {
+            self.frontier.transaction_position = decision.position;
+            self.frontier.end_position = decision.position + 1;
+        }
+        self.byte_count = slice.byte_count;
+        self.abort_floor = slice.abort_floor;
+        self.last_cut = slice.cut;
+        self.slices.push_back(slice.clone());
+    }
+
+    fn count_slices_through(&self, cut: u64) -> usize {
+        self.slices.partition_point(|slice| slice.cut <= cut)
+    }
+}
+
+/// The sum of all cuts. Its size depends on the number of sources, not on the length of the log.
+#[pavane::data]
+pub struct Ledger {
+    pub(crate) cut_number: u64,
+    pub(crate) end: Boundary,
+    /// Never empty. The first is the start of the retained log.
+    trim_points: VecDeque<Boundary>,
+    pub(crate) sources: MemberMap<SourceRecord>,
+}
+
+impl Default for Ledger {
+    fn default() -> Self {
+        let start = Boundary {
+            position: 1,
+            byte_count: 0,
+        };
+        Self {
+            cut_number: 0,
+            end: start,
+            trim_points: [start].into(),
+            sources: MemberMap::new(),
+        }
+    }
+}
+
+impl Ledger {
+    /// Returns the current end of the global log.
+    pub fn get_snapshot(&self) -> Snapshot {
+        Snapshot {
+            first_position: self.get_first_position(),
+            next_position: self.end.position,
+            frontiers: self.sources.map_values(|_, record| record.frontier),
+        }
+    }
+
+    pub(crate) fn get_first_position(&self) -> u64 {
+        self.trim_points[0].position
+    }
+
+    /// Lists the slices of `source` after `received_cut`, if it has any.
+    pub(crate) fn list_slices(&self, source: Member, received_cut: u64) -> Option<Vec<Slice>> {
+        let record = self
+            .sources
+            .get(source)
+            .filter(|record| record.last_cut > received_cut)?;
+        Some(
+            record
+                .slices
+                .range(record.count_slices_through(received_cut)..)
+                .cloned()
+                .collect(),
+        )
+    }
+
+    /// Returns the last trim point that leaves `retained_bytes` before `end`.
+    pub(crate) fn find_first_position(&self, end: Boundary, retained_bytes: u64) -> u64 {
+        let mut points = self.trim_points.iter().rev();
+        let point = points.find(|point| end.byte_count - point.byte_count >= retained_bytes);
+        point.map_or(self.get_first_position(), |point| point.position)
+    }
+
+    pub(crate) fn is_trim_point_due(&self, end: Boundary, retained_bytes: u64) -> bool {
+        let last = self.trim_points[self.trim_points.len() - 1];
+        end.byte_count - last.byte_count > retained_bytes / RETENTION_STEP_COUNT
+    }
+}
+
+impl Changeable for Ledger {
+    type Change = Cut;
+
+    fn apply_change(&mut self, cut: Cut) {
+        self.cut_number = cut.number;
+        self.end = cut.end;
+        self.trim_points
+            .retain(|point| point.position >= cut.first_position);
+        if cut.is_trim_point {
+            self.trim_points.push_back(cut.end);
+        }
+        self.sources
+            .merge(&cut.applied_cuts, |record, &applied_cut| {
+                record
+                    .slices
+                    .drain(..record.count_slices_through(applied_cut));
+            });
+        self.sources.merge(&cut.slices, SourceRecord::add_slice);
+    }
+}

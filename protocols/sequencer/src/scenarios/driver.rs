@@ -1,0 +1,65 @@
+//! The smallest users of the sequencer: logs that only count their entries, and their clients.
+
+use crate::{Progress, Source};
+use pavane::prelude::*;
+
+choreography! {
+    protocol SequencerDriver;
+    use protocol crate::Sequencing;
+    use role crate::Sequencer;
+
+    role Writer[] {
+        include source: crate::Source,
+        durable count: Cell<u64>,
+    }
+
+    role Client[] {
+        include subscriber: crate::Subscriber,
+    }
+
+    node writer { Writer }
+    node client { Client }
+    node sequencer { Sequencer }
+
+    on start restore at writer: Writer {
+        writer.{ self.source.set_progress(get_progress(*self.count)); }
+    }
+
+    on condition take_slices at writer: Writer when (!self.source.inbox.is_empty()) {
+        writer.{ while self.source.take_slice().is_some() {} }
+    }
+
+    /// Appends one entry to any log, and returns its position.
+    on request append() -> u64 at client: Client {
+        let writer: Writer = client.(context.choose_member(&context.list_members::<Writer>()));
+        client.(()) -> writer._: ();
+        writer.{
+            *self.count += 1;
+            self.source.set_progress(get_progress(*self.count));
+        }
+        writer.(*self.count - 1) -> client.index: u64 timeout (self.subscriber.cut_timeout) else {
+            refuse client.(Refusal::new(RefusalKind::Unknown, "the writer did not answer"));
+        }
+        wait client.(self.subscriber.is_covered(writer, index + 1)) timeout (self.subscriber.cut_timeout) else {
+            refuse client.(Refusal::new(RefusalKind::Unknown, "no cut arrived"));
+        }
+        match client.(self.subscriber.find_position(writer, index)) {
+            Some(position) => { return client.(position); }
+            None => { refuse client.(Refusal::new(RefusalKind::Unknown, "the cut was missed")); }
+        }
+    }
+}
+
+fn get_progress(count: u64) -> Progress {
+    Progress {
+        count,
+        byte_count: count,
+    }
+}
+
+/// Lists the position of each entry that `source` counts as covered.
+pub fn list_positions(source: &Source) -> Vec<Option<u64>> {
+    (0..source.get_covered_count())
+        .map(|index| source.find_position(index))
+        .collect()
+}

@@ -1,0 +1,165 @@
+//! The local code of a [`Source`].
+//!
+//! Slices first wait in a volatile inbox. The including role takes them with its next own write,
+//! so a slice that only assigns positions costs no extra sync.
+
+use crate::{Progress, Report, Run, Slice, Source, Vote};
+use pavane::prelude::*;
+
+const COVERED: Signal = Signal::new("source.covered");
+
+/// The sum of the slices that a source has taken.
+#[pavane::data]
+#[derive(Copy)]
+pub struct AppliedState {
+    /// The cut of the last slice.
+    pub cut: u64,
+    /// The number of entries with a position.
+    pub count: u64,
+    /// The abort floor.
+    pub abort_floor: u64,
+    /// The oldest retained position.
+    pub first_position: u64,
+}
+
+impl Default for AppliedState {
+    fn default() -> Self {
+        Self {
+            cut: 0,
+            count: 0,
+            abort_floor: 0,
+            first_position: 1,
+        }
+    }
+}
+
+impl Source {
+    /// Sets the length of the local log, whose entries must be durable.
+    pub fn set_progress(&mut self, progress: Progress) {
+        self.progress = progress;
+        self.is_report_due |= progress.count > self.get_covered_count();
+    }
+
+    /// Asks the sequencer to abort every undecided transaction up to `prepare_id`. A later slice
+    /// either commits it or has a higher abort floor.
+    pub fn request_abort(&mut self, prepare_id: u64) {
+        if prepare_id >= self.requested_floor {
+            self.requested_floor = prepare_id + 1;
+            self.is_report_due = true;
+        }
+    }
+
+    /// Returns the vote for the transaction that was just prepared as `prepare_id`.
+    pub fn create_vote(&self, prepare_id: u64) -> Vote {
+        Vote {
+            prepare_id,
+            report: Report {
+                progress: self.progress,
+                applied_cut: self.applied.cut,
+                abort_floor: 0,
+            },
+        }
+    }
+
+    /// Returns the number of local entries that are known to have a position.
+    pub fn get_covered_count(&self) -> u64 {
+        self.inbox
+            .back()
+            .map_or(self.applied.count, |slice| slice.run.get_end_index())
+    }
+
+    /// Holds once the first `count` local entries have positions.
+    pub fn is_covered(&self, count: u64) -> Condition {
+        COVERED.until_level(self.get_covered_count(), count)
+    }
+
+    /// Whether a received slice decides a transaction or trims the log, and must be taken now.
+    pub fn has_urgent_slice(&self) -> bool {
+        self.inbox.iter().any(|slice| {
+            !slice.decisions.is_empty()
+                || slice.abort_floor > self.applied.abort_floor
+                || slice.first_position > self.applied.first_position
+        })
+    }
+
+    /// Takes the next slice. The caller must apply its decisions in the same step.
+    pub fn take_slice(&mut self) -> Option<Slice> {
+        let slice = self.inbox.pop_front()?;
+        if slice.run.length > 0 {
+            self.runs.push(slice.run);
+        }
+        if slice.abort_floor >= self.requested_floor {
+            self.requested_floor = 0;
+        }
+        // A source that only trims would otherwise never acknowledge its slices.
+        self.is_report_due |= slice.first_position > self.applied.first_position;
+        self.applied.set(AppliedState {
+            cut: slice.cut,
+            count: slice.run.get_end_index(),
+            abort_floor: slice.abort_floor,
+            first_position: slice.first_position,
+        });
+        Some(slice)
+    }
+
+    /// Returns the position of the local entry at `index`, unless it has none yet or was forgotten.
+    pub fn find_position(&self, index: u64) -> Option<u64> {
+        let stored = self.runs.get(
+            self.runs
+                .find_partition_point(|run| run.get_end_index() <= index),
+        );
+        let mut runs = stored
+            .into_iter()
+            .chain(self.inbox.iter().map(|slice| &slice.run));
+        runs.find_map(|run| run.find_position(index))
+    }
+
+    /// Iterates over the runs of the taken slices that end after `position`.
+    pub fn iter_runs_from(&self, position: u64) -> impl Iterator<Item = &Run> {
+        self.runs.iter_from(
+            self.runs
+                .find_partition_point(|run| run.get_end_position() <= position),
+        )
+    }
+
+    /// Returns the index of the oldest local entry that must be retained.
+    pub fn get_first_retained_index(&self) -> u64 {
+        let run = self.iter_runs_from(self.applied.first_position).next();
+        run.map_or(self.applied.count, |run| run.first_index)
+    }
+
+    /// Forgets the positions of the local entries before `index`.
+    pub fn forget_positions(&mut self, index: u64) {
+        self.runs.drop_prefix(
+            self.runs
+                .find_partition_point(|run| run.get_end_index() <= index),
+        );
+    }
+
+    pub(crate) fn get_received_cut(&self) -> u64 {
+        self.inbox
+            .back()
+            .map_or(self.applied.cut, |slice| slice.cut)
+    }
+
+    pub(crate) fn is_slice_expected(&self) -> bool {
+        self.progress.count > self.get_covered_count() || self.has_prepared
+    }
+
+    pub(crate) fn take_report(&mut self) -> Report {
+        self.is_report_due = false;
+        Report {
+            progress: self.progress,
+            applied_cut: self.applied.cut,
+            abort_floor: self.requested_floor,
+        }
+    }
+
+    /// Ignores a duplicate, and a slice after a gap, which a later pull fills.
+    pub(crate) fn handle_slice(&mut self, slice: Slice, context: &mut Context) {
+        if slice.previous_cut == self.get_received_cut() {
+            context.notify_level(COVERED, slice.run.get_end_index());
+            self.inbox.push_back(slice);
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! The messages between sources, the sequencer and subscribers.
+
+use pavane::prelude::*;
+
+/// The length of a source's log.
+#[pavane::data]
+#[derive(Copy, Default, PartialOrd, Ord)]
+pub struct Progress {
+    /// The number of entries. Their indices start at 0.
+    pub count: u64,
+    /// Their total size, which drives retention.
+    pub byte_count: u64,
+}
+
+/// The state of a source. Every field only grows, so reports may be lost and reordered.
+#[pavane::data]
+#[derive(Copy, Default)]
+pub struct Report {
+    /// The entries that the next cut must cover.
+    pub progress: Progress,
+    /// The sequencer may forget the source's slices up to this cut.
+    pub applied_cut: u64,
+    /// Asks the sequencer to refuse the source's prepare ids below this one.
+    pub abort_floor: u64,
+}
+
+/// A source's promise to apply a transaction if a cut commits it.
+#[pavane::data]
+#[derive(Copy)]
+pub struct Vote {
+    /// Identifies the transaction at the source. A source's prepare ids increase.
+    pub prepare_id: u64,
+    /// Includes the entries that must precede the transaction.
+    pub report: Report,
+}
+
+/// A transaction that all of its sources have prepared.
+#[pavane::data]
+pub struct Transaction {
+    /// The vote of each source.
+    pub votes: MemberMap<Vote>,
+    /// One of those sources. Its vote identifies the transaction.
+    pub home: Member,
+    /// A number that is passed on to every source with the decision.
+    pub version: u64,
+    /// The size of its entry in the global log.
+    pub byte_count: u64,
+}
+
+/// Identifies a transaction.
+#[pavane::data]
+#[derive(Copy)]
+pub struct TransactionKey {
+    /// [`Transaction::home`].
+    pub home: Member,
+    /// The prepare id there.
+    pub prepare_id: u64,
+}
+
+impl Transaction {
+    pub(crate) fn get_key(&self) -> TransactionKey {
+        TransactionKey {
+            home: self.home,
+            prepare_id: self.votes[self.home].prepare_id,
+        }
+    }
+}
+
+/// What a subscriber knows of a transaction.
+#[pavane::data]
+#[derive(Copy)]
+pub enum Verdict {
+    /// It has this position.
+    Committed(u64),
+    /// It was below an abort floor, and will never commit.
+    Refused,
+    /// The request or the cut was lost. Only its sources will learn the decision.
+    Unknown,
+}
+
+/// Consecutive entries of one source that have consecutive positions.
+#[pavane::data]
+#[derive(Copy, Default)]
+pub struct Run {
+    /// The local index of the first entry.
+    pub first_index: u64,
+    /// Its global position.
+    pub first_position: u64,
+    /// The number of entries.
+    pub length: u64,
+}
+
+impl Run {
+    /// Returns the index after the last entry.
+    pub fn get_end_index(&self) -> u64 {
+        self.first_index + self.length
+    }
+
+    /// Returns the position after the last entry.
+    pub fn get_end_position(&self) -> u64 {
+        self.first_position + self.length
+    }
+
+    /// Returns the position of the entry at `index`, if the run contains it.
+    pub fn find_position(&self, index: u64) -> Option<u64> {
+        let offset = index.checked_sub(self.first_index)?;
+        (offset < self.length).then(|| self.first_position + offset)
+    }
+}
+
+/// Tells a source that a transaction has committed.
+#[pavane::data]
+#[derive(Copy)]
+pub struct Decision {
+    /// [`Vote::prepare_id`].
+    pub prepare_id: u64,
+    /// The position of the transaction.
+    pub position: u64,
+    /// [`Transaction::version`].
+    pub version: u64,
+}
+
+/// The part of a cut that concerns one source.
+#[pavane::data]
+pub struct Slice {
+    /// The number of the cut. Numbers start at 1.
+    pub cut: u64,
+    /// The cut of the source's previous slice, or 0. It reveals a gap.
+    pub previous_cut: u64,
+    /// The source's entries in this cut, possibly none.
+    pub run: Run,
+    /// The size of the source's log up to the end of `run`.
+    pub byte_count: u64,
+    /// The committed transactions, by position.
+    pub decisions: Vec<Decision>,
+    /// After `decisions`, every prepare id below this one is aborted.
+    pub abort_floor: u64,
+    /// The oldest position that must be retained.
+    pub first_position: u64,
+}
+
+/// A cut as one subscriber receives it.
+#[pavane::data]
+pub struct Notice {
+    /// The number of the cut.
+    pub cut: u64,
+    /// The entries that it covers.
+    pub runs: Vec<(Member, Run)>,
+    /// The verdicts on this subscriber's transactions.
+    pub verdicts: Vec<(TransactionKey, Verdict)>,
+}
+
+/// The share of one source in a prefix of the global log.
+#[pavane::data]
+#[derive(Copy, Default)]
+pub struct Frontier {
+    /// The number of its own entries.
+    pub count: u64,
+    /// The position of its last transaction, or 0.
+    pub transaction_position: u64,
+    /// The position after its last entry or transaction, or 0.
+    pub end_position: u64,
+}
+
+/// The global log at one cut.
+#[pavane::data]
+pub struct Snapshot {
+    /// The oldest retained position.
+    pub first_position: u64,
+    /// The position after the last one.
+    pub next_position: u64,
+    /// The frontier of each source that has one.
+    pub frontiers: MemberMap<Frontier>,
+}
+
+impl Snapshot {
+    /// Returns the frontier of `source`.
+    pub fn get_frontier(&self, source: Member) -> Frontier {
+        self.frontiers.get(source).copied().unwrap_or_default()
+    }
+}

@@ -1,0 +1,57 @@
+# A shard's memory layout
+
+## Problem
+
+Every replica applies every commit, and 320 replicas share one machine's caches, so the cost of a
+commit is its number of cache misses. The memory target is 100 bytes for each key and replica beyond
+its own bytes, and the goal is 48.
+
+The test: 32 stores in one process, each with 156,250 keys of 16 bytes and values of mean 256 bytes,
+applying batches of 50 skewed puts from 10,000 clients in turn. The machine was shared, so times
+varied by a factor of two between runs. Only resident sizes and profile shares are given here.
+
+## Keys
+
+| Layout | Overhead for each key | Notes |
+|---|---|---|
+| `BTreeMap` with inline keys | Not built | About six levels, most of them cold |
+| Hash table of boxed entries, glibc | 61.4 B | `malloc` and `free` were over 45% of the profile: freeing a cold block reads both of its neighbours |
+| The same with mimalloc | 81.5 B | Its size classes are coarse |
+| **Hash table of 5-byte handles into an arena** | 38.8 B | No function above 10% of the profile |
+
+Both hash tables include an ordered index for scans and checkpoints. It holds front-coded copies of the
+keys, and only a creation or deletion touches it.
+
+The arena has classes in steps of 16 bytes up to 2 KiB. Slab allocators never return a class's pages
+when value sizes shift, so a class with an eighth of its slots free moves its last entry into a hole
+at each further release. The hash table has 64 partitions, because one rehash of ten million entries
+would stall a leader for longer than an election timeout.
+
+A follower gets a batch of records, and first touches the buckets and entries of 64 of them in two
+short loops, so that their misses overlap. That came together with the arena, and was not measured
+alone. The two together were faster than boxed entries in most alternating runs, but not in all;
+the memory is the certain gain.
+
+## The global log
+
+The plan was to share each value between the table and the log by reference counting. Under Zipf
+0.99 most logged values are overwritten before they leave the log, so little would be shared, and
+each entry would cost a count, a cold read when it is trimmed, and a `free`. The log instead copies
+the record into 32 KiB segments. On disk each value is still written once: one record changes the
+table, the log and the outcomes.
+
+A checkpoint writes segments from the newest to the oldest, so the part that is trimmed while it runs
+is never written.
+
+## Outcomes for retries
+
+The first version had a queue for each client, in a hash map. It took about half of a follower's
+time, as much as the table: three dependent misses to find the client, one for its queue, and
+frequent growth of 640,000 small queues.
+
+Now all outcomes are in one queue, and each links to the previous one of its client. The leader puts
+the client's number and the link in the record, so a follower appends and does one independent store.
+A request above its client's highest id needs no search. Otherwise the chain is followed until an
+outcome that was the highest of its time lies below the request, so a search is as long as the
+reordering. An outcome that leaves the queue becomes its client's floor, which keeps an idle client's
+last request answerable.

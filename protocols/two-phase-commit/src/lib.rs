@@ -1,0 +1,237 @@
+//! Conditional commits on versioned key-value shards, in one global order.
+//!
+//! A commit on one shard is appended to that shard's log, and a cut gives it a position. A commit on
+//! several shards is a two-phase commit whose decision is the cut, so no coordinator holds state
+//! that anyone waits for. Either way it takes one round at the shards and one at the sequencer.
+
+mod attempt;
+mod byte_string;
+mod locks;
+mod participant;
+mod reads;
+pub mod scenarios;
+mod storage;
+mod types;
+mod undo;
+
+pub use attempt::{Action, Attempt, Part, Plan, Reply};
+pub use byte_string::ByteString;
+pub use locks::Locks;
+pub use participant::{Counters, Status};
+pub use reads::{KeyQuery, Page, PageLimit, Reading};
+pub use scenarios::list_scenarios;
+pub use sequencer::Sequencer;
+pub use storage::Store;
+pub use types::{
+    ClientId, Commit, Condition, Item, Key, LogEntry, LogFragment, Outcome, Value, Write,
+};
+pub use undo::UndoQueue;
+
+use attempt::{Tally, list_prepare_ids};
+use pavane::prelude::*;
+use sequencer::{Transaction, Verdict};
+use std::collections::{BTreeSet, VecDeque};
+
+choreography! {
+    protocol TwoPhaseCommit;
+    use protocol sequencer::Sequencing;
+    use role sequencer::Sequencer;
+
+    /// Drives commits and reads. It may be lost at any time.
+    role Coordinator[] {
+        /// Learns positions and verdicts.
+        include subscriber: sequencer::Subscriber,
+        /// The longest wait for a participant's reply. A change of its leader ends the wait early.
+        parameter reply_timeout: Duration = Duration::from_secs(1),
+        /// The number of timeouts after which an operation fails.
+        parameter timeout_limit: u32 = 10,
+        /// The number of attempts with a busy lock after which a transaction fails.
+        parameter busy_limit: u32 = 100,
+    }
+
+    /// One shard.
+    role Participant[] {
+        /// Reports the shard's log and receives its slices.
+        include source: sequencer::Source,
+        /// Keys, recent commits and the outcomes of requests.
+        durable store: Store,
+        /// Versions and the length of the log.
+        durable counters: Cell<Counters>,
+        /// The undecided parts of transactions, by prepare id.
+        durable prepared: Table<u64, Attempt>,
+        /// The locks of `prepared`.
+        locks: Locks,
+        /// One timer for each of `prepared`.
+        prepare_timers: Timers<u64>,
+        /// Recently replaced entries.
+        undo_queue: UndoQueue,
+        /// The versions of the log's last entries, which may have no position yet.
+        uncovered_versions: VecDeque<u64>,
+        /// The version of the last deletion on this shard alone, since the start.
+        deletion_version: u64,
+        /// Set by an including role that wants to know of writes to keys with this prefix.
+        watched_prefix: Option<Key>,
+        /// The watched keys that were written. The including role removes them.
+        changed_keys: BTreeSet<Key>,
+        /// The time after which the abort of an undecided transaction is requested.
+        parameter prepare_timeout: Duration = Duration::from_millis(500),
+        /// The longest wait for one lock or one cut.
+        parameter wait_timeout: Duration = Duration::from_millis(800),
+        /// The least time for which replaced entries are kept, up to 32 MiB of them.
+        parameter version_retention: Duration = Duration::from_secs(1),
+        /// The least number of this shard's latest outcomes that a retry finds.
+        parameter outcome_window: u32 = 1 << 18,
+    }
+
+    node coordinator { Coordinator }
+    node participant { Participant }
+    node sequencer { Sequencer }
+
+    /// Rebuilds locks and timers.
+    on start restore at participant: Participant {
+        participant.{ self.restore_state(context); }
+    }
+
+    /// Runs an attempt whose keys are all on `shard`, until it has an outcome.
+    procedure commit_on_shard(shard: Member, first_attempt: Attempt) -> Outcome at coordinator: Coordinator {
+        let mut attempt: Attempt = coordinator.(first_attempt);
+        let mut attempt_count: u32 = coordinator.(0);
+        while coordinator.(attempt_count < self.timeout_limit) {
+            coordinator.{
+                attempt.is_retry = attempt_count > 0;
+                attempt_count += 1;
+            }
+            let participant: Participant = coordinator.(shard);
+            coordinator.(attempt) -> participant.attempt: Attempt;
+
+            let mut status: Status<Reply> = participant.(self.begin_attempt(&attempt, context));
+            while participant.(status.is_waiting()) {
+                wait participant.(self.can_continue(&status)) timeout (self.wait_timeout) else {
+                    participant.{ self.cancel_wait(&status, context); }
+                    break;
+                }
+                participant.{ status = self.continue_attempt(&attempt, status, context); }
+            }
+            participant.(status.into_result().unwrap_or(Reply::TimedOut)) -> coordinator.reply: Reply
+                timeout (self.reply_timeout) else { continue; }
+
+            if let Reply::Finished(outcome) = coordinator.(reply) {
+                return coordinator.(outcome);
+            }
+            if let Reply::Appended { index, version } = coordinator.(reply) {
+                let entry: (u64, u64) = coordinator.((index, version));
+                wait coordinator.(self.subscriber.is_covered(shard, entry.0 + 1))
+                    timeout (self.subscriber.cut_timeout) else { continue; }
+                if let Some(position) = coordinator.(self.subscriber.find_position(shard, entry.0)) {
+                    return coordinator.(Outcome::Committed { position, version: entry.1 });
+                }
+            }
+        }
+        return coordinator.(Outcome::Unknown);
+    }
+
+    /// Runs a transaction until it has an outcome.
+    procedure commit_across_shards(plan: Plan) -> Outcome at coordinator: Coordinator {
+        let mut timeout_count: u32 = coordinator.(0);
+        let mut busy_count: u32 = coordinator.(0);
+        while coordinator.(timeout_count < self.timeout_limit && busy_count < self.busy_limit) {
+            // Phase 1: every shard checks its conditions, takes its locks and votes.
+            let participants: [Participant] = coordinator.(plan.attempts.list_members());
+            coordinator.(|shard| plan.attempts[shard]) -> participants.attempt: Attempt;
+
+            let mut status: Status<Reply> = participants.(self.begin_attempt(&attempt, context));
+            while participants.(status.is_waiting()) {
+                wait participants.(self.can_continue(&status)) timeout (self.wait_timeout) else { break; }
+                participants.{ status = self.continue_attempt(&attempt, status, context); }
+            }
+            participants.(status.into_result().unwrap_or(Reply::TimedOut)) -> coordinator.replies: Reply
+                until all or timeout (self.reply_timeout);
+            let tally: Tally = coordinator.(plan.tally_replies(&replies));
+            let prepare_ids: MemberMap<u64> = coordinator.(list_prepare_ids(&replies));
+
+            // Phase 2: the cut decides, and the shards learn it from their slices.
+            if coordinator.(tally == Tally::Unanimous) {
+                let transaction: Transaction = coordinator.(plan.create_transaction(&replies));
+                let version: u64 = coordinator.(transaction.version);
+                let verdict: Verdict = call sequencer::decide(transaction) at coordinator;
+                if let Verdict::Committed(position) = coordinator.(verdict) {
+                    return coordinator.(Outcome::Committed { position, version });
+                }
+                if coordinator.(verdict == Verdict::Unknown) {
+                    // It may have committed, so it must not be aborted. The home shard will know.
+                    coordinator.{ timeout_count += 1; }
+                    continue;
+                }
+            }
+
+            // This attempt can no longer commit. A lost abort is repaired by `expire_part`.
+            let voters: [Participant] = coordinator.(prepare_ids.list_members());
+            coordinator.(|shard| prepare_ids[shard]) -> voters.prepare_id: u64;
+            voters.{ self.remove_part(prepare_id, context); }
+
+            if let Tally::Finished(outcome) = coordinator.(tally) {
+                return coordinator.(outcome);
+            }
+            if coordinator.(tally == Tally::Conflict) {
+                // Unless the home shard records it, a delayed attempt could still commit.
+                let outcome: Outcome = call commit_on_shard(plan.home, plan.create_conflict_attempt()) at coordinator;
+                return coordinator.(outcome);
+            }
+            if coordinator.(tally == Tally::TimedOut) {
+                coordinator.{ timeout_count += 1; }
+            } else {
+                coordinator.{ busy_count += 1; }
+                sleep coordinator.(draw_backoff(busy_count, context));
+            }
+        }
+        return coordinator.(Outcome::Unknown);
+    }
+
+    /// Applies decisions at once. Other slices wait for the shard's next write.
+    on condition apply_decisions at participant: Participant when (self.source.has_urgent_slice()) {
+        participant.{ self.apply_slices(context); }
+    }
+
+    /// A participant cannot abort a part that it has voted for. It asks the sequencer to.
+    on timer expire_part(prepare_id: u64) at participant: Participant from self.prepare_timers {
+        participant.{ self.source.request_abort(prepare_id); }
+    }
+
+    /// Frees the entries that reads at a cut no longer need.
+    on timer expire_versions at participant: Participant every (self.version_retention) when (!self.undo_queue.is_empty()) {
+        participant.{ self.undo_queue.expire_elements(); }
+    }
+
+    /// Returns the newest item of `key` once it has a position, or `None` if the retries run out.
+    procedure read_key(shard: Member, key: Key) -> Option<Item> at coordinator: Coordinator {
+        let mut query: KeyQuery = coordinator.(KeyQuery { key, is_retry: false });
+        let mut attempt_count: u32 = coordinator.(0);
+        while coordinator.(attempt_count < self.timeout_limit) {
+            coordinator.{
+                query.is_retry = attempt_count > 0;
+                attempt_count += 1;
+            }
+            let participant: Participant = coordinator.(shard);
+            coordinator.(query) -> participant.query: KeyQuery;
+
+            let mut status: Status<Reading> = participant.(self.begin_read(&query));
+            while participant.(status.is_waiting()) {
+                wait participant.(self.can_continue(&status)) timeout (self.wait_timeout) else { break; }
+                participant.{ status = self.continue_read(&query, status); }
+            }
+            participant.(status.into_result())? -> coordinator.reading: Reading
+                timeout (self.reply_timeout) else { continue; }
+
+            wait coordinator.(self.subscriber.is_covered(shard, reading.required_count))
+                timeout (self.subscriber.cut_timeout) else { continue; }
+            return coordinator.(Some(reading.into_item(query.key)));
+        }
+        return coordinator.(None);
+    }
+}
+
+/// Returns a random delay that doubles with `busy_count`, up to about two commit latencies.
+fn draw_backoff(busy_count: u32, context: &Context) -> Duration {
+    let maximum = Duration::from_millis(2 << busy_count.min(4));
+    context.draw_duration(maximum / 4, maximum)
+}

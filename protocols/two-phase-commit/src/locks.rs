@@ -1,0 +1,166 @@
+//! The locks of prepared transactions.
+//!
+//! Locks are on hashes of keys; a collision only causes a needless wait. A written key is locked
+//! exclusively, and a key that is only a condition is shared, so that writes fenced by one lease
+//! run concurrently.
+
+use crate::Commit;
+use pavane::prelude::*;
+use std::collections::{BTreeMap, BTreeSet};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// Its levels are `DECIDED` and `REMOVED`.
+const RELEASED: Signal = Signal::new("locks.released");
+const DECIDED: u64 = 1;
+const REMOVED: u64 = 2;
+
+#[pavane::data]
+struct Holder {
+    /// Pairs of a hash and whether it is locked exclusively.
+    locks: Vec<(u64, bool)>,
+    /// The single-shard commits that wait for this transaction. Until they have run, its locks keep
+    /// blocking other transactions, even after its decision.
+    waiter_count: u32,
+    is_decided: bool,
+}
+
+/// The locks of a shard. They are rebuilt from the prepared transactions at each start.
+#[pavane::data]
+#[derive(Default)]
+pub struct Locks {
+    /// A hash, the prepare id of a holder, and whether the lock is exclusive.
+    claims: BTreeSet<(u64, u64, bool)>,
+    /// By prepare id.
+    holders: BTreeMap<u64, Holder>,
+}
+
+/// A request also locks its own ids, so that a shard prepares one of its attempts at a time.
+fn hash_request(commit: &Commit) -> u64 {
+    xxh3_64_with_seed(&commit.client_id, commit.request_id ^ 0x9E37_79B9_7F4A_7C15)
+}
+
+fn iter_key_locks(commit: &Commit) -> impl Iterator<Item = (u64, bool)> {
+    commit
+        .iter_keys()
+        .enumerate()
+        .map(|(index, key)| (xxh3_64(key), index < commit.writes.len()))
+}
+
+impl Locks {
+    /// Returns the first holder of `hash` that satisfies `is_blocking(holder, is_exclusive)`.
+    fn find_holder(&self, hash: u64, is_blocking: impl Fn(&Holder, bool) -> bool) -> Option<u64> {
+        let mut claims = self
+            .claims
+            .range((hash, 0, false)..)
+            .take_while(|claim| claim.0 == hash);
+        claims
+            .find(|claim| is_blocking(&self.holders[&claim.1], claim.2))
+            .map(|claim| claim.1)
+    }
+
+    /// Returns an undecided attempt with the ids of `commit`.
+    pub(crate) fn find_earlier_attempt(&self, commit: &Commit) -> Option<u64> {
+        if self.claims.is_empty() {
+            return None;
+        }
+        self.find_holder(hash_request(commit), |holder, _| !holder.is_decided)
+    }
+
+    /// Returns an undecided transaction that writes `key`.
+    pub(crate) fn find_writer(&self, key: &[u8]) -> Option<u64> {
+        self.find_holder(xxh3_64(key), |holder, is_exclusive| {
+            is_exclusive && !holder.is_decided
+        })
+    }
+
+    /// Returns a transaction that blocks `commit`, which is either about to be applied or, if
+    /// `is_prepare`, about to take locks itself.
+    pub(crate) fn find_blocker(&self, commit: &Commit, is_prepare: bool) -> Option<u64> {
+        iter_key_locks(commit).find_map(|(hash, is_write)| {
+            self.find_holder(hash, |holder, is_exclusive| {
+                let is_conflicting = (is_write || is_exclusive) && !holder.is_decided;
+                is_conflicting || (is_prepare && holder.waiter_count > 0)
+            })
+        })
+    }
+
+    pub(crate) fn acquire_locks(&mut self, prepare_id: u64, commit: &Commit) {
+        let locks: Vec<_> = iter_key_locks(commit)
+            .chain([(hash_request(commit), true)])
+            .collect();
+        self.claims.extend(
+            locks
+                .iter()
+                .map(|&(hash, is_exclusive)| (hash, prepare_id, is_exclusive)),
+        );
+        self.holders.insert(
+            prepare_id,
+            Holder {
+                locks,
+                waiter_count: 0,
+                is_decided: false,
+            },
+        );
+    }
+
+    pub(crate) fn release_locks(&mut self, prepare_id: u64, context: &mut Context) {
+        self.update_holder(prepare_id, context, |holder| holder.is_decided = true);
+    }
+
+    /// Whether a commit waits for any lock.
+    pub fn has_waiter(&self) -> bool {
+        self.holders.values().any(|holder| holder.waiter_count > 0)
+    }
+
+    pub(crate) fn add_waiter(&mut self, prepare_id: u64) {
+        self.holders
+            .get_mut(&prepare_id)
+            .expect("the blocker holds locks")
+            .waiter_count += 1;
+    }
+
+    pub(crate) fn remove_waiter(&mut self, prepare_id: u64, context: &mut Context) {
+        self.update_holder(prepare_id, context, |holder| holder.waiter_count -= 1);
+    }
+
+    fn update_holder(
+        &mut self,
+        prepare_id: u64,
+        context: &mut Context,
+        update: impl FnOnce(&mut Holder),
+    ) {
+        let holder = self
+            .holders
+            .get_mut(&prepare_id)
+            .expect("the transaction holds locks");
+        update(holder);
+        if holder.is_decided && holder.waiter_count == 0 {
+            for &(hash, is_exclusive) in &holder.locks {
+                self.claims.remove(&(hash, prepare_id, is_exclusive));
+            }
+            self.holders.remove(&prepare_id);
+        }
+        context.notify_level(RELEASED.with(&prepare_id), self.get_level(prepare_id));
+    }
+
+    fn get_level(&self, prepare_id: u64) -> u64 {
+        self.holders.get(&prepare_id).map_or(
+            REMOVED,
+            |holder| if holder.is_decided { DECIDED } else { 0 },
+        )
+    }
+
+    /// Holds once the transaction is decided.
+    pub(crate) fn is_decided(&self, prepare_id: u64) -> Condition {
+        RELEASED
+            .with(&prepare_id)
+            .until_level(self.get_level(prepare_id), DECIDED)
+    }
+
+    /// Holds once the transaction is decided and the commits that waited for it have run.
+    pub(crate) fn is_removed(&self, prepare_id: u64) -> Condition {
+        RELEASED
+            .with(&prepare_id)
+            .until_level(self.get_level(prepare_id), REMOVED)
+    }
+}

@@ -1,0 +1,241 @@
+//! The local code of a [`Participant`] for reads: of the newest value, at a cut, and of the log.
+
+use crate::participant::TRANSACTION_APPLIED;
+use crate::storage::{Entry, decode_fragment};
+use crate::{Item, Key, LogFragment, Participant, Status, Value};
+use pavane::prelude::*;
+use sequencer::Frontier;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+/// Asks for the newest value of a key.
+#[pavane::data]
+pub struct KeyQuery {
+    pub(crate) key: Key,
+    /// The coordinator may have missed the cut, so the participant must wait for it itself.
+    pub(crate) is_retry: bool,
+}
+
+/// The newest value of a key.
+#[pavane::data]
+pub struct Reading {
+    value: Option<Value>,
+    version: Option<u64>,
+    /// It may be revealed once this many entries of the shard's log have positions.
+    pub(crate) required_count: u64,
+}
+
+impl Reading {
+    pub(crate) fn into_item(self, key: Key) -> Item {
+        Item {
+            key,
+            value: self.value,
+            version: self.version,
+        }
+    }
+}
+
+/// The limits on one shard's answer. It holds at least one element, whatever its size.
+#[pavane::data]
+#[derive(Copy)]
+pub struct PageLimit {
+    /// The number of elements.
+    pub length: usize,
+    /// Their total size.
+    pub byte_count: usize,
+}
+
+/// The first elements of an answer.
+#[pavane::data]
+pub struct Page<T> {
+    /// The elements.
+    pub elements: Vec<T>,
+    /// Whether more elements follow.
+    pub is_truncated: bool,
+    byte_count: usize,
+}
+
+impl<T> Page<T> {
+    fn new() -> Self {
+        Self {
+            elements: Vec::new(),
+            is_truncated: false,
+            byte_count: 0,
+        }
+    }
+
+    /// Adds an element of `byte_count` bytes, or returns false if the page is full.
+    fn add_element(
+        &mut self,
+        limit: PageLimit,
+        byte_count: usize,
+        create: impl FnOnce() -> T,
+    ) -> bool {
+        self.byte_count += byte_count;
+        let is_full = self.elements.len() >= limit.length || self.byte_count > limit.byte_count;
+        self.is_truncated |= is_full && !self.elements.is_empty();
+        if !self.is_truncated {
+            self.elements.push(create());
+        }
+        !self.is_truncated
+    }
+}
+
+impl Page<Item> {
+    fn add_entry(&mut self, limit: PageLimit, entry: Entry) -> bool {
+        self.add_element(limit, entry.count_bytes(), || entry.to_item())
+    }
+}
+
+impl Participant {
+    /// Returns the newest value and version of `key`, which may not have a position yet.
+    pub fn get_newest<'a>(&'a self, key: &'a [u8]) -> Option<(&'a [u8], u64)> {
+        let entry = self.store.get_entry(key);
+        Some((entry.value, entry.get_version()?))
+    }
+
+    /// Lists the keys that start with `prefix`.
+    pub fn list_keys(&self, prefix: &[u8]) -> Vec<Key> {
+        let mut keys = Vec::new();
+        self.store.visit_entries(prefix, |entry| {
+            let is_match = entry.key.starts_with(prefix);
+            keys.extend(is_match.then(|| entry.key.into()));
+            is_match
+        });
+        keys
+    }
+
+    /// Returns `result`, or makes it wait until the newest version of `key` has a position.
+    pub fn require_position_of<T>(&self, key: &[u8], result: T) -> Status<T> {
+        self.require_coverage(self.get_required_count(self.store.get_entry(key)), result)
+    }
+
+    /// A prepared write may already be acknowledged, so the read waits for its decision.
+    pub(crate) fn begin_read(&self, query: &KeyQuery) -> Status<Reading> {
+        self.locks
+            .find_writer(&query.key)
+            .map_or_else(|| self.read_newest(query), Status::Locked)
+    }
+
+    /// A transaction that was prepared after the read began is ordered after it, so the read does
+    /// not check the locks again and cannot starve.
+    pub(crate) fn continue_read(
+        &self,
+        query: &KeyQuery,
+        status: Status<Reading>,
+    ) -> Status<Reading> {
+        match status {
+            Status::Done(_) | Status::Uncovered(..) => status.confirm_coverage(),
+            Status::Locked(_) | Status::Queued(_) => self.read_newest(query),
+        }
+    }
+
+    fn read_newest(&self, query: &KeyQuery) -> Status<Reading> {
+        let entry = self.store.get_entry(&query.key);
+        let count = self.get_required_count(entry);
+        let is_left_to_coordinator = !query.is_retry && count > self.source.get_covered_count();
+        let reading = Reading {
+            value: entry.get_version().map(|_| entry.value.into()),
+            version: entry.get_version(),
+            required_count: if is_left_to_coordinator { count } else { 0 },
+        };
+        if query.is_retry {
+            self.require_coverage(count, reading)
+        } else {
+            Status::Done(reading)
+        }
+    }
+
+    /// Holds once this shard has applied the transactions of `frontier`.
+    pub fn has_applied(&self, frontier: &Frontier) -> Condition {
+        TRANSACTION_APPLIED.until_level(
+            self.counters.transaction_position,
+            frontier.transaction_position,
+        )
+    }
+
+    /// Returns the items of `keys` at `frontier`, or `None` if those versions are no longer kept.
+    pub fn read_keys_at(
+        &self,
+        frontier: &Frontier,
+        keys: &[Key],
+        limit: PageLimit,
+    ) -> Option<Page<Item>> {
+        let selected: BTreeSet<&[u8]> = keys.iter().map(|key| &**key).collect();
+        let restored = self
+            .undo_queue
+            .restore_entries(frontier, |key| selected.contains(key))?;
+        let mut page = Page::new();
+        for key in keys {
+            page.add_entry(
+                limit,
+                restored
+                    .get(&**key)
+                    .copied()
+                    .unwrap_or_else(|| self.store.get_entry(key)),
+            );
+        }
+        Some(page)
+    }
+
+    /// Returns the items at `frontier` whose keys start with `prefix` and are at least `start`, or
+    /// `None` if those versions are no longer kept. `start` must be at least `prefix`.
+    pub fn scan_keys_at(
+        &self,
+        frontier: &Frontier,
+        prefix: &[u8],
+        start: &[u8],
+        limit: PageLimit,
+    ) -> Option<Page<Item>> {
+        let restored = self
+            .undo_queue
+            .restore_entries(frontier, |key| key >= start && key.starts_with(prefix))?;
+        let mut restored = restored.into_values().peekable();
+        let mut page = Page::new();
+        let mut add_entry =
+            |entry: Entry| entry.get_version().is_none() || page.add_entry(limit, entry);
+        self.store.visit_entries(start, |newest| {
+            let key = newest.key;
+            while let Some(deleted) = restored.next_if(|entry| entry.key < key) {
+                add_entry(deleted);
+            }
+            key.starts_with(prefix)
+                && add_entry(restored.next_if(|entry| entry.key == key).unwrap_or(newest))
+        });
+        restored.all(add_entry);
+        Some(page)
+    }
+
+    /// Returns this shard's share of the global log at `positions`, by position, or `None` if it is
+    /// no longer retained. The slices that cover `positions` must have been applied.
+    pub fn read_log(&self, positions: Range<u64>, limit: PageLimit) -> Option<Page<LogFragment>> {
+        if positions.start < self.source.applied.first_position {
+            return None;
+        }
+        let mut runs = self.source.iter_runs_from(positions.start).peekable();
+        let skipped_count = |position: u64| positions.start.saturating_sub(position);
+        let first_index = runs.peek().map_or(u64::MAX, |run| {
+            run.first_index + skipped_count(run.first_position)
+        });
+        let single_positions =
+            runs.flat_map(|run| run.first_position.max(positions.start)..run.get_end_position());
+        let mut singles = single_positions
+            .zip(self.store.iter_singles(first_index).map(|pair| pair.1))
+            .peekable();
+        let mut transactions = self.store.iter_transactions(positions.start).peekable();
+
+        let mut page = Page::new();
+        loop {
+            let transaction_position = transactions.peek().map_or(u64::MAX, |pair| pair.0);
+            let next = singles
+                .next_if(|pair| pair.0 < transaction_position)
+                .or_else(|| transactions.next());
+            let Some((position, payload)) = next.filter(|pair| pair.0 < positions.end) else {
+                return Some(page);
+            };
+            if !page.add_element(limit, payload.len(), || decode_fragment(position, payload)) {
+                return Some(page);
+            }
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! The memory of a table's entries, in slots of fixed size classes.
+//!
+//! A general allocator misses the cache several times to free and reuse a cold block, and adds its
+//! own header. See journal/store-memory-layout.md.
+
+use super::Entry;
+
+/// The version, the length of the key, and the length of the padding after the value.
+const HEADER_BYTES: usize = 8 + 2 + 1;
+const SLOT_STEP_BYTES: usize = 16;
+const PAGE_SLOT_COUNT: u32 = 32;
+/// The class of entries above 2 KiB, each of which is an allocation of its own.
+const LARGE_CLASS: u8 = 0;
+const MAX_SLOT_BYTES: usize = 2048;
+
+/// The address of an entry, in five bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Handle {
+    class: u8,
+    index: [u8; 4],
+}
+
+impl Handle {
+    fn new(class: u8, index: u32) -> Self {
+        Self {
+            class,
+            index: index.to_le_bytes(),
+        }
+    }
+
+    fn get_index(self) -> u32 {
+        u32::from_le_bytes(self.index)
+    }
+
+    /// Returns the index of its page, and its byte offset there.
+    fn locate_slot(self) -> (usize, usize) {
+        let slot_count = if self.class == LARGE_CLASS {
+            1
+        } else {
+            PAGE_SLOT_COUNT
+        };
+        let (page_index, slot_index) =
+            (self.get_index() / slot_count, self.get_index() % slot_count);
+        (
+            page_index as usize,
+            slot_index as usize * self.get_slot_bytes(),
+        )
+    }
+
+    fn get_slot_bytes(self) -> usize {
+        usize::from(self.class) * SLOT_STEP_BYTES
+    }
+}
+
+#[derive(Clone, Default)]
+struct Class {
+    pages: Vec<Box<[u8]>>,
+    /// The slots in use or free. A free slot has the version 0.
+    slot_count: u32,
+    free_count: u32,
+    /// The free slots. Compaction may leave indices from `slot_count` on, which are skipped.
+    free_indices: Vec<u32>,
+}
+
+impl Class {
+    fn pop_free_index(&mut self) -> Option<u32> {
+        let index = std::iter::from_fn(|| self.free_indices.pop())
+            .find(|&index| index < self.slot_count)?;
+        self.free_count -= 1;
+        Some(index)
+    }
+}
+
+/// Stores entries, and gives memory back when the sizes of values shift.
+#[derive(Clone, Default)]
+pub struct Arena {
+    classes: Vec<Class>,
+}
+
+impl Arena {
+    fn get_slot(&self, handle: Handle) -> &[u8] {
+        let (page_index, offset) = handle.locate_slot();
+        let page = &self.classes[usize::from(handle.class)].pages[page_index];
+        if handle.class == LARGE_CLASS {
+            page
+        } else {
+            &page[offset..][..handle.get_slot_bytes()]
+        }
+    }
+
+    fn get_slot_mut(&mut self, handle: Handle) -> &mut [u8] {
+        let (page_index, offset) = handle.locate_slot();
+        let page = &mut self.classes[usize::from(handle.class)].pages[page_index];
+        if handle.class == LARGE_CLASS {
+            page
+        } else {
+            &mut page[offset..][..handle.get_slot_bytes()]
+        }
+    }
+
+    pub fn get_entry(&self, handle: Handle) -> Entry<'_> {
+        let (header, rest) = self
+            .get_slot(handle)
+            .split_first_chunk::<HEADER_BYTES>()
+            .expect("a slot has a header");
+        let [version @ .., key_low, key_high, padding] = *header;
+        let (key, value) = rest[..rest.len() - usize::from(padding)]
+            .split_at(u16::from_le_bytes([key_low, key_high]).into());
+        Entry {
+            version: u64::from_le_bytes(version),
+            key,
+            value,
+        }
+    }
+
+    /// Reads the first byte of a slot, and nothing that depends on it.
+    pub fn touch_slot(&self, handle: Handle) -> u8 {
+        self.get_slot(handle)[0]
+    }
+
+    /// Stores `entry`, in the slot of `previous` if that has the right size.
+    pub fn store_entry(&mut self, entry: Entry, previous: Option<Handle>) -> Handle {
+        let length = HEADER_BYTES + entry.count_bytes();
+        let class = if length > MAX_SLOT_BYTES {
+            LARGE_CLASS
+        } else {
+            length.div_ceil(SLOT_STEP_BYTES) as u8
+        };
+        let is_reusable = |handle: &Handle| handle.class == class && class != LARGE_CLASS;
+        let handle = previous
+            .filter(is_reusable)
+            .unwrap_or_else(|| self.allocate_slot(class, length));
+
+        let slot = self.get_slot_mut(handle);
+        let key_length = u16::try_from(entry.key.len()).expect("a key is shorter than 64 KiB");
+        slot[..8].copy_from_slice(&entry.version.to_le_bytes());
+        slot[8..10].copy_from_slice(&key_length.to_le_bytes());
+        slot[10] = (slot.len() - length) as u8;
+        let (key, value) = slot[HEADER_BYTES..length].split_at_mut(entry.key.len());
+        key.copy_from_slice(entry.key);
+        value.copy_from_slice(entry.value);
+        handle
+    }
+
+    fn allocate_slot(&mut self, class_index: u8, length: usize) -> Handle {
+        if self.classes.len() <= class_index.into() {
+            self.classes
+                .resize_with(usize::from(class_index) + 1, Class::default);
+        }
+        let class = &mut self.classes[usize::from(class_index)];
+        let index = class.pop_free_index().unwrap_or_else(|| {
+            class.slot_count += 1;
+            class.slot_count - 1
+        });
+        let handle = Handle::new(class_index, index);
+        let page_index = handle.locate_slot().0;
+        if page_index == class.pages.len() {
+            class
+                .pages
+                .push(vec![0; PAGE_SLOT_COUNT as usize * handle.get_slot_bytes()].into());
+        }
+        if class_index == LARGE_CLASS {
+            class.pages[page_index] = vec![0; length].into();
+        }
+        handle
+    }
+
+    /// Frees a slot. If an eighth of its class is free, the class shrinks, and may move one entry:
+    /// the result then holds the old and the new handle of that entry.
+    pub fn free_slot(&mut self, handle: Handle) -> Option<(Handle, Handle)> {
+        let class_index = usize::from(handle.class);
+        self.classes[class_index]
+            .free_indices
+            .push(handle.get_index());
+        self.classes[class_index].free_count += 1;
+        if handle.class == LARGE_CLASS {
+            self.classes[class_index].pages[handle.locate_slot().0] = Box::default();
+            return None;
+        }
+        self.get_slot_mut(handle)[..8].fill(0);
+
+        let mut moved = None;
+        while moved.is_none()
+            && self.classes[class_index].free_count
+                > self.classes[class_index].slot_count / 8 + PAGE_SLOT_COUNT
+        {
+            moved = self.remove_last_slot(handle.class);
+        }
+        moved
+    }
+
+    fn remove_last_slot(&mut self, class_index: u8) -> Option<(Handle, Handle)> {
+        let last = Handle::new(
+            class_index,
+            self.classes[usize::from(class_index)].slot_count - 1,
+        );
+        let contents = (self.get_entry(last).version > 0).then(|| self.get_slot(last).to_vec());
+        let class = &mut self.classes[usize::from(class_index)];
+        class.slot_count -= 1;
+        class
+            .pages
+            .truncate(class.slot_count.div_ceil(PAGE_SLOT_COUNT) as usize);
+        let Some(contents) = contents else {
+            class.free_count -= 1;
+            return None;
+        };
+        let target = Handle::new(
+            class_index,
+            class.pop_free_index().expect("the class has free slots"),
+        );
+        self.get_slot_mut(target).copy_from_slice(&contents);
+        Some((last, target))
+    }
+
+    #[cfg(test)]
+    pub fn count_bytes(&self) -> usize {
+        self.classes
+            .iter()
+            .flat_map(|class| &class.pages)
+            .map(|page| page.len())
+            .sum()
+    }
+}

@@ -1,0 +1,62 @@
+//! One version of one key.
+
+use crate::{ByteString, Item};
+use borsh::{BorshDeserialize, BorshSerialize};
+use pavane::read_slice;
+use std::{fmt, io};
+
+/// A key with a value and its version, borrowed from wherever it is stored.
+#[derive(Clone, Copy, BorshSerialize)]
+pub struct Entry<'a> {
+    /// Versions start at 1. 0 stands for the absence of the key.
+    pub version: u64,
+    pub key: &'a [u8],
+    pub value: &'a [u8],
+}
+
+impl<'a> Entry<'a> {
+    pub fn create_absent(key: &'a [u8]) -> Self {
+        Self {
+            version: 0,
+            key,
+            value: &[],
+        }
+    }
+
+    /// Reads the Borsh encoding of an entry without copying.
+    pub fn read_entry(input: &mut &'a [u8]) -> io::Result<Self> {
+        Ok(Self {
+            version: u64::deserialize(input)?,
+            key: read_slice(input)?,
+            value: read_slice(input)?,
+        })
+    }
+
+    /// Returns the version, or `None` if the key is absent.
+    pub fn get_version(self) -> Option<u64> {
+        (self.version > 0).then_some(self.version)
+    }
+
+    pub fn count_bytes(self) -> usize {
+        self.key.len() + self.value.len()
+    }
+
+    pub fn to_item(self) -> Item {
+        let version = self.get_version();
+        Item {
+            key: self.key.into(),
+            value: version.map(|_| self.value.into()),
+            version,
+        }
+    }
+}
+
+impl fmt::Debug for Entry<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let (key, value) = (ByteString::from(self.key), ByteString::from(self.value));
+        match self.version {
+            0 => write!(formatter, "{key:?} absent"),
+            version => write!(formatter, "{key:?} = {value:?} @{version}"),
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! Byte strings under increasing numbers, retained from a movable start.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pavane::{encode_into, read_slice};
+use std::collections::VecDeque;
+use std::{fmt, io};
+
+const SEGMENT_BYTES: usize = 32 << 10;
+const HEADER_BYTES: usize = 12;
+
+/// Pairs of a number and a payload, encoded one after the other. It is never empty.
+#[derive(Clone)]
+struct Segment {
+    first_number: u64,
+    last_number: u64,
+    bytes: Vec<u8>,
+}
+
+/// Payloads are packed into segments, so that an append is one copy and trimming frees few blocks.
+#[derive(Clone, Default)]
+pub struct History {
+    /// The first segment may still hold older numbers.
+    pub start: u64,
+    segments: VecDeque<Segment>,
+}
+
+fn iter_pairs(mut bytes: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
+    std::iter::from_fn(move || {
+        let number = (!bytes.is_empty()).then(|| u64::deserialize(&mut bytes).ok())??;
+        Some((number, read_slice(&mut bytes).ok()?))
+    })
+}
+
+impl History {
+    /// Appends `payload` under a `number` above all earlier ones.
+    pub fn push(&mut self, number: u64, payload: &[u8]) {
+        self.open_payload(number, payload.len())
+            .extend_from_slice(payload);
+    }
+
+    /// Like [`Self::push`], with the encoding of `value`.
+    pub fn push_encoded(&mut self, number: u64, value: &impl BorshSerialize) {
+        let length = borsh::object_length(value).expect("the value has an encoding");
+        encode_into(value, self.open_payload(number, length));
+    }
+
+    /// Returns the buffer to which the caller must append `payload_length` bytes.
+    fn open_payload(&mut self, number: u64, payload_length: usize) -> &mut Vec<u8> {
+        let length = HEADER_BYTES + payload_length;
+        if self
+            .segments
+            .back()
+            .is_none_or(|segment| segment.bytes.len() + length > SEGMENT_BYTES)
+        {
+            if let Some(full) = self
+                .segments
+                .back_mut()
+                .filter(|full| full.bytes.len() < SEGMENT_BYTES * 7 / 8)
+            {
+                full.bytes.shrink_to_fit();
+            }
+            let capacity = if self.segments.is_empty() {
+                length
+            } else {
+                length.max(SEGMENT_BYTES)
+            };
+            let bytes = Vec::with_capacity(capacity);
+            self.segments.push_back(Segment {
+                first_number: number,
+                last_number: number,
+                bytes,
+            });
+        }
+        let segment = self.segments.back_mut().expect("a segment has room");
+        segment.last_number = number;
+        encode_into(&(number, payload_length as u32), &mut segment.bytes);
+        &mut segment.bytes
+    }
+
+    /// Drops the payloads below `start`.
+    pub fn drop_prefix(&mut self, start: u64) {
+        self.start = self.start.max(start);
+        while self
+            .segments
+            .pop_front_if(|segment| segment.last_number < self.start)
+            .is_some()
+        {}
+    }
+
+    /// Iterates over the retained numbers from `start` on, with their payloads.
+    pub fn iter_from(&self, start: u64) -> impl Iterator<Item = (u64, &[u8])> {
+        let start = start.max(self.start);
+        let segments = self.segments.range(
+            self.segments
+                .partition_point(|segment| segment.last_number < start)..,
+        );
+        segments
+            .flat_map(|segment| iter_pairs(&segment.bytes))
+            .skip_while(move |pair| pair.0 < start)
+    }
+
+    /// Returns the newest segment that begins below `end`, with its first number.
+    ///
+    /// Checkpoints run from the newest segment to the oldest. A rebuilt history is then contiguous
+    /// at all times, and what is trimmed in the meantime is never written.
+    pub fn find_segment_below(&self, end: u64) -> Option<(u64, &[u8])> {
+        let index = self
+            .segments
+            .partition_point(|segment| segment.first_number < end)
+            .checked_sub(1)?;
+        Some((
+            self.segments[index].first_number,
+            &self.segments[index].bytes,
+        ))
+    }
+
+    /// Prepends the part of a segment from [`Self::find_segment_below`] that is not yet held.
+    pub fn restore_segment(&mut self, bytes: &[u8]) {
+        let end = self
+            .segments
+            .front()
+            .map_or(u64::MAX, |segment| segment.first_number);
+        let mut numbers = None;
+        let mut length = 0;
+        for (number, payload) in iter_pairs(bytes).take_while(|pair| pair.0 < end) {
+            numbers.get_or_insert((number, number)).1 = number;
+            length += HEADER_BYTES + payload.len();
+        }
+        if let Some((first_number, last_number)) = numbers {
+            self.segments.push_front(Segment {
+                first_number,
+                last_number,
+                bytes: bytes[..length].to_vec(),
+            });
+        }
+    }
+}
+
+/// The encoding does not depend on the boundaries of segments.
+impl BorshSerialize for History {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.start, self.iter_from(0).collect::<Vec<_>>()).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for History {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut history = Self {
+            start: u64::deserialize_reader(reader)?,
+            segments: VecDeque::new(),
+        };
+        for (number, payload) in Vec::<(u64, Vec<u8>)>::deserialize_reader(reader)? {
+            history.push(number, &payload);
+        }
+        Ok(history)
+    }
+}
+
+impl PartialEq for History {
+    fn eq(&self, other: &Self) -> bool {
+        self.start == other.start && self.iter_from(0).eq(other.iter_from(0))
+    }
+}
+
+impl Eq for History {}
+
+impl fmt::Debug for History {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter
+            .debug_list()
+            .entries(self.iter_from(0).map(|pair| pair.0))
+            .finish()
+    }
+}

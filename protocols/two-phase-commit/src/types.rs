@@ -1,0 +1,136 @@
+//! Commits and their results, as clients see them.
+
+use crate::ByteString;
+
+/// A key.
+pub type Key = ByteString;
+/// A value.
+pub type Value = ByteString;
+/// The name under which a client numbers its requests.
+pub type ClientId = ByteString;
+
+/// The least size that an entry counts for in retention, so that tiny entries stay bounded too.
+const MIN_ENTRY_BYTES: usize = 64;
+
+/// Requires a key to have a version.
+#[pavane::data(json)]
+#[serde(deny_unknown_fields)]
+pub struct Condition {
+    /// The key.
+    pub key: Key,
+    /// The expected version. `None` requires the key to be absent.
+    pub version: Option<u64>,
+}
+
+/// Sets or deletes a key.
+#[pavane::data(json)]
+#[serde(deny_unknown_fields)]
+pub struct Write {
+    /// The key.
+    pub key: Key,
+    /// The new value. `None` deletes the key; JSON must give it as `null`, not omit it.
+    #[serde(deserialize_with = "serde::Deserialize::deserialize")]
+    pub value: Option<Value>,
+}
+
+/// Writes that take effect together, and only if all conditions hold.
+#[pavane::data]
+pub struct Commit {
+    /// With `request_id`, identifies the commit across retries.
+    pub client_id: ClientId,
+    /// Increases with each new commit of the client.
+    pub request_id: u64,
+    /// The conditions.
+    pub conditions: Vec<Condition>,
+    /// The writes. Of two writes to one key, the later wins.
+    pub writes: Vec<Write>,
+}
+
+impl Commit {
+    /// Returns a commit with the same ids, and no conditions or writes.
+    pub fn clone_ids(&self) -> Self {
+        let client_id = self.client_id.clone();
+        Self {
+            client_id,
+            request_id: self.request_id,
+            conditions: Vec::new(),
+            writes: Vec::new(),
+        }
+    }
+
+    /// Iterates over the keys of the writes, then of the conditions.
+    pub fn iter_keys(&self) -> impl Iterator<Item = &Key> {
+        let written = self.writes.iter().map(|write| &write.key);
+        written.chain(self.conditions.iter().map(|condition| &condition.key))
+    }
+
+    /// Returns the size that the commit counts for in the global log.
+    pub(crate) fn count_log_bytes(&self) -> u64 {
+        self.writes
+            .iter()
+            .map(Write::count_bytes)
+            .sum::<usize>()
+            .max(MIN_ENTRY_BYTES) as u64
+    }
+}
+
+impl Write {
+    /// Returns the length of the key and the value.
+    pub fn count_bytes(&self) -> usize {
+        self.key.len() + self.value.as_ref().map_or(0, |value| value.len())
+    }
+}
+
+/// The result of a commit.
+#[pavane::data(json)]
+#[derive(Copy)]
+pub enum Outcome {
+    /// It took effect.
+    Committed {
+        /// Its position in the global log.
+        position: u64,
+        /// The new version of every key that it wrote.
+        version: u64,
+    },
+    /// A condition did not hold. No attempt with these ids will take effect.
+    Conflict,
+    /// The outcome of this request id is no longer recorded. This attempt had no effect.
+    Expired,
+    /// The retries ran out. It may or may not take effect.
+    Unknown,
+}
+
+/// A key with its value and version, which are both `None` if it is absent.
+#[pavane::data(json)]
+pub struct Item {
+    /// The key.
+    pub key: Key,
+    /// The value.
+    pub value: Option<Value>,
+    /// The version of the commit that wrote the value.
+    pub version: Option<u64>,
+}
+
+/// One commit in the global log.
+#[pavane::data(json)]
+pub struct LogEntry {
+    /// The position, from 1.
+    pub position: u64,
+    /// [`Commit::client_id`].
+    pub client_id: ClientId,
+    /// [`Commit::request_id`].
+    pub request_id: u64,
+    /// The version that the written keys got.
+    pub version: u64,
+    /// The writes, in the order of the request.
+    pub writes: Vec<Write>,
+}
+
+/// The writes of a [`LogEntry`] on one shard.
+#[pavane::data]
+pub struct LogFragment {
+    /// The entry, with this shard's writes only.
+    pub entry: LogEntry,
+    /// The index of each write in the whole entry. Empty for a commit on one shard.
+    pub write_indices: Vec<u32>,
+}

@@ -1,0 +1,120 @@
+//! Holders that acquire one lease, hand it off, and write to another shard under its token.
+
+use crate::{Grant, Holder, Terms, Transfer, get_lease_key};
+use pavane::prelude::*;
+use two_phase_commit::{Commit, Condition, Key, Outcome, Plan, Write};
+
+const DATA_KEY: &str = "data";
+
+/// The event of a committed fenced write.
+#[pavane::data]
+pub struct FencedWrite {
+    pub token: u64,
+    pub position: u64,
+}
+
+/// The event of a fenced write that was refused.
+#[pavane::data]
+pub struct StaleToken;
+
+choreography! {
+    protocol LeaseDriver;
+    use protocol crate::Leasing;
+    use role two_phase_commit::Coordinator;
+    use role two_phase_commit::Sequencer;
+
+    /// Shard 0 holds the lease, and shard 1 the data.
+    role Shard[ordered] {
+        include grantor: crate::Grantor,
+    }
+
+    role User[] {
+        include holder: crate::Holder,
+        write_count: u64,
+    }
+
+    node coordinator { Coordinator }
+    node sequencer { Sequencer }
+    node shard { Shard }
+    node user { User }
+
+    on request take_lease(request_id: u64) -> bool at user: User {
+        let shard: Member = user.(context.get_member_at::<Shard>(0));
+        let is_acquired: bool = call crate::acquire(shard, create_transfer("take", request_id, None, true)) at user;
+        return user.(is_acquired);
+    }
+
+    on timer pass_lease at user: User every (Duration::from_secs(1)) when (!self.holder.grants.is_empty()) {
+        let grant: Grant = user.(self.get_grant());
+        let recipient: Member = user.(context.choose_member(&context.list_members::<Holder>().exclude(user)));
+        call crate::hand_off(grant.shard, create_transfer("pass", grant.token, Some(grant.token), true), recipient) at user;
+    }
+
+    on timer drop_lease at user: User every (Duration::from_secs(1)) when (!self.holder.grants.is_empty()) {
+        let grant: Grant = user.(self.get_grant());
+        call crate::release(grant.shard, create_transfer("drop", grant.token, Some(grant.token), false)) at user;
+    }
+
+    on timer write_data at user: User every (Duration::from_secs(1)) when (!self.holder.grants.is_empty()) {
+        user.{ self.write_count += 1; }
+        let coordinator: Coordinator = user.(context.get_single_member::<Coordinator>());
+        user.((self.get_grant().token, self.write_count)) -> coordinator.write: (u64, u64);
+        let token: u64 = coordinator.(write.0);
+        let outcome: Outcome = call two_phase_commit::commit_across_shards(plan_write(token, write.1, context)) at coordinator;
+        coordinator.{
+            match outcome {
+                Outcome::Committed { position, .. } => context.emit(&FencedWrite { token, position }),
+                Outcome::Conflict => context.emit(&StaleToken),
+                Outcome::Expired | Outcome::Unknown => {}
+            }
+        }
+    }
+}
+
+impl User {
+    fn get_grant(&self) -> Grant {
+        self.holder.grants[&get_key()].clone()
+    }
+}
+
+fn get_key() -> Key {
+    get_lease_key(b"disk")
+}
+
+fn create_transfer(
+    client_id: &str,
+    request_id: u64,
+    token: Option<u64>,
+    is_held: bool,
+) -> Transfer {
+    let terms = is_held.then(|| Terms {
+        holder: "user".into(),
+        ttl_ms: 1000,
+    });
+    Transfer {
+        client_id: client_id.into(),
+        request_id,
+        key: get_key(),
+        token,
+        terms,
+    }
+}
+
+fn plan_write(token: u64, request_id: u64, context: &Context) -> Plan {
+    let fence = Condition {
+        key: get_key(),
+        version: Some(token),
+    };
+    let commit = Commit {
+        client_id: format!("write-{token}").into(),
+        request_id,
+        conditions: vec![fence],
+        writes: vec![Write {
+            key: DATA_KEY.into(),
+            value: Some(token.to_string().into()),
+        }],
+    };
+    let find_shard =
+        |key: &[u8]| context.get_member_at::<Shard>(usize::from(key == DATA_KEY.as_bytes()));
+    Plan::new(commit, find_shard(DATA_KEY.as_bytes()), 0, find_shard)
+}

@@ -1,0 +1,99 @@
+//! What the checker explores, on plain crashing roles. Timers expire in any order, so every
+//! scenario includes holders that are paused for any time and clocks that jump.
+
+mod driver;
+
+use crate::{Grant, Grantor, LEASE_PREFIX};
+use driver::{FencedWrite, StaleToken, nodes, take_lease};
+use pavane::checker::prelude::*;
+use std::collections::BTreeSet;
+
+const INTACT: &[Disk] = &[Disk::Intact];
+
+/// Returns the scenarios of this protocol.
+pub fn list_scenarios() -> Vec<Scenario> {
+    vec![
+        create_scenario("exclusion", 2)
+            .add_request("user", take_lease::Request { request_id: 2 })
+            .limit_starts("renew_grant", 1)
+            .add_event_monitor(
+                "a held lease is not granted",
+                |count: &mut u8, _: &Grant| {
+                    *count += 1;
+                    if *count > 1 {
+                        Err("the lease was granted twice".into())
+                    } else {
+                        Ok(())
+                    }
+                },
+            ),
+        create_scenario("expiry", 1)
+            .add_request("user", take_lease::Request { request_id: 2 })
+            .limit_starts("expire", 1)
+            .limit_starts("write_data", 1)
+            .expect_event("a fenced write commits", |_: &FencedWrite| true)
+            .expect_event("a write after the expiry is refused", |_: &StaleToken| true),
+        create_scenario("handoff", 2)
+            .limit_starts("pass_lease", 1)
+            .limit_starts("write_data", 1)
+            .limit_starts("expire", 1)
+            .expect_event("the successor gets a token", |grant: &Grant| {
+                grant.position > 1
+            }),
+        create_scenario("renewal", 1)
+            .limit_starts("renew_grant", 1)
+            .limit_starts("drop_lease", 1)
+            .limit_starts("expire", 1)
+            .allow_restarts("shard", 1, INTACT),
+    ]
+}
+
+/// The pairs of a position and a token at which the token was granted or used.
+type TokenUses = BTreeSet<(u64, u64)>;
+
+fn check_token_order(uses: &mut TokenUses, observation: &Observation) -> Result<(), String> {
+    let grant = observation
+        .get_event::<Grant>()
+        .map(|grant| (grant.position, grant.token));
+    uses.extend(
+        grant.or(observation
+            .get_event::<FencedWrite>()
+            .map(|write| (write.position, write.token))),
+    );
+    if uses.iter().is_sorted_by_key(|pair| pair.1) {
+        return Ok(());
+    }
+    Err(format!(
+        "a token was used after a newer one; pairs of position and token: {uses:?}"
+    ))
+}
+
+/// Starts with the lease held by one user.
+fn create_scenario(name: &str, user_count: usize) -> Scenario {
+    Scenario::new(name)
+        .add_nodes(nodes::coordinator(), 1)
+        .add_nodes(nodes::sequencer(), 1)
+        .add_nodes(nodes::shard(), 2)
+        .add_nodes(nodes::user(), user_count)
+        .set_parameter("timeout_limit", 1)
+        .set_parameter("busy_limit", 1)
+        .set_parameter("coordinator_limit", 1)
+        .add_setup(Setup::request(
+            "user",
+            take_lease::Request { request_id: 1 },
+        ))
+        .add_monitor("tokens only increase along the log", check_token_order)
+        .add_node_invariant("a shard watches its leases", |node| {
+            node.get_role::<Grantor>().is_none_or(|grantor| {
+                let mut keys = grantor
+                    .participant
+                    .list_keys(LEASE_PREFIX.as_bytes())
+                    .into_iter();
+                keys.all(|key| {
+                    grantor.expiry_timers.is_set(&key)
+                        || grantor.participant.changed_keys.contains(&key)
+                        || grantor.participant.locks.has_waiter()
+                })
+            })
+        })
+}

@@ -1,0 +1,321 @@
+//! A sharded, replicated metadata store with transactions, leases and one global log.
+//!
+//! It composes the replicated log, the sequencer, two-phase commit and leases. This crate adds what
+//! depends on the placement of keys: routing, reads at a cut, and the requests that clients send to
+//! any gateway.
+
+pub mod limits;
+mod query;
+mod responses;
+mod routing;
+mod scenarios;
+mod storage_node;
+
+pub use lease::{LEASE_PREFIX, get_lease_key};
+pub use responses::{
+    CommitResponse, HolderStatistics, LeaseDescription, LeaseResponse, LogResponse, ReadResponse,
+    ScanResponse, StoreDescription,
+};
+pub use routing::compute_shard_index;
+pub use scenarios::list_scenarios;
+pub use two_phase_commit::{ByteString, ClientId, Condition, Item, Key, LogEntry, Value, Write};
+
+use lease::{Terms, Transfer};
+use limits::{refuse_as_invalid, validate_commit, validate_key, validate_keys, validate_transfer};
+use pavane::prelude::*;
+use query::{Answer, Answers, Query, ShardQuery, clamp_length};
+use responses::{convert_lease_outcome, convert_outcome, refuse_as_unavailable};
+use routing::{Route, find_shard, route_commit};
+use sequencer::Snapshot;
+use std::collections::BTreeMap;
+use storage_node::{Instruction, Policy, Rotation, get_successor, sum_statistics};
+use two_phase_commit::{Action, Attempt, Commit, Outcome};
+
+choreography! {
+    protocol Metastore;
+    use protocol lease::Leasing;
+    use protocol replicated_log::ReplicatedLog;
+    use role replicated_log::Leader;
+    use role replicated_log::Replica;
+    use role sequencer::Sequencer;
+
+    /// The keys and leases that hash to one index.
+    role Shard[ordered] {
+        /// Keys, locks and leases.
+        include grantor: lease::Grantor,
+    }
+
+    /// The entry point of clients. It stores nothing.
+    role Gateway[] {
+        /// Drives commits and reads.
+        include coordinator: two_phase_commit::Coordinator,
+        /// The number of commits, and of reads, in progress at which further ones are refused.
+        parameter request_limit: usize = 16_384,
+        /// The same for scans and for log reads, whose responses can be large.
+        parameter page_limit: usize = 64,
+    }
+
+    /// A node of the fleet that holds leases.
+    role Storage[ordered] {
+        /// Its leases.
+        include holder: lease::Holder,
+        /// The leases that it holds or tries to acquire.
+        policies: BTreeMap<Key, Policy>,
+        /// When each of them is next acquired, handed off or released.
+        rotation_timers: Timers<Key>,
+        /// Whether it was told to release its leases.
+        is_releasing: bool,
+        /// The last request id that it used.
+        request_count: u64,
+    }
+
+    node shard { Leader, Replica, replicated Shard }
+    node sequencer { Leader, Replica, replicated Sequencer }
+    node gateway { Gateway }
+    node storage { Storage }
+
+    /// Applies `writes` atomically if all `conditions` hold. A retry with the same ids applies once.
+    on request commit(
+        client_id: ClientId,
+        request_id: u64,
+        #[serde(default)] conditions: Vec<Condition>,
+        #[serde(default)] writes: Vec<Write>,
+    ) -> CommitResponse at gateway: Gateway limit (self.request_limit) {
+        let commit: Commit = gateway.(Commit { client_id, request_id, conditions, writes });
+        if let Err(refusal) = gateway.(validate_commit(&commit)) {
+            refuse gateway.(refusal);
+        }
+        let mut outcome: Outcome = gateway.(Outcome::Unknown);
+        match gateway.(route_commit(commit, self.coordinator.subscriber.cut_number, context)) {
+            Route::OneShard(shard, attempt) => {
+                let result: Outcome = call two_phase_commit::commit_on_shard(shard, attempt) at gateway;
+                gateway.{ outcome = result; }
+            }
+            Route::SeveralShards(plan) => {
+                let result: Outcome = call two_phase_commit::commit_across_shards(*plan) at gateway;
+                gateway.{ outcome = result; }
+            }
+        }
+        match gateway.(convert_outcome(outcome)) {
+            Ok(response) => { return gateway.(response); }
+            Err(refusal) => { refuse gateway.(refusal); }
+        }
+    }
+
+    /// Returns the items of `keys` from one point of the log, which is not before the request.
+    on request read(keys: Vec<Key>) -> ReadResponse at gateway: Gateway limit (self.request_limit) {
+        if let Err(refusal) = gateway.(validate_keys(&keys)) {
+            refuse gateway.(refusal);
+        }
+        if gateway.(keys.len() == 1) {
+            let item: Option<Item> =
+                call two_phase_commit::read_key(find_shard(&keys[0], context), keys[0].clone()) at gateway;
+            match gateway.(item) {
+                Some(item) => { return gateway.(ReadResponse { items: vec![item] }); }
+                None => { refuse gateway.(refuse_as_unavailable()); }
+            }
+        }
+        let answers: Result<Answers, Refusal> = call query_snapshot(Query::Keys(keys.clone())) at gateway;
+        match gateway.(answers.and_then(|answers| answers.merge_keys(&keys, context))) {
+            Ok(response) => { return gateway.(response); }
+            Err(refusal) => { refuse gateway.(refusal); }
+        }
+    }
+
+    /// Returns at most `limit` items whose keys start with `prefix` and are above `after`.
+    on request scan(#[serde(default)] prefix: Key, after: Option<Key>, limit: u32) -> ScanResponse
+        at gateway: Gateway limit (self.page_limit)
+    {
+        if let Err(refusal) = gateway.(after.iter().chain([&prefix]).try_for_each(|key| validate_key(key))) {
+            refuse gateway.(refusal);
+        }
+        let answers: Result<Answers, Refusal> = call query_snapshot(Query::create_range(prefix, after, limit)) at gateway;
+        match gateway.(answers) {
+            Ok(answers) => { return gateway.(answers.merge_range(limit)); }
+            Err(refusal) => { refuse gateway.(refusal); }
+        }
+    }
+
+    /// Returns at most `limit` consecutive entries of the global log, from position `from`.
+    on request read_log(from: u64, limit: u32) -> LogResponse at gateway: Gateway limit (self.page_limit) {
+        if gateway.(from == 0) {
+            refuse gateway.(refuse_as_invalid("from is 0, but positions start at 1"));
+        }
+        let answers: Result<Answers, Refusal> =
+            call query_snapshot(Query::Log { from, length: clamp_length(limit) }) at gateway;
+        match gateway.(answers.and_then(|answers| answers.merge_log(from, limit))) {
+            Ok(response) => { return gateway.(response); }
+            Err(refusal) => { refuse gateway.(refusal); }
+        }
+    }
+
+    /// Obtains the newest cut, and runs `query` on the shards as they were at that cut.
+    procedure query_snapshot(query: Query) -> Result<Answers, Refusal> at gateway: Gateway {
+        let mut attempt_count: u32 = gateway.(0);
+        while gateway.(attempt_count < self.coordinator.timeout_limit) {
+            gateway.{ attempt_count += 1; }
+            let fetched: Option<Snapshot> = call sequencer::fetch_snapshot() at gateway;
+            if gateway.(fetched.is_none()) {
+                continue;
+            }
+            let snapshot: Snapshot = gateway.(fetched.expect("the sequencer answered"));
+            let parts: MemberMap<ShardQuery> = gateway.(query.split_query(&snapshot, context));
+            let shards: [Shard] = gateway.(parts.list_members());
+            gateway.(|shard| parts[shard]) -> shards.part: ShardQuery;
+
+            while shards.(!self.has_reached(&part).is_ready()) {
+                wait shards.(self.has_reached(&part)) timeout (self.grantor.participant.wait_timeout) else { break; }
+            }
+            shards.(self.answer_query(&part, context)) -> gateway.replies: Option<Answer>
+                until all or timeout (self.coordinator.reply_timeout);
+            if let Some(answers) = gateway.(Answers::collect_replies(&snapshot, replies)) {
+                return gateway.(Ok(answers));
+            }
+        }
+        return gateway.(Err(refuse_as_unavailable()));
+    }
+
+    /// Returns the numbers of shards and nodes.
+    on request describe_store() -> StoreDescription at gateway: Gateway {
+        return gateway.(StoreDescription {
+            shard_count: context.count_members::<Shard>() as u32,
+            gateway_count: context.count_members::<Gateway>() as u32,
+            storage_count: context.count_members::<Storage>() as u32,
+        });
+    }
+
+    /// Grants the lease `name` to `holder`, if it is free.
+    on request acquire_lease(client_id: ClientId, request_id: u64, name: Key, holder: ByteString, ttl_ms: u64)
+        -> LeaseResponse at gateway: Gateway
+    {
+        let terms: Option<Terms> = gateway.(Some(Terms { holder, ttl_ms }));
+        let result: Result<LeaseResponse, Refusal> =
+            call transfer_lease(Transfer { client_id, request_id, key: get_lease_key(&name), token: None, terms }) at gateway;
+        match gateway.(result) {
+            Ok(response) => { return gateway.(response); }
+            Err(refusal) => { refuse gateway.(refusal); }
+        }
+    }
+
+    /// Grants the lease `name` to `holder` under a new token, if `token` is current.
+    on request hand_off_lease(client_id: ClientId, request_id: u64, name: Key, token: u64, holder: ByteString, ttl_ms: u64)
+        -> LeaseResponse at gateway: Gateway
+    {
+        let terms: Option<Terms> = gateway.(Some(Terms { holder, ttl_ms }));
+        let result: Result<LeaseResponse, Refusal> =
+            call transfer_lease(Transfer { client_id, request_id, key: get_lease_key(&name), token: Some(token), terms }) at gateway;
+        match gateway.(result) {
+            Ok(response) => { return gateway.(response); }
+            Err(refusal) => { refuse gateway.(refusal); }
+        }
+    }
+
+    /// Frees the lease `name`, if `token` is current.
+    on request release_lease(client_id: ClientId, request_id: u64, name: Key, token: u64) -> LeaseResponse at gateway: Gateway {
+        let result: Result<LeaseResponse, Refusal> =
+            call transfer_lease(Transfer { client_id, request_id, key: get_lease_key(&name), token: Some(token), terms: None }) at gateway;
+        match gateway.(result) {
+            Ok(response) => { return gateway.(response); }
+            Err(refusal) => { refuse gateway.(refusal); }
+        }
+    }
+
+    /// Validates and commits a change of a lease.
+    procedure transfer_lease(transfer: Transfer) -> Result<LeaseResponse, Refusal> at gateway: Gateway {
+        if let Err(refusal) = gateway.(validate_transfer(&transfer)) {
+            return gateway.(Err(refusal));
+        }
+        let attempt: Attempt = gateway.(Attempt::new(transfer.to_commit(), Action::Apply));
+        let outcome: Outcome = call two_phase_commit::commit_on_shard(find_shard(&transfer.key, context), attempt) at gateway;
+        return gateway.(convert_lease_outcome(outcome, transfer.terms.is_none()));
+    }
+
+    /// Restarts the time to live of the lease `name`, if `token` is current. The token stays.
+    on request renew_lease(name: Key, token: u64) -> LeaseResponse at gateway: Gateway {
+        let key: Key = gateway.(get_lease_key(&name));
+        if let Err(refusal) = gateway.(validate_key(&key)) {
+            refuse gateway.(refusal);
+        }
+        let is_current: Option<bool> = call lease::renew(find_shard(&key, context), key, token) at gateway;
+        match gateway.(is_current) {
+            Some(true) => { return gateway.(LeaseResponse::Granted { token }); }
+            Some(false) => { return gateway.(LeaseResponse::Conflict); }
+            None => { refuse gateway.(refuse_as_unavailable()); }
+        }
+    }
+
+    /// Returns the holder and token of the lease `name`, or `None` if it is free.
+    on request get_lease(name: Key) -> Option<LeaseDescription> at gateway: Gateway {
+        let key: Key = gateway.(get_lease_key(&name));
+        if let Err(refusal) = gateway.(validate_key(&key)) {
+            refuse gateway.(refusal);
+        }
+        let item: Option<Item> = call two_phase_commit::read_key(find_shard(&key, context), key) at gateway;
+        match gateway.(item) {
+            Some(item) => { return gateway.(LeaseDescription::from_item(&item)); }
+            None => { refuse gateway.(refuse_as_unavailable()); }
+        }
+    }
+
+    /// Spreads the leases `names` over the storage nodes. Each acquires and renews its own, and hands
+    /// each off to the next node about every `handoff_interval_ms`.
+    on request assign_leases(names: Vec<Key>, ttl_ms: u64, handoff_interval_ms: Option<u64>) -> HolderStatistics
+        at gateway: Gateway limit (self.page_limit)
+    {
+        match gateway.(Instruction::create_assignment(&names, ttl_ms, handoff_interval_ms, context)) {
+            Ok(instruction) => {
+                let statistics: HolderStatistics = call instruct_storage(instruction) at gateway;
+                return gateway.(statistics);
+            }
+            Err(refusal) => { refuse gateway.(refusal); }
+        }
+    }
+
+    /// Makes the storage nodes release all of their leases.
+    on request release_assigned_leases() -> HolderStatistics at gateway: Gateway limit (self.page_limit) {
+        let statistics: HolderStatistics = call instruct_storage(Instruction::Release) at gateway;
+        return gateway.(statistics);
+    }
+
+    /// Returns the lease activity of the storage nodes.
+    on request get_holder_statistics() -> HolderStatistics at gateway: Gateway limit (self.page_limit) {
+        let statistics: HolderStatistics = call instruct_storage(Instruction::Report) at gateway;
+        return gateway.(statistics);
+    }
+
+    /// Sends `instruction` to all storage nodes, and sums the statistics of those that answer.
+    procedure instruct_storage(instruction: Instruction) -> HolderStatistics at gateway: Gateway {
+        let nodes: [Storage] = gateway.(context.list_members::<Storage>());
+        let shares: MemberMap<Instruction> = gateway.(nodes.map_members(|node| instruction.select_share(node, context)));
+        gateway.(|node| shares[node]) -> nodes.share: Instruction;
+        nodes.(self.apply_instruction(share, context)) -> gateway.replies: HolderStatistics
+            until all or timeout (self.coordinator.reply_timeout * 3);
+        return gateway.(sum_statistics(&replies));
+    }
+
+    /// Acquires, hands off or releases one lease of a storage node.
+    on timer rotate_lease(key: Key) at storage: Storage from self.rotation_timers {
+        let shard: Member = storage.(find_shard(&key, context));
+        match storage.(self.plan_rotation(&key, context)) {
+            Rotation::Acquire(transfer) => {
+                call lease::acquire(shard, transfer) at storage;
+            }
+            Rotation::HandOff(transfer) => {
+                let is_handed_off: bool = call lease::hand_off(shard, transfer, get_successor(context)) at storage;
+                if let Some(policy) = storage.(is_handed_off.then(|| self.policies.remove(&key)).flatten()) {
+                    let successor: Storage = storage.(get_successor(context));
+                    storage.((key.clone(), policy)) -> successor.lease: (Key, Policy);
+                    successor.{
+                        self.policies.insert(lease.0.clone(), lease.1);
+                        self.schedule_rotation(lease.0, context);
+                    }
+                }
+            }
+            Rotation::Release(transfer) => {
+                call lease::release(shard, transfer) at storage;
+            }
+            Rotation::Keep => {}
+        }
+        storage.{ self.schedule_rotation(key, context); }
+    }
+}

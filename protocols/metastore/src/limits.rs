@@ -1,0 +1,186 @@
+//! The limits on requests. A request beyond one is refused as invalid, and has no effect.
+
+use lease::{LEASE_PREFIX, Transfer};
+use pavane::prelude::*;
+use two_phase_commit::{Commit, Key, Write};
+
+/// The length of a key. It also bounds a lease's key and its holder's name.
+pub const MAX_KEY_BYTES: usize = 1024;
+/// The length of a client id.
+pub const MAX_CLIENT_ID_BYTES: usize = 128;
+/// The length of a value.
+pub const MAX_VALUE_BYTES: usize = 1 << 20;
+/// The total length of the keys and values of a commit, or of the keys of a read.
+pub const MAX_COMMIT_BYTES: usize = 4 << 20;
+/// The number of keys in a read, and of conditions and of writes in a commit.
+pub const MAX_KEY_COUNT: usize = 10_000;
+/// The number of items of a scan and of entries of a log read. A higher `limit` means this one.
+pub const MAX_PAGE_LENGTH: usize = 65_536;
+/// The total length of the keys and values in a response. Scans and log reads end early at it.
+pub const MAX_RESPONSE_BYTES: usize = 16 << 20;
+/// The time to live of a lease: one year.
+pub const MAX_TTL_MS: u64 = 365 * 24 * 3600 * 1000;
+
+/// Client ids that start with this belong to the store's own commits.
+const RESERVED_CLIENT_PREFIX: &[u8] = b"!";
+
+pub(crate) fn refuse_as_invalid(message: impl Into<String>) -> Refusal {
+    Refusal::new(RefusalKind::Invalid, message)
+}
+
+fn check_limit(quantity: &str, actual: usize, limit: usize) -> Result<(), Refusal> {
+    if actual > limit {
+        Err(refuse_as_invalid(format!(
+            "{quantity} is {actual}, above the limit of {limit}"
+        )))
+    } else {
+        Ok(())
+    }
+}
+
+pub(crate) fn validate_key(key: &[u8]) -> Result<(), Refusal> {
+    check_limit("the length of a key in bytes", key.len(), MAX_KEY_BYTES)
+}
+
+pub(crate) fn validate_keys(keys: &[Key]) -> Result<(), Refusal> {
+    check_limit("the number of keys", keys.len(), MAX_KEY_COUNT)?;
+    keys.iter().try_for_each(|key| validate_key(key))?;
+    check_limit(
+        "the total length of the keys in bytes",
+        keys.iter().map(|key| key.len()).sum(),
+        MAX_COMMIT_BYTES,
+    )
+}
+
+fn validate_client_id(client_id: &[u8]) -> Result<(), Refusal> {
+    if client_id.is_empty() || client_id.starts_with(RESERVED_CLIENT_PREFIX) {
+        return Err(refuse_as_invalid(
+            "client_id must not be empty or start with \"!\"",
+        ));
+    }
+    check_limit(
+        "the length of client_id in bytes",
+        client_id.len(),
+        MAX_CLIENT_ID_BYTES,
+    )
+}
+
+pub(crate) fn validate_commit(commit: &Commit) -> Result<(), Refusal> {
+    validate_client_id(&commit.client_id)?;
+    check_limit(
+        "the number of conditions",
+        commit.conditions.len(),
+        MAX_KEY_COUNT,
+    )?;
+    check_limit("the number of writes", commit.writes.len(), MAX_KEY_COUNT)?;
+    commit.iter_keys().try_for_each(|key| validate_key(key))?;
+    for Write { key, value } in &commit.writes {
+        check_limit(
+            "the length of a value in bytes",
+            value.as_ref().map_or(0, |value| value.len()),
+            MAX_VALUE_BYTES,
+        )?;
+        if key.starts_with(LEASE_PREFIX.as_bytes()) {
+            return Err(refuse_as_invalid(format!(
+                "key {key:?} is a lease, which only the lease requests can write"
+            )));
+        }
+    }
+    let condition_bytes: usize = commit
+        .conditions
+        .iter()
+        .map(|condition| condition.key.len())
+        .sum();
+    let write_bytes: usize = commit.writes.iter().map(Write::count_bytes).sum();
+    check_limit(
+        "the total length of the keys and values in bytes",
+        condition_bytes + write_bytes,
+        MAX_COMMIT_BYTES,
+    )
+}
+
+pub(crate) fn validate_duration(parameter: &str, duration_ms: u64) -> Result<(), Refusal> {
+    if (1..=MAX_TTL_MS).contains(&duration_ms) {
+        return Ok(());
+    }
+    Err(refuse_as_invalid(format!(
+        "{parameter} is {duration_ms}, expected 1 to {MAX_TTL_MS}"
+    )))
+}
+
+pub(crate) fn validate_transfer(transfer: &Transfer) -> Result<(), Refusal> {
+    validate_client_id(&transfer.client_id)?;
+    validate_key(&transfer.key)?;
+    transfer.terms.iter().try_for_each(|terms| {
+        check_limit(
+            "the length of holder in bytes",
+            terms.holder.len(),
+            MAX_KEY_BYTES,
+        )?;
+        validate_duration("ttl_ms", terms.ttl_ms)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_commit(write_count: usize, key_length: usize, value_length: usize) -> Commit {
+        let write = Write {
+            key: vec![b'k'; key_length].into(),
+            value: Some(vec![0; value_length].into()),
+        };
+        Commit {
+            client_id: "a".into(),
+            request_id: 1,
+            conditions: Vec::new(),
+            writes: vec![write; write_count],
+        }
+    }
+
+    #[test]
+    fn commits_at_a_limit_are_accepted() {
+        for commit in [
+            create_commit(1, MAX_KEY_BYTES, MAX_VALUE_BYTES),
+            create_commit(MAX_KEY_COUNT, 1, 1),
+        ] {
+            assert_eq!(validate_commit(&commit), Ok(()));
+        }
+    }
+
+    #[test]
+    fn refusals_name_the_exceeded_limit() {
+        let lease_write = Write {
+            key: lease::get_lease_key(b"a"),
+            value: None,
+        };
+        let cases = [
+            (
+                create_commit(1, MAX_KEY_BYTES + 1, 0),
+                "a key in bytes is 1025, above the limit of 1024",
+            ),
+            (create_commit(1, 1, MAX_VALUE_BYTES + 1), "a value in bytes"),
+            (create_commit(MAX_KEY_COUNT + 1, 1, 1), "number of writes"),
+            (create_commit(4, 1, MAX_VALUE_BYTES), "total length"),
+            (
+                Commit {
+                    client_id: "!expiry".into(),
+                    ..create_commit(1, 1, 1)
+                },
+                "client_id",
+            ),
+            (
+                Commit {
+                    writes: vec![lease_write],
+                    ..create_commit(0, 0, 0)
+                },
+                "is a lease",
+            ),
+        ];
+        for (commit, expected) in cases {
+            let refusal = validate_commit(&commit).unwrap_err();
+            assert_eq!(refusal.kind, RefusalKind::Invalid);
+            assert!(refusal.message.contains(expected), "{refusal}");
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Which shard holds a key.
+
+use crate::Shard;
+use pavane::prelude::*;
+use two_phase_commit::{Action, Attempt, Commit, Plan};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Part of the stored format. It differs from the seed of a shard's own hash table.
+const ROUTING_SEED: u64 = 1;
+
+/// Returns the text between the first `{` and the next `}`, unless it is empty.
+pub(crate) fn find_tag(key: &[u8]) -> Option<&[u8]> {
+    let rest = &key[key.iter().position(|&byte| byte == b'{')? + 1..];
+    Some(&rest[..rest.iter().position(|&byte| byte == b'}')?]).filter(|tag| !tag.is_empty())
+}
+
+/// Returns the index of the shard that holds `key`. Of a key that contains a `{tag}`, only the tag
+/// is hashed, so keys with the same tag share a shard.
+pub fn compute_shard_index(key: &[u8], shard_count: usize) -> usize {
+    let hash = xxh3_64_with_seed(find_tag(key).unwrap_or(key), ROUTING_SEED);
+    ((u128::from(hash) * shard_count as u128) >> 64) as usize
+}
+
+pub(crate) fn find_shard(key: &[u8], context: &Context) -> Member {
+    context.get_member_at::<Shard>(compute_shard_index(key, context.count_members::<Shard>()))
+}
+
+/// The shards of a commit.
+pub(crate) enum Route {
+    OneShard(Member, Attempt),
+    SeveralShards(Box<Plan>),
+}
+
+/// The shard of the first key is the commit's home, which records its outcome.
+pub(crate) fn route_commit(commit: Commit, start_cut: u64, context: &Context) -> Route {
+    let (home, is_local) = {
+        let mut shards = commit.iter_keys().map(|key| find_shard(key, context));
+        let home = shards.next().unwrap_or_else(|| find_shard(&[], context));
+        (home, shards.all(|shard| shard == home))
+    };
+    if is_local {
+        Route::OneShard(home, Attempt::new(commit, Action::Apply))
+    } else {
+        Route::SeveralShards(Box::new(Plan::new(commit, home, start_cut, |key| {
+            find_shard(key, context)
+        })))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_complete_nonempty_tag_counts() {
+        let cases = [
+            ("a{b}c{d}", Some("b")),
+            ("{{b}}", Some("{b")),
+            ("a{}b{c}", None),
+            ("a{b", None),
+            ("}a{", None),
+        ];
+        for (key, expected) in cases {
+            assert_eq!(
+                find_tag(key.as_bytes()),
+                expected.map(str::as_bytes),
+                "key {key}"
+            );
+        }
+        assert_eq!(
+            compute_shard_index(b"file/{42}/size", 64),
+            compute_shard_index(b"42", 64)
+        );
+    }
+
+    #[test]
+    fn sequential_keys_spread_evenly() {
+        let mut key_counts = [0; 64];
+        for number in 0..64_000 {
+            key_counts[compute_shard_index(format!("key{number}").as_bytes(), 64)] += 1;
+        }
+        assert!(
+            key_counts.iter().all(|count| (850..1150).contains(count)),
+            "{key_counts:?}"
+        );
+    }
+}

@@ -1,0 +1,179 @@
+//! What the checker explores: the store's requests on plain crashing roles, and the whole store.
+
+use crate::{
+    CommitResponse, Condition, Key, Write, commit, compute_shard_index, nodes, read, read_log, scan,
+};
+use pavane::checker::prelude::*;
+use two_phase_commit::scenarios::Model;
+use two_phase_commit::{Commit, Outcome};
+
+const SHARD_COUNT: usize = 2;
+const INTACT: &[Disk] = &[Disk::Intact];
+
+/// Returns the scenarios of all suites.
+pub fn list_scenarios() -> Vec<Scenario> {
+    let transaction = || create_commit(1, &[], &[0, 1]);
+    vec![
+        // A transaction unlocks a key, and a put on it follows at once.
+        create_plain_store("put-after-transaction", 1, 1)
+            .add_request("gateway", transaction())
+            .add_client(
+                Client::new()
+                    .send("gateway", create_commit(2, &[], &[1]))
+                    .send("gateway", create_log_read()),
+            ),
+        // A transaction is acknowledged before a shard has applied it.
+        create_plain_store("read-after-transaction", 1, 1).add_client(
+            Client::new()
+                .send("gateway", transaction())
+                .send("gateway", create_read(&[1])),
+        ),
+        create_plain_store("puts-in-real-time", 1, 1)
+            .add_client(
+                Client::new()
+                    .send("gateway", create_commit(1, &[], &[0]))
+                    .send("gateway", create_commit(2, &[], &[1])),
+            )
+            .add_client(
+                Client::new()
+                    .send("gateway", create_read(&[0]))
+                    .send("gateway", create_read(&[0, 1])),
+            ),
+        create_plain_store("scan", 1, 1)
+            .add_request("gateway", transaction())
+            .add_request("gateway", create_commit(2, &[], &[1]))
+            .add_request(
+                "gateway",
+                scan::Request {
+                    prefix: Key::default(),
+                    after: None,
+                    limit: 10,
+                },
+            ),
+        create_plain_store("retry", 1, 1)
+            .add_request("gateway", transaction())
+            .add_request("gateway", transaction())
+            .expect_response(
+                "the transaction commits",
+                |_: &commit::Request, response| *response != CommitResponse::Conflict,
+            ),
+        // The first attempt is delayed, and its condition holds again after its retry's conflict.
+        create_plain_store("delayed-attempt", 1, 1)
+            .add_setup(Setup::request("gateway", create_commit(1, &[], &[1])))
+            .add_request("gateway", create_commit(2, &[1], &[0]))
+            .add_client(
+                Client::new()
+                    .send("gateway", create_commit(2, &[1], &[0]))
+                    .send("gateway", create_deletion(3, 1)),
+            ),
+        create_plain_store("snapshot-after-restart", 1, 2)
+            .add_request("gateway", transaction())
+            .add_request("gateway", create_read(&[0, 1]))
+            .allow_restarts("shard", 1, INTACT),
+    ]
+}
+
+/// Returns a key on the shard at `shard_index`.
+fn find_key(shard_index: usize) -> Key {
+    let mut keys = (b'a'..=b'z').map(|letter| Key::from(vec![letter]));
+    keys.find(|key| compute_shard_index(key, SHARD_COUNT) == shard_index)
+        .expect("a letter hashes to each shard")
+}
+
+/// Requires the keys of the shards `absent` to be absent, and writes those of `written`.
+fn create_commit(request_id: u64, absent: &[usize], written: &[usize]) -> commit::Request {
+    let create_write = |&shard| Write {
+        key: find_key(shard),
+        value: Some(request_id.to_string().into()),
+    };
+    commit::Request {
+        client_id: "client".into(),
+        request_id,
+        conditions: absent
+            .iter()
+            .map(|&shard| Condition {
+                key: find_key(shard),
+                version: None,
+            })
+            .collect(),
+        writes: written.iter().map(create_write).collect(),
+    }
+}
+
+fn create_deletion(request_id: u64, shard_index: usize) -> commit::Request {
+    let writes = vec![Write {
+        key: find_key(shard_index),
+        value: None,
+    }];
+    commit::Request {
+        writes,
+        ..create_commit(request_id, &[], &[])
+    }
+}
+
+fn create_read(shards: &[usize]) -> read::Request {
+    read::Request {
+        keys: shards.iter().map(|&shard| find_key(shard)).collect(),
+    }
+}
+
+fn create_log_read() -> read_log::Request {
+    read_log::Request { from: 1, limit: 10 }
+}
+
+fn apply_commit(
+    model: &mut Model,
+    request: &commit::Request,
+    response: Option<&CommitResponse>,
+) -> bool {
+    let commit::Request {
+        client_id,
+        request_id,
+        conditions,
+        writes,
+    } = request.clone();
+    let outcome = response.map(|response| match *response {
+        CommitResponse::Committed { position, version } => Outcome::Committed { position, version },
+        CommitResponse::Conflict => Outcome::Conflict,
+    });
+    model.apply_commit(
+        &Commit {
+            client_id,
+            request_id,
+            conditions,
+            writes,
+        },
+        outcome,
+    )
+}
+
+/// Creates a scenario without nodes, whose clients must see one store with one gapless log.
+fn create_store(name: &str, timeout_limit: u64) -> Scenario {
+    let model = SequentialModel::new(Model::default())
+        .add_operation(apply_commit)
+        .add_operation(|model, _: &read::Request, response| {
+            response.is_none_or(|response| response.items.iter().all(|item| model.has_item(item)))
+        })
+        .add_operation(|model, _: &scan::Request, response| {
+            response.is_none_or(|response| model.has_exactly(&response.items))
+        })
+        .add_operation(|model, request: &read_log::Request, response| {
+            response.is_none_or(|response| model.has_log(request.from, &response.entries))
+        });
+    Scenario::new(name)
+        .set_parameter("timeout_limit", timeout_limit)
+        .set_parameter("busy_limit", 1)
+        .require_linearizability(model)
+}
+
+fn create_plain_store(name: &str, gateway_count: usize, timeout_limit: u64) -> Scenario {
+    create_store(name, timeout_limit)
+        .add_groups(nodes::shard(), SHARD_COUNT, 1)
+        .add_nodes(nodes::sequencer(), 1)
+        .add_nodes(nodes::gateway(), gateway_count)
+        .run_unreplicated("shard")
+        .run_unreplicated("sequencer")
+        .assume_contract(
+            "a replicated role behaves as a plain role that restarts (package replicated-log)",
+        )
+}

@@ -1,0 +1,357 @@
+//! Random clients under faults, and the check of their history against the global log.
+
+use crate::cluster::{Cluster, GATEWAYS, SEQUENCER};
+use metastore::{
+    CommitResponse, Condition, Item, Key, LogEntry, Write, commit, read, read_log, scan,
+};
+use pavane::RefusalKind;
+use rand::Rng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const KEY_COUNT: usize = 40;
+const CLIENT_COUNT: usize = 24;
+/// Shorter than a gateway's retries, so that attempts of one request overlap.
+const CLIENT_TIMEOUT: Duration = Duration::from_millis(700);
+
+type State = BTreeMap<Key, Item>;
+
+#[derive(Clone, Debug)]
+enum Request {
+    Commit(commit::Request),
+    Read(read::Request),
+    Scan(scan::Request),
+}
+
+#[derive(Debug)]
+enum Response {
+    Commit(CommitResponse),
+    Items(Vec<Item>),
+}
+
+#[derive(Debug)]
+struct Operation {
+    request: Request,
+    response: Response,
+    start: Duration,
+    end: Duration,
+}
+
+struct PendingRequest {
+    request: Request,
+    token: u64,
+    start: Duration,
+    last_send: Duration,
+}
+
+#[derive(Default)]
+struct Workload {
+    pending: BTreeMap<usize, PendingRequest>,
+    operations: Vec<Operation>,
+    /// The versions that reads returned, from which conditions are built.
+    versions: BTreeMap<Key, Option<u64>>,
+    request_count: u64,
+    log: Vec<LogEntry>,
+    log_request: Option<(u64, Duration)>,
+}
+
+fn draw_keys(cluster: &mut Cluster, counts: &[usize]) -> Vec<Key> {
+    let count = counts[cluster.random.random_range(0..counts.len())];
+    (0..count)
+        .map(|_| format!("key{:02}", cluster.random.random_range(0..KEY_COUNT)).into())
+        .collect()
+}
+
+fn send_request(cluster: &mut Cluster, request: &Request) -> u64 {
+    match request {
+        Request::Commit(request) => cluster.send_request(request),
+        Request::Read(request) => cluster.send_request(request),
+        Request::Scan(request) => cluster.send_request(request),
+    }
+}
+
+/// Returns `None` until there is a response. A refused request is sent again after its timeout.
+fn take_response(cluster: &mut Cluster, pending: &PendingRequest) -> Option<Response> {
+    let result = match pending.request {
+        Request::Commit(_) => cluster
+            .take_response::<commit::Request>(pending.token)?
+            .map(Response::Commit),
+        Request::Read(_) => cluster
+            .take_response::<read::Request>(pending.token)?
+            .map(|read| Response::Items(read.items)),
+        Request::Scan(_) => cluster
+            .take_response::<scan::Request>(pending.token)?
+            .map(|scan| Response::Items(scan.items)),
+    };
+    let is_retryable = |kind| matches!(kind, RefusalKind::Unknown | RefusalKind::Unavailable);
+    result
+        .inspect_err(|refusal| {
+            assert!(
+                is_retryable(refusal.kind),
+                "{:?}: {refusal}",
+                pending.request
+            )
+        })
+        .ok()
+}
+
+impl Workload {
+    fn draw_request(&mut self, cluster: &mut Cluster, client_index: usize) -> Request {
+        match cluster.random.random_range(0..10) {
+            0 => Request::Scan(scan::Request {
+                prefix: "key".into(),
+                after: None,
+                limit: 1000,
+            }),
+            1..5 => Request::Read(read::Request {
+                keys: draw_keys(cluster, &[1, 1, 4]),
+            }),
+            _ => {
+                self.request_count += 1;
+                let create_condition = |key: Key| Condition {
+                    version: self.versions.get(&key).copied().flatten(),
+                    key,
+                };
+                let conditions = draw_keys(cluster, &[0, 0, 1, 2])
+                    .into_iter()
+                    .map(create_condition)
+                    .collect();
+                let value = self.request_count.to_string();
+                let keys = draw_keys(cluster, &[0, 1, 1, 1, 1, 2, 3]);
+                let create_write = |key| Write {
+                    key,
+                    value: cluster
+                        .random
+                        .random_bool(0.8)
+                        .then(|| value.as_str().into()),
+                };
+                let writes = keys.into_iter().map(create_write).collect();
+                let client_id = format!("client{client_index}").into();
+                Request::Commit(commit::Request {
+                    client_id,
+                    request_id: self.request_count,
+                    conditions,
+                    writes,
+                })
+            }
+        }
+    }
+
+    fn run_client(&mut self, cluster: &mut Cluster, client_index: usize, is_stopping: bool) {
+        let now = cluster.now;
+        let Some(mut pending) = self.pending.remove(&client_index) else {
+            if !is_stopping {
+                let request = self.draw_request(cluster, client_index);
+                let token = send_request(cluster, &request);
+                self.pending.insert(
+                    client_index,
+                    PendingRequest {
+                        request,
+                        token,
+                        start: now,
+                        last_send: now,
+                    },
+                );
+            }
+            return;
+        };
+        if let Some(response) = take_response(cluster, &pending) {
+            if let Response::Items(items) = &response {
+                self.versions
+                    .extend(items.iter().map(|item| (item.key.clone(), item.version)));
+            }
+            self.operations.push(Operation {
+                request: pending.request,
+                response,
+                start: pending.start,
+                end: now,
+            });
+            return;
+        }
+        if now > pending.last_send + CLIENT_TIMEOUT {
+            (pending.token, pending.last_send) = (send_request(cluster, &pending.request), now);
+        }
+        self.pending.insert(client_index, pending);
+    }
+
+    fn follow_log(&mut self, cluster: &mut Cluster) {
+        if let Some((token, start)) = self.log_request {
+            match cluster.take_response::<read_log::Request>(token) {
+                Some(Ok(response)) => self.log.extend(response.entries),
+                Some(Err(refusal)) => {
+                    assert_eq!(refusal.kind, RefusalKind::Unavailable, "{refusal}")
+                }
+                None if cluster.now < start + CLIENT_TIMEOUT => return,
+                None => {}
+            }
+        }
+        let request = read_log::Request {
+            from: self.log.len() as u64 + 1,
+            limit: 200,
+        };
+        self.log_request = Some((cluster.send_request(&request), cluster.now));
+    }
+
+    fn run_tick(&mut self, cluster: &mut Cluster, is_stopping: bool) {
+        (0..CLIENT_COUNT)
+            .for_each(|client_index| self.run_client(cluster, client_index, is_stopping));
+        self.follow_log(cluster);
+        cluster.run_tick();
+    }
+}
+
+/// Returns the state after each prefix of `log`.
+fn replay_log(log: &[LogEntry]) -> Vec<State> {
+    let mut states = vec![State::new()];
+    let (mut request_ids, mut last_versions) = (BTreeSet::new(), BTreeMap::new());
+    for (entry, position) in log.iter().zip(1..) {
+        assert_eq!(entry.position, position);
+        assert!(
+            request_ids.insert(entry.request_id),
+            "{entry:?} was applied twice"
+        );
+        let mut state = states[states.len() - 1].clone();
+        for Write { key, value } in &entry.writes {
+            let previous = last_versions.insert(key, (entry.version, position));
+            assert!(
+                previous.is_none_or(|pair| pair.0 < entry.version || pair.1 == position),
+                "{entry:?} lowers a version"
+            );
+            match value {
+                Some(_) => state.insert(
+                    key.clone(),
+                    Item {
+                        key: key.clone(),
+                        value: value.clone(),
+                        version: Some(entry.version),
+                    },
+                ),
+                None => state.remove(key),
+            };
+        }
+        states.push(state);
+    }
+    states
+}
+
+fn are_conditions_met(request: &commit::Request, state: &State) -> bool {
+    request.conditions.iter().all(|condition| {
+        state.get(&condition.key).and_then(|item| item.version) == condition.version
+    })
+}
+
+/// Returns the earliest point of the log, from `min_point` on, that explains `operation`.
+fn find_point(
+    operation: &Operation,
+    min_point: usize,
+    log: &[LogEntry],
+    states: &[State],
+) -> Option<usize> {
+    let search = |is_match: &dyn Fn(&State) -> bool| {
+        (min_point..states.len()).find(|&point| is_match(&states[point]))
+    };
+    match (&operation.request, &operation.response) {
+        (
+            Request::Commit(request),
+            &Response::Commit(CommitResponse::Committed { position, version }),
+        ) => {
+            let (point, entry) = (position as usize, &log[position as usize - 1]);
+            let is_logged = (entry.request_id, entry.version, &entry.writes)
+                == (request.request_id, version, &request.writes);
+            (is_logged && point > min_point && are_conditions_met(request, &states[point - 1]))
+                .then_some(point)
+        }
+        (Request::Commit(request), _) => {
+            let is_logged = log
+                .iter()
+                .any(|entry| entry.request_id == request.request_id);
+            search(&|state| !are_conditions_met(request, state)).filter(|_| !is_logged)
+        }
+        (Request::Read(request), Response::Items(items)) => {
+            assert!(items.iter().map(|item| &item.key).eq(&request.keys));
+            search(&|state| {
+                items
+                    .iter()
+                    .all(|item| state.get(&item.key) == item.value.as_ref().map(|_| item))
+            })
+        }
+        (_, Response::Items(items)) => search(&|state| state.values().eq(items)),
+        (_, Response::Commit(_)) => None,
+    }
+}
+
+/// Every operation must have a point in the log that is not before those of the operations that
+/// ended before it began. `operations` is sorted by end.
+fn check_history(operations: &[Operation], log: &[LogEntry]) {
+    let states = replay_log(log);
+    let mut highest_points = vec![0];
+    for operation in operations {
+        let min_point =
+            highest_points[operations.partition_point(|other| other.end < operation.start)];
+        let point = find_point(operation, min_point, log, &states);
+        let point =
+            point.unwrap_or_else(|| panic!("no point from {min_point} on explains {operation:?}"));
+        highest_points.push(point.max(highest_points[highest_points.len() - 1]));
+    }
+}
+
+fn run_workload(seed: u64, has_faults: bool) {
+    let parameters = [
+        ("retained_bytes", 200_000),
+        ("checkpoint_bytes", 20_000),
+        ("checkpoint_chunk_bytes", 500),
+        ("outcome_window", 300),
+    ];
+    let (mut cluster, mut workload) = (Cluster::start(seed, &parameters), Workload::default());
+    if has_faults {
+        (cluster.loss_probability, cluster.delay_probability) = (0.0005, 0.0005);
+    }
+    while workload.operations.len() < 15_000 {
+        assert!(
+            cluster.now < Duration::from_secs(600),
+            "only {} operations have ended",
+            workload.operations.len()
+        );
+        if has_faults && cluster.random.random_bool(0.0005) {
+            let node_index = cluster.random.random_range(0..=SEQUENCER + GATEWAYS.len());
+            cluster.restart_node(node_index);
+        }
+        workload.run_tick(&mut cluster, false);
+    }
+
+    (cluster.loss_probability, cluster.delay_probability) = (0.0, 0.0);
+    (0..5000).for_each(|_| workload.run_tick(&mut cluster, true));
+    assert!(
+        workload.pending.is_empty(),
+        "requests are unanswered 5 s after the last fault"
+    );
+    check_history(&workload.operations, &workload.log);
+
+    let bounds = cluster
+        .call(&read_log::Request {
+            from: workload.log.len() as u64 + 1,
+            limit: 1,
+        })
+        .unwrap();
+    assert!(bounds.entries.is_empty());
+    assert!(
+        bounds.first_position > 1,
+        "the log of {} entries was never trimmed",
+        workload.log.len()
+    );
+}
+
+#[test]
+fn contended_history_is_linearizable() {
+    run_workload(0, false);
+}
+
+/// `PAVANE_SEED_COUNT` raises the number of runs.
+#[test]
+fn history_with_restarts_losses_and_delays_is_linearizable() {
+    let seed_count = std::env::var("PAVANE_SEED_COUNT").map_or(2, |text| text.parse().unwrap());
+    for seed in 1..=seed_count {
+        println!("seed {seed}");
+        run_workload(seed, true);
+    }
+}

@@ -1,0 +1,158 @@
+//! Expiry, renewal and handoff in time.
+
+use crate::cluster::{Cluster, SHARD_COUNT, STORAGE_NODES};
+use crate::{add_condition, create_put};
+use metastore::{
+    CommitResponse, LEASE_PREFIX, LeaseResponse, acquire_lease, assign_leases,
+    get_holder_statistics, get_lease, get_lease_key, hand_off_lease, release_assigned_leases,
+    release_lease, renew_lease, scan,
+};
+use std::time::Duration;
+
+const TTL_MS: u64 = 1000;
+const TTL: Duration = Duration::from_millis(TTL_MS);
+
+fn acquire(cluster: &mut Cluster, holder: &str, request_id: u64) -> LeaseResponse {
+    let request = acquire_lease::Request {
+        client_id: holder.into(),
+        request_id,
+        name: "disk".into(),
+        holder: holder.into(),
+        ttl_ms: TTL_MS,
+    };
+    cluster.call(&request).unwrap()
+}
+
+#[track_caller]
+fn expect_token(response: LeaseResponse) -> u64 {
+    let LeaseResponse::Granted { token } = response else {
+        panic!("expected a token, got {response:?}")
+    };
+    token
+}
+
+/// Writes keys on all shards under `token`, and returns whether that committed.
+fn write_fenced(cluster: &mut Cluster, request_id: u64, token: u64) -> bool {
+    let request = create_put(
+        request_id,
+        &["a", "b", "c", "d", "e", "f"].map(|key| (key, "1")),
+    );
+    cluster
+        .call(&add_condition(request, get_lease_key(b"disk"), Some(token)))
+        .unwrap()
+        != CommitResponse::Conflict
+}
+
+fn count_leases(cluster: &mut Cluster) -> usize {
+    cluster
+        .call(&scan::Request {
+            prefix: LEASE_PREFIX.into(),
+            after: None,
+            limit: 1000,
+        })
+        .unwrap()
+        .items
+        .len()
+}
+
+#[test]
+fn a_lease_lasts_while_it_is_renewed_and_fences_after_its_expiry() {
+    let mut cluster = Cluster::start(0, &[]);
+    let token = expect_token(acquire(&mut cluster, "first", 1));
+    let renewal = renew_lease::Request {
+        name: "disk".into(),
+        token,
+    };
+    for round in 0..6 {
+        cluster.run_for(TTL * 3 / 4);
+        if round % 2 == 0 {
+            (0..SHARD_COUNT).for_each(|shard| cluster.restart_node(shard));
+        }
+        assert_eq!(
+            acquire(&mut cluster, "second", round),
+            LeaseResponse::Conflict
+        );
+        assert_eq!(cluster.call(&renewal), Ok(LeaseResponse::Granted { token }));
+    }
+    assert!(write_fenced(&mut cluster, 1, token));
+
+    (0..SHARD_COUNT).for_each(|shard| cluster.restart_node(shard));
+    cluster.run_for(TTL * 5 / 4);
+    assert!(!write_fenced(&mut cluster, 2, token));
+    assert_eq!(cluster.call(&renewal), Ok(LeaseResponse::Conflict));
+    assert!(expect_token(acquire(&mut cluster, "second", 10)) > token);
+}
+
+#[test]
+fn a_handoff_replaces_the_token_once() {
+    let mut cluster = Cluster::start(0, &[]);
+    let token = expect_token(acquire(&mut cluster, "first", 1));
+    let handoff = hand_off_lease::Request {
+        client_id: "first".into(),
+        request_id: 2,
+        name: "disk".into(),
+        token,
+        holder: "second".into(),
+        ttl_ms: TTL_MS,
+    };
+    let new_token = expect_token(cluster.call(&handoff).unwrap());
+    assert_eq!(
+        cluster.call(&handoff),
+        Ok(LeaseResponse::Granted { token: new_token })
+    );
+    assert!(!write_fenced(&mut cluster, 1, token));
+    assert!(write_fenced(&mut cluster, 2, new_token));
+
+    let description = cluster
+        .call(&get_lease::Request {
+            name: "disk".into(),
+        })
+        .unwrap()
+        .unwrap();
+    assert_eq!(
+        (description.holder, description.token),
+        ("second".into(), new_token)
+    );
+    for (request_id, token, expected) in [
+        (1, token, LeaseResponse::Conflict),
+        (2, new_token, LeaseResponse::Released),
+    ] {
+        let release = release_lease::Request {
+            client_id: "second".into(),
+            request_id,
+            name: "disk".into(),
+            token,
+        };
+        assert_eq!(cluster.call(&release), Ok(expected));
+    }
+    assert_eq!(count_leases(&mut cluster), 0);
+}
+
+#[test]
+fn storage_nodes_renew_hand_off_and_release_their_leases() {
+    let mut cluster = Cluster::start(0, &[]);
+    let names = (0..30).map(|index| format!("disk{index}").into()).collect();
+    cluster
+        .call(&assign_leases::Request {
+            names,
+            ttl_ms: TTL_MS,
+            handoff_interval_ms: Some(2 * TTL_MS),
+        })
+        .unwrap();
+    cluster.run_for(TTL * 10);
+    let statistics = cluster.call(&get_holder_statistics::Request {}).unwrap();
+    assert_eq!(
+        (statistics.node_count, statistics.acquisition_count),
+        (STORAGE_NODES.len() as u64, 30)
+    );
+    assert_eq!(statistics.loss_count, 0);
+    assert!(
+        statistics.handoff_count > 100 && statistics.renewal_count > 600,
+        "{statistics:?}"
+    );
+    assert_eq!(count_leases(&mut cluster), 30);
+
+    cluster.call(&release_assigned_leases::Request {}).unwrap();
+    cluster.run_for(TTL / 2);
+    assert_eq!(count_leases(&mut cluster), 0);
+}

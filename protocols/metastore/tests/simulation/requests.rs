@@ -1,0 +1,244 @@
+//! Retries, paging, retention and limits.
+
+use crate::cluster::{Cluster, SEQUENCER, SHARD_COUNT};
+use crate::{add_condition, create_put};
+use metastore::limits::{MAX_RESPONSE_BYTES, MAX_VALUE_BYTES};
+use metastore::{CommitResponse, Key, commit, read, read_log, scan};
+use pavane::RefusalKind;
+use std::time::Duration;
+
+fn create_wide_put(request_id: u64, key_count: usize) -> commit::Request {
+    let keys: Vec<_> = (0..key_count)
+        .map(|index| format!("key{index:04}"))
+        .collect();
+    create_put(
+        request_id,
+        &keys
+            .iter()
+            .map(|key| (key.as_str(), "value"))
+            .collect::<Vec<_>>(),
+    )
+}
+
+fn scan_all_keys(cluster: &mut Cluster, prefix: &str, limit: u32) -> Vec<Key> {
+    let mut keys = Vec::new();
+    loop {
+        let page = cluster
+            .call(&scan::Request {
+                prefix: prefix.into(),
+                after: keys.last().cloned(),
+                limit,
+            })
+            .unwrap();
+        assert!(page.items.len() <= limit as usize);
+        keys.extend(page.items.into_iter().map(|item| item.key));
+        if !page.has_more {
+            return keys;
+        }
+    }
+}
+
+#[test]
+fn retries_repeat_their_outcome_after_every_node_restarts() {
+    let mut cluster = Cluster::start(0, &[]);
+    let requests = [
+        add_condition(create_put(1, &[("a", "1")]), "a".into(), None),
+        add_condition(create_wide_put(2, 20), "key0007".into(), None),
+        add_condition(create_wide_put(3, 20), "a".into(), None),
+    ];
+    let responses = requests
+        .each_ref()
+        .map(|request| cluster.call(request).unwrap());
+    use CommitResponse::{Committed, Conflict};
+    assert!(matches!(
+        responses,
+        [
+            Committed { position: 1, .. },
+            Committed { position: 2, .. },
+            Conflict
+        ]
+    ));
+
+    let mut deletion = create_put(4, &[("a", "")]);
+    deletion.writes[0].value = None;
+    cluster.call(&deletion).unwrap();
+    (0..=SEQUENCER + 2).for_each(|node_index| cluster.restart_node(node_index));
+    assert_eq!(
+        requests
+            .each_ref()
+            .map(|request| cluster.call(request).unwrap()),
+        responses
+    );
+}
+
+#[test]
+fn a_request_below_the_window_is_refused() {
+    let mut cluster = Cluster::start(0, &[("outcome_window", 4)]);
+    let responses: Vec<_> = (1..=20)
+        .map(|request_id| cluster.call(&create_put(request_id, &[("a", "1")])))
+        .collect();
+    assert_eq!(
+        cluster
+            .call(&create_put(1, &[("a", "1")]))
+            .unwrap_err()
+            .kind,
+        RefusalKind::Expired
+    );
+    assert_eq!(cluster.call(&create_put(17, &[("a", "1")])), responses[16]);
+}
+
+#[test]
+fn pipelined_requests_of_one_client_all_commit() {
+    let mut cluster = Cluster::start(0, &[]);
+    let tokens: Vec<_> = (1..=3000)
+        .map(|request_id| cluster.send_request(&create_put(request_id, &[("a", "1")])))
+        .collect();
+    cluster.run_for(Duration::from_millis(50));
+    let get_position = |token| match cluster.take_response::<commit::Request>(token) {
+        Some(Ok(CommitResponse::Committed { position, .. })) => position,
+        other => panic!("expected a position, got {other:?}"),
+    };
+    let mut positions: Vec<_> = tokens.into_iter().map(get_position).collect();
+    positions.sort();
+    assert!(positions.into_iter().eq(1..=3000));
+}
+
+#[test]
+fn scans_page_through_spread_and_tagged_keys() {
+    let mut cluster = Cluster::start(0, &[]);
+    let mut request = create_wide_put(1, 1000);
+    let spread: Vec<Key> = request
+        .writes
+        .iter()
+        .map(|write| write.key.clone())
+        .collect();
+    cluster.call(&request).unwrap();
+    request.request_id = 2;
+    request
+        .writes
+        .iter_mut()
+        .for_each(|write| write.key = format!("{{tag}}{}", write.key).into());
+    let tagged: Vec<Key> = request
+        .writes
+        .iter()
+        .map(|write| write.key.clone())
+        .collect();
+    cluster.call(&request).unwrap();
+
+    assert_eq!(scan_all_keys(&mut cluster, "key", 7), spread);
+    assert_eq!(scan_all_keys(&mut cluster, "key01", 1000), spread[100..200]);
+    assert_eq!(scan_all_keys(&mut cluster, "{tag}", 300), tagged);
+    assert_eq!(
+        scan_all_keys(&mut cluster, "", 900),
+        [spread, tagged].concat()
+    );
+    assert_eq!(scan_all_keys(&mut cluster, "absent", 10), []);
+}
+
+#[test]
+fn a_slow_log_reader_gets_an_error_and_the_stated_size_is_retained() {
+    let mut cluster = Cluster::start(0, &[("retained_bytes", 10_000)]);
+    let value = "v".repeat(97);
+    for request_id in 1..=300 {
+        cluster
+            .call(&create_put(
+                request_id,
+                &[(&format!("{request_id:03}"), &value)],
+            ))
+            .unwrap();
+    }
+    assert_eq!(
+        cluster
+            .call(&read_log::Request { from: 1, limit: 10 })
+            .unwrap_err()
+            .kind,
+        RefusalKind::Expired
+    );
+
+    let from = cluster
+        .call(&read_log::Request {
+            from: 301,
+            limit: 0,
+        })
+        .unwrap()
+        .first_position;
+    assert!((180..=201).contains(&from), "first_position is {from}");
+    let entries = cluster
+        .call(&read_log::Request { from, limit: 1000 })
+        .unwrap()
+        .entries;
+    assert!(entries.iter().map(|entry| entry.request_id).eq(from..=300));
+}
+
+#[test]
+fn large_values_end_pages_early_and_bound_reads() {
+    let mut cluster = Cluster::start(0, &[]);
+    let (value, key_count) = (
+        "v".repeat(MAX_VALUE_BYTES),
+        MAX_RESPONSE_BYTES / MAX_VALUE_BYTES + SHARD_COUNT,
+    );
+    let keys: Vec<Key> = (0..key_count)
+        .map(|index| format!("key{index:02}").into())
+        .collect();
+    for (key, request_id) in keys.iter().zip(1..) {
+        cluster
+            .call(&create_put(request_id, &[(&key.to_string(), &value)]))
+            .unwrap();
+    }
+    assert_eq!(
+        cluster
+            .call(&read::Request { keys: keys.clone() })
+            .unwrap_err()
+            .kind,
+        RefusalKind::Invalid
+    );
+    assert_eq!(scan_all_keys(&mut cluster, "key", 100), keys);
+
+    let entries = cluster
+        .call(&read_log::Request {
+            from: 1,
+            limit: 100,
+        })
+        .unwrap()
+        .entries;
+    assert!((1..key_count).contains(&entries.len()));
+    assert!(
+        entries
+            .iter()
+            .map(|entry| &entry.writes[0].key)
+            .eq(&keys[..entries.len()])
+    );
+}
+
+#[test]
+fn without_the_sequencer_commits_are_unknown_and_settled_keys_are_readable() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.call(&create_put(1, &[("a", "1")])).unwrap();
+    cluster.run_for(Duration::from_millis(10));
+    cluster.kill_node(SEQUENCER);
+    let request = create_put(2, &[("b", "2")]);
+    assert_eq!(
+        cluster.call(&request).unwrap_err().kind,
+        RefusalKind::Unknown
+    );
+
+    let read_key = |cluster: &mut Cluster, key: &str| {
+        cluster.call(&read::Request {
+            keys: vec![key.into()],
+        })
+    };
+    assert_eq!(
+        read_key(&mut cluster, "a").unwrap().items[0].value,
+        Some("1".into())
+    );
+    assert_eq!(
+        read_key(&mut cluster, "b").unwrap_err().kind,
+        RefusalKind::Unavailable
+    );
+
+    cluster.restart_node(SEQUENCER);
+    assert!(matches!(
+        cluster.call(&request),
+        Ok(CommitResponse::Committed { position: 2, .. })
+    ));
+}

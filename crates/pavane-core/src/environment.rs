@@ -67,7 +67,7 @@ pub(crate) struct Environment {
     /// The options to take in checked mode; choices past its end take option 0.
     pub choices: Vec<usize>,
     pub observations: Observations,
-    random_state: Cell<u64>,
+    draw_count: Cell<u64>,
     arena: BytesMut,
 }
 
@@ -82,7 +82,7 @@ impl Environment {
             problem: None,
             choices: Vec::new(),
             observations: Observations::default(),
-            random_state: Cell::new(config.seed),
+            draw_count: Cell::new(0),
             arena: BytesMut::new(),
             config,
         }
@@ -94,9 +94,9 @@ impl Environment {
 
     /// Returns a pseudorandom number below `bound`.
     pub fn draw_number(&self, bound: u64) -> u64 {
-        self.random_state
-            .set(self.random_state.get().wrapping_add(1));
-        let word = xxhash_rust::xxh3::xxh3_64(&self.random_state.get().to_le_bytes());
+        self.draw_count.set(self.draw_count.get() + 1);
+        let input = [self.config.seed, self.draw_count.get()].map(u64::to_le_bytes);
+        let word = xxhash_rust::xxh3::xxh3_64(input.as_flattened());
         ((u128::from(word) * u128::from(bound)) >> 64) as u64
     }
 

@@ -1,0 +1,202 @@
+//! The command line.
+
+use std::path::PathBuf;
+
+use clap::{Args, Parser, Subcommand};
+use metastore::{Condition, Write};
+use metastore_cli::bench;
+
+/// The client and the load generator of the metadata store.
+///
+/// Exit codes: 0 success; 1 conflict, absent key or violation; 2 error; 3 incomplete verification.
+#[derive(Parser)]
+#[command(name = "metastore", version)]
+pub struct Arguments {
+    #[command(subcommand)]
+    pub command: Command,
+    #[command(flatten)]
+    pub connection: ConnectionArguments,
+    /// Print JSON.
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Connection")]
+pub struct ConnectionArguments {
+    /// The cluster's directory, as given to `pavane cluster up`.
+    #[arg(long, global = true, value_name = "DIR", env = "METASTORE_DATA_DIR")]
+    pub data_dir: Option<PathBuf>,
+    /// The gateways' addresses, separated by commas. They replace those of --data-dir.
+    #[arg(
+        long,
+        global = true,
+        value_name = "HOST:PORT",
+        value_delimiter = ',',
+        env = "METASTORE_ENDPOINTS"
+    )]
+    pub endpoints: Vec<String>,
+    /// The directory of ca.pem, client.pem and client.key.
+    #[arg(long, global = true, value_name = "DIR")]
+    pub tls_dir: Option<PathBuf>,
+    /// How long to retry a request.
+    #[arg(long, global = true, value_name = "SECONDS", default_value_t = 30)]
+    pub timeout: u32,
+    /// With --request-id: repeating a command with the same ids applies it once [default: random].
+    #[arg(long, global = true, requires = "request_id")]
+    pub client_id: Option<String>,
+    /// The request ids of one client id must increase.
+    #[arg(long, global = true, requires = "client_id")]
+    pub request_id: Option<u64>,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Write a key.
+    Put {
+        key: String,
+        value: String,
+        /// Write only if the key has this version.
+        #[arg(long, value_name = "VERSION", conflicts_with = "if_absent")]
+        if_version: Option<u64>,
+        /// Write only if the key is absent.
+        #[arg(long)]
+        if_absent: bool,
+    },
+    /// Print the values of keys, from one point of the log.
+    Get {
+        #[arg(required = true)]
+        keys: Vec<String>,
+    },
+    /// Delete a key.
+    Delete {
+        key: String,
+        /// Delete only if the key has this version.
+        #[arg(long, value_name = "VERSION")]
+        if_version: Option<u64>,
+    },
+    /// List the keys with a prefix, with their versions and values.
+    Scan {
+        #[arg(default_value = "")]
+        prefix: String,
+        /// Start after this key.
+        #[arg(long, value_name = "KEY")]
+        after: Option<String>,
+        /// Print at most this many keys.
+        #[arg(long)]
+        limit: Option<u64>,
+    },
+    /// Apply several writes atomically, on any shards.
+    Commit(CommitArguments),
+    /// Print the global log.
+    Log {
+        /// The first position [default: the oldest retained one].
+        #[arg(long, value_name = "POSITION")]
+        from: Option<u64>,
+        /// Print at most this many entries.
+        #[arg(long)]
+        limit: Option<u64>,
+        /// Keep printing new entries.
+        #[arg(long)]
+        follow: bool,
+    },
+    /// Acquire, renew, hand off, release or show a lease.
+    #[command(subcommand)]
+    Lease(LeaseCommand),
+    /// Preload a workload's keys, offer its open-loop load, and verify every answer.
+    Bench(BenchArguments),
+}
+
+#[derive(Args)]
+pub struct CommitArguments {
+    /// Write a key. The first `=` ends the key.
+    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_write)]
+    pub put: Vec<Write>,
+    /// Delete a key.
+    #[arg(long, value_name = "KEY")]
+    pub delete: Vec<String>,
+    /// Require a key to have a version.
+    #[arg(long, value_name = "KEY=VERSION", value_parser = parse_condition)]
+    pub if_version: Vec<Condition>,
+    /// Require a key to be absent.
+    #[arg(long, value_name = "KEY")]
+    pub if_absent: Vec<String>,
+    /// Require a lease to have a fencing token.
+    #[arg(long, value_name = "NAME=TOKEN", value_parser = parse_condition)]
+    pub if_lease: Vec<Condition>,
+}
+
+#[derive(Subcommand)]
+pub enum LeaseCommand {
+    /// Take a free lease, and print its fencing token.
+    Acquire {
+        name: String,
+        #[command(flatten)]
+        grant: GrantArguments,
+    },
+    /// Restart the lease's time to live. The token stays the same.
+    Renew { name: String, token: u64 },
+    /// Pass the lease to another holder, and print the new token.
+    HandOff {
+        name: String,
+        token: u64,
+        #[command(flatten)]
+        grant: GrantArguments,
+    },
+    /// Free the lease.
+    Release { name: String, token: u64 },
+    /// Print the lease's holder, token and time to live.
+    Get { name: String },
+}
+
+#[derive(Args)]
+pub struct GrantArguments {
+    /// The name of the new holder.
+    #[arg(long)]
+    pub holder: String,
+    /// The time after which the lease expires unless it is renewed.
+    #[arg(long, default_value_t = 10_000)]
+    pub ttl_ms: u64,
+}
+
+#[derive(Args)]
+pub struct BenchArguments {
+    /// The workload file.
+    #[arg(long, value_name = "FILE")]
+    pub workload: PathBuf,
+    /// Commit attempts per second; the rest of the mix scales with it [default: the workload's].
+    #[arg(long)]
+    pub rate: Option<f64>,
+    /// [default: the workload's]
+    #[arg(long, value_name = "SECONDS")]
+    pub duration: Option<f64>,
+    /// The count of preloaded keys [default: the workload's].
+    #[arg(long)]
+    pub key_count: Option<u32>,
+    /// [default: the workload's]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    #[command(flatten)]
+    pub options: bench::Options,
+}
+
+fn parse_write(text: &str) -> Result<Write, String> {
+    let (key, value) = text.split_once('=').ok_or("expected `=` after the key")?;
+    Ok(Write {
+        key: key.into(),
+        value: Some(value.into()),
+    })
+}
+
+fn parse_condition(text: &str) -> Result<Condition, String> {
+    let (key, version) = text
+        .rsplit_once('=')
+        .ok_or("expected `=` before the number")?;
+    let version = version
+        .parse()
+        .map_err(|error| format!("{version:?} is not a version: {error}"))?;
+    Ok(Condition {
+        key: key.into(),
+        version: Some(version),
+    })
+}

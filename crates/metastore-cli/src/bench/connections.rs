@@ -1,0 +1,330 @@
+//! One thread's connections: polling, write coalescing, and moving to another gateway on failure.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsFd;
+use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
+use std::time::Duration;
+
+use anyhow::Result;
+use mio::{Events, Interest, Poll, Token};
+use pavane::runtime::client::codec::{Response, decode_response};
+use pavane::runtime::client::{Channel, ClientError, ReadState};
+use rustix::event::{PollFd, PollFlags, Timespec};
+
+use crate::Gateways;
+use crate::workload::Clients;
+
+/// A connection with more unsent bytes takes no further request.
+const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// A gateway that answers nothing for this long is paused or cut off. A failover is shorter.
+const SILENCE_TIMEOUT_US: u64 = 3_000_000;
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(20);
+/// While writes are coalesced, the thread sleeps for this long instead of waking for each event.
+const COALESCING_TICK: Duration = Duration::from_micros(250);
+/// The writes that may follow each other without delay.
+const WRITE_BURST_COUNT: f64 = 16.0;
+
+/// Covers the responses of a typical read.
+const RESPONSE_CAPACITY: u32 = 24;
+
+#[derive(Default)]
+struct Connection {
+    /// `None` while it is being reopened.
+    channel: Option<Channel>,
+    gateway_index: usize,
+    is_queued_for_flush: bool,
+    /// The peer has closed its side, which the poller reports only once.
+    is_read_closed: bool,
+    unanswered_count: u32,
+    /// The time of the last response, or of the request that ended an idle period.
+    progress_time_us: u64,
+}
+
+/// A connection's index and gateway index.
+type Reconnection = (usize, usize);
+
+pub struct Connections {
+    connections: Vec<Connection>,
+    gateway_count: usize,
+    poll: Poll,
+    events: Events,
+    readable: Vec<usize>,
+    read_buffer: Vec<u8>,
+    /// The connections with unwritten requests, and the time of their first one.
+    flush_queue: VecDeque<(usize, u64)>,
+    max_delay_us: u64,
+    writes_per_us: f64,
+    write_credit: f64,
+    credit_time_us: u64,
+    reconnect_requests: Sender<Reconnection>,
+    reconnect_results: Receiver<(Reconnection, Channel)>,
+    pub write_count: u64,
+    pub reconnect_count: u64,
+}
+
+impl Connections {
+    /// Opens the connections that have the numbers in `range` among all threads.
+    pub fn open(gateways: &Gateways, clients: &Clients, range: Range<u32>) -> Result<Self> {
+        let (reconnect_requests, requests) = channel();
+        let (results, reconnect_results) = channel();
+        let fraction = range.len() as f64 / f64::from(clients.connection_count);
+        let mut this = Self {
+            connections: range.clone().map(|_| Connection::default()).collect(),
+            gateway_count: gateways.addresses.len(),
+            poll: Poll::new()?,
+            events: Events::with_capacity(range.len()),
+            readable: Vec::new(),
+            read_buffer: Vec::new(),
+            flush_queue: VecDeque::new(),
+            max_delay_us: clients.max_coalescing_delay_us.into(),
+            writes_per_us: f64::from(clients.coalescing_threshold) * fraction / 1e6,
+            write_credit: 0.0,
+            credit_time_us: 0,
+            reconnect_requests,
+            reconnect_results,
+            write_count: 0,
+            reconnect_count: 0,
+        };
+        for (index, number) in range.enumerate() {
+            let (gateway_index, channel) = connect_to_any(gateways, number as usize)?;
+            this.install_channel((index, gateway_index), channel)?;
+        }
+        let mut gateways = gateways.clone();
+        gateways.config.connect_timeout = RECONNECT_TIMEOUT;
+        // Connecting blocks, so it has its own thread, which ends when `this` is dropped.
+        std::thread::spawn(move || reopen_connections(&gateways, &requests, &results));
+        Ok(this)
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.connections.len()
+    }
+
+    fn install_channel(
+        &mut self,
+        (index, gateway_index): Reconnection,
+        mut channel: Channel,
+    ) -> io::Result<()> {
+        self.poll.registry().register(
+            channel.get_stream(),
+            Token(index),
+            Interest::READABLE | Interest::WRITABLE,
+        )?;
+        self.connections[index] = Connection {
+            channel: Some(channel),
+            gateway_index,
+            ..Connection::default()
+        };
+        Ok(())
+    }
+
+    fn close_connection(&mut self, index: usize) {
+        let connection = &mut self.connections[index];
+        if connection.channel.take().is_some() {
+            self.reconnect_count += 1;
+            // A random offset spreads the connections of a failed gateway over the others.
+            let offset = rand::random_range(1..self.gateway_count.max(2));
+            let request = (index, connection.gateway_index + offset);
+            self.reconnect_requests
+                .send(request)
+                .expect("the thread runs until the sender is dropped");
+        }
+    }
+
+    /// Closes silent connections. Returns the reopened ones, whose requests must be sent again.
+    pub fn repair_connections(&mut self, now_us: u64) -> io::Result<Vec<usize>> {
+        for index in 0..self.connections.len() {
+            let connection = &self.connections[index];
+            if connection.unanswered_count > 0
+                && now_us > connection.progress_time_us + SILENCE_TIMEOUT_US
+            {
+                self.close_connection(index);
+            }
+        }
+        let mut indices = Vec::new();
+        while let Ok((reconnection, channel)) = self.reconnect_results.try_recv() {
+            self.install_channel(reconnection, channel)?;
+            indices.push(reconnection.0);
+        }
+        Ok(indices)
+    }
+
+    pub fn is_full(&self, index: usize) -> bool {
+        self.connections[index]
+            .channel
+            .as_ref()
+            .is_some_and(|channel| channel.get_queued_bytes() > MAX_QUEUED_BYTES)
+    }
+
+    /// Queues the request that `encode` appends, unless the connection is being reopened.
+    pub fn queue_request(&mut self, index: usize, now_us: u64, encode: impl FnOnce(&mut Vec<u8>)) {
+        let connection = &mut self.connections[index];
+        let Some(channel) = &mut connection.channel else {
+            return;
+        };
+        encode(channel.get_output());
+        if connection.unanswered_count == 0 {
+            connection.progress_time_us = now_us;
+        }
+        connection.unanswered_count += 1;
+        if !std::mem::replace(&mut connection.is_queued_for_flush, true) {
+            self.flush_queue.push_back((index, now_us));
+        }
+    }
+
+    /// Writes the connections in the order of their oldest requests: as many as the write rate
+    /// allows, and all that have waited for the longest delay.
+    pub fn flush_due_connections(&mut self, now_us: u64) {
+        let elapsed_us = now_us - std::mem::replace(&mut self.credit_time_us, now_us);
+        self.write_credit = WRITE_BURST_COUNT.min(self.write_credit)
+            + elapsed_us.min(10_000) as f64 * self.writes_per_us;
+        while let Some((index, _)) = self.flush_queue.pop_front_if(|(_, time_us)| {
+            self.write_credit >= 1.0 || now_us >= *time_us + self.max_delay_us
+        }) {
+            self.write_credit = (self.write_credit - 1.0).max(0.0);
+            self.connections[index].is_queued_for_flush = false;
+            self.flush_connection(index);
+        }
+    }
+
+    fn flush_connection(&mut self, index: usize) {
+        if let Some(channel) = self.connections[index]
+            .channel
+            .as_mut()
+            .filter(|channel| channel.has_output())
+        {
+            self.write_count += 1;
+            if channel.flush_output().is_err() {
+                self.close_connection(index);
+            }
+        }
+    }
+
+    /// Waits for at most `timeout`, or one tick while coalescing, and notes the ready connections.
+    pub fn wait_for_events(&mut self, timeout: Duration) -> io::Result<()> {
+        if timeout.is_zero() || !self.readable.is_empty() {
+            // Work is already due.
+        } else if self.flush_queue.is_empty() {
+            // `Poll::poll` rounds up to milliseconds, which would count as latency.
+            let timeout = Timespec::try_from(timeout).map_err(io::Error::other)?;
+            let registry = self.poll.registry().as_fd();
+            match rustix::event::poll(&mut [PollFd::new(&registry, PollFlags::IN)], Some(&timeout))
+            {
+                Ok(0) | Err(rustix::io::Errno::INTR) => return Ok(()),
+                result => drop(result?),
+            }
+        } else {
+            std::thread::sleep(COALESCING_TICK);
+        }
+        match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
+            result => result?,
+        }
+        for event in &self.events {
+            self.connections[event.token().0].is_read_closed |=
+                event.is_read_closed() || event.is_error();
+            self.readable.push(event.token().0);
+        }
+        Ok(())
+    }
+
+    /// Reads once from each ready connection. `get_time_us` is called after each read, and
+    /// `handle_responses` gets that time.
+    pub fn read_responses(
+        &mut self,
+        get_time_us: impl Fn() -> u64,
+        mut handle_responses: impl FnMut(Vec<Response>, u64),
+    ) {
+        let mut readable = std::mem::take(&mut self.readable);
+        readable.sort_unstable();
+        readable.dedup();
+        readable.retain(|&index| {
+            let state = self
+                .read_connection(index, &get_time_us, &mut handle_responses)
+                .unwrap_or(ReadState::Closed);
+            if state == ReadState::Closed {
+                self.close_connection(index);
+            } else if !self.connections[index].is_queued_for_flush {
+                // Continues a partial write or a TLS handshake.
+                self.flush_connection(index);
+            }
+            state == ReadState::Pending
+        });
+        self.readable = readable;
+    }
+
+    fn read_connection(
+        &mut self,
+        index: usize,
+        get_time_us: impl Fn() -> u64,
+        mut handle_responses: impl FnMut(Vec<Response>, u64),
+    ) -> Result<ReadState> {
+        let connection = &mut self.connections[index];
+        let Some(channel) = &mut connection.channel else {
+            return Ok(ReadState::Closed);
+        };
+        let state = channel.read_input(&mut self.read_buffer)?;
+        let now_us = get_time_us();
+        let mut input = &self.read_buffer[..];
+        let mut responses =
+            Vec::with_capacity(connection.unanswered_count.min(RESPONSE_CAPACITY) as usize);
+        while let Some(response) = decode_response(&mut input)? {
+            connection.unanswered_count = connection.unanswered_count.saturating_sub(1);
+            connection.progress_time_us = now_us;
+            responses.push(response);
+        }
+        handle_responses(responses, now_us);
+        let consumed_bytes = self.read_buffer.len() - input.len();
+        channel.keep_input(&mut self.read_buffer, consumed_bytes);
+        Ok(
+            if state == ReadState::Drained && connection.is_read_closed {
+                ReadState::Closed
+            } else {
+                state
+            },
+        )
+    }
+}
+
+/// Tries each gateway once, starting at `first_index`.
+fn connect_to_any(
+    gateways: &Gateways,
+    first_index: usize,
+) -> Result<(usize, Channel), ClientError> {
+    let connect = |index| {
+        Ok((
+            index,
+            gateways
+                .config
+                .connect_channel(gateways.get_address(index))?,
+        ))
+    };
+    (first_index + 1..first_index + gateways.addresses.len())
+        .fold(connect(first_index), |result, index| {
+            result.or_else(|_| connect(index))
+        })
+}
+
+fn reopen_connections(
+    gateways: &Gateways,
+    requests: &Receiver<Reconnection>,
+    results: &Sender<(Reconnection, Channel)>,
+) {
+    let mut queue = VecDeque::new();
+    while let Some((index, first_index)) = queue.pop_front().or_else(|| requests.recv().ok()) {
+        if let Ok((gateway_index, channel)) = connect_to_any(gateways, first_index) {
+            _ = results.send(((index, gateway_index), channel));
+            continue;
+        }
+        std::thread::sleep(RECONNECT_INTERVAL);
+        queue.push_back((index, first_index));
+        match requests.try_recv() {
+            Ok(request) => queue.push_back(request),
+            Err(TryRecvError::Empty) => {}
+            Err(TryRecvError::Disconnected) => return,
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Writes or reads all keys of a workload, in large batches.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use metastore::{CommitResponse, Item, Write};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::run::Run;
+use super::verifier::{Answers, KeyState, ReadItem, SendPoint};
+use crate::StoreClient;
+use crate::workload::{Nonce, append_value, verify_value};
+
+const MAX_BATCH_KEY_COUNT: usize = 500;
+const MAX_BATCH_BYTES: usize = 1 << 20;
+const BATCHES_IN_FLIGHT_PER_SHARD: usize = 4;
+
+fn compute_batch_key_count(run: &Run) -> usize {
+    let item_bytes = run.keys.get_key_length() + run.workload.values.max_bytes as usize;
+    (MAX_BATCH_BYTES / item_bytes).clamp(1, MAX_BATCH_KEY_COUNT)
+}
+
+/// Runs `process` on each batch as its own task, spread over `clients`.
+fn process_batches<
+    Batch,
+    Output: Send + 'static,
+    Task: Future<Output = Result<Output>> + Send + 'static,
+>(
+    run: &Arc<Run>,
+    clients: &[Arc<StoreClient>],
+    batches: impl Iterator<Item = Batch>,
+    process: impl Fn(Arc<Run>, Arc<StoreClient>, Batch) -> Task,
+) -> impl Stream<Item = Result<Output>> {
+    let tasks = batches
+        .zip(clients.iter().cycle())
+        .map(move |(batch, client)| {
+            let task = tokio::spawn(process(run.clone(), client.clone(), batch));
+            async { task.await? }
+        });
+    stream::iter(tasks).buffer_unordered(run.shard_count * BATCHES_IN_FLIGHT_PER_SHARD)
+}
+
+/// Writes every preloaded key and deletes every spare one. Returns their states and the commit count.
+pub async fn write_all_keys(
+    run: &Arc<Run>,
+    clients: &[Arc<StoreClient>],
+) -> Result<(Vec<KeyState>, u64)> {
+    let mut keys_by_shard = vec![Vec::new(); run.shard_count];
+    let mut buffer = Vec::new();
+    (0..run.keys.get_total_count())
+        .for_each(|key| keys_by_shard[run.compute_shard(key, &mut buffer)].push(key));
+    // Each commit lies on one shard, and consecutive commits on different ones.
+    let batch_key_count = compute_batch_key_count(run);
+    let round_count = keys_by_shard
+        .iter()
+        .map(|keys| keys.len().div_ceil(batch_key_count))
+        .max()
+        .unwrap_or(0);
+    let keys_by_shard = &keys_by_shard;
+    let batches = (0..round_count).flat_map(|round| {
+        keys_by_shard
+            .iter()
+            .filter_map(move |keys| keys.chunks(batch_key_count).nth(round))
+    });
+    let mut results = process_batches(run, clients, batches.map(<[u32]>::to_vec), write_batch);
+    let (mut states, mut commit_count) = (vec![KeyState::INITIAL; run.get_index_count()], 0);
+    while let Some(batch) = results.try_next().await.context("the preload failed")? {
+        batch
+            .into_iter()
+            .for_each(|(key, state)| states[key as usize] = state);
+        commit_count += 1;
+    }
+    Ok((states, commit_count))
+}
+
+async fn write_batch(
+    run: Arc<Run>,
+    client: Arc<StoreClient>,
+    keys: Vec<u32>,
+) -> Result<Vec<(u32, KeyState)>> {
+    let mut random = SmallRng::from_rng(&mut rand::rng());
+    let nonces: Vec<Option<Nonce>> = keys
+        .iter()
+        .map(|&key| (key < run.workload.keys.count).then(|| random.random()))
+        .collect();
+    let mut buffer = Vec::new();
+    let writes = keys.iter().zip(&nonces).map(|(&key, nonce)| {
+        let value = nonce.map(|nonce| {
+            buffer.clear();
+            append_value(&mut buffer, key, nonce, run.lengths.get_length(nonce));
+            buffer[..].into()
+        });
+        Write {
+            key: run.keys.format_key(key).into(),
+            value,
+        }
+    });
+    let CommitResponse::Committed { version, .. } =
+        client.commit_writes(Vec::new(), writes.collect()).await?
+    else {
+        bail!("a commit without conditions conflicted");
+    };
+    let states = nonces.into_iter().map(|nonce| {
+        nonce.map_or(KeyState::INITIAL, |nonce| {
+            KeyState::from_value(version, nonce)
+        })
+    });
+    Ok(keys.into_iter().zip(states).collect())
+}
+
+/// Reads all keys, and converts each batch with `convert`, which gets the batch's first key.
+fn read_batches<'a, Output: Send + 'static>(
+    run: &'a Arc<Run>,
+    clients: &'a [Arc<StoreClient>],
+    convert: fn(&Run, SendPoint, u32, Vec<Item>) -> Result<Output>,
+) -> impl Stream<Item = Result<Output>> {
+    let (batch_key_count, total_count) = (compute_batch_key_count(run), run.keys.get_total_count());
+    let batches = (0..total_count)
+        .step_by(batch_key_count)
+        .map(move |start| start..total_count.min(start + batch_key_count as u32));
+    process_batches(
+        run,
+        clients,
+        batches,
+        move |run, client, batch| async move {
+            let sent = run.get_send_point();
+            let keys: Vec<_> = batch
+                .clone()
+                .map(|key| run.keys.format_key(key).into())
+                .collect();
+            let items = client.read_keys(keys.clone()).await?;
+            ensure!(
+                items.iter().map(|item| &item.key).eq(&keys),
+                "a read returned other keys than it asked for"
+            );
+            convert(&run, sent, batch.start, items)
+        },
+    )
+}
+
+/// Returns the current state of every key.
+pub async fn read_all_keys(run: &Arc<Run>, clients: &[Arc<StoreClient>]) -> Result<Vec<KeyState>> {
+    let mut results = read_batches(run, clients, |_, _, first_key, items| {
+        let states = (first_key..).zip(items).map(|(key, item)| {
+            let Some((version, value)) = item.version.zip(item.value) else {
+                return Ok(KeyState::INITIAL);
+            };
+            let nonce = verify_value(key, &value)
+                .with_context(|| format!("key {} has a value that no bench wrote", item.key))?;
+            Ok(KeyState::from_value(version, nonce))
+        });
+        Ok((first_key as usize, states.collect::<Result<Vec<_>>>()?))
+    });
+    let mut states = vec![KeyState::INITIAL; run.get_index_count()];
+    while let Some((start, batch)) = results
+        .try_next()
+        .await
+        .context("cannot read the preloaded keys")?
+    {
+        states[start..][..batch.len()].copy_from_slice(&batch);
+    }
+    Ok(states)
+}
+
+/// Reads every key once more, as claims for the verifier.
+pub fn read_back_keys<'a>(
+    run: &'a Arc<Run>,
+    clients: &'a [Arc<StoreClient>],
+) -> impl Stream<Item = Result<Answers>> {
+    read_batches(run, clients, |run, sent, first_key, items| {
+        let mut answers = Answers::default();
+        let items = (first_key..).zip(&items).filter_map(|(key, item)| {
+            answers.verify_item(key, item.version.zip(item.value.as_deref()))
+        });
+        let items: Vec<ReadItem> = items.collect();
+        answers.add_read(sent, &items, run.get_time_us());
+        Ok(answers)
+    })
+}

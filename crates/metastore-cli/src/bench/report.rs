@@ -1,0 +1,445 @@
+//! The result of a run, as JSON and as text.
+
+use std::fmt;
+
+use metastore::HolderStatistics;
+use pavane::Refusal;
+use serde::Serialize;
+
+use super::faults::FaultRecord;
+use super::statistics::{Counts, Latencies, SHARD_INTERVAL_US, Statistics};
+use super::verification::Verification;
+use crate::workload::Workload;
+
+/// The result of a run. A latency is `None` if it is infinite. `docs/metastore.md` describes the fields.
+#[derive(Serialize)]
+pub struct Report {
+    pub commits_per_second: f64,
+    pub commit_p50_ms: Option<f64>,
+    pub commit_p99_ms: Option<f64>,
+    pub commit_p999_ms: Option<f64>,
+    pub violation_count: u64,
+    #[serde(flatten)]
+    pub verification: Verification,
+    pub rate: f64,
+    pub duration_seconds: f64,
+    pub commits: Counts,
+    pub operations: Vec<OperationReport>,
+    pub refusal_examples: Vec<Refusal>,
+    pub retry_count: u64,
+    pub reconnect_count: u64,
+    #[serde(flatten)]
+    pub environment: Environment,
+    pub writes_per_second: f64,
+    pub max_schedule_lag_ms: f64,
+    pub degraded_periods: Vec<DegradedPeriod>,
+    pub timeline: Vec<IntervalReport>,
+}
+
+/// What happened around the load.
+#[derive(Default, Serialize)]
+pub struct Environment {
+    pub preload_seconds: f64,
+    pub thread_count: u32,
+    /// The mean count of cores that this process used during the load.
+    pub bench_core_count: f64,
+    /// The storage nodes' activity during the load.
+    pub leases: Option<HolderStatistics>,
+    pub faults: Vec<FaultRecord>,
+}
+
+#[derive(Serialize)]
+pub struct Percentiles {
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub p999_ms: Option<f64>,
+    pub max_ms: Option<f64>,
+}
+
+impl From<&Latencies> for Percentiles {
+    fn from(latencies: &Latencies) -> Self {
+        let [p50_ms, p99_ms, p999_ms, max_ms] =
+            [0.5, 0.99, 0.999, 1.0].map(|quantile| latencies.compute_quantile_ms(quantile));
+        Self {
+            p50_ms,
+            p99_ms,
+            p999_ms,
+            max_ms,
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct OperationReport {
+    pub name: String,
+    #[serde(flatten)]
+    pub counts: Counts,
+    #[serde(flatten)]
+    pub percentiles: Percentiles,
+}
+
+#[derive(Serialize)]
+pub struct IntervalReport {
+    pub start_seconds: f64,
+    pub commits: Counts,
+    pub reads: Counts,
+    pub commit_latency: Percentiles,
+}
+
+/// A time in which more than a tenth of the commits scheduled on some shard were slow.
+#[derive(Debug, PartialEq, Serialize)]
+pub struct DegradedPeriod {
+    pub start_ms: u64,
+    pub duration_ms: u64,
+    /// The most shards that were affected at once.
+    pub shard_count: usize,
+}
+
+fn list_degraded_periods(statistics: &Statistics) -> Vec<DegradedPeriod> {
+    const INTERVAL_MS: u64 = SHARD_INTERVAL_US / 1_000;
+    let mut periods: Vec<DegradedPeriod> = Vec::new();
+    for (index, shards) in (0..).zip(statistics.shard_intervals.chunks(statistics.shard_count)) {
+        let shard_count = shards
+            .iter()
+            .filter(|shard| shard.slow_count * 10 > shard.commit_count)
+            .count();
+        let start_ms = index * INTERVAL_MS;
+        match periods.last_mut() {
+            _ if shard_count == 0 => {}
+            Some(period) if period.start_ms + period.duration_ms == start_ms => {
+                period.duration_ms += INTERVAL_MS;
+                period.shard_count = period.shard_count.max(shard_count);
+            }
+            _ => periods.push(DegradedPeriod {
+                start_ms,
+                duration_ms: INTERVAL_MS,
+                shard_count,
+            }),
+        }
+    }
+    periods
+}
+
+impl Report {
+    pub(super) fn new(
+        workload: &Workload,
+        statistics: Statistics,
+        verification: Verification,
+        environment: Environment,
+    ) -> Self {
+        let (mut commits, mut commit_latencies) = (Counts::default(), Latencies::new(3));
+        for operation in statistics
+            .operations
+            .iter()
+            .filter(|operation| operation.is_commit)
+        {
+            commits.merge(&operation.counts);
+            if operation.is_ordinary_commit {
+                commit_latencies.merge(&operation.latencies);
+            }
+        }
+        let percentiles = Percentiles::from(&commit_latencies);
+        let operations =
+            workload
+                .operations
+                .iter()
+                .zip(&statistics.operations)
+                .map(|(operation, measured)| OperationReport {
+                    name: operation.name.clone(),
+                    counts: measured.counts,
+                    percentiles: (&measured.latencies).into(),
+                });
+        let timeline = (0..)
+            .zip(&statistics.timeline)
+            .map(|(index, interval)| IntervalReport {
+                start_seconds: (index * statistics.interval_us) as f64 / 1e6,
+                commits: interval.commits,
+                reads: interval.reads,
+                commit_latency: (&interval.commit_latencies).into(),
+            });
+        Self {
+            commits_per_second: statistics.timely_commit_count as f64 / workload.duration_seconds,
+            commit_p50_ms: percentiles.p50_ms,
+            commit_p99_ms: percentiles.p99_ms,
+            commit_p999_ms: percentiles.p999_ms,
+            violation_count: verification.violations.get_count(),
+            verification,
+            rate: workload.rate,
+            duration_seconds: workload.duration_seconds,
+            commits,
+            operations: operations.collect(),
+            retry_count: statistics.retry_count,
+            reconnect_count: statistics.reconnect_count,
+            environment,
+            writes_per_second: statistics.write_count as f64 / workload.duration_seconds,
+            max_schedule_lag_ms: statistics.max_schedule_lag_us as f64 / 1e3,
+            degraded_periods: list_degraded_periods(&statistics),
+            timeline: timeline.collect(),
+            refusal_examples: statistics.refusals,
+        }
+    }
+}
+
+fn format_latency(latency_ms: Option<f64>) -> String {
+    latency_ms.map_or("-".to_owned(), |latency_ms| format!("{latency_ms:.2}"))
+}
+
+fn write_header(formatter: &mut fmt::Formatter, label: &str) -> fmt::Result {
+    write!(formatter, "{label:<18}")?;
+    for title in [
+        "succeeded",
+        "conflicts",
+        "refused",
+        "timed out",
+        "dropped",
+        "p50 ms",
+        "p99 ms",
+        "p99.9 ms",
+        "max ms",
+    ] {
+        write!(formatter, "{title:>11}")?;
+    }
+    writeln!(formatter)
+}
+
+fn write_row(
+    formatter: &mut fmt::Formatter,
+    label: &str,
+    counts: &Counts,
+    percentiles: &Percentiles,
+) -> fmt::Result {
+    write!(formatter, "{label:<18}")?;
+    for count in [
+        counts.success_count,
+        counts.conflict_count,
+        counts.refusal_count,
+        counts.timeout_count,
+        counts.drop_count,
+    ] {
+        write!(formatter, "{count:>11}")?;
+    }
+    for latency_ms in [
+        percentiles.p50_ms,
+        percentiles.p99_ms,
+        percentiles.p999_ms,
+        percentiles.max_ms,
+    ] {
+        write!(formatter, "{:>11}", format_latency(latency_ms))?;
+    }
+    writeln!(formatter)
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        const MAX_LISTED_PERIOD_COUNT: usize = 10;
+        write_header(formatter, "commits at second")?;
+        for interval in &self.timeline {
+            write_row(
+                formatter,
+                &interval.start_seconds.to_string(),
+                &interval.commits,
+                &interval.commit_latency,
+            )?;
+        }
+        writeln!(formatter)?;
+        write_header(formatter, "operation")?;
+        for operation in &self.operations {
+            write_row(
+                formatter,
+                &operation.name,
+                &operation.counts,
+                &operation.percentiles,
+            )?;
+        }
+        writeln!(formatter)?;
+        let Environment {
+            preload_seconds,
+            thread_count,
+            bench_core_count,
+            leases,
+            faults,
+        } = &self.environment;
+        for fault in faults {
+            writeln!(
+                formatter,
+                "fault at {:.3} s: {} {}",
+                fault.at_seconds,
+                fault.action.get_name(),
+                fault.nodes.join(" ")
+            )?;
+        }
+        let mut periods: Vec<_> = self.degraded_periods.iter().collect();
+        periods.sort_by_key(|period| !period.duration_ms);
+        for DegradedPeriod {
+            start_ms,
+            duration_ms,
+            shard_count,
+        } in periods.into_iter().take(MAX_LISTED_PERIOD_COUNT)
+        {
+            writeln!(
+                formatter,
+                "degraded at {:.2} s for {duration_ms} ms, shard count {shard_count}",
+                *start_ms as f64 / 1e3
+            )?;
+        }
+        for refusal in &self.refusal_examples {
+            writeln!(
+                formatter,
+                "first refusal of kind {:?}: {refusal}",
+                refusal.kind
+            )?;
+        }
+        if let Some(HolderStatistics {
+            held_count,
+            renewal_count,
+            handoff_count,
+            loss_count,
+            ..
+        }) = leases
+        {
+            writeln!(
+                formatter,
+                "leases: {held_count} held, {renewal_count} renewals, {handoff_count} handoffs, {loss_count} lost"
+            )?;
+        }
+        writeln!(
+            formatter,
+            "bench: preload {preload_seconds:.1} s, {thread_count} load threads, {bench_core_count:.2} cores, {:.0} socket writes/s, \
+             schedule lag up to {:.1} ms, {} reconnections, {} retries",
+            self.writes_per_second,
+            self.max_schedule_lag_ms,
+            self.reconnect_count,
+            self.retry_count
+        )?;
+        for (kind, summary) in &self.verification.violations.0 {
+            writeln!(
+                formatter,
+                "{} violations of kind {kind:?}, such as:",
+                summary.count
+            )?;
+            summary
+                .examples
+                .iter()
+                .try_for_each(|example| writeln!(formatter, "  {example}"))?;
+        }
+        if let Some(error) = &self.verification.log_error {
+            writeln!(
+                formatter,
+                "{} answers are not verified, because the log could not be followed: {error}",
+                self.verification.unverified_count
+            )?;
+        }
+        let p99 = self
+            .commit_p99_ms
+            .map_or("infinite".to_owned(), |latency_ms| {
+                format!("{latency_ms:.2} ms")
+            });
+        writeln!(
+            formatter,
+            "{:.0} commits/s of {:.0} offered, commit p99 {p99}, {} violations",
+            self.commits_per_second, self.rate, self.violation_count
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::bench::generator::{Arrival, Body};
+    use crate::bench::run::Run;
+    use crate::bench::statistics::Outcome;
+
+    // Operations of the workload.
+    const PUT: u32 = 0;
+    const WIDE_TRANSACTION: u32 = 4;
+    const READ: u32 = 5;
+
+    /// Each element is a count of requests, their operation, outcome, scheduled time and latency in ms.
+    fn build_report(requests: &[(u32, u32, Outcome, u64, u64)]) -> Report {
+        let workload = Workload::parse(include_str!(
+            "../../../../protocols/metastore/workloads/small.toml"
+        ))
+        .unwrap();
+        let run = Run::new(
+            Workload {
+                duration_seconds: 1.0,
+                ..workload
+            },
+            4,
+        );
+        let mut total = Statistics::new(&run, 1_000_000);
+        for &(count, operation_index, outcome, scheduled_ms, latency_ms) in requests {
+            let mut statistics = Statistics::new(&run, 1_000_000);
+            let arrival = Arrival {
+                scheduled_us: scheduled_ms * 1_000,
+                operation_index,
+                client_offset: 0,
+                shard: 1,
+                body: Body::Scan { keys: 0..0 },
+            };
+            (0..count).for_each(|_| {
+                statistics.record_outcome(&arrival, outcome, (scheduled_ms + latency_ms) * 1_000)
+            });
+            total.merge(statistics);
+        }
+        Report::new(
+            &run.workload,
+            total,
+            Verification::default(),
+            Environment::default(),
+        )
+    }
+
+    #[test]
+    fn only_commits_acknowledged_within_the_duration_count() {
+        let report = build_report(&[
+            (10, PUT, Outcome::Succeeded, 0, 1),
+            (1, WIDE_TRANSACTION, Outcome::Succeeded, 0, 200),
+            (5, PUT, Outcome::Succeeded, 999, 2),
+            (5, PUT, Outcome::Conflicted, 0, 1),
+            (50, READ, Outcome::Succeeded, 0, 300),
+        ]);
+        assert_eq!(
+            (report.commits_per_second, report.commit_p99_ms),
+            (11.0, Some(2.0))
+        );
+        assert!(
+            report.operations[WIDE_TRANSACTION as usize]
+                .percentiles
+                .p99_ms
+                >= Some(200.0)
+        );
+    }
+
+    #[test]
+    fn requests_without_a_result_have_infinite_latency() {
+        for outcome in [Outcome::Refused, Outcome::TimedOut, Outcome::Dropped] {
+            let compute_p99 = |count| {
+                build_report(&[
+                    (1_000 - count, PUT, Outcome::Succeeded, 0, 1),
+                    (count, PUT, outcome, 0, 0),
+                ])
+                .commit_p99_ms
+            };
+            assert_eq!((compute_p99(10), compute_p99(11)), (Some(1.0), None));
+        }
+    }
+
+    #[test]
+    fn adjacent_slow_intervals_form_one_degraded_period() {
+        let report = build_report(&[
+            (9, PUT, Outcome::Succeeded, 0, 1),
+            (1, PUT, Outcome::Succeeded, 0, 60),
+            (1, PUT, Outcome::Succeeded, 110, 60),
+            (1, PUT, Outcome::Refused, 160, 0),
+        ]);
+        assert_eq!(
+            report.degraded_periods,
+            [DegradedPeriod {
+                start_ms: 100,
+                duration_ms: 100,
+                shard_count: 1
+            }]
+        );
+    }
+}

@@ -1,0 +1,243 @@
+//! Counts and latencies, by operation and over time.
+
+use hdrhistogram::Histogram;
+use pavane::Refusal;
+use serde::Serialize;
+
+use super::generator::Arrival;
+use super::run::Run;
+
+/// The resolution of [`Statistics::shard_intervals`].
+pub const SHARD_INTERVAL_US: u64 = 50_000;
+/// A commit that takes longer counts as slow.
+const LATENCY_TARGET_US: u64 = 50_000;
+
+/// How a request ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Outcome {
+    Succeeded,
+    Conflicted,
+    Refused,
+    TimedOut,
+    /// Not sent, because the bench's own queues were full.
+    Dropped,
+}
+
+/// Requests by outcome.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Counts {
+    pub success_count: u64,
+    pub conflict_count: u64,
+    pub refusal_count: u64,
+    pub timeout_count: u64,
+    pub drop_count: u64,
+}
+
+impl Counts {
+    fn add_outcome(&mut self, outcome: Outcome) {
+        *match outcome {
+            Outcome::Succeeded => &mut self.success_count,
+            Outcome::Conflicted => &mut self.conflict_count,
+            Outcome::Refused => &mut self.refusal_count,
+            Outcome::TimedOut => &mut self.timeout_count,
+            Outcome::Dropped => &mut self.drop_count,
+        } += 1;
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.success_count += other.success_count;
+        self.conflict_count += other.conflict_count;
+        self.refusal_count += other.refusal_count;
+        self.timeout_count += other.timeout_count;
+        self.drop_count += other.drop_count;
+    }
+}
+
+/// Latencies in microseconds, of which some may be infinite.
+#[derive(Clone)]
+pub struct Latencies {
+    finite: Histogram<u64>,
+    infinite_count: u64,
+}
+
+impl Latencies {
+    pub fn new(significant_digit_count: u8) -> Self {
+        Self {
+            finite: Histogram::new(significant_digit_count).expect("at most 5 digits"),
+            infinite_count: 0,
+        }
+    }
+
+    fn add_latency(&mut self, latency_us: Option<u64>) {
+        match latency_us {
+            Some(latency_us) => self.finite += latency_us,
+            None => self.infinite_count += 1,
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.finite += &other.finite;
+        self.infinite_count += other.infinite_count;
+    }
+
+    /// Returns `None` if the latency at `quantile` is infinite, or if there is no sample.
+    pub fn compute_quantile_ms(&self, quantile: f64) -> Option<f64> {
+        let rank = (quantile * (self.finite.len() + self.infinite_count) as f64).ceil();
+        let finite_count = self.finite.len() as f64;
+        // Half a rank less, so that rounding cannot select the next sample.
+        (1.0..=finite_count)
+            .contains(&rank)
+            .then(|| self.finite.value_at_quantile((rank - 0.5) / finite_count) as f64 / 1e3)
+    }
+}
+
+#[derive(Clone)]
+pub struct OperationStatistics {
+    pub is_commit: bool,
+    /// Whether it is part of the overall commit percentiles.
+    pub is_ordinary_commit: bool,
+    pub counts: Counts,
+    pub latencies: Latencies,
+}
+
+/// One interval of the timeline.
+#[derive(Clone)]
+pub struct Interval {
+    /// Of the requests that ended in the interval.
+    pub commits: Counts,
+    pub reads: Counts,
+    /// Of the ordinary commits that were scheduled in the interval.
+    pub commit_latencies: Latencies,
+}
+
+impl Default for Interval {
+    fn default() -> Self {
+        Self {
+            commits: Counts::default(),
+            reads: Counts::default(),
+            commit_latencies: Latencies::new(2),
+        }
+    }
+}
+
+/// The ordinary commits that were scheduled on one shard in one interval.
+#[derive(Clone, Copy, Default)]
+pub struct ShardInterval {
+    pub commit_count: u32,
+    pub slow_count: u32,
+}
+
+#[derive(Clone)]
+pub struct Statistics {
+    duration_us: u64,
+    pub interval_us: u64,
+    pub shard_count: usize,
+    pub operations: Vec<OperationStatistics>,
+    /// The commits that were acknowledged before the end of the duration.
+    pub timely_commit_count: u64,
+    pub timeline: Vec<Interval>,
+    /// Indexed by interval times `shard_count`, plus the shard.
+    pub shard_intervals: Vec<ShardInterval>,
+    /// The first refusal of each kind.
+    pub refusals: Vec<Refusal>,
+    pub retry_count: u64,
+    pub reconnect_count: u64,
+    pub write_count: u64,
+    pub max_schedule_lag_us: u64,
+}
+
+fn get_or_extend<T: Clone + Default>(values: &mut Vec<T>, index: usize) -> &mut T {
+    if index >= values.len() {
+        values.resize(index + 1, T::default());
+    }
+    &mut values[index]
+}
+
+impl Statistics {
+    pub fn new(run: &Run, interval_us: u64) -> Self {
+        let operations = run
+            .workload
+            .operations
+            .iter()
+            .map(|operation| OperationStatistics {
+                is_commit: operation.kind.is_commit(),
+                is_ordinary_commit: operation.kind.is_commit() && !operation.has_own_percentiles,
+                counts: Counts::default(),
+                latencies: Latencies::new(3),
+            });
+        Self {
+            duration_us: (run.workload.duration_seconds * 1e6) as u64,
+            interval_us,
+            shard_count: run.shard_count,
+            operations: operations.collect(),
+            timely_commit_count: 0,
+            timeline: Vec::new(),
+            shard_intervals: Vec::new(),
+            refusals: Vec::new(),
+            retry_count: 0,
+            reconnect_count: 0,
+            write_count: 0,
+            max_schedule_lag_us: 0,
+        }
+    }
+
+    /// `end_us` is the time since the start of the load.
+    pub fn record_outcome(&mut self, arrival: &Arrival, outcome: Outcome, end_us: u64) {
+        let latency_us = matches!(outcome, Outcome::Succeeded | Outcome::Conflicted)
+            .then(|| end_us - arrival.scheduled_us);
+        let operation = &mut self.operations[arrival.operation_index as usize];
+        operation.counts.add_outcome(outcome);
+        operation.latencies.add_latency(latency_us);
+        let interval = get_or_extend(&mut self.timeline, (end_us / self.interval_us) as usize);
+        if !operation.is_commit {
+            return interval.reads.add_outcome(outcome);
+        }
+        interval.commits.add_outcome(outcome);
+        self.timely_commit_count +=
+            u64::from(outcome == Outcome::Succeeded && end_us <= self.duration_us);
+        if operation.is_ordinary_commit {
+            self.timeline[(arrival.scheduled_us / self.interval_us) as usize]
+                .commit_latencies
+                .add_latency(latency_us);
+            let index = (arrival.scheduled_us / SHARD_INTERVAL_US) as usize * self.shard_count
+                + arrival.shard as usize;
+            let shard_interval = get_or_extend(&mut self.shard_intervals, index);
+            shard_interval.commit_count += 1;
+            shard_interval.slow_count +=
+                u32::from(latency_us.is_none_or(|latency_us| latency_us > LATENCY_TARGET_US));
+        }
+    }
+
+    pub fn record_refusal(&mut self, refusal: Refusal) {
+        if self.refusals.iter().all(|other| other.kind != refusal.kind) {
+            self.refusals.push(refusal);
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        for (operation, other) in self.operations.iter_mut().zip(&other.operations) {
+            operation.counts.merge(&other.counts);
+            operation.latencies.merge(&other.latencies);
+        }
+        for (index, other) in other.timeline.iter().enumerate() {
+            let interval = get_or_extend(&mut self.timeline, index);
+            interval.commits.merge(&other.commits);
+            interval.reads.merge(&other.reads);
+            interval.commit_latencies.merge(&other.commit_latencies);
+        }
+        for (index, other) in other.shard_intervals.iter().enumerate() {
+            let interval = get_or_extend(&mut self.shard_intervals, index);
+            interval.commit_count += other.commit_count;
+            interval.slow_count += other.slow_count;
+        }
+        other
+            .refusals
+            .into_iter()
+            .for_each(|refusal| self.record_refusal(refusal));
+        self.timely_commit_count += other.timely_commit_count;
+        self.retry_count += other.retry_count;
+        self.reconnect_count += other.reconnect_count;
+        self.write_count += other.write_count;
+        self.max_schedule_lag_us = self.max_schedule_lag_us.max(other.max_schedule_lag_us);
+    }
+}

@@ -1,0 +1,74 @@
+//! The thread that feeds the verifier.
+
+use std::sync::mpsc::Receiver;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use super::verifier::{Answers, LogSegment, Verifier, Violations};
+
+/// Larger batches make fewer wakeups.
+const REPLAY_INTERVAL: Duration = Duration::from_millis(10);
+
+pub enum Input {
+    /// No outstanding or later request of the worker has a floor below `min_floor`.
+    Answers {
+        worker_index: usize,
+        min_floor: u64,
+        answers: Answers,
+    },
+    Log(LogSegment),
+    /// The log was read to its end after the last answer, or cannot be followed.
+    LogEnd(Result<(), String>),
+}
+
+/// The verifier's verdict.
+#[derive(Default, Serialize)]
+pub struct Verification {
+    pub violations: Violations,
+    /// The answers that could not be checked against the log, because of `log_error`.
+    pub unverified_count: u64,
+    pub log_error: Option<String>,
+}
+
+/// Runs `verifier` until every sender of `inputs` is dropped.
+pub fn verify_inputs(
+    mut verifier: Verifier,
+    worker_count: usize,
+    inputs: Receiver<Input>,
+) -> Verification {
+    let mut min_floors = vec![0; worker_count];
+    let log_result = 'replay: loop {
+        let Ok(first_input) = inputs.recv() else {
+            break Err("the log reader stopped".to_owned());
+        };
+        for input in std::iter::once(first_input).chain(inputs.try_iter()) {
+            match input {
+                Input::Answers {
+                    worker_index,
+                    min_floor,
+                    answers,
+                } => {
+                    min_floors[worker_index] = min_floor;
+                    verifier.add_answers(answers);
+                }
+                Input::Log(segment) => verifier.add_log_segment(segment),
+                Input::LogEnd(result) => break 'replay result,
+            }
+        }
+        verifier.replay_log(min_floors.iter().copied().min().unwrap_or(0));
+        std::thread::sleep(REPLAY_INTERVAL);
+    };
+    let (mut violations, mut unverified_count) = verifier.finish(log_result.is_ok());
+    for input in inputs {
+        if let Input::Answers { answers, .. } = input {
+            unverified_count += answers.count_claims() as u64;
+            violations.merge(answers.violations);
+        }
+    }
+    Verification {
+        violations,
+        unverified_count,
+        log_error: log_result.err(),
+    }
+}

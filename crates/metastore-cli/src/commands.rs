@@ -1,0 +1,388 @@
+//! What each command sends and prints.
+
+use std::io::{Write as _, stdout};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use metastore::{
+    CommitResponse, Condition, LeaseResponse, Write, acquire_lease, get_lease, get_lease_key,
+    hand_off_lease, read, read_log, release_lease, renew_lease, scan,
+};
+use metastore_cli::bench::run_bench;
+use metastore_cli::workload::Workload;
+use metastore_cli::{Gateways, StoreClient};
+use serde::Serialize;
+
+use crate::arguments::{
+    Arguments, BenchArguments, Command, CommitArguments, ConnectionArguments, GrantArguments,
+    LeaseCommand,
+};
+
+const PAGE_LENGTH: u64 = 4096;
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
+const INCOMPLETE_EXIT_CODE: u8 = 3;
+
+pub async fn run_command(
+    Arguments {
+        command,
+        connection,
+        json,
+    }: Arguments,
+) -> Result<ExitCode> {
+    let gateways = find_gateways(&connection)?;
+    let mut client = StoreClient::new(gateways.clone())
+        .with_timeout(Duration::from_secs(connection.timeout.into()));
+    if let Some((client_id, request_id)) = connection.client_id.zip(connection.request_id) {
+        client = client.with_identity(client_id.into(), request_id);
+    }
+    let session = Session {
+        client,
+        is_json: json,
+    };
+    let is_success = match command {
+        Command::Put {
+            key,
+            value,
+            if_version,
+            if_absent,
+        } => {
+            session
+                .write_key(&key, Some(value), if_version, if_absent)
+                .await?
+        }
+        Command::Delete { key, if_version } => {
+            session.write_key(&key, None, if_version, false).await?
+        }
+        Command::Commit(arguments) => session.commit_arguments(arguments).await?,
+        Command::Get { keys } => session.print_values(keys).await?,
+        Command::Scan {
+            prefix,
+            after,
+            limit,
+        } => session
+            .print_keys(prefix, after, limit.unwrap_or(u64::MAX))
+            .await
+            .map(|()| true)?,
+        Command::Log {
+            from,
+            limit,
+            follow,
+        } => session
+            .print_log(from, limit.unwrap_or(u64::MAX), follow)
+            .await
+            .map(|()| true)?,
+        Command::Lease(command) => session.run_lease_command(command).await?,
+        Command::Bench(arguments) => {
+            let report = run_bench(
+                load_workload(&arguments)?,
+                gateways,
+                connection.data_dir,
+                arguments.options,
+            )
+            .await?;
+            session.print_result(&report, || report.to_string().trim_end().to_owned())?;
+            if report.violation_count == 0 && report.verification.log_error.is_some() {
+                return Ok(INCOMPLETE_EXIT_CODE.into());
+            }
+            report.violation_count == 0
+        }
+    };
+    Ok(if is_success {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
+}
+
+fn find_gateways(arguments: &ConnectionArguments) -> Result<Gateways> {
+    let mut gateways = match &arguments.data_dir {
+        Some(directory) => Gateways::load(directory)?,
+        None if arguments.endpoints.is_empty() => {
+            bail!("name the cluster with --data-dir DIR or --endpoints HOST:PORT")
+        }
+        None => Gateways {
+            addresses: Vec::new(),
+            config: Default::default(),
+        },
+    };
+    if !arguments.endpoints.is_empty() {
+        gateways.addresses.clone_from(&arguments.endpoints);
+    }
+    for address in &gateways.addresses {
+        let has_port = address
+            .rsplit_once(':')
+            .is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        ensure!(
+            has_port && !address.contains('/'),
+            "the endpoint {address:?} is not of the form HOST:PORT"
+        );
+    }
+    if let Some(directory) = &arguments.tls_dir {
+        gateways.config = gateways.config.with_tls_directory(directory)?;
+    }
+    Ok(gateways)
+}
+
+fn load_workload(arguments: &BenchArguments) -> Result<Workload> {
+    let mut workload = Workload::load(&arguments.workload)?;
+    workload.rate = arguments.rate.unwrap_or(workload.rate);
+    workload.duration_seconds = arguments.duration.unwrap_or(workload.duration_seconds);
+    workload.keys.count = arguments.key_count.unwrap_or(workload.keys.count);
+    workload.seed = arguments.seed.unwrap_or(workload.seed);
+    Ok(workload)
+}
+
+/// Each method returns false for a conflict or an absent key.
+struct Session {
+    client: StoreClient,
+    is_json: bool,
+}
+
+impl Session {
+    fn print_result(
+        &self,
+        result: &impl Serialize,
+        format_text: impl FnOnce() -> String,
+    ) -> Result<()> {
+        let line = if self.is_json {
+            serde_json::to_string(result)?
+        } else {
+            format_text()
+        };
+        Ok(writeln!(stdout(), "{line}")?)
+    }
+
+    async fn write_key(
+        &self,
+        key: &str,
+        value: Option<String>,
+        version: Option<u64>,
+        must_be_absent: bool,
+    ) -> Result<bool> {
+        let condition = (must_be_absent || version.is_some()).then(|| Condition {
+            key: key.into(),
+            version,
+        });
+        self.commit_writes(
+            condition.into_iter().collect(),
+            vec![Write {
+                key: key.into(),
+                value: value.map(Into::into),
+            }],
+        )
+        .await
+    }
+
+    async fn commit_arguments(&self, arguments: CommitArguments) -> Result<bool> {
+        let CommitArguments {
+            put: mut writes,
+            delete,
+            if_version: mut conditions,
+            if_absent,
+            if_lease,
+        } = arguments;
+        writes.extend(delete.into_iter().map(|key| Write {
+            key: key.into(),
+            value: None,
+        }));
+        ensure!(
+            !writes.is_empty(),
+            "a commit needs at least one --put or --delete"
+        );
+        conditions.extend(if_absent.into_iter().map(|key| Condition {
+            key: key.into(),
+            version: None,
+        }));
+        conditions.extend(if_lease.into_iter().map(|lease| Condition {
+            key: get_lease_key(&lease.key),
+            ..lease
+        }));
+        self.commit_writes(conditions, writes).await
+    }
+
+    async fn commit_writes(&self, conditions: Vec<Condition>, writes: Vec<Write>) -> Result<bool> {
+        let response = self.client.commit_writes(conditions, writes).await?;
+        self.print_result(&response, || match response {
+            CommitResponse::Committed { position, version } => {
+                format!("committed at position {position} with version {version}")
+            }
+            CommitResponse::Conflict => "conflict".to_owned(),
+        })?;
+        Ok(response != CommitResponse::Conflict)
+    }
+
+    async fn print_values(&self, keys: Vec<String>) -> Result<bool> {
+        let response = self
+            .client
+            .call(&read::Request {
+                keys: keys.into_iter().map(Into::into).collect(),
+            })
+            .await?;
+        self.print_result(&response, || {
+            let lines = response.items.iter().map(|item| {
+                item.value
+                    .as_ref()
+                    .map(ToString::to_string)
+                    .unwrap_or_default()
+            });
+            lines.collect::<Vec<_>>().join("\n")
+        })?;
+        let absent_items = response.items.iter().filter(|item| item.value.is_none());
+        Ok(absent_items
+            .inspect(|item| eprintln!("key {} is absent", item.key))
+            .count()
+            == 0)
+    }
+
+    async fn print_keys(
+        &self,
+        prefix: String,
+        after: Option<String>,
+        mut remaining_count: u64,
+    ) -> Result<()> {
+        let mut request = scan::Request {
+            prefix: prefix.into(),
+            after: after.map(Into::into),
+            limit: 0,
+        };
+        while remaining_count > 0 {
+            request.limit = remaining_count.min(PAGE_LENGTH) as u32;
+            let page = self.client.call(&request).await?;
+            for item in page.items {
+                self.print_result(&item, || {
+                    format!(
+                        "{}\t{}\t{}",
+                        item.key,
+                        item.version.unwrap_or_default(),
+                        item.value.clone().unwrap_or_default()
+                    )
+                })?;
+                request.after = Some(item.key);
+                remaining_count -= 1;
+            }
+            if !page.has_more {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn print_log(
+        &self,
+        from: Option<u64>,
+        mut remaining_count: u64,
+        is_following: bool,
+    ) -> Result<()> {
+        let bounds = self.client.get_log_bounds().await?;
+        let mut from = from.unwrap_or(bounds.start);
+        if !is_following {
+            remaining_count = remaining_count.min(bounds.end.saturating_sub(from));
+        }
+        while remaining_count > 0 {
+            let page = self
+                .client
+                .call(&read_log::Request {
+                    from,
+                    limit: remaining_count.min(PAGE_LENGTH) as u32,
+                })
+                .await?;
+            for entry in &page.entries {
+                self.print_result(entry, || {
+                    let writes = entry.writes.iter().map(|write| match &write.value {
+                        Some(value) => {
+                            format!("\t{}={}", write.key, value.to_string().escape_debug())
+                        }
+                        None => format!("\t{} deleted", write.key),
+                    });
+                    format!(
+                        "{}\t{}\t{}{}",
+                        entry.position,
+                        entry.client_id,
+                        entry.request_id,
+                        writes.collect::<String>()
+                    )
+                })?;
+            }
+            from += page.entries.len() as u64;
+            remaining_count -= page.entries.len() as u64;
+            if from >= page.next_position && remaining_count > 0 {
+                tokio::time::sleep(FOLLOW_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_lease_command(&self, command: LeaseCommand) -> Result<bool> {
+        let (client, (client_id, request_id)) = (&self.client, self.client.allocate_identity());
+        let response = match command {
+            LeaseCommand::Acquire {
+                name,
+                grant: GrantArguments { holder, ttl_ms },
+            } => {
+                client
+                    .call(&acquire_lease::Request {
+                        client_id,
+                        request_id,
+                        name: name.into(),
+                        holder: holder.into(),
+                        ttl_ms,
+                    })
+                    .await?
+            }
+            LeaseCommand::HandOff {
+                name,
+                token,
+                grant: GrantArguments { holder, ttl_ms },
+            } => {
+                client
+                    .call(&hand_off_lease::Request {
+                        client_id,
+                        request_id,
+                        name: name.into(),
+                        token,
+                        holder: holder.into(),
+                        ttl_ms,
+                    })
+                    .await?
+            }
+            LeaseCommand::Renew { name, token } => {
+                client
+                    .call(&renew_lease::Request {
+                        name: name.into(),
+                        token,
+                    })
+                    .await?
+            }
+            LeaseCommand::Release { name, token } => {
+                client
+                    .call(&release_lease::Request {
+                        client_id,
+                        request_id,
+                        name: name.into(),
+                        token,
+                    })
+                    .await?
+            }
+            LeaseCommand::Get { name } => {
+                let lease = client
+                    .call(&get_lease::Request { name: name.into() })
+                    .await?;
+                self.print_result(&lease, || match &lease {
+                    Some(lease) => format!(
+                        "held by {} with token {} and a time to live of {} ms",
+                        lease.holder, lease.token, lease.ttl_ms
+                    ),
+                    None => "free".to_owned(),
+                })?;
+                return Ok(lease.is_some());
+            }
+        };
+        self.print_result(&response, || match response {
+            LeaseResponse::Granted { token } => format!("granted with token {token}"),
+            LeaseResponse::Released => "released".to_owned(),
+            LeaseResponse::Conflict => "conflict".to_owned(),
+        })?;
+        Ok(response != LeaseResponse::Conflict)
+    }
+}

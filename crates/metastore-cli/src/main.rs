@@ -1,0 +1,31 @@
+//! The `metastore` command.
+
+mod arguments;
+mod commands;
+
+use std::io;
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// The exit code of a usage error or a failed request.
+const ERROR_EXIT_CODE: u8 = 2;
+
+#[tokio::main(worker_threads = 4)]
+async fn main() -> ExitCode {
+    match commands::run_command(arguments::Arguments::parse()).await {
+        Ok(exit_code) => exit_code,
+        // The reader of the output, such as `head`, has all that it needs.
+        Err(error)
+            if error
+                .downcast_ref::<io::Error>()
+                .is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) =>
+        {
+            ExitCode::SUCCESS
+        }
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(ERROR_EXIT_CODE)
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! The workload's keys: a dense range of indices, and their text.
+
+use super::KeyShape;
+
+const INDEX_DIGIT_COUNT: usize = 8;
+const MEMBER_DIGIT_COUNT: usize = 4;
+const PADDING: u8 = b'.';
+
+/// Converts between indices and keys.
+///
+/// A key is the prefix and its index in hexadecimal. With groups it is `prefix{group}member`, and
+/// the braces place all members on one shard.
+pub struct KeySpace {
+    /// The key of index 0.
+    template: Vec<u8>,
+    digit_offset: usize,
+    group_size: u32,
+    total_count: u32,
+}
+
+impl KeySpace {
+    pub fn new(shape: &KeyShape) -> Self {
+        let is_grouped = shape.group_size > 1;
+        let digits = if is_grouped {
+            "{00000000}0000"
+        } else {
+            "00000000"
+        };
+        let mut template = format!("{}{digits}", shape.prefix).into_bytes();
+        template.resize(template.len().max(shape.min_bytes), PADDING);
+        Self {
+            template,
+            digit_offset: shape.prefix.len() + usize::from(is_grouped),
+            group_size: shape.group_size,
+            total_count: shape.count + shape.spare_count,
+        }
+    }
+
+    /// The count of preloaded and spare keys.
+    pub fn get_total_count(&self) -> u32 {
+        self.total_count
+    }
+
+    pub fn get_key_length(&self) -> usize {
+        self.template.len()
+    }
+
+    /// The length of the prefix that the keys of one group share.
+    pub fn get_group_prefix_length(&self) -> usize {
+        self.digit_offset + INDEX_DIGIT_COUNT
+    }
+
+    /// The indices of the group of `index`, in key order.
+    pub fn list_group(&self, index: u32) -> std::ops::Range<u32> {
+        let start = index - index % self.group_size;
+        start..self.total_count.min(start + self.group_size)
+    }
+
+    pub fn append_key(&self, output: &mut Vec<u8>, index: u32) {
+        let start = output.len() + self.digit_offset;
+        output.extend_from_slice(&self.template);
+        let digits = &mut output[start..];
+        if self.group_size == 1 {
+            write_digits(&mut digits[..INDEX_DIGIT_COUNT], index);
+        } else {
+            write_digits(&mut digits[..INDEX_DIGIT_COUNT], index / self.group_size);
+            write_digits(
+                &mut digits[INDEX_DIGIT_COUNT + 1..][..MEMBER_DIGIT_COUNT],
+                index % self.group_size,
+            );
+        }
+    }
+
+    pub fn format_key(&self, index: u32) -> Vec<u8> {
+        let mut key = Vec::new();
+        self.append_key(&mut key, index);
+        key
+    }
+
+    /// Returns the index of `key`, or `None` if it is not one of the workload's keys.
+    pub fn parse_key(&self, key: &[u8]) -> Option<u32> {
+        if key.len() != self.template.len() {
+            return None;
+        }
+        let mut end = self.digit_offset + INDEX_DIGIT_COUNT;
+        let mut index = parse_digits(&key[self.digit_offset..end])?;
+        if self.group_size > 1 {
+            let member = parse_digits(&key[end + 1..][..MEMBER_DIGIT_COUNT])?;
+            if key[end] != b'}' || member >= self.group_size {
+                return None;
+            }
+            index = index.checked_mul(self.group_size)?.checked_add(member)?;
+            end += 1 + MEMBER_DIGIT_COUNT;
+        }
+        let has_template = key[..self.digit_offset] == self.template[..self.digit_offset]
+            && key[end..].iter().all(|&byte| byte == PADDING);
+        (has_template && index < self.total_count).then_some(index)
+    }
+}
+
+/// Fills `digits` with `number` in lowercase hexadecimal.
+pub fn write_digits(digits: &mut [u8], mut number: u32) {
+    for digit in digits.iter_mut().rev() {
+        *digit = b"0123456789abcdef"[number as usize % 16];
+        number /= 16;
+    }
+}
+
+/// The inverse of [`write_digits`], for at most 8 digits.
+pub fn parse_digits(digits: &[u8]) -> Option<u32> {
+    // Branches on the digits would be mispredicted about every other time.
+    let mut is_valid = digits.len() <= INDEX_DIGIT_COUNT;
+    let mut number = 0;
+    for &digit in digits {
+        is_valid &= digit.is_ascii_digit() | (b'a'..=b'f').contains(&digit);
+        number = number << 4 | u32::from((digit & 0xf) + 9 * (digit >> 6));
+    }
+    is_valid.then_some(number)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_key_space(group_size: u32) -> KeySpace {
+        KeySpace::new(&KeyShape {
+            count: 990,
+            spare_count: 10,
+            prefix: "k/".into(),
+            min_bytes: 18,
+            group_size,
+        })
+    }
+
+    #[test]
+    fn keys_parse_back_and_sort_by_index() {
+        for group_size in [1, 7] {
+            let keys = build_key_space(group_size);
+            assert!((0..1000).map(|index| keys.format_key(index)).is_sorted());
+            assert!((0..1000).all(|index| keys.parse_key(&keys.format_key(index)) == Some(index)));
+        }
+        assert_eq!(build_key_space(7).format_key(76), b"k/{0000000a}0006..");
+    }
+
+    #[test]
+    fn foreign_keys_do_not_parse() {
+        let keys = build_key_space(7);
+        for key in [
+            "",
+            "x/{0000000a}0006..",
+            "k/{0000000A}0006..",
+            "k/{0000000a}0007..",
+            "k/{0000ffff}0000..",
+            "k/{0000000a}0006.x",
+        ] {
+            assert_eq!(keys.parse_key(key.as_bytes()), None, "{key}");
+        }
+    }
+}

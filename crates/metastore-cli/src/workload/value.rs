@@ -1,0 +1,166 @@
+//! Values that are random text and that verify themselves.
+//!
+//! A value is a function of its key index, a nonce and its length, and its first characters spell
+//! the nonce. A reader regenerates the value, so the nonce alone identifies it afterwards.
+
+use std::num::NonZeroU32;
+
+use super::ValueSizes;
+
+/// The nonce and enough derived characters to detect a value of another key.
+pub const MIN_VALUE_BYTES: usize = 16;
+
+/// Each character carries 6 random bits, as an offset from this one.
+const FIRST_CHARACTER: u8 = b'0';
+const NONCE_CHARACTER_COUNT: usize = 6;
+const QUANTILE_COUNT: usize = 4096;
+
+/// Identifies one value of a key.
+pub type Nonce = NonZeroU32;
+
+/// The wyrand mixing function.
+pub fn mix_bits(state: u64) -> u64 {
+    let product = u128::from(state) * u128::from(state ^ 0x8bb8_4b93_962e_acc9);
+    (product >> 64) as u64 ^ product as u64
+}
+
+/// Yields the characters that follow the nonce, 8 at a time.
+fn generate_words(key: u32, nonce: Nonce, length: usize) -> impl Iterator<Item = [u8; 8]> {
+    let identity = u64::from(key) << 32 | u64::from(nonce.get());
+    let mut state = mix_bits(identity) ^ identity.rotate_left(17) ^ length as u64;
+    std::iter::repeat_with(move || {
+        state = state.wrapping_add(0x2d35_8dcc_aa6c_78a5);
+        let offsets = mix_bits(state) & u64::from_le_bytes([0x3f; 8]);
+        (offsets + u64::from_le_bytes([FIRST_CHARACTER; 8])).to_le_bytes()
+    })
+}
+
+fn encode_nonce(nonce: Nonce) -> [u8; NONCE_CHARACTER_COUNT] {
+    std::array::from_fn(|index| FIRST_CHARACTER + (nonce.get() >> (6 * index) & 0x3f) as u8)
+}
+
+/// Appends the `length` ASCII characters of the value to `output`.
+pub fn append_value(output: &mut Vec<u8>, key: u32, nonce: Nonce, length: usize) {
+    let end = output.len() + length;
+    output.extend_from_slice(&encode_nonce(nonce));
+    let start = output.len();
+    output.resize(end + 8, 0);
+    let (chunks, _) = output[start..].as_chunks_mut::<8>();
+    for (chunk, word) in chunks.iter_mut().zip(generate_words(key, nonce, length)) {
+        *chunk = word;
+    }
+    output.truncate(end);
+}
+
+/// Returns the nonce if `value` is exactly what [`append_value`] writes for `key`.
+pub fn verify_value(key: u32, value: &[u8]) -> Option<Nonce> {
+    if value.len() < MIN_VALUE_BYTES {
+        return None;
+    }
+    let (header, body) = value.split_at(NONCE_CHARACTER_COUNT);
+    let nonce = Nonce::new(header.iter().rev().fold(0, |nonce: u32, character| {
+        nonce << 6 | u32::from(character.wrapping_sub(FIRST_CHARACTER))
+    }))?;
+    let (chunks, remainder) = body.as_chunks::<8>();
+    let mut words = generate_words(key, nonce, value.len());
+    let is_valid = header == encode_nonce(nonce)
+        && chunks.iter().all(|chunk| Some(*chunk) == words.next())
+        && words.next()?.starts_with(remainder);
+    is_valid.then_some(nonce)
+}
+
+/// Maps a nonce to a length, so that a retry can regenerate a value from its nonce.
+pub struct LengthTable(Vec<u32>);
+
+impl LengthTable {
+    /// Tabulates the exponential distribution on `min_bytes..=max_bytes` with the mean `mean_bytes`.
+    pub fn new(sizes: &ValueSizes) -> Self {
+        let (min, max) = (f64::from(sizes.min_bytes), f64::from(sizes.max_bytes));
+        let tabulate = |slope: f64| {
+            (0..QUANTILE_COUNT).map(move |index| {
+                let quantile = (index as f64 + 0.5) / QUANTILE_COUNT as f64;
+                let fraction = (quantile * slope.exp_m1()).ln_1p() / slope;
+                (min + fraction * (max - min)).round() as u32
+            })
+        };
+        // The mean grows with the slope. The bounds are asymmetric so that no midpoint is 0.
+        let (mut low, mut high) = (-100_000.0, 699.9);
+        for _ in 0..50 {
+            let slope = (low + high) / 2.0;
+            let mean = tabulate(slope).map(f64::from).sum::<f64>() / QUANTILE_COUNT as f64;
+            *(if mean < sizes.get_mean_bytes() {
+                &mut low
+            } else {
+                &mut high
+            }) = slope;
+        }
+        Self(tabulate(high).collect())
+    }
+
+    pub fn get_length(&self, nonce: Nonce) -> usize {
+        self.0[nonce.get() as usize % QUANTILE_COUNT] as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NONCE: Nonce = Nonce::new(0xdead_beef).unwrap();
+
+    fn build_value(key: u32, length: usize) -> Vec<u8> {
+        let mut value = Vec::new();
+        append_value(&mut value, key, NONCE, length);
+        value
+    }
+
+    #[test]
+    fn generated_value_is_ascii_and_verifies() {
+        for length in MIN_VALUE_BYTES..50 {
+            let value = build_value(3, length);
+            assert_eq!(value.len(), length);
+            assert!(value.iter().all(u8::is_ascii_graphic));
+            assert_eq!(verify_value(3, &value), Some(NONCE));
+        }
+    }
+
+    #[test]
+    fn changed_truncated_or_misplaced_value_is_rejected() {
+        let value = build_value(3, 61);
+        assert_eq!(verify_value(4, &value), None);
+        for index in 0..value.len() {
+            assert_eq!(verify_value(3, &value[..index]), None);
+            for bit in 0..8 {
+                let mut changed = value.clone();
+                changed[index] ^= 1 << bit;
+                assert_eq!(verify_value(3, &changed), None, "byte {index}, bit {bit}");
+            }
+        }
+    }
+
+    #[test]
+    fn lengths_have_the_requested_bounds_and_mean() {
+        for (min_bytes, max_bytes, mean) in [
+            (64, 1024, 256.0),
+            (256, 256, 256.0),
+            (16, 100, 90.0),
+            (16, 65_536, 200.0),
+        ] {
+            let LengthTable(lengths) = LengthTable::new(&ValueSizes {
+                min_bytes,
+                max_bytes,
+                mean_bytes: Some(mean),
+            });
+            assert!(
+                lengths
+                    .iter()
+                    .all(|length| (min_bytes..=max_bytes).contains(length))
+            );
+            let actual = f64::from(lengths.iter().sum::<u32>()) / lengths.len() as f64;
+            assert!(
+                (actual - mean).abs() < 0.5,
+                "mean {actual}, expected {mean}"
+            );
+        }
+    }
+}

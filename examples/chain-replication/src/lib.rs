@@ -73,6 +73,12 @@ pub fn list_scenarios() -> Vec<Scenario> {
         )
         .allow_restarts("link", 1, &[Disk::Intact])
         .require_linearizability(model)
+        .require_progress(&[])
+        .add_progress_goal(
+            "all links hold one version",
+            |node| node.get_role::<Link>().map(|link| *link.version),
+            |versions: &[u64]| versions.iter().all(|version| *version == versions[0]),
+        )
         .expect_response("a read of the other write", |_: &read::Request, value| {
             value == "a"
         });

@@ -21,7 +21,4 @@ impl<T: Eq + Hash> Interner<T> {
         self.0.get(id)
     }
 
-    pub fn count_values(&self) -> usize {
-        self.0.count_entries()
-    }
 }

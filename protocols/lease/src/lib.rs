@@ -11,7 +11,7 @@ mod scenarios;
 
 pub use holder::{Grant, HolderCounters};
 pub use record::{LEASE_PREFIX, Terms, Transfer, get_lease_key};
-pub use scenarios::list_scenarios;
+pub use scenarios::{describe_system, list_scenarios, nodes};
 
 use pavane::prelude::*;
 use std::collections::BTreeMap;
@@ -21,7 +21,6 @@ choreography! {
     protocol Leasing;
     use protocol two_phase_commit::TwoPhaseCommit;
     use role two_phase_commit::Coordinator;
-    use role two_phase_commit::Sequencer;
 
     /// A shard that expires the leases among its keys.
     role Grantor[] {
@@ -46,11 +45,6 @@ choreography! {
         /// The number of coordinators that are tried for one commit.
         parameter coordinator_limit: u32 = 3,
     }
-
-    node coordinator { Coordinator }
-    node grantor { Grantor }
-    node holder { Holder }
-    node sequencer { Sequencer }
 
     /// Starts the timers of the stored leases.
     on start watch at grantor: Grantor {

@@ -17,7 +17,7 @@ mod types;
 
 pub use batch::Batch;
 pub use ledger::{Cut, Ledger};
-pub use scenarios::list_scenarios;
+pub use scenarios::{describe_system, list_scenarios, nodes};
 pub use source::AppliedState;
 pub use subscriber::SourceView;
 pub use types::*;
@@ -70,10 +70,6 @@ choreography! {
         /// The longest wait for a cut.
         parameter cut_timeout: Duration = Duration::from_millis(500),
     }
-
-    node sequencer { Sequencer }
-    node source { Source }
-    node subscriber { Subscriber }
 
     /// Tells the sequencer of new entries, or asks it to raise the abort floor.
     on condition report at source: Source when (self.is_report_due) {

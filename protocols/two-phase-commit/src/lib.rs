@@ -19,8 +19,7 @@ pub use byte_string::ByteString;
 pub use locks::Locks;
 pub use participant::{Counters, Status};
 pub use reads::{KeyQuery, Page, PageLimit, Reading};
-pub use scenarios::list_scenarios;
-pub use sequencer::Sequencer;
+pub use scenarios::{describe_system, list_scenarios, nodes};
 pub use storage::Store;
 pub use types::{
     ClientId, Commit, Condition, Item, Key, LogEntry, LogFragment, Outcome, Value, Write,
@@ -35,7 +34,6 @@ use std::collections::{BTreeSet, VecDeque};
 choreography! {
     protocol TwoPhaseCommit;
     use protocol sequencer::Sequencing;
-    use role sequencer::Sequencer;
 
     /// Drives commits and reads. It may be lost at any time.
     role Coordinator[] {
@@ -82,10 +80,6 @@ choreography! {
         /// The least number of this shard's latest outcomes that a retry finds.
         parameter outcome_window: u32 = 1 << 18,
     }
-
-    node coordinator { Coordinator }
-    node participant { Participant }
-    node sequencer { Sequencer }
 
     /// Rebuilds locks and timers.
     on start restore at participant: Participant {

@@ -21,7 +21,7 @@ choreography! {
     protocol LeaseDriver;
     use protocol crate::Leasing;
     use role two_phase_commit::Coordinator;
-    use role two_phase_commit::Sequencer;
+    use role sequencer::Sequencer;
 
     /// Shard 0 holds the lease, and shard 1 the data.
     role Shard[ordered] {

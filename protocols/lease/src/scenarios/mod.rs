@@ -3,8 +3,10 @@
 
 mod driver;
 
+pub use driver::{describe_system, nodes};
+
 use crate::{Grant, Grantor, LEASE_PREFIX};
-use driver::{FencedWrite, StaleToken, nodes, take_lease};
+use driver::{FencedWrite, StaleToken, take_lease};
 use pavane::checker::prelude::*;
 use std::collections::BTreeSet;
 

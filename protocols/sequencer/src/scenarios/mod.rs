@@ -2,7 +2,9 @@
 
 mod driver;
 
-use driver::{Writer, append, list_positions, nodes};
+pub use driver::{describe_system, nodes};
+
+use driver::{Writer, append, list_positions};
 use pavane::checker::prelude::*;
 
 /// Returns the scenarios of this protocol.

@@ -3,10 +3,11 @@
 mod driver;
 mod model;
 
+pub use driver::{describe_system, nodes};
 pub use model::Model;
 
 use crate::{Outcome, PageLimit, Participant};
-use driver::{Update, get, nodes, put, transact};
+use driver::{Update, get, put, transact};
 use pavane::checker::prelude::*;
 
 const INTACT: &[Disk] = &[Disk::Intact];

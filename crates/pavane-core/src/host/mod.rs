@@ -81,6 +81,8 @@ pub(crate) struct Host {
     pub has_changes: bool,
     /// Whether a step has run since the last `note_changes`.
     has_stepped: bool,
+    /// Whether any frame has made a call inside a `scope`. Until then, no step inspects its callers.
+    has_scoped_calls: bool,
     pub released: VecDeque<Output>,
     settings: Settings,
     entries: Entries,
@@ -135,6 +137,7 @@ impl Host {
             is_running: false,
             has_changes: false,
             has_stepped: false,
+            has_scoped_calls: false,
             released: VecDeque::new(),
             settings: environment.settings,
             entries: Entries::default(),

@@ -29,12 +29,36 @@ impl Host {
         slot: usize,
         wake: Wake,
     ) -> io::Result<()> {
-        self.resume_frame(surroundings, slot, wake)?;
+        match self.find_failed_scope(surroundings, slot) {
+            Some(caller) => self.resume_frame(surroundings, caller, Wake::Condition)?,
+            None => self.resume_frame(surroundings, slot, wake)?,
+        }
         while let Some(task) = self.tasks.pop_front() {
             self.run_task(surroundings, task)
                 .expect("a frame decodes the result of its own call");
         }
         Ok(())
+    }
+
+    /// Returns the outermost caller of the frame at `slot` whose `scope` has failed. That caller
+    /// steps instead and cancels the frame, so that no step of a call runs outside its scope.
+    fn find_failed_scope(
+        &mut self,
+        surroundings: &mut Surroundings,
+        mut slot: usize,
+    ) -> Option<usize> {
+        let mut failed_slot = None;
+        while self.has_scoped_calls
+            && let Some(links) = &self.entries.slots[slot].links
+            && let (None, [parent]) = (&links.key, &links.parents[..])
+            && let Some(parent_slot) = self.entries.find_slot(*parent)
+        {
+            slot = parent_slot;
+            if self.evaluate_condition(surroundings, slot).is_ready() {
+                failed_slot = Some(slot);
+            }
+        }
+        failed_slot
     }
 
     /// Like [`Self::run_step`], for a wake without a payload.
@@ -279,6 +303,7 @@ impl Host {
     ) -> bool {
         let condition = self.evaluate_condition(surroundings, slot);
         let (entry, waiters) = (&mut self.entries.slots[slot], &mut self.services.waiters);
+        self.has_scoped_calls |= entry.wait == Wait::Children && condition != Condition::Never;
         waiters.remove(std::mem::take(&mut entry.registration), slot);
         match condition {
             Condition::Ready | Condition::Never => {}

@@ -171,6 +171,8 @@ pub(crate) enum MessageKind {
     Label,
     /// Starts a part whose first action is not a receive that can start it.
     Activation,
+    /// Carries a binding to a name that needs it and that no other message would bring it to.
+    Binding,
 }
 
 pub(crate) struct Site {

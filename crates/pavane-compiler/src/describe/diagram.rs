@@ -144,7 +144,9 @@ impl Writer<'_> {
                 let message = &procedure[*message];
                 let (arrow, text) = match message.kind {
                     MessageKind::Label => ("-->>", "label"),
-                    MessageKind::Activation => ("-->>", "start"),
+                    MessageKind::Activation | MessageKind::Binding => {
+                        ("-->>", message.name.as_str())
+                    }
                     _ => ("->>", message.name.as_str()),
                 };
                 let receiver = format_participant(procedure, message.receiver);

@@ -3,7 +3,8 @@
 //! ```text
 //! { protocol,
 //!   roles: [{ name, program }],
-//!   procedures: [{ name, fingerprint, message_count, label_count, activation_count }],
+//!   procedures: [{ name, fingerprint, message_count, label_count, activation_count,
+//!                  binding_count }],
 //!   choices: [{ procedure, line, text, decider,
 //!               arms: [{ text, informed: [{ name, role, by: "label" | "message" | "start" }] }] }],
 //!   mermaid }
@@ -68,16 +69,19 @@ fn describe_procedure(projection: &Projection) -> Value {
             .filter(|&&message| procedure[message].kind == kind)
             .count()
     };
-    let (label_count, activation_count) = (
-        count_points(MessageKind::Label),
-        count_points(MessageKind::Activation),
-    );
+    let [label_count, activation_count, binding_count] = [
+        MessageKind::Label,
+        MessageKind::Activation,
+        MessageKind::Binding,
+    ]
+    .map(count_points);
     json!({
         "name": procedure.header.name.to_string(),
         "fingerprint": format!("{:016x}", projection.fingerprint),
-        "message_count": projection.points.len() - label_count - activation_count,
+        "message_count": projection.points.len() - label_count - activation_count - binding_count,
         "label_count": label_count,
         "activation_count": activation_count,
+        "binding_count": binding_count,
     })
 }
 

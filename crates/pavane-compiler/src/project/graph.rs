@@ -14,7 +14,7 @@ use std::ops::Range;
 pub(super) enum Anchor {
     BeforeAction(ActionId),
     BeforeLoop(LoopId),
-    AfterArm(ActionId),
+    AfterAction(ActionId),
 }
 
 /// The sends and receives of the labels and activations.
@@ -246,7 +246,7 @@ impl Builder<'_> {
         } else if let ActionKind::Send { message, .. } = kind {
             self.graph.send_nodes.insert(*message, node);
         }
-        self.add_insertions(Anchor::AfterArm(action));
+        self.add_insertions(Anchor::AfterAction(action));
         node
     }
 

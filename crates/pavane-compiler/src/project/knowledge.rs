@@ -3,7 +3,7 @@
 //! A forward pass finds who could know a fact if every message carried it. A backward pass from
 //! each use then marks only the messages on the way to that use.
 
-use super::graph::{Graph, NodeKind};
+use super::graph::Graph;
 use crate::diagnostic::Diagnostics;
 use crate::program::{
     ActionKind, LoopId, MAX_PART_COUNT, MessageId, MessageKind, NameId, Procedure, Quorum,
@@ -149,8 +149,67 @@ impl<'a> Holders<'a> {
 pub(super) struct Demand {
     pub fact: Fact,
     pub node: usize,
+    pub name: NameId,
     /// Whether the message that the action receives may bring the fact.
     pub is_after_arrival: bool,
+}
+
+/// An edge of the graph, at whose end a name must know a fact.
+type Requirement = (usize, usize, NameId);
+
+fn list_requirements(
+    graph: &Graph,
+    node: usize,
+    name: NameId,
+) -> impl Iterator<Item = Requirement> {
+    let sources = graph.nodes[node].predecessors.iter();
+    sources.map(move |&source| (source, node, name))
+}
+
+impl Holders<'_> {
+    /// Returns the requirements of `demand`, or its name if that cannot know the fact.
+    fn resolve_demand(&self, demand: &Demand) -> Result<Vec<Requirement>, NameId> {
+        let (node, name) = (demand.node, demand.name);
+        let edges: Vec<_> = match self.graph.nodes[node].successors.last() {
+            Some(&arrival) if demand.is_after_arrival => vec![(node, arrival, name)],
+            _ => list_requirements(self.graph, node, name).collect(),
+        };
+        let is_known = |&(source, target, _): &Requirement| {
+            self.get_set_on_edge(source, target).contains(name)
+        };
+        if edges.iter().all(is_known) {
+            Ok(edges)
+        } else {
+            Err(name)
+        }
+    }
+}
+
+fn group_demands(demands: Vec<Demand>) -> BTreeMap<Fact, Vec<Demand>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for demand in demands {
+        groups.entry(demand.fact).or_default().push(demand);
+    }
+    groups
+}
+
+/// Lists each name whose binding no message brings to a name that needs it, with that other name.
+pub(super) fn list_unknown_names(
+    procedure: &Procedure,
+    graph: &Graph,
+    demands: Vec<Demand>,
+) -> BTreeSet<(NameId, NameId)> {
+    let mut pairs = BTreeSet::new();
+    for (fact, demands) in group_demands(demands) {
+        if let Fact::Name(name) = fact {
+            let holders = Holders::compute(procedure, graph, fact);
+            let users = demands
+                .iter()
+                .filter_map(|demand| holders.resolve_demand(demand).err());
+            pairs.extend(users.map(|user| (name, user)));
+        }
+    }
+    pairs
 }
 
 /// Returns the facts that each message carries, and reports the demands that none can meet.
@@ -160,39 +219,14 @@ pub(super) fn route_facts(
     demands: Vec<Demand>,
     diagnostics: &mut Diagnostics,
 ) -> HashMap<MessageId, BTreeSet<Fact>> {
-    let mut demands_by_fact = BTreeMap::<_, Vec<_>>::new();
-    for demand in demands {
-        demands_by_fact.entry(demand.fact).or_default().push(demand);
-    }
     let mut carried = HashMap::<_, BTreeSet<_>>::new();
-    for (fact, demands) in demands_by_fact {
+    for (fact, demands) in group_demands(demands) {
         let holders = Holders::compute(procedure, graph, fact);
-        let list_edges = |node: usize, name| {
-            let sources = graph.nodes[node].predecessors.iter();
-            sources.map(move |&source| (source, node, name))
-        };
         let mut pending = Vec::new();
-        for Demand {
-            node,
-            is_after_arrival,
-            ..
-        } in demands
-        {
-            let NodeKind::Action(action) = graph.nodes[node].kind else {
-                continue;
-            };
-            let name = procedure[action].name;
-            let edges: Vec<_> = match graph.nodes[node].successors.last() {
-                Some(&arrival) if is_after_arrival => vec![(node, arrival, name)],
-                _ => list_edges(node, name).collect(),
-            };
-            if edges
-                .iter()
-                .all(|&(source, target, _)| holders.get_set_on_edge(source, target).contains(name))
-            {
-                pending.extend(edges);
-            } else {
-                report_unknown_fact(procedure, graph, fact, node, diagnostics);
+        for demand in demands {
+            match holders.resolve_demand(&demand) {
+                Ok(requirements) => pending.extend(requirements),
+                Err(_) => report_unknown_fact(procedure, graph, fact, demand.node, diagnostics),
             }
         }
         let mut visited = HashSet::new();
@@ -201,10 +235,11 @@ pub(super) fn route_facts(
                 continue;
             }
             if holders.is_known_before(source, name) {
-                pending.extend(list_edges(source, name));
+                pending.extend(list_requirements(graph, source, name));
             } else if let Some(message) = holders.get_carrier(source, target) {
                 carried.entry(message).or_default().insert(fact);
-                pending.extend(list_edges(
+                pending.extend(list_requirements(
+                    graph,
                     graph.send_nodes[&message],
                     procedure[message].sender,
                 ));
@@ -248,6 +283,6 @@ fn report_unknown_fact(
         _ => format!("{user} does not know whom {description} is bound to"),
     };
     diagnostics.add_error(span, message).set_hint(format!(
-        "a binding travels only with messages; bind `{ident}` before the last message to `{user_ident}`"
+        "a binding reaches only the names that its binder can address; send `{user_ident}` the member as a value, and let it bind a name of its own"
     ));
 }

@@ -1,11 +1,15 @@
-//! Adds the messages that the projection needs beyond those of the program: activations and labels.
+//! Adds the messages that the projection needs beyond those of the program: activations, labels
+//! and bindings.
 
+use super::Part;
 use super::choice::{can_start_part, infer_labels};
 use super::graph::{Anchor, Graph, Insertions, NodeKind};
-use super::knowledge::{Fact, Holders};
+use super::knowledge::{Fact, Holders, list_unknown_names};
+use super::liveness::Dataflow;
 use super::view::View;
 use crate::diagnostic::Diagnostics;
 use crate::program::{Action, ActionKind, BodyId, Message, MessageKind, NameId, Procedure, SiteId};
+use std::collections::HashSet;
 
 /// A message to add.
 struct Insertion {
@@ -16,33 +20,32 @@ struct Insertion {
     site: SiteId,
 }
 
-/// Returns the graph of `body` in which every name can follow every choice that concerns it.
-pub(super) fn insert_labels(
+/// Returns the graph of `body` in which every name is started, can follow every choice that concerns
+/// it, and knows the names that it uses.
+pub(super) fn insert_messages(
     procedure: &mut Procedure,
     body: BodyId,
+    inner_parts: &[Part],
     diagnostics: &mut Diagnostics,
 ) -> Option<Graph> {
     let mut insertions = Insertions::new();
-    let mut graph = Graph::build(procedure, body, &insertions);
-    let names = Vec::from_iter(graph.scopes.keys().copied());
-    let activations = names
-        .iter()
-        .flat_map(|&name| list_activations(procedure, &graph, name));
-    let mut additions: Vec<_> = activations.collect();
-    let mut labelled_arms = std::collections::HashSet::new();
-    // A label is an action of its sender and its receiver, so it can make further labels necessary.
+    let mut inserted = HashSet::new();
+    // A new message is an action of its sender and its receiver, so it can make others necessary.
+    // Each anchor gets at most one message for each receiver, which bounds the number of rounds.
     loop {
-        for addition in additions.drain(..) {
-            add_message(procedure, addition, &mut insertions);
-        }
-        graph = Graph::build(procedure, body, &insertions);
+        let graph = Graph::build(procedure, body, &insertions);
+        let names = graph.scopes.keys().copied();
+        let mut additions = Vec::from_iter(
+            names
+                .clone()
+                .flat_map(|name| list_activations(procedure, &graph, name)),
+        );
+        additions.retain(|activation| inserted.insert((activation.anchor, activation.receiver)));
         let error_count = diagnostics.get_error_count();
-        for &name in &names {
+        for name in Vec::from_iter(names.filter(|_| additions.is_empty())) {
             for node in infer_labels(&View::new(procedure, &graph, name)).new_labels {
                 match create_label(procedure, &graph, node, name) {
-                    Some(label) if labelled_arms.insert((label.anchor, name)) => {
-                        additions.push(label)
-                    }
+                    Some(label) if inserted.insert((label.anchor, name)) => additions.push(label),
                     _ => report_unreachable_name(procedure, &graph, node, name, diagnostics),
                 }
             }
@@ -51,9 +54,59 @@ pub(super) fn insert_labels(
             return None;
         }
         if additions.is_empty() {
+            let dataflow = Dataflow {
+                procedure,
+                graph: &graph,
+                body,
+                inner_parts,
+            };
+            let unknown_names = list_unknown_names(procedure, &graph, dataflow.list_demands());
+            // Meeting one demand can meet others, so those of the earliest binding come first.
+            let mut bindings = unknown_names
+                .into_iter()
+                .filter_map(|(name, user)| create_binding(procedure, &graph, name, user));
+            additions.extend(
+                bindings.find(|binding| inserted.insert((binding.anchor, binding.receiver))),
+            );
+        }
+        if additions.is_empty() {
             return Some(graph);
         }
+        for addition in additions {
+            add_message(procedure, addition, &mut insertions);
+        }
     }
+}
+
+/// Returns a message that brings the binding of `name` closer to `user`.
+fn create_binding(
+    procedure: &Procedure,
+    graph: &Graph,
+    name: NameId,
+    mut user: NameId,
+) -> Option<Insertion> {
+    let holders = Holders::compute(procedure, graph, Fact::Name(name));
+    let mut binding = graph.scopes.get(&name).map_or(0, |scope| scope.nodes.start);
+    // A name that is bound later hears of `name` through its binder.
+    while let scope = &graph.scopes[&user]
+        && scope.nodes.start > binding
+    {
+        match scope.binder? {
+            binder if holders.is_known_before(scope.nodes.start, binder) => {
+                binding = scope.nodes.start
+            }
+            binder => user = binder,
+        }
+    }
+    let action = graph.get_action(binding)?;
+    procedure.get_fanout(procedure[action].name, user)?;
+    Some(Insertion {
+        anchor: Anchor::AfterAction(action),
+        sender: procedure[action].name,
+        receiver: user,
+        kind: MessageKind::Binding,
+        site: procedure[action].site,
+    })
 }
 
 fn create_label(
@@ -68,7 +121,7 @@ fn create_label(
     } = &procedure[arm];
     procedure.get_fanout(*name, receiver)?;
     matches!(kind, ActionKind::Arm { .. }).then_some(Insertion {
-        anchor: Anchor::AfterArm(arm),
+        anchor: Anchor::AfterAction(arm),
         sender: *name,
         receiver,
         kind: MessageKind::Label,
@@ -182,6 +235,7 @@ fn add_message(procedure: &mut Procedure, insertion: Insertion, insertions: &mut
     } = insertion;
     let name = match kind {
         MessageKind::Label => format!("label: {}", procedure[site].text),
+        MessageKind::Binding => "binding".into(),
         _ => "start".into(),
     };
     let message = procedure.add_message(Message {

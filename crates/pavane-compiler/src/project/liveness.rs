@@ -127,6 +127,7 @@ impl Dataflow<'_> {
                     Local::Fact(fact) => Some(Demand {
                         fact,
                         node,
+                        name: self.procedure[action].name,
                         is_after_arrival,
                     }),
                     _ => None,

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `merge` | Moves actions that are identical in all arms before their branch |
 //! | `graph`, `view` | The control-flow graph, and how one name sees it |
-//! | `choice`, `label` | Which name needs a label in which arm; adds labels and activations |
+//! | `choice`, `label` | Which name needs a label in which arm; adds the projection's own messages |
 //! | `knowledge` | Which bindings and loop indices travel with which messages |
 //! | `machine`, `liveness` | Each name's states and steps, and the values that they hold |
 //! | `flow` | The structured code of each step |
@@ -142,7 +142,12 @@ pub(crate) fn project_procedure(
     };
     // A `par` needs the values that are live at the entry of its blocks, which have greater ids.
     for body in (0..projection.procedure.bodies.len()).rev().map(BodyId) {
-        if let Some(graph) = label::insert_labels(&mut projection.procedure, body, diagnostics) {
+        if let Some(graph) = label::insert_messages(
+            &mut projection.procedure,
+            body,
+            &projection.parts,
+            diagnostics,
+        ) {
             project_body(&mut projection, body, &graph, diagnostics);
             projection.graphs.insert(body, graph);
         }

@@ -1,0 +1,13 @@
+//! Runs projected programs on real nodes, in every order, and compares the set of their outcomes
+//! with the one that the global program has.
+
+#[macro_use]
+mod case;
+mod explorer;
+
+mod calls;
+mod cases;
+mod gathers;
+mod items;
+mod labels;
+mod statements;

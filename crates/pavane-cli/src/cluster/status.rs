@@ -166,21 +166,25 @@ impl<'a> StatusClient<'a> {
             }
             reports.push(report);
         }
-        // An earlier leader that is cut off may not know yet that it was replaced.
-        for replicas in reports.chunk_by_mut(is_same_group) {
-            let newest_term = replicas
-                .iter()
-                .filter(|replica| replica.is_leader == Some(true))
-                .filter_map(|replica| replica.term)
-                .max();
-            for replica in replicas
-                .iter_mut()
-                .filter(|replica| replica.is_leader == Some(true) && replica.term < newest_term)
-            {
-                replica.is_leader = Some(false);
-            }
-        }
+        hide_deposed_leaders(&mut reports);
         Ok(reports)
+    }
+}
+
+/// An earlier leader that is cut off may not know yet that it was replaced.
+fn hide_deposed_leaders(reports: &mut [NodeReport]) {
+    for replicas in reports.chunk_by_mut(is_same_group) {
+        let newest_term = replicas
+            .iter()
+            .filter(|replica| replica.is_leader == Some(true))
+            .filter_map(|replica| replica.term)
+            .max();
+        for replica in replicas
+            .iter_mut()
+            .filter(|replica| replica.is_leader == Some(true) && replica.term < newest_term)
+        {
+            replica.is_leader = Some(false);
+        }
     }
 }
 
@@ -298,4 +302,57 @@ pub fn print_status(cluster: &Cluster, as_json: bool) -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use pavane_runtime::config::{ClusterDirectory, Manifest, Topology};
+
+    use super::*;
+
+    /// Returns two groups of three serving followers.
+    fn create_reports() -> Vec<NodeReport> {
+        let text = "[[group]]\nkind = 'shard'\ncount = 2\nreplicas = 3";
+        let topology = Topology::parse(text, "test.toml".as_ref()).unwrap();
+        let manifest = Manifest::resolve_topology(&topology, None).unwrap();
+        let cluster = Cluster {
+            directory: ClusterDirectory::new("data"),
+            manifest,
+        };
+        let create_report = |node| NodeReport {
+            is_voting: Some(true),
+            ..NodeReport::new(&cluster, node, NodeState::Serving, None)
+        };
+        cluster.manifest.nodes.iter().map(create_report).collect()
+    }
+
+    #[test]
+    fn group_without_a_leader_names_its_missing_replica() {
+        let mut reports = create_reports();
+        reports[0].is_leader = Some(true);
+        (reports[5].state, reports[5].is_voting) = (NodeState::Stopped, Some(false));
+        assert_eq!(
+            list_problems(&reports),
+            [
+                "group shard-1 has no leader: 2 of 3 replicas vote; missing: shard-1-2",
+                "node shard-1-2 is stopped"
+            ]
+        );
+    }
+
+    #[test]
+    fn only_the_newest_leader_of_each_group_is_shown() {
+        let mut reports = create_reports();
+        for (index, term) in [(0, 4), (1, 5), (3, 1)] {
+            (reports[index].is_leader, reports[index].term) = (Some(true), Some(term));
+        }
+        hide_deposed_leaders(&mut reports);
+        let leaders = reports
+            .iter()
+            .filter(|report| report.is_leader == Some(true));
+        assert_eq!(
+            Vec::from_iter(leaders.map(|report| &report.name)),
+            ["shard-0-1", "shard-1-0"]
+        );
+    }
 }

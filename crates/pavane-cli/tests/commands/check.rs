@@ -1,0 +1,145 @@
+//! `pavane project`, `pavane check` and `pavane replay`.
+
+use crate::*;
+
+fn get_trace_path(report: &Output) -> String {
+    report.parse_json()["scenarios"][0]["trace_path"]
+        .as_str()
+        .unwrap()
+        .to_owned()
+}
+
+impl Project {
+    fn replay_trace(&self, trace_path: &str, expected_exit_code: i32) -> Output {
+        run_command(
+            create_command(&self.directory, "replay").arg(trace_path),
+            expected_exit_code,
+        )
+    }
+}
+
+#[test]
+fn new_crate_projects_and_passes_from_any_directory() {
+    let project = Project::create("passing");
+    let report = project
+        .run_pavane("check --json --threads 2", 0)
+        .parse_json();
+    assert_eq!(report["scenarios"][0]["name"], "two-writes");
+    assert_eq!(report["scenarios"][0]["result"], "passed");
+    // The two clients count as nodes.
+    assert_eq!(report["scenarios"][0]["node_count"], 5);
+    run_command(
+        &mut create_command(&project.directory.join("src"), "check --threads 2"),
+        0,
+    );
+    run_command(
+        &mut create_command(
+            project.parent.path(),
+            "check --threads 2 --manifest-path passing/Cargo.toml -p passing",
+        ),
+        0,
+    );
+    assert_contains(
+        &project.run_pavane("check -p other", 2).stderr,
+        "its protocol crates: passing",
+    );
+    assert_contains(
+        &project.run_pavane("check --scenario other", 2).stderr,
+        "two-writes",
+    );
+
+    let projection = project.run_pavane("project", 0).stdout;
+    assert_contains(&projection, "assign_version");
+    let backup_projection = project.run_pavane("project --role Backup", 0).stdout;
+    assert_contains(&backup_projection, "self.stored");
+    assert!(
+        !backup_projection.contains("assign_version"),
+        "{backup_projection}"
+    );
+    assert_eq!(
+        project.run_pavane("project --json", 0).parse_json()["protocols"][0]["protocol"],
+        "Register"
+    );
+    assert_contains(
+        &project.run_pavane("project --mermaid", 0).stdout,
+        "sequenceDiagram",
+    );
+    assert_contains(
+        &project.run_pavane("project --role Other", 2).stderr,
+        "Backup, Primary",
+    );
+}
+
+#[test]
+fn bug_gives_a_trace_that_is_the_same_in_another_directory() {
+    let outputs = [(); 2].map(|()| {
+        let project = Project::create("failing");
+        project.replace_text("src/lib.rs", "until all or", "until count(1) or");
+        let trace_path = get_trace_path(&project.run_pavane("check --json --threads 1", 1));
+        let replay = project.replay_trace(&trace_path, 1).stdout;
+        assert_contains(&replay, "no backup is behind the committed version");
+        assert_contains(&replay, "src/lib.rs:");
+
+        project.replace_text("src/lib.rs", "count(1)", "count(missing_variable)");
+        assert_contains(&project.run_pavane("check", 2).stderr, "--> src/lib.rs:");
+        (fs::read_to_string(trace_path).unwrap(), replay)
+    });
+    assert_eq!(outputs[0], outputs[1]);
+}
+
+#[test]
+fn mutations_are_caught_and_leave_the_original_intact() {
+    let project = Project::create("mutated");
+    let trace_path = std::thread::scope(|scope| {
+        scope.spawn(|| project.run_pavane("check --threads 2", 0));
+        scope.spawn(|| project.run_pavane("check --threads 2 --mutation volatile-backup", 1));
+        get_trace_path(
+            &project.run_pavane("check --threads 2 --mutation one-acknowledgement --json", 1),
+        )
+    });
+    assert_contains(
+        &project.replay_trace(&trace_path, 1).stdout,
+        "no backup is behind",
+    );
+    project.run_pavane("check --threads 2", 0);
+    assert_contains(
+        &project
+            .run_pavane("check --threads 2 --mutations --suite quick", 0)
+            .stdout,
+        "2 of 2 mutations caught",
+    );
+
+    project.replace_text("mutations.toml", "count(1)", "count(2)");
+    let report = project
+        .run_pavane("check --threads 2 --mutations --json --partition 1/2", 1)
+        .parse_json();
+    assert_eq!(report["mutations"].as_array().unwrap().len(), 1);
+    assert_eq!(report["mutations"][0]["result"], "survived");
+}
+
+#[test]
+fn workspace_root_checks_every_protocol_crate() {
+    let directory = tempfile::tempdir().unwrap();
+    let manifest =
+        "[workspace]\nresolver = '3'\npackage.edition = '2024'\n[profile.release]\nopt-level = 0\n";
+    fs::write(directory.path().join("Cargo.toml"), manifest).unwrap();
+    let run_pavane = |arguments, expected_exit_code| {
+        run_command(
+            &mut create_command(directory.path(), arguments),
+            expected_exit_code,
+        )
+    };
+    run_pavane("new protocols/first", 0);
+    run_pavane("new protocols/second", 0);
+    let report = run_pavane("check --json --threads 2", 0).parse_json();
+    assert_eq!(report["scenarios"][0]["package"], "first");
+    assert_eq!(report["scenarios"][1]["package"], "second");
+    run_pavane(
+        "check -p second --threads 2 --mutation one-acknowledgement",
+        1,
+    );
+    assert_contains(
+        &run_pavane("build", 2).stderr,
+        "select one protocol crate with -p: first, second",
+    );
+}

@@ -1,0 +1,217 @@
+//! `pavane build` and `pavane cluster`.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+
+use serde_json::json;
+
+use crate::*;
+
+const UP_ARGUMENTS: &str = "cluster up --topology topologies/local.toml --data-dir data";
+
+impl Project {
+    fn get_node(&self, name: &str) -> Value {
+        let status = self
+            .run_pavane("cluster status --json --data-dir data", 0)
+            .parse_json();
+        status["nodes"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .find(|node| node["name"] == name)
+            .unwrap()
+            .clone()
+    }
+
+    fn call_primary(&self, procedure: &str, body: Value) -> Value {
+        let mut stream =
+            TcpStream::connect(self.get_node("primary-0")["http_address"].as_str().unwrap())
+                .unwrap();
+        let body = body.to_string();
+        let headers = format!(
+            "Host: localhost\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: {}",
+            body.len()
+        );
+        write!(
+            stream,
+            "POST /v1/{procedure} HTTP/1.1\r\n{headers}\r\n\r\n{body}"
+        )
+        .unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).unwrap();
+        assert_contains(&response, "HTTP/1.1 200");
+        serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap()
+    }
+}
+
+/// Returns a project whose writes do not time out on a slow machine.
+fn create_project(name: &str) -> Project {
+    let project = Project::create(name);
+    project.replace_text("topologies/local.toml", "\"1s\"", "\"120s\"");
+    project
+}
+
+#[test]
+fn cluster_keeps_its_data_through_kill_pause_and_down() {
+    let project = create_project("lifecycle");
+    assert_contains(
+        &project.run_pavane(UP_ARGUMENTS, 0).stdout,
+        "Started 3 nodes",
+    );
+    assert_contains(
+        &project.run_pavane(UP_ARGUMENTS, 0).stdout,
+        "Started 0 nodes",
+    );
+    assert_eq!(project.call_primary("write", json!({ "value": 7 })), 1);
+
+    let node = project.get_node("primary-0");
+    assert_eq!(node["kind"], "primary");
+    assert!(node["pid"].is_u64());
+    for field in ["group", "is_leader", "is_voting"] {
+        assert_eq!(node.get(field), Some(&Value::Null));
+    }
+    assert!(
+        Path::new(node["data_directory"].as_str().unwrap())
+            .join("manifest")
+            .exists()
+    );
+
+    project.run_pavane("cluster kill primary-0 --data-dir data", 0);
+    assert_eq!(project.get_node("primary-0")["pid"], Value::Null);
+    assert_contains(
+        &project
+            .run_pavane("cluster pause primary-0 --data-dir data", 2)
+            .stderr,
+        "is not running",
+    );
+    project.run_pavane("cluster start primary-0 --data-dir data", 0);
+    assert_eq!(
+        project.call_primary("read", json!({})),
+        json!({ "version": 1, "value": 7 })
+    );
+
+    project.run_pavane("cluster pause backup-0 backup-1 --data-dir data", 0);
+    assert_contains(
+        &project
+            .run_pavane("cluster status --data-dir data", 0)
+            .stdout,
+        "node backup-0 is paused",
+    );
+    project.run_pavane("cluster resume backup-0 --data-dir data", 0);
+    assert_eq!(project.get_node("backup-0")["state"], "serving");
+    assert_contains(
+        &project.run_pavane("cluster down --data-dir data", 0).stdout,
+        "Stopped 3 nodes",
+    );
+
+    fs::remove_dir_all(project.directory.join("data/nodes/backup-1")).unwrap();
+    project.run_pavane("cluster up --data-dir data", 0);
+    assert_eq!(project.call_primary("write", json!({ "value": 8 })), 2);
+}
+
+#[test]
+fn failed_start_names_its_cause() {
+    let project = create_project("failures");
+    project.replace_text("topologies/local.toml", "\"backup\"", "\"spare\"");
+    assert_contains(
+        &project.run_pavane(UP_ARGUMENTS, 2).stderr,
+        "node kind `spare`, but package `failures` declares only: backup, primary",
+    );
+    project.replace_text("topologies/local.toml", "\"spare\"", "\"backup\"");
+    project.run_pavane(UP_ARGUMENTS, 0);
+    assert_contains(
+        &project
+            .run_pavane("cluster kill backup-7 --data-dir data", 2)
+            .stderr,
+        "its nodes: primary-0, backup-0",
+    );
+    project.run_pavane("cluster kill backup-0 backup-1 --data-dir data", 0);
+
+    let listener = TcpListener::bind(
+        project.get_node("backup-0")["http_address"]
+            .as_str()
+            .unwrap(),
+    )
+    .unwrap();
+    assert_contains(
+        &project
+            .run_pavane("cluster start backup-0 --data-dir data", 2)
+            .stderr,
+        "the port is in use",
+    );
+    drop(listener);
+
+    let mut limited = Command::new("sh");
+    limited.args([
+        "-c",
+        "ulimit -n 40 && exec \"$0\" cluster up --data-dir data",
+        PAVANE_PATH,
+    ]);
+    assert_contains(
+        &run_command(limited.current_dir(&project.directory), 2).stderr,
+        "limit on open files is 40",
+    );
+
+    let nodes = project.directory.join("data/nodes");
+    fs::copy(
+        nodes.join("backup-0/manifest"),
+        nodes.join("backup-1/manifest"),
+    )
+    .unwrap();
+    assert_contains(
+        &project
+            .run_pavane("cluster start backup-1 --data-dir data", 2)
+            .stderr,
+        "belongs to node `backup-0`",
+    );
+}
+
+#[test]
+fn machines_start_separately_with_tls_and_without_cargo() {
+    let project = create_project("machines");
+    let machines = "[[machine]]\nname = 'a'\nhost = '127.0.0.1'\nkinds = ['primary']\n\
+                    [[machine]]\nname = 'b'\nhost = '127.0.0.1'\nkinds = ['backup']\n[parameters]";
+    project.replace_text("topologies/local.toml", "[parameters]", machines);
+    project.replace_text("topologies/local.toml", "# Three", "tls = true # Three");
+    let built = project
+        .run_pavane("build --json --output-dir executables", 0)
+        .parse_json();
+    assert_eq!(built["executables"][0]["kind"], "backup");
+    assert_eq!(built["executables"][1]["kind"], "primary");
+
+    let run_without_cargo = |arguments: &str, expected_exit_code| {
+        let mut command = create_command(
+            &project.directory,
+            &format!("cluster {arguments} --data-dir data"),
+        );
+        run_command(
+            command.env("CARGO", project.parent.path().join("missing")),
+            expected_exit_code,
+        )
+    };
+    run_without_cargo(
+        "init --topology topologies/local.toml --executables executables",
+        0,
+    );
+    assert!(project.directory.join("data/tls/ca.pem").exists());
+    assert_contains(
+        &run_without_cargo("up --machine c", 2).stderr,
+        "the machines with nodes: a, b",
+    );
+    assert_contains(
+        &run_without_cargo("up --machine b", 0).stdout,
+        "Started 2 nodes",
+    );
+    assert_contains(
+        &run_without_cargo("status --wait --timeout 0", 2).stderr,
+        "node primary-0 is unreachable",
+    );
+    assert_contains(
+        &run_without_cargo("up --machine a", 0).stdout,
+        "Started 1 node",
+    );
+    assert_eq!(
+        run_without_cargo("status --wait --json", 0).parse_json()["is_serving"],
+        true
+    );
+}

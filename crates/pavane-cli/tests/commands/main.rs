@@ -1,0 +1,129 @@
+//! Runs the `pavane` command as a user would, on crates that `pavane new` creates outside the checkout.
+
+mod check;
+mod cluster;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+const PAVANE_PATH: &str = env!("CARGO_BIN_EXE_pavane");
+
+struct Output {
+    stdout: String,
+    stderr: String,
+}
+
+impl Output {
+    fn parse_json(&self) -> Value {
+        serde_json::from_str(&self.stdout).unwrap()
+    }
+}
+
+#[track_caller]
+fn assert_contains(text: &str, expected: &str) {
+    assert!(text.contains(expected), "expected {expected:?} in:\n{text}");
+}
+
+#[track_caller]
+fn run_command(command: &mut Command, expected_exit_code: i32) -> Output {
+    let output = command.output().unwrap();
+    let [stdout, stderr] =
+        [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    assert_eq!(
+        output.status.code(),
+        Some(expected_exit_code),
+        "{command:?}\n{stdout}\n{stderr}"
+    );
+    Output { stdout, stderr }
+}
+
+/// All tests share one unoptimized build of the dependencies.
+fn create_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(PAVANE_PATH);
+    command
+        .current_dir(directory)
+        .args(arguments.split_whitespace());
+    command.env(
+        "CARGO_TARGET_DIR",
+        Path::new(env!("CARGO_TARGET_TMPDIR")).join("commands"),
+    );
+    command.env("CARGO_PROFILE_RELEASE_OPT_LEVEL", "0");
+    command
+}
+
+/// A crate from `pavane new`. Each test uses a name of its own.
+struct Project {
+    directory: PathBuf,
+    parent: TempDir,
+}
+
+impl Project {
+    fn create(name: &str) -> Self {
+        let parent = tempfile::Builder::new()
+            .prefix("pavane's test ")
+            .tempdir()
+            .unwrap();
+        run_command(
+            &mut create_command(parent.path(), &format!("new {name}")),
+            0,
+        );
+        Self {
+            directory: parent.path().join(name),
+            parent,
+        }
+    }
+
+    #[track_caller]
+    fn run_pavane(&self, arguments: &str, expected_exit_code: i32) -> Output {
+        run_command(
+            &mut create_command(&self.directory, arguments),
+            expected_exit_code,
+        )
+    }
+
+    fn replace_text(&self, file: &str, old_text: &str, new_text: &str) {
+        let text = fs::read_to_string(self.directory.join(file)).unwrap();
+        assert_contains(&text, old_text);
+        fs::write(self.directory.join(file), text.replace(old_text, new_text)).unwrap();
+    }
+}
+
+impl Drop for Project {
+    fn drop(&mut self) {
+        // Fails harmlessly if the test started no cluster.
+        let _ = create_command(&self.directory, "cluster down --data-dir data").output();
+    }
+}
+
+#[test]
+fn usage_errors_exit_with_2_and_say_what_to_do() {
+    let directory = tempfile::tempdir().unwrap();
+    for (arguments, expected) in [
+        ("check", "--manifest-path"),
+        ("check --suit quick", "--suite"),
+        ("replay missing.json", "cannot read missing.json"),
+        ("new 1st", "invalid character `1`"),
+        (
+            "cluster status --data-dir data",
+            "no cluster is stored here",
+        ),
+        ("cluster up --data-dir data", "pass --topology FILE"),
+    ] {
+        assert_contains(
+            &run_command(&mut create_command(directory.path(), arguments), 2).stderr,
+            expected,
+        );
+    }
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn completions_include_the_flags_of_the_checker() {
+    let script = run_command(&mut create_command(Path::new("."), "completions bash"), 0).stdout;
+    assert_contains(&script, "--suite");
+    assert_contains(&script, "--data-dir");
+}

@@ -1,0 +1,156 @@
+#!/usr/bin/env python3
+"""Start a metastore cluster on this machine, offer a workload at several rates, and report each.
+
+Beside the results of `metastore bench`, a report gives the cores and memory of each class of node
+and the disk's write rate, sampled from /proc while the load runs. Run `cargo build --release` first.
+"""
+
+import argparse
+import json
+import os
+import shlex
+import subprocess
+import tempfile
+import time
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+ROOT = Path(__file__).resolve().parent.parent
+STORE = ROOT / "protocols/metastore"
+PROGRAMS = ROOT / "target/release"
+TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
+SECTOR_BYTES = 512
+SAMPLE_INTERVAL_SECONDS = 2.0
+
+
+@dataclass
+class Sample:
+    """Cumulative counters at one time, and the resident bytes of each class of node."""
+
+    time: float
+    counters: Counter[str]
+    resident_bytes: Counter[str]
+
+
+def run_pavane(*arguments: str | Path) -> str:
+    command = [PROGRAMS / "pavane", *arguments]
+    return subprocess.run(command, cwd=ROOT, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def list_nodes(directory: Path) -> list[dict[str, Any]]:
+    status = json.loads(run_pavane("cluster", "status", "--json", "--data-dir", directory))
+    return list(status["nodes"])
+
+
+def classify_node(node: dict[str, Any]) -> str:
+    if node["group"] is None:
+        return str(node["kind"])
+    return f"{node['kind']}_{'leader' if node['is_leader'] else 'follower'}"
+
+
+def take_sample(classes: dict[int, str], directory: Path) -> Sample:
+    sample = Sample(time.monotonic(), Counter(), Counter())
+    for pid, name in classes.items():
+        try:
+            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        except (FileNotFoundError, ProcessLookupError):
+            continue  # The workload's fault schedule has killed the node.
+        sample.counters[f"cores_{name}"] += int(fields[11]) + int(fields[12])
+        sample.resident_bytes[name] += int(fields[21]) * PAGE_BYTES
+    ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
+    sample.counters["cores_user"] = ticks[0] + ticks[1]
+    sample.counters["cores_kernel"] = ticks[2] + ticks[5] + ticks[6]
+    sample.counters["cores_stolen"] = ticks[7]
+    device = directory.stat().st_dev
+    for line in Path("/proc/diskstats").read_text().splitlines():
+        fields = line.split()
+        if (int(fields[0]), int(fields[1])) == (os.major(device), os.minor(device)):
+            sample.counters["disk_writes"] = int(fields[7])
+            sample.counters["disk_bytes"] = int(fields[9]) * SECTOR_BYTES
+    return sample
+
+
+def measure_rate(directory: Path, arguments: list[str], duration: float) -> dict[str, Any]:
+    nodes = list_nodes(directory)
+    command = [PROGRAMS / "metastore", "bench", "--json", "--data-dir", directory, *arguments]
+    with tempfile.TemporaryFile() as output:
+        process = subprocess.Popen(command, cwd=ROOT, stdout=output)
+        classes = {node["pid"]: classify_node(node) for node in nodes} | {process.pid: "bench"}
+        samples = []
+        while process.poll() is None:
+            samples.append(take_sample(classes, directory))
+            time.sleep(SAMPLE_INTERVAL_SECONDS)
+        output.seek(0)
+        report: dict[str, Any] = json.load(output)
+    # The preload precedes the load and the verification follows it, so use the load's middle.
+    start = samples[0].time + report["preload_seconds"]
+    window = [s for s in samples if start + 0.15 * duration <= s.time <= start + duration]
+    first, last = (window[0], window[-1]) if len(window) > 1 else (samples[0], samples[-1])
+    seconds = max(last.time - first.time, SAMPLE_INTERVAL_SECONDS)
+    rates = {name: (last.counters[name] - first.counters[name]) / seconds for name in last.counters}
+    report["cores"] = {
+        name.removeprefix("cores_"): round(rate / TICKS_PER_SECOND, 1)
+        for name, rate in rates.items()
+        if name.startswith("cores_")
+    }
+    report["resident_mib"] = {name: size >> 20 for name, size in last.resident_bytes.items()}
+    report["disk_writes_per_second"] = round(rates.get("disk_writes", 0))
+    report["disk_mb_per_second"] = round(rates.get("disk_bytes", 0) / 1e6)
+    terms = {node["group"]: node["term"] for node in nodes if node["is_leader"]}
+    leaders = [node for node in list_nodes(directory) if node["is_leader"]]
+    report["election_count"] = sum(node["term"] != terms.get(node["group"]) for node in leaders)
+    return report
+
+
+def format_report(report: dict[str, Any]) -> str:
+    def format_ms(value: float | None) -> str:
+        return "inf" if value is None else f"{value:.1f}"
+
+    separate = [o for o in report["operations"] if o["name"] in ("read", "transaction_64")]
+    return " ".join(
+        [
+            f"offered={report['rate']:.0f} commits/s={report['commits_per_second']:.0f}",
+            f"p50={format_ms(report['commit_p50_ms'])} p99={format_ms(report['commit_p99_ms'])}",
+            *(f"{o['name']}_p99={format_ms(o['p99_ms'])}" for o in separate),
+            f"violations={report['violation_count']} elections={report['election_count']}",
+            f"log_error={report['log_error']}" if report["log_error"] else "",
+            f"disk={report['disk_writes_per_second']}/s,{report['disk_mb_per_second']}MB/s",
+            "cores:" + ",".join(f"{name}={n}" for name, n in report["cores"].items() if n > 0),
+        ]
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--topology", type=Path, default=STORE / "topologies/fleet.toml")
+    parser.add_argument("--workload", type=Path, default=STORE / "workloads/reference.toml")
+    parser.add_argument("--rates", type=int, nargs="+", default=[200_000], help="commits/s")
+    parser.add_argument("--duration", type=float, default=60, help="seconds at each rate")
+    parser.add_argument("--directory", type=Path, default=ROOT / "target", help="on a real disk")
+    parser.add_argument("--bench-arguments", default="", help="passed to `metastore bench`")
+    parser.add_argument("--output", type=Path, help="append each report as a line of JSON")
+    options = parser.parse_args()
+
+    with tempfile.TemporaryDirectory(prefix="cluster-", dir=options.directory) as name:
+        directory = Path(name)
+        try:
+            topology = ["--topology", options.topology.resolve(), "--data-dir", directory]
+            print(run_pavane("cluster", "up", "-p", "metastore", *topology).strip(), flush=True)
+            for index, rate in enumerate(options.rates):
+                arguments = [f"--workload={options.workload.resolve()}", f"--rate={rate}"]
+                arguments += [f"--duration={options.duration}", *["--reuse-keys"] * (index > 0)]
+                arguments += shlex.split(options.bench_arguments)
+                report = measure_rate(directory, arguments, options.duration)
+                print(format_report(report), flush=True)
+                if options.output:
+                    with options.output.open("a") as output:
+                        print(json.dumps(report), file=output)
+        finally:
+            run_pavane("cluster", "down", "--data-dir", directory)
+
+
+if __name__ == "__main__":
+    main()

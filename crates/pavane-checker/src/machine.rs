@@ -103,7 +103,7 @@ pub enum ActionKind {
     Abandon,
     /// A crash and restart with an intact or empty disk.
     Restart,
-    /// Leaves the state unchanged and outputs one [`MessageKind::Restore`] with the current disk.
+    /// Leaves the roles unchanged and outputs one [`MessageKind::Restore`] with the current disk.
     Backup,
 }
 

@@ -1,7 +1,7 @@
 //! Interned sets of configurations, and the memoised operations on them.
 
 use super::configuration::{Antichain, Cause, Configuration, Item};
-use super::model::{CoverageId, LOCAL_LABEL, LabelId, LocalId, Model, SessionId};
+use super::model::{CoverageId, LOCAL_LABEL, LabelId, LocalId, Model, Move, SessionId};
 use super::packed_set::PackedSet;
 use super::renaming::PermutationId;
 use super::settings::{Fallback, has_defect};
@@ -279,12 +279,18 @@ impl<'a> SetStore<'a> {
     fn compute_steps(&self, set: SetId, cause: Cause) -> Steps {
         let mut images = BTreeMap::<LabelId, (Option<u64>, Vec<Configuration>)>::new();
         let mut new_coverage = Vec::new();
-        for source in self.get_set(set).list_configurations() {
+        let sources: Vec<_> = self.get_set(set).list_configurations().collect();
+        for source in &sources {
             source.visit_moves(&self.model, cause, |next, consumed| {
                 if !self.model.is_covered(next.coverage) && !new_coverage.contains(&next.coverage) {
                     new_coverage.push(next.coverage);
                 }
-                if cause != Cause::FREE || next.label != LOCAL_LABEL {
+                let is_redundant = next.label == LOCAL_LABEL && match cause {
+                    Cause::Budgets(_) => true,
+                    Cause::SharedMessage(_) | Cause::SharedDuplicate(..) => false,
+                    Cause::Join(..) | Cause::Gather(..) => self.is_end_dominated(&sources, source, next, cause),
+                };
+                if !is_redundant {
                     let entry = images
                         .entry(next.label)
                         .or_insert_with(|| (next.transition.sites.last().copied(), Vec::new()));
@@ -303,6 +309,18 @@ impl<'a> SetStore<'a> {
             global_steps: global_steps.collect(),
             new_coverage: new_coverage.into(),
         }
+    }
+
+    /// Whether local steps lead to where the silent end `next` of a gather does. That is so if the
+    /// gather is stale and can time out without a budget.
+    fn is_end_dominated(&self, set: &[Configuration], source: &Configuration, next: &Move, cause: Cause) -> bool {
+        let model = &self.model;
+        let mut image = source.apply_move(model, next, None);
+        if let Cause::Join(result, _) = cause {
+            let is_own = |token| model.get_session(token) == model.get_session(result);
+            image.items.retain(|item| !matches!(*item, Item::Quorum(token) | Item::Witness(token) if is_own(token)));
+        }
+        set.iter().any(|other| image.is_dominated_by(other))
     }
 
     /// Returns `None` if no configuration remains.

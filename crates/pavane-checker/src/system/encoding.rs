@@ -28,6 +28,8 @@ impl ClientRequest {
 pub(super) struct StateHeader {
     /// The boot nonce is this number plus one. It is equal across nodes, which keeps them symmetric.
     pub restart_count: u32,
+    /// The backups since the last restart, if restarts are limited per node.
+    pub backup_count: u32,
     /// Sorted.
     pub pending_requests: Vec<ClientRequest>,
 }

@@ -134,7 +134,7 @@ impl SystemMachine {
         };
         let action = match action {
             NodeAction::Restart(Disk::Old) => {
-                return create(ActionKind::Backup, restarts.backup_budgets);
+                return create(ActionKind::Backup, restarts.budgets);
             }
             NodeAction::Restart(_) => return create(ActionKind::Restart, restarts.budgets),
             NodeAction::Core(action) => action,

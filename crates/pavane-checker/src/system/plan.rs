@@ -26,7 +26,6 @@ pub(super) struct ProcedureRule {
 pub(super) struct RestartRule {
     pub disks: Vec<Disk>,
     pub budgets: BudgetMask,
-    pub backup_budgets: BudgetMask,
     pub per_node_limit: usize,
 }
 
@@ -341,7 +340,7 @@ impl Plan {
         self.loss_budgets = add_optional("losses", limits.losses)?;
         for restarts in limits.restarts.iter().filter(|restarts| restarts.limit > 0) {
             let (kind_name, limit, disks) = (&restarts.kind_name, restarts.limit, &restarts.disks);
-            let node_count = self.list_target_nodes(&kind_name.as_str().into())?.len();
+            self.list_target_nodes(&kind_name.as_str().into())?;
             if disks.is_empty() {
                 return Err(format!("the restarts of `{kind_name}` list no disk"));
             }
@@ -354,14 +353,8 @@ impl Plan {
             let name = format!("restarts of {kind_name} with disks {disks:?}");
             if restarts.is_per_node {
                 rule.per_node_limit = limit;
-                if has_old_disk {
-                    let name = format!("old disks of {kind_name}");
-                    rule.backup_budgets =
-                        budgets.add_budget(name, limit.saturating_mul(node_count))?;
-                }
             } else {
                 rule.budgets = budgets.add_budget(name, limit)?;
-                rule.backup_budgets = rule.budgets;
             }
             self.has_old_disks |= has_old_disk;
             self.has_disk_faults |= has_old_disk || disks.contains(&Disk::Empty);

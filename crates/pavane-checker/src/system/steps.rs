@@ -37,10 +37,9 @@ impl SystemMachine {
         node: &mut Node,
     ) -> Vec<NodeAction> {
         let rule = &self.plan.get_group(index).1;
-        let disks = rule
-            .disks
-            .iter()
-            .filter(|_| (header.restart_count as usize) < rule.per_node_limit);
+        // A backup reserves one of the remaining restarts.
+        let count_used = |disk| header.restart_count + u32::from(disk == Disk::Old) * header.backup_count;
+        let disks = rule.disks.iter().filter(|&&disk| (count_used(disk) as usize) < rule.per_node_limit);
         let restarts = disks.map(|&disk| NodeAction::Restart(disk));
         node.list_actions()
             .into_iter()
@@ -242,6 +241,8 @@ impl StepBuilder<'_> {
                 if *kind == Disk::Intact {
                     return self.restart_node(node, Some(&disk));
                 }
+                let is_per_node = self.machine.plan.get_group(self.index).1.per_node_limit < usize::MAX;
+                self.header.backup_count += u32::from(is_per_node);
                 let node = Member::from_node(self.index);
                 self.outcome
                     .messages
@@ -282,6 +283,7 @@ impl StepBuilder<'_> {
             );
         }
         self.header.restart_count += 1;
+        self.header.backup_count = 0;
         self.boot_node(node, disk);
     }
 

@@ -1,0 +1,133 @@
+//! `metastore bench` on the shipped workloads, at sizes that fit a debug build on two cores.
+
+use std::process::{Child, Stdio};
+
+use serde_json::Value;
+
+use crate::support::{Cluster, expect_success, get_protocol_path};
+
+fn spawn_bench(cluster: &Cluster, workload_path: &str, arguments: &str) -> Child {
+    let mut command = cluster.create_metastore_command(&[
+        "bench",
+        "--json",
+        "--read-back",
+        "--key-count",
+        "2000",
+        "--workload",
+        workload_path,
+    ]);
+    command
+        .args(arguments.split(' '))
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap()
+}
+
+/// Returns the report of a run that acknowledged commits and verified all of its answers.
+#[track_caller]
+fn wait_for_report(bench: Child) -> Value {
+    let report: Value =
+        serde_json::from_str(&expect_success(bench.wait_with_output().unwrap())).unwrap();
+    assert!(
+        report["violation_count"] == 0 && report["unverified_count"] == 0,
+        "{report:#}"
+    );
+    assert!(
+        report["commits"]["success_count"].as_u64() > Some(0),
+        "{report:#}"
+    );
+    report
+}
+
+#[test]
+fn put_workload_verifies_and_saves_its_history() {
+    let cluster = Cluster::start("single");
+    let history_path = cluster.get_directory().join("history.jsonl");
+    let arguments = format!(
+        "--rate 500 --duration 1 --history={}",
+        history_path.display()
+    );
+    let report = wait_for_report(spawn_bench(
+        &cluster,
+        &get_protocol_path("workloads/put.toml"),
+        &arguments,
+    ));
+    assert!(
+        report["commits_per_second"].is_f64() && report["commit_p99_ms"].is_f64(),
+        "{report:#}"
+    );
+    let history = std::fs::read_to_string(history_path).unwrap();
+    let lines = history
+        .lines()
+        .map(|line| serde_json::from_str::<Value>(line).unwrap());
+    assert_eq!(
+        report["commits"]["success_count"],
+        lines.filter(|line| line["status"] == "committed").count()
+    );
+}
+
+#[test]
+fn two_processes_share_the_reference_mix() {
+    let cluster = Cluster::start("small");
+    let workload_path = get_protocol_path("workloads/small.toml");
+    let benches = [0, 1].map(|index| {
+        spawn_bench(
+            &cluster,
+            &workload_path,
+            &format!("--rate 200 --duration 2 --process-index {index}"),
+        )
+    });
+    for report in benches.map(wait_for_report) {
+        assert!(report["commit_p99_ms"].is_f64(), "{report:#}");
+    }
+    wait_for_report(spawn_bench(
+        &cluster,
+        &workload_path,
+        "--rate 200 --duration 0.5 --reuse-keys",
+    ));
+}
+
+#[test]
+fn every_operation_verifies_while_nodes_fail() {
+    let cluster = Cluster::start("small");
+    let original =
+        std::fs::read_to_string(get_protocol_path("workloads/file-system.toml")).unwrap();
+    let mut workload = original
+        .split("[[faults]]")
+        .next()
+        .unwrap()
+        .replace("spare_count = 16_000", "spare_count = 500");
+    let faults = [
+        (0.5, "kill", "leader:shard-1"),
+        (0.5, "kill", "gateway-0"),
+        (2.0, "start", "*"),
+        (3.0, "pause", "sequencer-0-0"),
+        (4.5, "resume", "*"),
+        (5.0, "kill", "*"),
+        (5.0, "start", "*"),
+    ];
+    for (seconds, action, nodes) in faults {
+        workload += &format!(
+            "[[faults]]\nat_seconds = {seconds:?}\naction = {action:?}\nnodes = {nodes:?}\n"
+        );
+    }
+    let workload_path = cluster.get_directory().join("workload.toml");
+    std::fs::write(&workload_path, workload).unwrap();
+    let report = wait_for_report(spawn_bench(
+        &cluster,
+        workload_path.to_str().unwrap(),
+        "--rate 100 --duration 8",
+    ));
+    assert_eq!(
+        report["faults"][5]["nodes"].as_array().unwrap().len(),
+        cluster.list_nodes("name", |_| true).len()
+    );
+    assert!(
+        report["reconnect_count"].as_u64() > Some(0) && report["leases"].is_object(),
+        "{report:#}"
+    );
+    for operation in report["operations"].as_array().unwrap() {
+        assert!(operation["success_count"].as_u64() > Some(0), "{operation}");
+    }
+}

@@ -1,0 +1,143 @@
+//! The client commands of `metastore`.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::support::{Cluster, expect_success};
+
+/// Runs the space-separated `arguments`, and returns the exit code and the output.
+fn run_command(cluster: &Cluster, arguments: &str) -> (i32, String) {
+    let output = cluster
+        .create_metastore_command(&arguments.split(' ').collect::<Vec<_>>())
+        .output()
+        .unwrap();
+    (
+        output.status.code().unwrap(),
+        String::from_utf8(output.stdout).unwrap(),
+    )
+}
+
+#[track_caller]
+fn run_json_command(cluster: &Cluster, arguments: &str) -> Vec<Value> {
+    let mut command = cluster.create_metastore_command(&arguments.split(' ').collect::<Vec<_>>());
+    let output = expect_success(command.arg("--json").output().unwrap());
+    output
+        .lines()
+        .map(|line| serde_json::from_str(line).unwrap())
+        .collect()
+}
+
+#[test]
+fn keys_are_written_read_scanned_and_logged() {
+    let cluster = &Cluster::start("small");
+    let conflict = (1, "conflict\n".to_owned());
+    let version = run_json_command(cluster, "put file/a 1 --if-absent")[0]["version"].clone();
+    assert_eq!(run_command(cluster, "put file/a 2 --if-absent"), conflict);
+    let commit = format!(
+        "commit --if-version file/a={version} --put file/b=x=y --put file/c=3 --put other=4 --delete file/a"
+    );
+    let retried_commit = format!("{commit} --client-id a --request-id 1");
+    assert_eq!(
+        run_json_command(cluster, &retried_commit),
+        run_json_command(cluster, &retried_commit)
+    );
+    assert_eq!(run_command(cluster, &commit), conflict);
+    assert_eq!(
+        run_command(cluster, "get file/b other"),
+        (0, "x=y\n4\n".to_owned())
+    );
+    assert_eq!(run_command(cluster, "get file/a").0, 1);
+    assert_eq!(run_command(cluster, "delete other").0, 0);
+
+    let list_fields = |arguments, field: &str| -> Vec<Value> {
+        run_json_command(cluster, arguments)
+            .iter()
+            .map(|line| line[field].clone())
+            .collect()
+    };
+    assert_eq!(list_fields("scan", "key"), ["file/b", "file/c"]);
+    assert_eq!(list_fields("scan file/ --after file/b", "value"), ["3"]);
+    assert_eq!(list_fields("scan file/ --limit 1", "key"), ["file/b"]);
+    assert_eq!(list_fields("log", "position"), [1, 2, 3]);
+    assert_eq!(
+        list_fields("log --from 2 --limit 1 --follow", "client_id"),
+        ["a"]
+    );
+    assert_eq!(
+        run_command(cluster, &format!("put {} 1", "k".repeat(2000))).0,
+        2
+    );
+
+    // The client moves on from a gateway that is down.
+    cluster.run_pavane(&["kill", "gateway-0"]);
+    for _ in 0..8 {
+        assert_eq!(run_command(cluster, "get file/c"), (0, "3\n".to_owned()));
+    }
+}
+
+#[test]
+fn handoff_fences_the_previous_holder() {
+    let cluster = &Cluster::start("small");
+    let get_token = |arguments: &str| {
+        run_json_command(cluster, arguments)[0]["token"]
+            .as_u64()
+            .unwrap()
+    };
+    let first_token = get_token("lease acquire disk --holder a --ttl-ms 600000");
+    assert_eq!(run_command(cluster, "lease acquire disk --holder b").0, 1);
+    assert_eq!(
+        get_token(&format!("lease renew disk {first_token}")),
+        first_token
+    );
+    let write_fenced = |token| {
+        run_command(
+            cluster,
+            &format!("commit --if-lease disk={token} --put block=1"),
+        )
+        .0
+    };
+    assert_eq!(write_fenced(first_token), 0);
+
+    let second_token = get_token(&format!(
+        "lease hand-off disk {first_token} --holder b --ttl-ms 600000"
+    ));
+    assert!(second_token > first_token);
+    assert_eq!(
+        run_json_command(cluster, "lease get disk")[0]["holder"],
+        "b"
+    );
+    assert_eq!(
+        (write_fenced(first_token), write_fenced(second_token)),
+        (1, 0)
+    );
+    assert_eq!(
+        run_command(cluster, &format!("lease release disk {second_token}")),
+        (0, "released\n".to_owned())
+    );
+    assert_eq!(
+        run_command(cluster, "lease get disk"),
+        (1, "free\n".to_owned())
+    );
+}
+
+#[test]
+fn usage_errors_name_their_cause() {
+    for (arguments, cause) in [
+        ("get a", "--data-dir DIR or --endpoints"),
+        ("get a --endpoints localhost", "HOST:PORT"),
+        ("commit --put a", "expected `=`"),
+        ("put a 1 --client-id a", "--request-id"),
+    ] {
+        let output = Command::new(env!("CARGO_BIN_EXE_metastore"))
+            .args(arguments.split(' '))
+            .env_clear()
+            .output()
+            .unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            output.status.code() == Some(2) && message.contains(cause),
+            "{arguments}: {message}"
+        );
+    }
+}

@@ -1,0 +1,77 @@
+//! The HTTP/JSON API, as curl uses it.
+
+use serde_json::{Value, json};
+
+use crate::support::{Cluster, list_keys_by_shard, post_json};
+
+#[test]
+fn writes_and_transactions_form_one_gapless_log() {
+    let cluster = Cluster::start("small");
+    let gateways = cluster.list_nodes("http_address", |node| node["kind"] == "gateway");
+    let call = |gateway_index: usize, procedure, body: &Value| {
+        let (status, response) = post_json(&gateways[gateway_index], procedure, body);
+        assert_eq!(status, 200, "{procedure} {body}: {response}");
+        response
+    };
+    let [first, second, third, fourth] = list_keys_by_shard("key");
+    let build_commit = |request_id: u64, conditions, writes| json!({"client_id": "a", "request_id": request_id, "conditions": conditions, "writes": writes});
+
+    let put = build_commit(1, json!([]), json!([{"key": first, "value": "1"}]));
+    let put_response = call(0, "commit", &put);
+    assert_eq!(
+        (&put_response["status"], &put_response["position"]),
+        (&json!("committed"), &json!(1))
+    );
+    let items = call(1, "read", &json!({"keys": [first, second]}));
+    let version = &put_response["version"];
+    assert_eq!(
+        items,
+        json!({"items": [{"key": first, "value": "1", "version": version}, {"key": second, "value": null, "version": null}]})
+    );
+
+    let conditions = json!([{"key": first, "version": version}, {"key": fourth, "version": null}]);
+    let writes = json!([{"key": third, "value": "ü\"\n"}, {"key": first, "value": null}, {"key": second, "value": ""}]);
+    let transaction = build_commit(2, conditions.clone(), writes);
+    let transaction_response = call(1, "commit", &transaction);
+    assert_eq!(transaction_response["position"], 2);
+    let stale = build_commit(3, conditions, json!([{"key": fourth, "value": "never"}]));
+    assert_eq!(call(0, "commit", &stale), json!({"status": "conflict"}));
+
+    // A retry at the other gateway has the same result, although its conditions no longer hold.
+    assert_eq!(call(1, "commit", &put), put_response);
+    assert_eq!(call(0, "commit", &transaction), transaction_response);
+
+    let items = call(0, "read", &json!({"keys": [first, second, third, fourth]}));
+    let values: Vec<_> = items["items"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|item| item["value"].as_str())
+        .collect();
+    assert_eq!(values, [None, Some(""), Some("ü\"\n"), None]);
+
+    let log = call(1, "read_log", &json!({"from": 1, "limit": 1000}));
+    let entries = log["entries"].as_array().unwrap();
+    assert_eq!(entries.len(), 2, "{log}");
+    for (index, (entry, request)) in entries.iter().zip([put, transaction]).enumerate() {
+        assert_eq!(entry["position"], index + 1);
+        for field in ["client_id", "request_id", "writes"] {
+            assert_eq!(entry[field], request[field], "{field} of {entry}");
+        }
+    }
+
+    let long_key = json!({"keys": ["k".repeat(2000)]}).to_string();
+    for (procedure, body) in [
+        ("commit", "{"),
+        ("commit", "{}"),
+        ("read", &long_key),
+        ("read_log", r#"{"from": 0, "limit": 1}"#),
+    ] {
+        let (status, response) = post_json(&gateways[0], procedure, body);
+        assert_eq!(status, 400, "{procedure}: {response}");
+    }
+    assert_eq!(
+        call(0, "read_log", &json!({"from": 3, "limit": 10}))["entries"],
+        json!([])
+    );
+}

@@ -1,0 +1,199 @@
+//! Starts and operates clusters through the `pavane` and `metastore` commands.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use metastore::compute_shard_index;
+use metastore_cli::{Gateways, StoreClient};
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// The shard count of `small.toml`.
+pub const SHARD_COUNT: usize = 4;
+const METASTORE_PATH: &str = env!("CARGO_BIN_EXE_metastore");
+const PROFILE: &str = if cfg!(debug_assertions) {
+    "dev"
+} else {
+    "release"
+};
+/// Generous, since it only bounds a failing test.
+pub const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Cargo builds only this package's executables for its tests.
+static PAVANE_PATH: LazyLock<PathBuf> = LazyLock::new(|| {
+    let arguments = [
+        "build",
+        "--quiet",
+        "--package",
+        "pavane-cli",
+        "--profile",
+        PROFILE,
+    ];
+    expect_success(
+        Command::new(env!("CARGO"))
+            .args(arguments)
+            .output()
+            .unwrap(),
+    );
+    Path::new(METASTORE_PATH).with_file_name("pavane")
+});
+
+/// One cluster has about 20 processes, so the tests take turns.
+static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
+
+pub fn get_protocol_path(relative_path: &str) -> String {
+    format!(
+        "{}/../../protocols/metastore/{relative_path}",
+        env!("CARGO_MANIFEST_DIR")
+    )
+}
+
+/// Returns the standard output.
+#[track_caller]
+pub fn expect_success(output: Output) -> String {
+    let (stdout, stderr) = (
+        String::from_utf8_lossy(&output.stdout),
+        String::from_utf8_lossy(&output.stderr),
+    );
+    assert!(
+        output.status.success(),
+        "{}\n{stdout}\n{stderr}",
+        output.status
+    );
+    stdout.into_owned()
+}
+
+/// Returns one key that starts with `prefix` for each shard, in shard order.
+pub fn list_keys_by_shard(prefix: &str) -> [String; SHARD_COUNT] {
+    std::array::from_fn(|shard| {
+        let mut keys = (0..).map(|number| format!("{prefix}{number}"));
+        keys.find(|key| compute_shard_index(key.as_bytes(), SHARD_COUNT) == shard)
+            .unwrap()
+    })
+}
+
+/// A running cluster, which is stopped and deleted on drop.
+pub struct Cluster {
+    directory: TempDir,
+    _lock: MutexGuard<'static, ()>,
+}
+
+impl Cluster {
+    pub fn start(topology: &str) -> Self {
+        let cluster = Self {
+            _lock: CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner),
+            directory: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
+        };
+        let topology = get_protocol_path(&format!("topologies/{topology}.toml"));
+        cluster.run_pavane(&[
+            "up",
+            "-p",
+            "metastore",
+            "--topology",
+            &topology,
+            "--profile",
+            PROFILE,
+        ]);
+        cluster
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    fn create_pavane_command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(&*PAVANE_PATH);
+        command
+            .arg("cluster")
+            .args(arguments)
+            .arg("--data-dir")
+            .arg(self.get_directory());
+        command
+    }
+
+    /// Runs `pavane cluster` with `arguments`, and returns its output.
+    #[track_caller]
+    pub fn run_pavane(&self, arguments: &[&str]) -> String {
+        expect_success(self.create_pavane_command(arguments).output().unwrap())
+    }
+
+    pub fn create_metastore_command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(METASTORE_PATH);
+        command
+            .args(arguments)
+            .arg("--data-dir")
+            .arg(self.get_directory());
+        command
+    }
+
+    pub fn create_client(&self) -> StoreClient {
+        StoreClient::new(Gateways::load(self.get_directory()).unwrap()).with_timeout(TIMEOUT)
+    }
+
+    /// Returns the string `field` of the nodes in `pavane cluster status` that match `is_selected`.
+    pub fn list_nodes(&self, field: &str, is_selected: impl Fn(&Value) -> bool) -> Vec<String> {
+        let status: Value = serde_json::from_str(&self.run_pavane(&["status", "--json"])).unwrap();
+        let nodes = status["nodes"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .filter(|node| is_selected(node));
+        nodes
+            .map(|node| node[field].as_str().unwrap().to_owned())
+            .collect()
+    }
+
+    /// Waits until every node serves, and returns the leader of `group`.
+    pub fn wait_for_leader(&self, group: &str) -> String {
+        self.run_pavane(&["status", "--wait"]);
+        self.list_nodes("name", |node| {
+            node["group"] == group && node["is_leader"] == true
+        })
+        .pop()
+        .unwrap()
+    }
+
+    #[track_caller]
+    pub fn apply_action(&self, action: &str, nodes: &[String]) {
+        let arguments: Vec<_> = std::iter::once(action)
+            .chain(nodes.iter().map(String::as_str))
+            .collect();
+        self.run_pavane(&arguments);
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.directory.disable_cleanup(true);
+            eprintln!(
+                "the cluster's logs are in {}",
+                self.get_directory().display()
+            );
+        }
+        _ = self.create_pavane_command(&["down"]).output();
+    }
+}
+
+/// Sends `body` to `/v1/<procedure>`, and returns the status code and the JSON response.
+pub fn post_json(address: &str, procedure: &str, body: impl ToString) -> (u16, Value) {
+    let body = body.to_string();
+    let mut stream = TcpStream::connect(address).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let request = format!(
+        "POST /v1/{procedure} HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    stream.write_all(request.as_bytes()).unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    (
+        head.split(' ').nth(1).unwrap().parse().unwrap(),
+        serde_json::from_str(body).unwrap(),
+    )
+}

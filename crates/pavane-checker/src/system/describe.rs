@@ -187,7 +187,8 @@ impl SystemMachine {
                     },
                 );
             };
-            for (site, index) in procedure.sites.iter().zip(0..) {
+            // Site 0 is the header, which no step marks.
+            for (site, index) in procedure.sites.iter().zip(0..).skip(1) {
                 let kind = if site.kind == SiteKind::Branch {
                     "branch"
                 } else {

@@ -1,0 +1,8 @@
+//! Tests of the checker on compiled choreographies.
+
+mod faults;
+mod local_code;
+mod properties;
+mod support;
+mod traces;
+mod usage;

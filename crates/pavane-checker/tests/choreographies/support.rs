@@ -1,0 +1,103 @@
+//! Runs a scenario as `pavane check` does.
+
+use std::sync::Arc;
+
+use pavane::System;
+use pavane_checker::machine::Machine;
+use pavane_checker::prelude::*;
+use pavane_checker::run::{CheckArguments, ReplayArguments, ScenarioReport, Verdict};
+use pavane_checker::search::SearchOptions;
+use pavane_checker::system::SystemMachine;
+use pavane_checker::testing::campaign::list_configurations;
+use pavane_checker::testing::differential::record_behaviour;
+use pavane_checker::trace::ReplayEnd;
+use pavane_checker::violation::ViolationKind;
+
+pub fn create_arguments(directory: &tempfile::TempDir) -> CheckArguments {
+    CheckArguments {
+        threads: Some(2),
+        quiet: true,
+        trace_directory: Some(directory.path().to_owned()),
+        ..CheckArguments::default()
+    }
+}
+
+/// Checks `scenario`. If it leaves a trace, that must replay to the same violation.
+pub fn check_with(
+    system: System,
+    scenario: Scenario,
+    adjust: impl FnOnce(&mut CheckArguments),
+) -> (ScenarioReport, String) {
+    let directory = tempfile::tempdir().expect("a temporary directory can be created");
+    let mut arguments = create_arguments(&directory);
+    adjust(&mut arguments);
+    let checker = Checker::new("test", system, &[scenario]);
+    let report = checker
+        .check_scenarios(&arguments, |_| {})
+        .expect("the scenario is valid")
+        .remove(0);
+    let Some(trace) = report.trace_path.clone() else {
+        return (report, String::new());
+    };
+    let replay = checker
+        .replay_trace(&ReplayArguments {
+            trace,
+            step_timeout: arguments.step_timeout,
+        })
+        .expect("the trace loads");
+    assert_eq!(
+        Some(replay.end),
+        report.violation.clone().map(ReplayEnd::Violation),
+        "{}",
+        replay.text
+    );
+    (report, replay.text)
+}
+
+pub fn assert_passes(system: System, scenario: Scenario) -> ScenarioReport {
+    let (report, text) = check_with(system, scenario, |_| {});
+    assert_eq!(report.result, Verdict::Passed, "{report}{text}");
+    report
+}
+
+/// Returns the text of the replay.
+pub fn assert_fails(system: System, scenario: Scenario, expected: ViolationKind) -> String {
+    let (report, text) = check_with(system, scenario, |_| {});
+    assert_eq!(
+        report.violation.as_ref().map(|violation| violation.kind),
+        Some(expected),
+        "{report}{text}"
+    );
+    text
+}
+
+/// Compares each configuration that has a cache with the oracle. Returns the oracle's state count.
+pub fn assert_engines_agree(system: System, scenario: &Scenario) -> u64 {
+    let machine: Arc<dyn Machine> =
+        Arc::new(SystemMachine::new(&system, scenario, &[]).expect("the scenario is valid"));
+    let record = |explore: &dyn Fn(&_, &_) -> _, options: &SearchOptions| {
+        let (behaviour, result) =
+            record_behaviour(machine.clone(), explore, options).expect("the search ends");
+        (
+            (
+                behaviour.violations,
+                behaviour.goals,
+                behaviour.quiescent_states,
+            ),
+            result.state_count,
+        )
+    };
+    let (expected, state_count) =
+        record(&pavane_checker::oracle::explore, &SearchOptions::default());
+    for configuration in list_configurations() {
+        let options = &configuration.options;
+        if options.reductions.hashing && options.cache_bytes > 1 << 20 {
+            assert!(
+                record(&configuration.explore, options).0 == expected,
+                "{}",
+                configuration.name
+            );
+        }
+    }
+    state_count
+}

@@ -41,7 +41,18 @@ impl ProtocolPackage {
 }
 
 pub fn create_cargo_command() -> Command {
-    Command::new(std::env::var_os("CARGO").unwrap_or_else(|| "cargo".into()))
+    let mut command = Command::new(std::env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
+    // `cargo run` sets these. Some build scripts watch them, and would rebuild their dependents.
+    let prefixes = ["CARGO_PKG_", "CARGO_MANIFEST_"];
+    for (name, _) in std::env::vars_os() {
+        if prefixes
+            .iter()
+            .any(|prefix| name.as_encoded_bytes().starts_with(prefix.as_bytes()))
+        {
+            command.env_remove(name);
+        }
+    }
+    command
 }
 
 pub const CARGO_MISSING_MESSAGE: &str = "cannot run cargo; install Rust from https://rustup.rs";

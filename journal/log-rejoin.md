@@ -11,7 +11,7 @@ sent a vote or an acknowledgement that is still in flight. Call each process an 
 |---|---|
 | Trust the disk | Loses commits at 3 replicas with one old disk (mutation `skipped-rejoin`) |
 | Ask a quorum for its term and log, then vote | The old incarnation's reply completes another quorum afterwards (mutation `rejoin-by-asking-a-quorum`) |
-| Wait for a majority round without an entry | The majority still votes for the candidate that the old incarnation voted for (mutation `rejoin-without-a-new-entry`) |
+| Ask the leader, without a new entry | A majority still votes for the candidate that the old incarnation voted for (mutation `rejoin-without-a-new-entry`) |
 | An entry that names the nonce, committed without the replica | Safe, but every log then holds member ids and nonces, and the replica learns of the commit only from one more round |
 | **Any entry created after the request, committed without the replica** | Chosen |
 

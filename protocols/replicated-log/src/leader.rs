@@ -10,11 +10,13 @@ const TAKEOVER_HEARTBEAT_FACTOR: u32 = 8;
 
 /// The state of a leader in one term. At most one batch is uncommitted.
 #[pavane::data]
+#[derive(Default)]
 pub struct Tenure {
-    /// The last entry, which is of this term.
-    pub last: Position,
-    /// The last committed index, or 0 until the first entry of this term is committed.
-    pub commit_index: u64,
+    term: Term,
+    /// The end of the leader's log.
+    last: Position,
+    /// The last entry that this leader has committed.
+    committed: Option<Position>,
     /// The number of batches that the role has produced.
     batch_count: u64,
     /// Whether the last batch, or the first entry, still needs a majority.
@@ -35,28 +37,22 @@ pub struct Round {
 impl Tenure {
     fn get_round(&self) -> Round {
         Round {
-            term: self.last.term,
+            term: self.term,
             batch_count: self.batch_count,
         }
     }
 
+    /// Returns the next append, which adds an entry to the log if it has a `payload`.
     fn create_append(&mut self, payload: Option<Bytes>) -> Append {
-        let Self {
-            last: previous,
-            commit_index,
-            ..
-        } = *self;
-        let term = previous.term;
-        let entries: Vec<Entry> = payload
-            .into_iter()
-            .map(|payload| Entry { term, payload })
-            .collect();
-        self.last.index += entries.len() as u64;
+        let (term, previous) = (self.term, self.last);
+        if payload.is_some() {
+            self.last = previous.get_next(term);
+        }
         Append {
             term,
             previous,
-            entries,
-            commit_index,
+            entries: Vec::from_iter(payload.map(|payload| Entry { term, payload })),
+            commit_index: self.committed.map_or(0, |entry| entry.index),
         }
     }
 }
@@ -64,19 +60,12 @@ impl Tenure {
 impl Leader {
     /// Returns the term that this node leads, or 0.
     pub fn get_term(&self) -> Term {
-        self.tenure.as_ref().map_or(0, |tenure| tenure.last.term)
+        self.tenure.as_ref().map_or(0, |tenure| tenure.term)
     }
 
     /// Returns the last entry that this leader has committed.
     pub fn get_committed_entry(&self) -> Option<Position> {
-        let tenure = self
-            .tenure
-            .as_ref()
-            .filter(|tenure| tenure.commit_index > 0)?;
-        Some(Position {
-            index: tenure.commit_index,
-            ..tenure.last
-        })
+        self.tenure.as_ref()?.committed
     }
 
     /// Whether this node leads the term of `entry` and has committed it.
@@ -94,24 +83,13 @@ impl Leader {
     pub(crate) fn begin_tenure(&mut self, ballot: Ballot, context: &mut Context) -> Append {
         self.end_tenure(context);
         self.quorum_timer.set(self.quorum_timeout, context);
-        self.tenure = Some(Tenure {
-            last: ballot.last.get_next(ballot.term),
-            commit_index: 0,
-            batch_count: 0,
+        let tenure = self.tenure.insert(Tenure {
+            term: ballot.term,
+            last: ballot.last,
             is_batch_pending: true,
-            has_started_role: false,
-            needs_entry: false,
+            ..Tenure::default()
         });
-        let entries = vec![Entry {
-            term: ballot.term,
-            payload: Bytes::new(),
-        }];
-        Append {
-            term: ballot.term,
-            previous: ballot.last,
-            entries,
-            commit_index: 0,
-        }
+        tenure.create_append(Some(Bytes::new()))
     }
 
     pub(crate) fn end_tenure(&mut self, context: &mut Context) {
@@ -162,11 +140,11 @@ impl Leader {
     pub(crate) fn request_entry(&mut self) -> Position {
         let tenure = self.get_tenure();
         tenure.needs_entry = true;
-        tenure.last.get_next(tenure.last.term)
+        tenure.last.get_next(tenure.term)
     }
 
     pub(crate) fn begin_round(&mut self, context: &Context) -> Round {
-        let factor = if self.get_tenure().commit_index == 0 {
+        let factor = if self.get_committed_entry().is_none() {
             TAKEOVER_HEARTBEAT_FACTOR
         } else {
             1
@@ -187,10 +165,10 @@ impl Leader {
         };
         self.quorum_timer.set(self.quorum_timeout, context);
         if std::mem::take(&mut tenure.is_batch_pending) {
-            tenure.commit_index = tenure.last.index;
+            tenure.committed = Some(tenure.last);
             // The replica stops the role when it learns of a later leader's commits.
             if context.get_port().is_running() {
-                context.get_port_mut().commit_batch(tenure.commit_index);
+                context.get_port_mut().commit_batch(tenure.last.index);
             }
         }
     }

@@ -56,6 +56,8 @@ choreography! {
         /// elections without end. Scenarios turn it on: it allows every election that the timers
         /// allow, and keeps `leader_timer` out of the state (journal/log-design.md).
         parameter always_suspect_leader: bool = false,
+        /// Whether `elect` begins with a pre-vote. Without it, more elections can start.
+        parameter use_pre_vote: bool = true,
     }
 
     /// Runs the replicated role and multicasts its batches. It stores nothing, so it never waits
@@ -93,13 +95,16 @@ choreography! {
     {
         let ballot: Ballot = candidate.(self.create_ballot());
         candidate.{ self.election_timer.set(self.draw_retry_delay(context), context); }
-        let voters: [Replica] = candidate.(context.list_group());
-        candidate.(ballot) -> voters.ballot: Ballot when (self.is_voting());
-        voters.(self.grant_pre_vote(ballot, context))? -> candidate.pre_votes: join ()
-            until majority or timeout (self.quorum_timeout);
-        if candidate.(pre_votes.is_met() && self.can_campaign(ballot)) {
-            spawn request_votes(ballot) at candidate;
+        if candidate.(self.use_pre_vote) {
+            let voters: [Replica] = candidate.(context.list_group());
+            candidate.(ballot) -> voters.ballot: Ballot when (self.is_voting());
+            voters.(self.grant_pre_vote(ballot, context))? -> candidate.pre_votes: join ()
+                until majority or timeout (self.quorum_timeout);
+            if candidate.(!pre_votes.is_met() || !self.can_campaign(ballot)) {
+                return;
+            }
         }
+        spawn request_votes(ballot) at candidate;
     }
 
     procedure request_votes(ballot: Ballot) at candidate: Replica {

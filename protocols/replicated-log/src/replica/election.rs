@@ -22,9 +22,13 @@ impl Replica {
 
     /// Presumes that the current term has a live leader for the next `election_timeout`.
     pub(super) fn trust_leader(&mut self, context: &mut Context) {
+        self.set_leader_timer(self.election_timeout, context);
+    }
+
+    fn set_leader_timer(&mut self, timeout: Duration, context: &mut Context) {
         let had_leader = self.has_leader();
         if !self.always_suspect_leader {
-            self.leader_timer.set(self.election_timeout, context);
+            self.leader_timer.set(timeout, context);
         }
         if !had_leader {
             self.report_status(context);
@@ -81,7 +85,8 @@ impl Replica {
     /// Votes for this replica, and returns the ballot with the present end of its log.
     pub(crate) fn begin_campaign(&mut self, ballot: Ballot, context: &mut Context) -> Ballot {
         self.observe_term(ballot.term);
-        self.trust_leader(context);
+        // A split vote is retried early. Replicas that voted for this one refuse the retry.
+        self.set_leader_timer(self.heartbeat_interval, context);
         Ballot {
             last: self.get_last(),
             ..ballot

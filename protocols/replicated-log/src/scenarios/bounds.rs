@@ -13,6 +13,9 @@ pub const KIND: &str = "replica";
 pub struct Bounds {
     /// Whether the setup elects the leader of term 1. Otherwise the group has just been created.
     pub has_leader: bool,
+    pub use_pre_vote: bool,
+    /// Whether each request has its own client. Otherwise one client writes and then reads.
+    pub is_concurrent: bool,
     pub elections: usize,
     pub recoveries: usize,
     pub writes: usize,
@@ -26,6 +29,8 @@ pub struct Bounds {
 
 pub const NONE: Bounds = Bounds {
     has_leader: true,
+    use_pre_vote: true,
+    is_concurrent: false,
     elections: 0,
     recoveries: 0,
     writes: 0,
@@ -44,28 +49,37 @@ pub fn create_write(key: u32, number: usize) -> write::Request {
     }
 }
 
-/// Creates the scenario `name-SIZE`, whose clients are concurrent and use one key.
+/// Creates the scenario `name-SIZE`, whose requests use one key.
 pub fn create_scenario(name: &str, size: usize, bounds: Bounds) -> Scenario {
-    let mut scenario = configure_log(properties::add_properties(Scenario::new(format!(
+    let mut scenario = configure_log(properties::add_log_properties(Scenario::new(format!(
         "{name}-{size}"
     ))))
     .add_nodes(nodes::replica(), size)
+    .set_parameter("use_pre_vote", bounds.use_pre_vote)
     .limit_starts("elect", bounds.elections)
     .limit_starts("recover", bounds.recoveries)
     .limit_starts("send_heartbeat", bounds.heartbeats)
     .limit_starts("catch_up", bounds.catch_ups)
     .limit_starts("rejoin", bounds.rejoins)
     .allow_restarts(KIND, bounds.restarts, bounds.disks)
-    .allow_deadlock()
     .set_engine(Engine::Decoupled);
     if bounds.has_leader {
         scenario = scenario.add_setup(bootstrap_log(Target::node(KIND, 0)));
     }
-    for number in 0..bounds.writes {
-        scenario = scenario.add_request(KIND, create_write(0, number));
+    let writes = (0..bounds.writes).map(|number| create_write(0, number));
+    let reads = (0..bounds.reads).map(|_| read::Request { key: 0 });
+    if bounds.is_concurrent {
+        scenario = writes.fold(scenario, |scenario, write| {
+            scenario.add_request(KIND, write)
+        });
+        scenario = reads.fold(scenario, |scenario, read| scenario.add_request(KIND, read));
+    } else if bounds.writes + bounds.reads > 0 {
+        let client = writes.fold(Client::new(), |client, write| client.send(KIND, write));
+        scenario = scenario.add_client(reads.fold(client, |client, read| client.send(KIND, read)));
     }
-    for _ in 0..bounds.reads {
-        scenario = scenario.add_request(KIND, read::Request { key: 0 });
+    // Without a read every history is linearizable, and recording it only multiplies the states.
+    if bounds.reads > 0 {
+        scenario = scenario.require_linearizability(properties::create_register_model());
     }
     add_expectations(scenario, bounds)
 }

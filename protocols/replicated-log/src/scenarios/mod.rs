@@ -1,9 +1,10 @@
 //! The checker scenarios of the log.
 
 mod bounds;
+mod nightly;
 mod properties;
+mod quick;
 
-use bounds::{Bounds, NONE, create_scenario};
 use pavane::checker::prelude::*;
 
 /// Prepares a scenario whose nodes run the log: any election may start at any time within the
@@ -21,14 +22,8 @@ pub fn bootstrap_log(target: Target) -> Setup {
 
 /// Returns the scenarios of all suites.
 pub fn list_scenarios() -> Vec<Scenario> {
-    vec![create_scenario(
-        "failover",
-        3,
-        Bounds {
-            elections: 2,
-            writes: 1,
-            restarts: 1,
-            ..NONE
-        },
-    )]
+    [quick::list_scenarios(), nightly::list_scenarios()]
+        .into_iter()
+        .flatten()
+        .collect()
 }

@@ -5,14 +5,19 @@ use crate::{Elected, Leader, Position, Replica, Term};
 use pavane::checker::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// Lists the base of the log, and the entries after it up to `last_index`.
+fn list_entries(replica: &Replica, last_index: u64) -> Vec<Position> {
+    let base_index = replica.get_base().index;
+    let indices = base_index..=last_index.max(base_index);
+    indices
+        .filter_map(|index| replica.get_position(index))
+        .collect()
+}
+
 /// Lists the retained entries that a node knows to be committed.
 fn list_committed_entries(node: &NodeView) -> Option<Vec<Position>> {
     let replica = node.get_role::<Replica>()?;
-    let base_index = replica.get_base().index;
-    let indices = base_index..=replica.commit_index.max(base_index);
-    let mut entries: Vec<_> = indices
-        .filter_map(|index| replica.get_position(index))
-        .collect();
+    let mut entries = list_entries(replica, replica.commit_index);
     entries.extend(node.get_role::<Leader>()?.get_committed_entry());
     entries.dedup();
     Some(entries)
@@ -28,6 +33,36 @@ fn are_in_one_log(left: &Vec<Position>, right: &Vec<Position>) -> bool {
     })
 }
 
+/// What a node contributes to Raft's Leader Completeness property.
+#[pavane::data]
+struct Leadership {
+    /// The term that the node leads, and the last entry that it committed in it.
+    commit: Option<(Term, Position)>,
+    /// The term that the node has won, and its log from the base on.
+    log: Option<(Term, Vec<Position>)>,
+}
+
+fn get_leadership(node: &NodeView) -> Option<Leadership> {
+    let (leader, replica) = (node.get_role::<Leader>()?, node.get_role::<Replica>()?);
+    let commit = leader
+        .get_committed_entry()
+        .map(|entry| (leader.get_term(), entry));
+    let log = replica.is_elected.then(|| {
+        (
+            *replica.term,
+            list_entries(replica, replica.get_last().index),
+        )
+    });
+    (commit.is_some() || log.is_some()).then_some(Leadership { commit, log })
+}
+
+fn is_commit_inherited(earlier: &Leadership, later: &Leadership) -> bool {
+    let (Some((commit_term, entry)), Some((log_term, log))) = (earlier.commit, &later.log) else {
+        return true;
+    };
+    *log_term <= commit_term || entry.index < log[0].index || log.contains(&entry)
+}
+
 fn record_election(terms: &mut BTreeSet<Term>, event: &Elected) -> Result<(), String> {
     if terms.insert(event.term) {
         Ok(())
@@ -37,7 +72,7 @@ fn record_election(terms: &mut BTreeSet<Term>, event: &Elected) -> Result<(), St
 }
 
 /// A write that was acknowledged and then lost makes a later read fail this model too.
-fn create_register_model() -> SequentialModel<BTreeMap<u32, String>> {
+pub fn create_register_model() -> SequentialModel<BTreeMap<u32, String>> {
     SequentialModel::new(BTreeMap::new())
         .add_operation(|values, request: &write::Request, _| {
             values.insert(request.key, request.value.clone());
@@ -48,13 +83,17 @@ fn create_register_model() -> SequentialModel<BTreeMap<u32, String>> {
         })
 }
 
-pub fn add_properties(scenario: Scenario) -> Scenario {
+pub fn add_log_properties(scenario: Scenario) -> Scenario {
     scenario
         .add_event_monitor("one leader per term", record_election)
+        .add_pair_invariant(
+            "later leaders have every acknowledged entry",
+            get_leadership,
+            is_commit_inherited,
+        )
         .add_pair_invariant(
             "committed entries agree",
             list_committed_entries,
             are_in_one_log,
         )
-        .require_linearizability(create_register_model())
 }

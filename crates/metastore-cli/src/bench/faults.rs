@@ -1,21 +1,18 @@
-//! Runs a workload's fault schedule through `pavane cluster`.
+//! Runs a workload's fault schedule through `pavane cluster` and the nodes' fault injection.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::join_all;
-use pavane::runtime::client::{ClientConfig, query_status};
+use futures_util::future::{join_all, try_join_all};
+use pavane::runtime::client::{Client, ClientConfig, Partition, query_status};
 use pavane::runtime::config::{ClusterDirectory, NodeEntry};
 use serde::Serialize;
 use wildmatch::WildMatch;
 
 use super::run::Run;
 use crate::workload::{Fault, FaultAction};
-
-/// A paused node never answers a status query.
-const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A fault as it happened.
 #[derive(Serialize)]
@@ -29,6 +26,7 @@ pub struct FaultRecord {
 pub struct FaultSchedule {
     data_directory: PathBuf,
     config: ClientConfig,
+    node_names: Vec<String>,
     /// Each fault, with the nodes that match its pattern.
     faults: Vec<(Fault, Vec<NodeEntry>)>,
 }
@@ -54,13 +52,14 @@ impl FaultSchedule {
             );
             Ok((fault.clone(), nodes))
         });
-        let config = ClientConfig {
-            connect_timeout: STATUS_TIMEOUT,
-            ..config.clone()
-        };
         Ok(Self {
             data_directory: data_directory.to_owned(),
-            config,
+            config: config.clone(),
+            node_names: manifest
+                .nodes
+                .iter()
+                .map(|node| node.name.clone())
+                .collect(),
             faults: faults.collect::<Result<_>>()?,
         })
     }
@@ -92,18 +91,57 @@ impl FaultSchedule {
                 .into_iter();
                 nodes.retain(|_| matches!(statuses.next(), Some(Ok(status)) if status.is_leader == Some(true)));
             }
-            let nodes: Vec<_> = nodes.into_iter().map(|node| node.name.clone()).collect();
+            let names: Vec<_> = nodes.iter().map(|node| node.name.clone()).collect();
             let at_seconds = run.get_time_us().saturating_sub(start_us) as f64 / 1e6;
-            if !nodes.is_empty() {
-                tokio::task::block_in_place(|| self.run_command(fault.action, &nodes))?;
+            if let Some(partition) = self.create_partition(fault.action, &names) {
+                try_join_all(
+                    nodes
+                        .iter()
+                        .map(|node| self.set_partition(node, &partition)),
+                )
+                .await?;
+            } else if !names.is_empty() {
+                tokio::task::block_in_place(|| self.run_command(fault.action, &names))?;
             }
             records.push(FaultRecord {
                 at_seconds,
                 action: fault.action,
-                nodes,
+                nodes: names,
             });
         }
         Ok(records)
+    }
+
+    /// Returns `None` for an action on processes.
+    fn create_partition(&self, action: FaultAction, nodes: &[String]) -> Option<Partition> {
+        let list_others = || {
+            self.node_names
+                .iter()
+                .filter(|name| !nodes.contains(name))
+                .cloned()
+                .collect()
+        };
+        let (drop_to, drop_from) = match action {
+            FaultAction::Partition => (list_others(), list_others()),
+            FaultAction::PartitionOutbound => (list_others(), Vec::new()),
+            FaultAction::PartitionInbound => (Vec::new(), list_others()),
+            FaultAction::Heal => (Vec::new(), Vec::new()),
+            FaultAction::Kill | FaultAction::Start | FaultAction::Pause | FaultAction::Resume => {
+                return None;
+            }
+        };
+        Some(Partition { drop_to, drop_from })
+    }
+
+    async fn set_partition(&self, node: &NodeEntry, partition: &Partition) -> Result<()> {
+        let call = async {
+            Client::connect(&self.config, &node.address)
+                .await?
+                .set_partition(partition.clone())
+                .await
+        };
+        call.await
+            .with_context(|| format!("cannot set the partition of {}", node.name))
     }
 
     fn run_command(&self, action: FaultAction, nodes: &[String]) -> Result<()> {
@@ -130,16 +168,22 @@ impl FaultSchedule {
     }
 }
 
-/// `start` and `resume` undo only this schedule's own faults, and no fault applies twice.
+/// `start`, `resume` and `heal` undo only this schedule's own faults. Only `kill` applies to a node
+/// that already has a fault.
 fn is_applicable(action: FaultAction, node: &String, records: &[FaultRecord]) -> bool {
-    let last_action = records
-        .iter()
-        .rfind(|record| record.nodes.contains(node))
-        .map(|record| record.action);
+    use FaultAction::*;
+    let last_record = records.iter().rfind(|record| record.nodes.contains(node));
+    let last_action = last_record.map_or(Start, |record| record.action);
     match action {
-        FaultAction::Kill => last_action != Some(FaultAction::Kill),
-        FaultAction::Start => last_action == Some(FaultAction::Kill),
-        FaultAction::Pause => !matches!(last_action, Some(FaultAction::Kill | FaultAction::Pause)),
-        FaultAction::Resume => last_action == Some(FaultAction::Pause),
+        Kill => last_action != Kill,
+        Start => last_action == Kill,
+        Resume => last_action == Pause,
+        Heal => matches!(
+            last_action,
+            Partition | PartitionOutbound | PartitionInbound
+        ),
+        Pause | Partition | PartitionOutbound | PartitionInbound => {
+            matches!(last_action, Start | Resume | Heal)
+        }
     }
 }

@@ -202,7 +202,7 @@ pub struct Leases {
     pub handoff_interval_ms: Option<u64>,
 }
 
-/// A subcommand of `pavane cluster`.
+/// A subcommand of `pavane cluster`, or a partition between some nodes and all others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FaultAction {
@@ -210,6 +210,12 @@ pub enum FaultAction {
     Start,
     Pause,
     Resume,
+    Partition,
+    /// Loses only what the nodes send.
+    PartitionOutbound,
+    /// Loses only what the nodes receive.
+    PartitionInbound,
+    Heal,
 }
 
 impl FaultAction {
@@ -219,6 +225,10 @@ impl FaultAction {
             Self::Start => "start",
             Self::Pause => "pause",
             Self::Resume => "resume",
+            Self::Partition => "partition",
+            Self::PartitionOutbound => "partition_outbound",
+            Self::PartitionInbound => "partition_inbound",
+            Self::Heal => "heal",
         }
     }
 }

@@ -104,8 +104,11 @@ fn every_operation_verifies_while_nodes_fail() {
         (2.0, "start", "*"),
         (3.0, "pause", "sequencer-0-0"),
         (4.5, "resume", "*"),
-        (5.0, "kill", "*"),
-        (5.0, "start", "*"),
+        (4.5, "partition_inbound", "leader:shard-2"),
+        (4.5, "partition_outbound", "leader:shard-3"),
+        (6.0, "heal", "*"),
+        (6.5, "kill", "*"),
+        (6.5, "start", "*"),
     ];
     for (seconds, action, nodes) in faults {
         workload += &format!(
@@ -117,10 +120,10 @@ fn every_operation_verifies_while_nodes_fail() {
     let report = wait_for_report(spawn_bench(
         &cluster,
         workload_path.to_str().unwrap(),
-        "--rate 100 --duration 8",
+        "--rate 100 --duration 9",
     ));
     assert_eq!(
-        report["faults"][5]["nodes"].as_array().unwrap().len(),
+        report["faults"][8]["nodes"].as_array().unwrap().len(),
         cluster.list_nodes("name", |_| true).len()
     );
     assert!(

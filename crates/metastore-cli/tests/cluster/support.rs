@@ -88,13 +88,24 @@ impl Cluster {
             _lock: CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner),
             directory: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
         };
-        let topology = get_protocol_path(&format!("topologies/{topology}.toml"));
+        let topology =
+            std::fs::read_to_string(get_protocol_path(&format!("topologies/{topology}.toml")));
+        let mut topology: toml::Table = topology.unwrap().parse().unwrap();
+        let settings = topology
+            .entry("runtime")
+            .or_insert(toml::Table::new().into());
+        settings
+            .as_table_mut()
+            .unwrap()
+            .insert("allow_fault_injection".into(), true.into());
+        let topology_file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&topology_file, topology.to_string()).unwrap();
         cluster.run_pavane(&[
             "up",
             "-p",
             "metastore",
             "--topology",
-            &topology,
+            topology_file.path().to_str().unwrap(),
             "--profile",
             PROFILE,
         ]);

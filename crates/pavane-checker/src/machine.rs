@@ -291,6 +291,21 @@ pub trait Machine: Send + Sync {
         (0, 0)
     }
 
+    /// Hashes the frame that waits for `reply` in `state`. In states with one hash, the same replies
+    /// are [`Outcome::is_partial`].
+    fn identify_gather(&self, _node: usize, state: &[u8], _reply: &[u8]) -> u128 {
+        xxhash_rust::xxh3::xxh3_128(state)
+    }
+
+    /// Returns the state after `replies`, unless one of them is not [`Outcome::is_partial`].
+    fn store_replies(&self, node: usize, state: &[u8], replies: &[&[u8]]) -> Option<Vec<u8>> {
+        replies.iter().try_fold(state.to_vec(), |state, reply| {
+            let [outcome] =
+                <[_; 1]>::try_from(self.run_input(node, &state, NodeInput::Message(reply))).ok()?;
+            outcome.is_partial.then_some(outcome.state)
+        })
+    }
+
     /// Returns `reply` with its receiver as the sender, if it replies to a join gather: one that ends
     /// after a fixed number of replies, sees only their join, and ignores them at a timeout. Every
     /// reply but the last must be [`Outcome::is_partial`].

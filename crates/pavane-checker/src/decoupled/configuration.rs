@@ -1,6 +1,7 @@
 //! The configuration of one member, its steps, and the closure under local steps.
 
-use super::model::{GatherEnd, LocalId, Model, Move, SequenceId};
+use super::accumulators::{GatherEnd, SequenceId};
+use super::model::{LocalId, Model, Move};
 use super::settings::{Fallback, has_defect};
 use crate::machine::BudgetMask;
 use crate::transitions::MessageId;
@@ -49,8 +50,6 @@ pub enum Cause {
     SharedMessage(MessageId),
     /// The same, while a copy stays in flight.
     SharedDuplicate(MessageId, BudgetMask),
-    /// The end of a join gather with this result, if it lacks this number of replies.
-    Join(MessageId, u8),
     /// The end of a gather that has received these replies.
     Gather(SequenceId, GatherEnd),
 }
@@ -174,14 +173,6 @@ impl Configuration {
                 model.list_duplicate_moves(self.state, message, budgets),
                 None,
             ),
-            Cause::Join(result, count) => {
-                if let Some((_, state)) = model
-                    .fill_join(self.state, result)
-                    .filter(|pair| pair.0 == count)
-                {
-                    visit_all(model.list_delivery_moves(state, result), None);
-                }
-            }
             Cause::Gather(sequence, end) => {
                 visit_all(model.list_gather_moves(self.state, sequence, end), None)
             }

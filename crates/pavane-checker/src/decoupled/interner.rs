@@ -20,5 +20,4 @@ impl<T: Eq + Hash> Interner<T> {
     pub fn get_value(&self, id: u32) -> &T {
         self.0.get(id)
     }
-
 }

@@ -4,6 +4,7 @@
 //! member can notice, and stands for their product. Only the other steps branch.
 //! `docs/decoupled-search.md` gives the argument for each reduction.
 
+mod accumulators;
 mod configuration;
 mod constraints;
 mod frontier;

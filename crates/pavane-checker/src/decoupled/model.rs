@@ -1,12 +1,13 @@
 //! The transition layer, seen by member: which steps are local, and what the others show.
 
+use super::accumulators::Accumulators;
 use super::configuration::Item;
 use super::interner::Interner;
 use super::members::Members;
 use super::renaming::Renamings;
 use super::sets::Selection;
 use super::settings::{Fallback, Settings, has_defect};
-use crate::machine::{BudgetMask, GoalMask, NodeInput, Outcome, Readiness};
+use crate::machine::{BudgetMask, GoalMask, Readiness};
 use crate::search::Progress;
 use crate::semantics::{Input, Step};
 use crate::transitions::{EventId, Memo, MessageId, StateId, Transition, Transitions};
@@ -17,8 +18,6 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 /// An interned state of one member: the states of its nodes.
 pub type LocalId = u32;
 pub type LabelId = u32;
-/// An interned list of replies to one gather.
-pub type SequenceId = u32;
 /// An interned pair of coverage sites and `sometimes` properties.
 pub type CoverageId = u32;
 /// A gather, represented by the first reply to it that was seen.
@@ -64,15 +63,6 @@ impl Move<'_> {
 
 pub type Moves<'a> = Box<[Move<'a>]>;
 
-/// The last step of a gather, after replies that only fill its accumulator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum GatherEnd {
-    /// The delivery of the last reply of the sequence.
-    Reply,
-    /// An action that reads the accumulator.
-    Timeout,
-}
-
 struct LocalRecord<'a> {
     member: usize,
     nodes: SmallVec<[StateId; 4]>,
@@ -103,20 +93,17 @@ pub struct Model<'a> {
     pub settings: Settings,
     pub members: Members,
     pub labels: Interner<Label>,
-    pub sequences: Interner<Vec<MessageId>>,
     pub selections: Interner<Selection>,
     pub renamings: Renamings,
+    pub accumulators: Accumulators<'a>,
     max_set_size: AtomicUsize,
-    progress: &'a Progress,
+    pub progress: &'a Progress,
     fallback: OnceLock<Fallback>,
     locals: Memo<SmallVec<[StateId; 4]>, LocalRecord<'a>>,
     deliveries: Memo<(LocalId, MessageId), Delivery<'a>>,
     duplicates: Memo<(LocalId, MessageId), Moves<'a>>,
-    gathers: Memo<(LocalId, SequenceId, GatherEnd), Moves<'a>>,
     routes: Memo<MessageId, Route>,
     sessions: Memo<(usize, GatherKey), SessionId>,
-    filled_joins: Memo<(LocalId, MessageId), Option<(u8, LocalId)>>,
-    joins: Memo<(MessageId, MessageId), MessageId>,
     coverage: Memo<(&'a [u64], GoalMask), AtomicBool>,
 }
 
@@ -136,9 +123,9 @@ impl<'a> Model<'a> {
             settings,
             members,
             labels,
-            sequences: Interner::default(),
             selections: Interner::default(),
             renamings: Renamings::new(),
+            accumulators: Accumulators::new(),
             max_set_size: AtomicUsize::new(0),
             progress,
             fallback: OnceLock::new(),
@@ -149,11 +136,8 @@ impl<'a> Model<'a> {
                 16
             }),
             duplicates: Memo::new(0),
-            gathers: Memo::new(12),
             routes: Memo::new(14),
             sessions: Memo::new(0),
-            filled_joins: Memo::new(14),
-            joins: Memo::new(10),
             coverage: Memo::new(10),
         }
     }
@@ -288,19 +272,6 @@ impl<'a> Model<'a> {
         })
     }
 
-    pub fn join_values(&self, left: MessageId, right: MessageId) -> MessageId {
-        let compute_join = || {
-            let get_bytes = |message| &*self.transitions.get_message(message).bytes;
-            self.transitions.intern_message(
-                &self
-                    .transitions
-                    .get_machine()
-                    .join_replies(get_bytes(left), get_bytes(right)),
-            )
-        };
-        *self.joins.get_or_insert(&(left, right), compute_join).1
-    }
-
     fn get_actions(&self, state: LocalId) -> &[(BudgetMask, OnceLock<Moves<'a>>)] {
         let record = self.locals.get(state);
         record.actions.get_or_init(|| {
@@ -335,7 +306,7 @@ impl<'a> Model<'a> {
         moves.get_or_init(|| self.create_action_moves(state, |action| action.budgets == budgets))
     }
 
-    fn create_action_moves(
+    pub fn create_action_moves(
         &self,
         state: LocalId,
         is_selected: impl Fn(&crate::machine::ActionInfo) -> bool,
@@ -420,7 +391,12 @@ impl<'a> Model<'a> {
             .1
     }
 
-    fn create_message_moves(&self, state: LocalId, input: Input, budgets: BudgetMask) -> Moves<'a> {
+    pub fn create_message_moves(
+        &self,
+        state: LocalId,
+        input: Input,
+        budgets: BudgetMask,
+    ) -> Moves<'a> {
         let message = input.get_message().expect("the input is a delivery");
         let mut moves = Vec::new();
         for (slot, _) in self
@@ -430,110 +406,6 @@ impl<'a> Model<'a> {
             self.append_moves(&mut moves, state, slot, input, budgets);
         }
         moves.into()
-    }
-
-    /// Returns the state after `reply`, if its delivery only fills the accumulator of a gather.
-    pub fn store_reply(&self, state: LocalId, reply: MessageId) -> Option<LocalId> {
-        match self.list_delivery_moves(state, reply) {
-            [next] if next.transition.is_partial && next.label == LOCAL_LABEL => Some(next.state),
-            _ => None,
-        }
-    }
-
-    /// Returns the number of replies that the join gather of `value` lacks, and the state after all
-    /// but one. The join is idempotent, so copies of its result stand for the replies of any quorum.
-    pub fn fill_join(&self, state: LocalId, value: MessageId) -> Option<(u8, LocalId)> {
-        *self
-            .filled_joins
-            .get_or_insert(&(state, value), || self.compute_filled_join(state, value))
-            .1
-    }
-
-    fn compute_filled_join(&self, state: LocalId, value: MessageId) -> Option<(u8, LocalId)> {
-        self.classify_message(state, value)
-            .find(|pair| pair.1 == Readiness::Ready)?;
-        let (record, message) = (
-            self.transitions.get_state(self.list_node_states(state)[0]),
-            self.transitions.get_message(value),
-        );
-        // The states in between are not interned: they would outnumber all others.
-        let mut bytes = record.bytes.to_vec();
-        for count in 1..=self.members.count_members() as u8 {
-            let key = record
-                .fingerprint
-                .wrapping_add(message.fingerprint)
-                .wrapping_add(count.into());
-            let outcomes = self.transitions.run_guarded(key, |machine| {
-                machine.run_input(record.node, &bytes, NodeInput::Message(&message.bytes))
-            });
-            if let Ok(
-                [
-                    Outcome {
-                        state,
-                        is_partial: true,
-                        violation: None,
-                        ..
-                    },
-                ],
-            ) = outcomes.map(<[_; 1]>::try_from).unwrap_or(Err(Vec::new()))
-            {
-                bytes = state;
-                continue;
-            }
-            let filled = self.intern_local(
-                [self.transitions.intern_state(record.node, &bytes)]
-                    .into_iter()
-                    .collect(),
-            );
-            // Counting discards the other replies, so nothing may take them afterwards.
-            let takes_more = |next: &Move| {
-                next.transition.violation.is_none()
-                    && self
-                        .classify_message(next.state, value)
-                        .any(|pair| pair.1 == Readiness::Ready)
-            };
-            if self
-                .list_delivery_moves(filled, value)
-                .iter()
-                .any(takes_more)
-            {
-                self.request_fallback(Fallback::SentReplies);
-            }
-            return Some((count, filled));
-        }
-        None
-    }
-
-    /// Lists the moves that end a gather, after the replies before them were stored.
-    pub fn list_gather_moves(
-        &self,
-        state: LocalId,
-        sequence: SequenceId,
-        end: GatherEnd,
-    ) -> &[Move<'a>] {
-        let create_moves = || {
-            let replies = self.sequences.get_value(sequence);
-            let last = replies[replies.len() - 1];
-            let stored = &replies[..replies.len() - usize::from(end == GatherEnd::Reply)];
-            match (
-                stored
-                    .iter()
-                    .try_fold(state, |state, &reply| self.store_reply(state, reply)),
-                end,
-            ) {
-                (Some(state), GatherEnd::Timeout) => {
-                    let gather = self.transitions.get_message(last).info.gather;
-                    self.create_action_moves(state, |action| action.gather == gather)
-                }
-                (Some(state), GatherEnd::Reply) if self.store_reply(state, last).is_none() => {
-                    self.create_message_moves(state, Input::Deliver(last), 0)
-                }
-                _ => Moves::default(),
-            }
-        };
-        self.gathers
-            .get_or_insert(&(state, sequence, end), create_moves)
-            .1
     }
 
     fn append_moves(

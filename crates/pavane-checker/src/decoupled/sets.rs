@@ -1,5 +1,6 @@
 //! Interned sets of configurations, and the memoised operations on them.
 
+use super::accumulators::SequenceId;
 use super::configuration::{Antichain, Cause, Configuration, Item};
 use super::model::{CoverageId, LOCAL_LABEL, LabelId, LocalId, Model, Move, SessionId};
 use super::packed_set::PackedSet;
@@ -67,6 +68,13 @@ pub struct Summary {
     pub max_message_count: usize,
 }
 
+/// The frames of one set that wait in one gather.
+pub struct Waiting {
+    pub probes: SmallVec<[LocalId; 2]>,
+    /// The distinct budgets of the actions that can read the accumulator.
+    pub timeout_budgets: SmallVec<[BudgetMask; 2]>,
+}
+
 /// The steps of one set for one cause.
 pub struct Steps {
     /// The global steps by label, each with the configurations that it leads to. Those are not yet
@@ -104,7 +112,7 @@ pub struct SetStore<'a> {
     closures: DashMap<ClosureKey, SmallVec<[ClosureEntry; 1]>, RandomState>,
     steps: Memo<(SetId, Cause), Steps>,
     open_sessions: Memo<(SetId, SessionId), bool>,
-    missing_counts: Memo<(SetId, MessageId), SmallVec<[u8; 8]>>,
+    waiting: Memo<(SetId, SessionId), Waiting>,
     byte_count: AtomicUsize,
 }
 
@@ -117,7 +125,7 @@ impl<'a> SetStore<'a> {
             closures: DashMap::default(),
             steps: Memo::new(16),
             open_sessions: Memo::new(16),
-            missing_counts: Memo::new(14),
+            waiting: Memo::new(14),
             byte_count: AtomicUsize::new(0),
         }
     }
@@ -254,20 +262,22 @@ impl<'a> SetStore<'a> {
         *self.open_sessions.get_or_insert(&(set, session), is_open).1
     }
 
-    /// Lists the distinct numbers of replies that end the join gather of `value` in `set`.
-    pub fn list_missing_counts(&self, set: SetId, value: MessageId) -> &[u8] {
-        let model = &self.model;
-        let get_missing_count = |state| Some(model.fill_join(state, value)?.0);
+    /// Returns how the configurations of `set` wait for replies to `session`.
+    pub fn get_waiting(&self, set: SetId, session: SessionId) -> &Waiting {
         let compute = || {
-            let counts: BTreeSet<_> = self
-                .get_set(set)
-                .list_states()
-                .into_iter()
-                .filter_map(get_missing_count)
-                .collect();
-            counts.into_iter().collect()
+            let (mut probes, mut timeout_budgets) = (BTreeSet::new(), BTreeSet::new());
+            for state in self.get_set(set).list_states() {
+                if let Some(probe) = self.model.find_probe(state, session) {
+                    probes.insert(probe);
+                    timeout_budgets.extend(self.model.list_timeout_budgets(state, session));
+                }
+            }
+            Waiting {
+                probes: probes.into_iter().collect(),
+                timeout_budgets: timeout_budgets.into_iter().collect(),
+            }
         };
-        self.missing_counts.get_or_insert(&(set, value), compute).1
+        self.waiting.get_or_insert(&(set, session), compute).1
     }
 
     pub fn list_steps(&self, set: SetId, cause: Cause) -> &Steps {
@@ -285,11 +295,14 @@ impl<'a> SetStore<'a> {
                 if !self.model.is_covered(next.coverage) && !new_coverage.contains(&next.coverage) {
                     new_coverage.push(next.coverage);
                 }
-                let is_redundant = next.label == LOCAL_LABEL && match cause {
-                    Cause::Budgets(_) => true,
-                    Cause::SharedMessage(_) | Cause::SharedDuplicate(..) => false,
-                    Cause::Join(..) | Cause::Gather(..) => self.is_end_dominated(&sources, source, next, cause),
-                };
+                let is_redundant = next.label == LOCAL_LABEL
+                    && match cause {
+                        Cause::Budgets(_) => true,
+                        Cause::SharedMessage(_) | Cause::SharedDuplicate(..) => false,
+                        Cause::Gather(sequence, _) => {
+                            self.is_end_dominated(&sources, source, next, sequence)
+                        }
+                    };
                 if !is_redundant {
                     let entry = images
                         .entry(next.label)
@@ -313,13 +326,17 @@ impl<'a> SetStore<'a> {
 
     /// Whether local steps lead to where the silent end `next` of a gather does. That is so if the
     /// gather is stale and can time out without a budget.
-    fn is_end_dominated(&self, set: &[Configuration], source: &Configuration, next: &Move, cause: Cause) -> bool {
+    fn is_end_dominated(
+        &self,
+        set: &[Configuration],
+        source: &Configuration,
+        next: &Move,
+        sequence: SequenceId,
+    ) -> bool {
         let model = &self.model;
         let mut image = source.apply_move(model, next, None);
-        if let Cause::Join(result, _) = cause {
-            let is_own = |token| model.get_session(token) == model.get_session(result);
-            image.items.retain(|item| !matches!(*item, Item::Quorum(token) | Item::Witness(token) if is_own(token)));
-        }
+        let session = model.get_session(model.accumulators.sequences.get_value(sequence)[0]);
+        image.items.retain(|item| !matches!(*item, Item::Quorum(token) | Item::Witness(token) if model.get_session(token) == session));
         set.iter().any(|other| image.is_dominated_by(other))
     }
 

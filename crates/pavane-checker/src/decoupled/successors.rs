@@ -197,7 +197,7 @@ impl<'a> Engine<'a> {
             }
             let consumed = match cause {
                 Cause::SharedMessage(message) | Cause::SharedDuplicate(message, _) => Some(message),
-                Cause::Budgets(_) | Cause::Join(..) | Cause::Gather(..) => None,
+                Cause::Budgets(_) | Cause::Gather(..) => None,
             };
             let has_asymmetric_images =
                 matches!(repliers, Repliers::Listed(repliers) if !repliers.is_empty());

@@ -3,10 +3,11 @@
 //! Each member follows the path under its concrete id and remembers how it reached each of its
 //! configurations. One configuration for each member that satisfies all quorums then gives the steps.
 
+use super::accumulators::GatherEnd;
 use super::configuration::{Antichain, Cause, Configuration, Item};
 use super::constraints::compute_mask;
 use super::initial::ConcreteState;
-use super::model::{GatherEnd, LabelId, SessionId};
+use super::model::{LabelId, SessionId};
 use super::multicover::{retain_maximal_masks, solve_multicover};
 use super::paths::Edge;
 use super::properties::{ViewTarget, get_member_view};
@@ -116,10 +117,10 @@ impl Engine<'_> {
             Cause::SharedDuplicate(message, budgets) => {
                 Cause::SharedDuplicate(rename(message), budgets)
             }
-            Cause::Join(result, count) => Cause::Join(rename(result), count),
             Cause::Gather(sequence, end) => Cause::Gather(
-                model.sequences.intern_value(
+                model.accumulators.sequences.intern_value(
                     model
+                        .accumulators
                         .sequences
                         .get_value(sequence)
                         .iter()
@@ -186,9 +187,8 @@ impl Engine<'_> {
             let needed_sessions: Vec<SessionId> = steps[epoch..]
                 .iter()
                 .filter_map(|step| match step.cause {
-                    Cause::Join(result, _) => Some(model.get_session(result)),
                     Cause::Gather(sequence, _) => {
-                        Some(model.get_session(model.sequences.get_value(sequence)[0]))
+                        Some(model.get_session(model.accumulators.sequences.get_value(sequence)[0]))
                     }
                     _ => None,
                 })
@@ -345,7 +345,7 @@ impl Engine<'_> {
                     ..last
                 }));
                 match step.cause {
-                    Cause::Join(..) | Cause::Gather(_, GatherEnd::Reply) => {
+                    Cause::Gather(_, GatherEnd::Reply) => {
                         schedule.last_mut()?.outcome = last.outcome
                     }
                     _ => schedule.push(last),

@@ -14,7 +14,7 @@ use pavane_core::{
     Delivery, FrameId, Message, Parameters, PartInfo, PointInfo, System, decode, encode,
     find_members,
 };
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
 
 use self::encoding::Envelope;
 use self::plan::{Plan, get_procedure_key};
@@ -337,6 +337,26 @@ impl Machine for SystemMachine {
                 Some((describe::get_site_id(part.procedure, point.site), execution))
             });
         receive.unwrap_or_default()
+    }
+
+    fn identify_gather(&self, index: usize, state: &[u8], reply: &[u8]) -> u128 {
+        let id = Envelope::decode_message(reply)
+            .into_message()
+            .map(|message| message.header.frame);
+        self.read_node(index, state, |_, node| {
+            let mut bytes = Vec::new();
+            let frames = node.list_frames().filter(|status| Some(status.id) == id);
+            frames
+                .filter_map(|status| status.frame)
+                .for_each(|frame| frame.encode(&mut bytes));
+            xxh3_128(&bytes)
+        })
+    }
+
+    fn store_replies(&self, index: usize, state: &[u8], replies: &[&[u8]]) -> Option<Vec<u8>> {
+        let outcome = self.deliver_replies(index, state, replies);
+        ((outcome.is_partial || replies.is_empty()) && outcome.violation.is_none())
+            .then_some(outcome.state)
     }
 
     fn remove_sender(&self, reply: &[u8]) -> Option<Vec<u8>> {

@@ -38,8 +38,12 @@ impl SystemMachine {
     ) -> Vec<NodeAction> {
         let rule = &self.plan.get_group(index).1;
         // A backup reserves one of the remaining restarts.
-        let count_used = |disk| header.restart_count + u32::from(disk == Disk::Old) * header.backup_count;
-        let disks = rule.disks.iter().filter(|&&disk| (count_used(disk) as usize) < rule.per_node_limit);
+        let count_used =
+            |disk| header.restart_count + u32::from(disk == Disk::Old) * header.backup_count;
+        let disks = rule
+            .disks
+            .iter()
+            .filter(|&&disk| (count_used(disk) as usize) < rule.per_node_limit);
         let restarts = disks.map(|&disk| NodeAction::Restart(disk));
         node.list_actions()
             .into_iter()
@@ -80,6 +84,19 @@ impl SystemMachine {
                     }
                 })
             })
+        })
+    }
+
+    /// Delivers `replies` to one gather as one step.
+    pub(super) fn deliver_replies(&self, index: usize, state: &[u8], replies: &[&[u8]]) -> Outcome {
+        self.with_node(index, state, |header, node| {
+            node.set_choices(&[]);
+            let deliver_all = |step: &mut StepBuilder<'_>, node: &mut Node| {
+                for reply in replies {
+                    step.deliver_envelope(node, Envelope::decode_message(reply));
+                }
+            };
+            self.finish_step(index, header, node, deliver_all).0
         })
     }
 
@@ -241,7 +258,8 @@ impl StepBuilder<'_> {
                 if *kind == Disk::Intact {
                     return self.restart_node(node, Some(&disk));
                 }
-                let is_per_node = self.machine.plan.get_group(self.index).1.per_node_limit < usize::MAX;
+                let is_per_node =
+                    self.machine.plan.get_group(self.index).1.per_node_limit < usize::MAX;
                 self.header.backup_count += u32::from(is_per_node);
                 let node = Member::from_node(self.index);
                 self.outcome

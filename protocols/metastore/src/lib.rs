@@ -52,7 +52,7 @@ choreography! {
         /// The number of commits, and of reads, in progress at which further ones are refused.
         parameter request_limit: usize = 16_384,
         /// The same for scans and for log reads, whose responses can be large.
-        parameter page_limit: usize = 64,
+        parameter page_limit: usize = 1024,
     }
 
     /// A node of the fleet that holds leases.
@@ -86,7 +86,7 @@ choreography! {
             refuse gateway.(refusal);
         }
         let mut outcome: Outcome = gateway.(Outcome::Unknown);
-        match gateway.(route_commit(commit, self.coordinator.subscriber.cut_number, context)) {
+        match gateway.(route_commit(commit, context)) {
             Route::OneShard(shard, attempt) => {
                 let result: Outcome = call two_phase_commit::commit_on_shard(shard, attempt) at gateway;
                 gateway.{ outcome = result; }

@@ -32,7 +32,7 @@ pub(crate) enum Route {
 }
 
 /// The shard of the first key is the commit's home, which records its outcome.
-pub(crate) fn route_commit(commit: Commit, start_cut: u64, context: &Context) -> Route {
+pub(crate) fn route_commit(commit: Commit, context: &Context) -> Route {
     let (home, is_local) = {
         let mut shards = commit.iter_keys().map(|key| find_shard(key, context));
         let home = shards.next().unwrap_or_else(|| find_shard(&[], context));
@@ -41,7 +41,7 @@ pub(crate) fn route_commit(commit: Commit, start_cut: u64, context: &Context) ->
     if is_local {
         Route::OneShard(home, Attempt::new(commit, Action::Apply))
     } else {
-        Route::SeveralShards(Box::new(Plan::new(commit, home, start_cut, |key| {
+        Route::SeveralShards(Box::new(Plan::new(commit, home, |key| {
             find_shard(key, context)
         })))
     }

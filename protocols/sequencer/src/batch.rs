@@ -2,7 +2,7 @@
 
 use crate::ledger::{Boundary, SourceRecord};
 use crate::{
-    Cut, Decision, Ledger, Notice, Progress, Report, Run, Slice, Transaction, TransactionKey,
+    Cut, Decision, Ledger, Notice, Progress, Report, Run, Slice, Transaction, TransactionId,
     Verdict,
 };
 use pavane::prelude::*;
@@ -26,9 +26,9 @@ pub struct Batch {
     applied_cuts: MemberMap<u64>,
     /// The sources with new entries, by arrival, since member ids have no order.
     appenders: Vec<Member>,
-    /// The subscriber and key of each accepted transaction.
-    accepted: Vec<(Member, TransactionKey)>,
-    refused: Vec<(Member, TransactionKey)>,
+    /// The subscriber and id of each accepted transaction.
+    accepted: Vec<(Member, TransactionId)>,
+    refused: Vec<(Member, TransactionId)>,
     transaction_bytes: u64,
 }
 
@@ -61,18 +61,26 @@ impl Batch {
         )
     }
 
-    pub(crate) fn add_report(&mut self, ledger: &Ledger, source: Member, report: &Report) {
-        if report.progress.count > self.get_count(ledger, source) {
+    fn add_progress(&mut self, ledger: &Ledger, source: Member, progress: Progress) {
+        if progress.count > self.get_count(ledger, source) {
             let update = self.updates.get_or_default(source);
             if update.progress.count == 0 {
                 self.appenders.push(source);
             }
-            update.progress = report.progress;
+            update.progress = progress;
         }
+    }
+
+    pub(crate) fn add_report(&mut self, ledger: &Ledger, source: Member, report: &Report) {
+        self.add_progress(ledger, source, report.progress);
         if report.abort_floor > self.get_abort_floor(ledger, source) {
             self.updates.get_or_default(source).abort_floor = report.abort_floor;
         }
-        if is_acknowledgement(ledger, source, report) {
+        let oldest_slice = ledger
+            .sources
+            .get(source)
+            .and_then(|record| record.slices.front());
+        if oldest_slice.is_some_and(|slice| slice.cut <= report.applied_cut) {
             let applied_cut = self.applied_cuts.get_or_default(source);
             *applied_cut = report.applied_cut.max(*applied_cut);
         }
@@ -85,39 +93,41 @@ impl Batch {
         transaction: &Transaction,
         context: &mut Context,
     ) {
-        let votes = &transaction.votes;
-        let aborted = votes
-            .select_members(|source, vote| vote.prepare_id < self.get_abort_floor(ledger, source));
+        let Transaction {
+            id,
+            base_cut,
+            ref sources,
+            ref uncovered,
+            version,
+            ..
+        } = *transaction;
+        let aborted =
+            sources.select_members(|source| base_cut < self.get_abort_floor(ledger, source));
         if !aborted.is_empty() {
-            self.refused.push((subscriber, transaction.get_key()));
+            self.refused.push((subscriber, id));
             return;
         }
 
         // The entries that a source appended before it voted precede the transaction. Their own
         // report has usually arrived, and any order of the remaining sources is valid.
-        let mut unreported = votes.select_members(|source, vote| {
-            vote.report.progress.count > self.get_count(ledger, source)
-        });
+        let mut unreported = uncovered
+            .select_members(|source, progress| progress.count > self.get_count(ledger, source));
         while !unreported.is_empty() {
             let source = context.choose_member(&unreported);
             unreported.remove(source);
-            self.add_report(ledger, source, &votes[source].report);
+            self.add_progress(ledger, source, uncovered[source]);
         }
 
-        let position = self.accepted.len() as u64;
-        self.updates.merge(votes, |update, vote| {
-            update.decisions.push(Decision {
-                prepare_id: vote.prepare_id,
-                position,
-                version: transaction.version,
+        let decision = Decision {
+            id,
+            position: self.accepted.len() as u64,
+            version,
+        };
+        self.updates
+            .merge(&sources.map_members(|_| ()), |update, ()| {
+                update.decisions.push(decision)
             });
-        });
-        let mut acknowledgements = votes.clone();
-        acknowledgements.retain(|source, vote| is_acknowledgement(ledger, source, &vote.report));
-        self.applied_cuts.merge(&acknowledgements, |cut, vote| {
-            *cut = vote.report.applied_cut.max(*cut)
-        });
-        self.accepted.push((subscriber, transaction.get_key()));
+        self.accepted.push((subscriber, id));
         self.transaction_bytes += transaction.byte_count;
     }
 
@@ -200,13 +210,4 @@ impl Batch {
                 .collect(),
         }
     }
-}
-
-/// Whether `report` lets the ledger forget a slice.
-fn is_acknowledgement(ledger: &Ledger, source: Member, report: &Report) -> bool {
-    let oldest = ledger
-        .sources
-        .get(source)
-        .and_then(|record| record.slices.front());
-    oldest.is_some_and(|slice| slice.cut <= report.applied_cut)
 }

@@ -19,11 +19,10 @@ pub use batch::Batch;
 pub use ledger::{Cut, Ledger};
 pub use scenarios::{describe_system, list_scenarios, nodes};
 pub use source::AppliedState;
-pub use subscriber::SourceView;
 pub use types::*;
 
 use pavane::prelude::*;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 choreography! {
     protocol Sequencing;
@@ -65,8 +64,12 @@ choreography! {
     role Subscriber[] {
         /// The number of the newest cut that was received.
         cut_number: u64,
-        /// What is known of each source.
-        sources: MemberMap<SourceView>,
+        /// The recent runs of each source by index, with gaps where a cut was missed.
+        runs: MemberMap<VecDeque<Run>>,
+        /// The verdicts that frames wait for.
+        verdicts: BTreeMap<TransactionId, Option<Verdict>>,
+        /// The number in the last transaction id.
+        attempt_count: u64,
         /// The longest wait for a cut.
         parameter cut_timeout: Duration = Duration::from_millis(500),
     }
@@ -109,17 +112,18 @@ choreography! {
         }
     }
 
-    /// Asks for a prepared transaction to be committed. Call it at most once for each set of votes.
+    /// Asks for a prepared transaction to be committed. Call it at most once for each id.
     procedure decide(transaction: Transaction) -> Verdict at subscriber: Subscriber {
-        let key: TransactionKey = subscriber.(self.register_transaction(&transaction));
+        let id: TransactionId = subscriber.(transaction.id);
+        subscriber.{ self.verdicts.insert(id, None); }
         let sequencer: Sequencer = subscriber.(context.get_single_member::<Sequencer>());
         subscriber.(transaction) -> sequencer.transaction: Transaction;
         sequencer.{ self.batch.add_transaction(&self.ledger, subscriber, &transaction, context); }
 
-        wait subscriber.(self.has_verdict(key)) timeout (self.cut_timeout) else {
-            return subscriber.(self.take_verdict(key));
+        wait subscriber.(self.has_verdict(id)) timeout (self.cut_timeout) else {
+            return subscriber.(self.take_verdict(id));
         }
-        return subscriber.(self.take_verdict(key));
+        return subscriber.(self.take_verdict(id));
     }
 
     /// Returns the end of the global log at some time after the call, or `None` after a timeout.

@@ -3,10 +3,13 @@
 //! Slices first wait in a volatile inbox. The including role takes them with its next own write,
 //! so a slice that only assigns positions costs no extra sync.
 
-use crate::{Progress, Report, Run, Slice, Source, Vote};
+use crate::{Progress, Report, Run, Slice, Source, TransactionId};
 use pavane::prelude::*;
 
 const COVERED: Signal = Signal::new("source.covered");
+
+/// A source without entries of its own acknowledges its slices once in this many cuts.
+const ACKNOWLEDGEMENT_CUT_COUNT: u64 = 64;
 
 /// The sum of the slices that a source has taken.
 #[pavane::data]
@@ -40,25 +43,18 @@ impl Source {
         self.is_report_due |= progress.count > self.get_covered_count();
     }
 
-    /// Asks the sequencer to abort every undecided transaction up to `prepare_id`. A later slice
+    /// Asks the sequencer to abort every undecided transaction up to `base_cut`. A later slice
     /// either commits it or has a higher abort floor.
-    pub fn request_abort(&mut self, prepare_id: u64) {
-        if prepare_id >= self.requested_floor {
-            self.requested_floor = prepare_id + 1;
+    pub fn request_abort(&mut self, base_cut: u64) {
+        if base_cut >= self.requested_floor {
+            self.requested_floor = base_cut + 1;
             self.is_report_due = true;
         }
     }
 
-    /// Returns the vote for the transaction that was just prepared as `prepare_id`.
-    pub fn create_vote(&self, prepare_id: u64) -> Vote {
-        Vote {
-            prepare_id,
-            report: Report {
-                progress: self.progress,
-                applied_cut: self.applied.cut,
-                abort_floor: 0,
-            },
-        }
+    /// Returns the length of the local log, if some of its entries are not known to have a position.
+    pub fn get_uncovered_progress(&self) -> Option<Progress> {
+        (self.progress.count > self.get_covered_count()).then_some(self.progress)
     }
 
     /// Returns the number of local entries that are known to have a position.
@@ -83,16 +79,28 @@ impl Source {
     }
 
     /// Takes the next slice. The caller must apply its decisions in the same step.
-    pub fn take_slice(&mut self) -> Option<Slice> {
+    ///
+    /// A deposed leader of a replicated source can receive a slice for the entries and transactions
+    /// of its successor. It drops such a slice; none of its outputs is released any more.
+    pub fn take_slice(&mut self, is_prepared: impl Fn(TransactionId) -> bool) -> Option<Slice> {
         let slice = self.inbox.pop_front()?;
+        if slice.run.get_end_index() > self.progress.count
+            || !slice
+                .decisions
+                .iter()
+                .all(|decision| is_prepared(decision.id))
+        {
+            self.inbox.clear();
+            return None;
+        }
         if slice.run.length > 0 {
             self.runs.push(slice.run);
         }
         if slice.abort_floor >= self.requested_floor {
             self.requested_floor = 0;
         }
-        // A source that only trims would otherwise never acknowledge its slices.
-        self.is_report_due |= slice.first_position > self.applied.first_position;
+        self.is_report_due |=
+            slice.cut / ACKNOWLEDGEMENT_CUT_COUNT > slice.previous_cut / ACKNOWLEDGEMENT_CUT_COUNT;
         self.applied.set(AppliedState {
             cut: slice.cut,
             count: slice.run.get_end_index(),
@@ -143,7 +151,7 @@ impl Source {
     }
 
     pub(crate) fn is_slice_expected(&self) -> bool {
-        self.progress.count > self.get_covered_count() || self.has_prepared
+        self.get_uncovered_progress().is_some() || self.has_prepared
     }
 
     pub(crate) fn take_report(&mut self) -> Report {

@@ -20,50 +20,37 @@ pub struct Report {
     pub progress: Progress,
     /// The sequencer may forget the source's slices up to this cut.
     pub applied_cut: u64,
-    /// Asks the sequencer to refuse the source's prepare ids below this one.
+    /// Asks the sequencer to refuse the source's transactions with a lower base cut.
     pub abort_floor: u64,
 }
 
-/// A source's promise to apply a transaction if a cut commits it.
+/// Identifies one attempt of a transaction, together with its subscriber.
 #[pavane::data]
-#[derive(Copy)]
-pub struct Vote {
-    /// Identifies the transaction at the source. A source's prepare ids increase.
-    pub prepare_id: u64,
-    /// Includes the entries that must precede the transaction.
-    pub report: Report,
+#[derive(Copy, Default, PartialOrd, Ord)]
+pub struct TransactionId {
+    /// The boot nonce of the subscriber.
+    pub boot_nonce: u64,
+    /// Counts the subscriber's attempts.
+    pub number: u64,
+    /// Distinguishes the requests of subscribers with equal boot nonces.
+    pub request_hash: u64,
 }
 
 /// A transaction that all of its sources have prepared.
 #[pavane::data]
 pub struct Transaction {
-    /// The vote of each source.
-    pub votes: MemberMap<Vote>,
-    /// One of those sources. Its vote identifies the transaction.
-    pub home: Member,
+    /// The id, which each source has stored.
+    pub id: TransactionId,
+    /// A recent cut number, which each source has stored. Abort floors apply to it.
+    pub base_cut: u64,
+    /// The sources.
+    pub sources: MemberSet,
+    /// The logs that had entries without a position when they voted. Those precede the transaction.
+    pub uncovered: MemberMap<Progress>,
     /// A number that is passed on to every source with the decision.
     pub version: u64,
     /// The size of its entry in the global log.
     pub byte_count: u64,
-}
-
-/// Identifies a transaction.
-#[pavane::data]
-#[derive(Copy)]
-pub struct TransactionKey {
-    /// [`Transaction::home`].
-    pub home: Member,
-    /// The prepare id there.
-    pub prepare_id: u64,
-}
-
-impl Transaction {
-    pub(crate) fn get_key(&self) -> TransactionKey {
-        TransactionKey {
-            home: self.home,
-            prepare_id: self.votes[self.home].prepare_id,
-        }
-    }
 }
 
 /// What a subscriber knows of a transaction.
@@ -112,8 +99,8 @@ impl Run {
 #[pavane::data]
 #[derive(Copy)]
 pub struct Decision {
-    /// [`Vote::prepare_id`].
-    pub prepare_id: u64,
+    /// [`Transaction::id`].
+    pub id: TransactionId,
     /// The position of the transaction.
     pub position: u64,
     /// [`Transaction::version`].
@@ -133,7 +120,7 @@ pub struct Slice {
     pub byte_count: u64,
     /// The committed transactions, by position.
     pub decisions: Vec<Decision>,
-    /// After `decisions`, every prepare id below this one is aborted.
+    /// After `decisions`, every transaction with a lower base cut is aborted.
     pub abort_floor: u64,
     /// The oldest position that must be retained.
     pub first_position: u64,
@@ -147,7 +134,7 @@ pub struct Notice {
     /// The entries that it covers.
     pub runs: Vec<(Member, Run)>,
     /// The verdicts on this subscriber's transactions.
-    pub verdicts: Vec<(TransactionKey, Verdict)>,
+    pub verdicts: Vec<(TransactionId, Verdict)>,
 }
 
 /// The share of one source in a prefix of the global log.

@@ -11,25 +11,27 @@ mod participant;
 mod reads;
 pub mod scenarios;
 mod storage;
+mod transaction;
 mod types;
 mod undo;
 
-pub use attempt::{Action, Attempt, Part, Plan, Reply};
+pub use attempt::{Action, Attempt, Header, Part, Reply};
 pub use byte_string::ByteString;
 pub use locks::Locks;
 pub use participant::{Counters, Status};
 pub use reads::{KeyQuery, Page, PageLimit, Reading};
 pub use scenarios::{describe_system, list_scenarios, nodes};
 pub use storage::Store;
+pub use transaction::Plan;
 pub use types::{
     ClientId, Commit, Condition, Item, Key, LogEntry, LogFragment, Outcome, Value, Write,
 };
 pub use undo::UndoQueue;
 
-use attempt::{Tally, list_prepare_ids};
 use pavane::prelude::*;
-use sequencer::{Transaction, Verdict};
+use sequencer::{TransactionId, Verdict};
 use std::collections::{BTreeSet, VecDeque};
+use transaction::{Retries, Tally, Vote, draw_backoff};
 
 choreography! {
     protocol TwoPhaseCommit;
@@ -55,12 +57,12 @@ choreography! {
         durable store: Store,
         /// Versions and the length of the log.
         durable counters: Cell<Counters>,
-        /// The undecided parts of transactions, by prepare id.
-        durable prepared: Table<u64, Attempt>,
+        /// The undecided parts of transactions.
+        durable prepared: Table<TransactionId, Attempt>,
         /// The locks of `prepared`.
         locks: Locks,
         /// One timer for each of `prepared`.
-        prepare_timers: Timers<u64>,
+        prepare_timers: Timers<TransactionId>,
         /// Recently replaced entries.
         undo_queue: UndoQueue,
         /// The versions of the log's last entries, which may have no position yet.
@@ -126,42 +128,46 @@ choreography! {
 
     /// Runs a transaction until it has an outcome.
     procedure commit_across_shards(plan: Plan) -> Outcome at coordinator: Coordinator {
-        let mut timeout_count: u32 = coordinator.(0);
-        let mut busy_count: u32 = coordinator.(0);
-        while coordinator.(timeout_count < self.timeout_limit && busy_count < self.busy_limit) {
+        let mut retries: Retries = coordinator.(Retries::default());
+        while coordinator.(self.can_retry(&retries)) {
+            if coordinator.(retries.busy_count > 0) {
+                sleep coordinator.(draw_backoff(retries.busy_count, context));
+            }
+
             // Phase 1: every shard checks its conditions, takes its locks and votes.
-            let participants: [Participant] = coordinator.(plan.attempts.list_members());
-            coordinator.(|shard| plan.attempts[shard]) -> participants.attempt: Attempt;
+            let header: Header = coordinator.(self.create_header(&plan, &mut retries, context));
+            let participants: [Participant] = coordinator.(plan.list_shards());
+            coordinator.(|shard| plan.create_prepare(shard, header)) -> participants.attempt: Attempt;
 
             let mut status: Status<Reply> = participants.(self.begin_attempt(&attempt, context));
             while participants.(status.is_waiting()) {
                 wait participants.(self.can_continue(&status)) timeout (self.wait_timeout) else { break; }
                 participants.{ status = self.continue_attempt(&attempt, status, context); }
             }
-            participants.(status.into_result().unwrap_or(Reply::TimedOut)) -> coordinator.replies: Reply
+            participants.(self.create_vote(&attempt, status, context)) -> coordinator.votes: join Vote
                 until all or timeout (self.reply_timeout);
-            let tally: Tally = coordinator.(plan.tally_replies(&replies));
-            let prepare_ids: MemberMap<u64> = coordinator.(list_prepare_ids(&replies));
+            let vote: Vote = coordinator.(votes.into_value().unwrap_or(Vote::new(Tally::TimedOut)));
+            let tally: Tally = coordinator.(vote.tally);
+            coordinator.{ retries.min_base_cut = retries.min_base_cut.max(vote.abort_floor); }
 
             // Phase 2: the cut decides, and the shards learn it from their slices.
-            if coordinator.(tally == Tally::Unanimous) {
-                let transaction: Transaction = coordinator.(plan.create_transaction(&replies));
-                let version: u64 = coordinator.(transaction.version);
-                let verdict: Verdict = call sequencer::decide(transaction) at coordinator;
+            if coordinator.(tally == Tally::Prepared) {
+                let version: u64 = coordinator.(vote.version);
+                let verdict: Verdict = call sequencer::decide(plan.create_transaction(header, vote)) at coordinator;
                 if let Verdict::Committed(position) = coordinator.(verdict) {
                     return coordinator.(Outcome::Committed { position, version });
                 }
                 if coordinator.(verdict == Verdict::Unknown) {
                     // It may have committed, so it must not be aborted. The home shard will know.
-                    coordinator.{ timeout_count += 1; }
+                    coordinator.{ retries.timeout_count += 1; }
                     continue;
                 }
             }
 
             // This attempt can no longer commit. A lost abort is repaired by `expire_part`.
-            let voters: [Participant] = coordinator.(prepare_ids.list_members());
-            coordinator.(|shard| prepare_ids[shard]) -> voters.prepare_id: u64;
-            voters.{ self.remove_part(prepare_id, context); }
+            let voters: [Participant] = coordinator.(plan.list_shards());
+            coordinator.(header.id) -> voters.id: TransactionId;
+            voters.{ self.abort_part(id, coordinator, context); }
 
             if let Tally::Finished(outcome) = coordinator.(tally) {
                 return coordinator.(outcome);
@@ -172,10 +178,9 @@ choreography! {
                 return coordinator.(outcome);
             }
             if coordinator.(tally == Tally::TimedOut) {
-                coordinator.{ timeout_count += 1; }
+                coordinator.{ retries.timeout_count += 1; }
             } else {
-                coordinator.{ busy_count += 1; }
-                sleep coordinator.(draw_backoff(busy_count, context));
+                coordinator.{ retries.busy_count += 1; }
             }
         }
         return coordinator.(Outcome::Unknown);
@@ -186,9 +191,9 @@ choreography! {
         participant.{ self.apply_slices(context); }
     }
 
-    /// A participant cannot abort a part that it has voted for. It asks the sequencer to.
-    on timer expire_part(prepare_id: u64) at participant: Participant from self.prepare_timers {
-        participant.{ self.source.request_abort(prepare_id); }
+    /// Asks the sequencer to abort a transaction whose coordinator may be lost.
+    on timer expire_part(id: TransactionId) at participant: Participant from self.prepare_timers {
+        participant.{ self.request_abort(id); }
     }
 
     /// Frees the entries that reads at a cut no longer need.
@@ -222,10 +227,4 @@ choreography! {
         }
         return coordinator.(None);
     }
-}
-
-/// Returns a random delay that doubles with `busy_count`, up to about two commit latencies.
-fn draw_backoff(busy_count: u32, context: &Context) -> Duration {
-    let maximum = Duration::from_millis(2 << busy_count.min(4));
-    context.draw_duration(maximum / 4, maximum)
 }

@@ -6,8 +6,9 @@
 
 use crate::Commit;
 use pavane::prelude::*;
+use sequencer::TransactionId;
 use std::collections::{BTreeMap, BTreeSet};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Its levels are `DECIDED` and `REMOVED`.
 const RELEASED: Signal = Signal::new("locks.released");
@@ -28,15 +29,9 @@ struct Holder {
 #[pavane::data]
 #[derive(Default)]
 pub struct Locks {
-    /// A hash, the prepare id of a holder, and whether the lock is exclusive.
-    claims: BTreeSet<(u64, u64, bool)>,
-    /// By prepare id.
-    holders: BTreeMap<u64, Holder>,
-}
-
-/// A request also locks its own ids, so that a shard prepares one of its attempts at a time.
-fn hash_request(commit: &Commit) -> u64 {
-    xxh3_64_with_seed(&commit.client_id, commit.request_id ^ 0x9E37_79B9_7F4A_7C15)
+    /// A hash, a holder, and whether the lock is exclusive.
+    claims: BTreeSet<(u64, TransactionId, bool)>,
+    holders: BTreeMap<TransactionId, Holder>,
 }
 
 fn iter_key_locks(commit: &Commit) -> impl Iterator<Item = (u64, bool)> {
@@ -48,10 +43,14 @@ fn iter_key_locks(commit: &Commit) -> impl Iterator<Item = (u64, bool)> {
 
 impl Locks {
     /// Returns the first holder of `hash` that satisfies `is_blocking(holder, is_exclusive)`.
-    fn find_holder(&self, hash: u64, is_blocking: impl Fn(&Holder, bool) -> bool) -> Option<u64> {
+    fn find_holder(
+        &self,
+        hash: u64,
+        is_blocking: impl Fn(&Holder, bool) -> bool,
+    ) -> Option<TransactionId> {
         let mut claims = self
             .claims
-            .range((hash, 0, false)..)
+            .range((hash, TransactionId::default(), false)..)
             .take_while(|claim| claim.0 == hash);
         claims
             .find(|claim| is_blocking(&self.holders[&claim.1], claim.2))
@@ -59,15 +58,15 @@ impl Locks {
     }
 
     /// Returns an undecided attempt with the ids of `commit`.
-    pub(crate) fn find_earlier_attempt(&self, commit: &Commit) -> Option<u64> {
+    pub(crate) fn find_earlier_attempt(&self, commit: &Commit) -> Option<TransactionId> {
         if self.claims.is_empty() {
             return None;
         }
-        self.find_holder(hash_request(commit), |holder, _| !holder.is_decided)
+        self.find_holder(commit.hash_ids(), |holder, _| !holder.is_decided)
     }
 
     /// Returns an undecided transaction that writes `key`.
-    pub(crate) fn find_writer(&self, key: &[u8]) -> Option<u64> {
+    pub(crate) fn find_writer(&self, key: &[u8]) -> Option<TransactionId> {
         self.find_holder(xxh3_64(key), |holder, is_exclusive| {
             is_exclusive && !holder.is_decided
         })
@@ -75,7 +74,7 @@ impl Locks {
 
     /// Returns a transaction that blocks `commit`, which is either about to be applied or, if
     /// `is_prepare`, about to take locks itself.
-    pub(crate) fn find_blocker(&self, commit: &Commit, is_prepare: bool) -> Option<u64> {
+    pub(crate) fn find_blocker(&self, commit: &Commit, is_prepare: bool) -> Option<TransactionId> {
         iter_key_locks(commit).find_map(|(hash, is_write)| {
             self.find_holder(hash, |holder, is_exclusive| {
                 let is_conflicting = (is_write || is_exclusive) && !holder.is_decided;
@@ -84,17 +83,18 @@ impl Locks {
         })
     }
 
-    pub(crate) fn acquire_locks(&mut self, prepare_id: u64, commit: &Commit) {
+    /// It also locks the ids of `commit`, so that a shard prepares one of its attempts at a time.
+    pub(crate) fn acquire_locks(&mut self, id: TransactionId, commit: &Commit) {
         let locks: Vec<_> = iter_key_locks(commit)
-            .chain([(hash_request(commit), true)])
+            .chain([(commit.hash_ids(), true)])
             .collect();
         self.claims.extend(
             locks
                 .iter()
-                .map(|&(hash, is_exclusive)| (hash, prepare_id, is_exclusive)),
+                .map(|&(hash, is_exclusive)| (hash, id, is_exclusive)),
         );
         self.holders.insert(
-            prepare_id,
+            id,
             Holder {
                 locks,
                 waiter_count: 0,
@@ -103,8 +103,8 @@ impl Locks {
         );
     }
 
-    pub(crate) fn release_locks(&mut self, prepare_id: u64, context: &mut Context) {
-        self.update_holder(prepare_id, context, |holder| holder.is_decided = true);
+    pub(crate) fn release_locks(&mut self, id: TransactionId, context: &mut Context) {
+        self.update_holder(id, context, |holder| holder.is_decided = true);
     }
 
     /// Whether a commit waits for any lock.
@@ -112,55 +112,51 @@ impl Locks {
         self.holders.values().any(|holder| holder.waiter_count > 0)
     }
 
-    pub(crate) fn add_waiter(&mut self, prepare_id: u64) {
+    pub(crate) fn add_waiter(&mut self, id: TransactionId) {
         self.holders
-            .get_mut(&prepare_id)
+            .get_mut(&id)
             .expect("the blocker holds locks")
             .waiter_count += 1;
     }
 
-    pub(crate) fn remove_waiter(&mut self, prepare_id: u64, context: &mut Context) {
-        self.update_holder(prepare_id, context, |holder| holder.waiter_count -= 1);
+    pub(crate) fn remove_waiter(&mut self, id: TransactionId, context: &mut Context) {
+        self.update_holder(id, context, |holder| holder.waiter_count -= 1);
     }
 
     fn update_holder(
         &mut self,
-        prepare_id: u64,
+        id: TransactionId,
         context: &mut Context,
         update: impl FnOnce(&mut Holder),
     ) {
         let holder = self
             .holders
-            .get_mut(&prepare_id)
+            .get_mut(&id)
             .expect("the transaction holds locks");
         update(holder);
         if holder.is_decided && holder.waiter_count == 0 {
             for &(hash, is_exclusive) in &holder.locks {
-                self.claims.remove(&(hash, prepare_id, is_exclusive));
+                self.claims.remove(&(hash, id, is_exclusive));
             }
-            self.holders.remove(&prepare_id);
+            self.holders.remove(&id);
         }
-        context.notify_level(RELEASED.with(&prepare_id), self.get_level(prepare_id));
+        context.notify_level(RELEASED.with(&id), self.get_level(id));
     }
 
-    fn get_level(&self, prepare_id: u64) -> u64 {
-        self.holders.get(&prepare_id).map_or(
+    fn get_level(&self, id: TransactionId) -> u64 {
+        self.holders.get(&id).map_or(
             REMOVED,
             |holder| if holder.is_decided { DECIDED } else { 0 },
         )
     }
 
     /// Holds once the transaction is decided.
-    pub(crate) fn is_decided(&self, prepare_id: u64) -> Condition {
-        RELEASED
-            .with(&prepare_id)
-            .until_level(self.get_level(prepare_id), DECIDED)
+    pub(crate) fn is_decided(&self, id: TransactionId) -> Condition {
+        RELEASED.with(&id).until_level(self.get_level(id), DECIDED)
     }
 
     /// Holds once the transaction is decided and the commits that waited for it have run.
-    pub(crate) fn is_removed(&self, prepare_id: u64) -> Condition {
-        RELEASED
-            .with(&prepare_id)
-            .until_level(self.get_level(prepare_id), REMOVED)
+    pub(crate) fn is_removed(&self, id: TransactionId) -> Condition {
+        RELEASED.with(&id).until_level(self.get_level(id), REMOVED)
     }
 }

@@ -1,9 +1,10 @@
 //! The local code of a [`Participant`] for commits.
 
 use crate::storage::{Append, Entry, Location, RequestStatus};
-use crate::{Action, Attempt, Commit, Outcome, Participant, Reply, UndoQueue};
+use crate::transaction::{Tally, Vote};
+use crate::{Action, Attempt, Commit, Header, Outcome, Participant, Reply, UndoQueue};
 use pavane::prelude::*;
-use sequencer::{Decision, Progress};
+use sequencer::{AppliedState, Decision, Progress, TransactionId};
 
 pub(crate) const TRANSACTION_APPLIED: Signal = Signal::new("participant.transaction_applied");
 
@@ -11,7 +12,7 @@ pub(crate) const TRANSACTION_APPLIED: Signal = Signal::new("participant.transact
 #[pavane::data]
 #[derive(Copy, Default)]
 pub struct Counters {
-    /// The highest version or prepare id so far.
+    /// The highest version so far.
     pub version: u64,
     /// The length of the shard's own log.
     pub progress: Progress,
@@ -24,10 +25,10 @@ pub struct Counters {
 pub enum Status<T> {
     /// It has this result.
     Done(T),
-    /// It waits for the decision on the transaction with this prepare id.
-    Locked(u64),
+    /// It waits for the decision on this transaction.
+    Locked(TransactionId),
     /// Like `Locked`, but it also lets the commits that wait for that transaction go first.
-    Queued(u64),
+    Queued(TransactionId),
     /// It has this result once so many entries of the shard's log have positions.
     Uncovered(u64, T),
 }
@@ -66,10 +67,9 @@ impl Participant {
             self.counters.progress.count,
             self.counters.transaction_position,
         );
-        for (&prepare_id, attempt) in self.prepared.iter() {
-            self.locks.acquire_locks(prepare_id, &attempt.commit);
-            self.prepare_timers
-                .set(prepare_id, self.prepare_timeout, context);
+        for (&id, attempt) in self.prepared.iter() {
+            self.locks.acquire_locks(id, &attempt.commit);
+            self.prepare_timers.set(id, self.prepare_timeout, context);
         }
     }
 
@@ -77,8 +77,8 @@ impl Participant {
     pub fn can_continue<T>(&self, status: &Status<T>) -> Condition {
         match *status {
             Status::Done(_) => Condition::Ready,
-            Status::Locked(prepare_id) => self.locks.is_decided(prepare_id),
-            Status::Queued(prepare_id) => self.locks.is_removed(prepare_id),
+            Status::Locked(id) => self.locks.is_decided(id),
+            Status::Queued(id) => self.locks.is_removed(id),
             Status::Uncovered(count, _) => self.source.is_covered(count),
         }
     }
@@ -111,15 +111,21 @@ impl Participant {
     ) -> Status<Reply> {
         self.apply_slices(context);
         let commit = &attempt.commit;
-        if let Some(prepare_id) = self.locks.find_earlier_attempt(commit) {
+        if let Some(id) = self.locks.find_earlier_attempt(commit) {
             // Its coordinator has given up, or has lost the verdict.
-            self.source.request_abort(prepare_id);
-            return Status::Queued(prepare_id);
+            self.request_abort(id);
+            return Status::Queued(id);
         }
         if attempt.is_home()
             && let Some(status) = self.find_recorded_outcome(commit)
         {
             return status;
+        }
+        if attempt
+            .get_part()
+            .is_some_and(|part| part.header.base_cut < self.source.applied.abort_floor)
+        {
+            return Status::Done(Reply::Busy);
         }
         if let Some(status) = self.check_locks(attempt) {
             return status;
@@ -131,8 +137,9 @@ impl Participant {
             }
             return self.require_coverage(required_count, Reply::Finished(Outcome::Conflict));
         }
-        if attempt.get_part().is_some() {
-            return Status::Done(self.prepare_part(attempt, context));
+        if let Some(part) = attempt.get_part() {
+            self.prepare_part(part.header.id, attempt, context);
+            return Status::Done(Reply::Prepared);
         }
         let (index, version) = self.append_commit(commit, true);
         let reply = Reply::Appended { index, version };
@@ -162,8 +169,8 @@ impl Participant {
 
     /// Ends the wait of a commit with this `status`.
     pub fn cancel_wait<T>(&mut self, status: &Status<T>, context: &mut Context) {
-        if let Status::Locked(prepare_id) = *status {
-            self.locks.remove_waiter(prepare_id, context);
+        if let Status::Locked(id) = *status {
+            self.locks.remove_waiter(id, context);
         }
     }
 
@@ -172,8 +179,8 @@ impl Participant {
     /// [`Self::cancel_wait`] before the next call.
     pub fn apply_local_commit(&mut self, commit: Commit) -> Status<bool> {
         let attempt = Attempt::new(commit, Action::Apply);
-        if let Some(Status::Locked(prepare_id)) = self.check_locks(&attempt) {
-            return Status::Locked(prepare_id);
+        if let Some(Status::Locked(id)) = self.check_locks(&attempt) {
+            return Status::Locked(id);
         }
         let is_valid = self.find_conflict(&attempt).is_none();
         if is_valid {
@@ -218,19 +225,19 @@ impl Participant {
     /// younger ones ("wait-die", Rosenkrantz et al., 1978), so waits form no cycle.
     fn check_locks(&mut self, attempt: &Attempt) -> Option<Status<Reply>> {
         let is_prepare = attempt.get_part().is_some();
-        let prepare_id = self.locks.find_blocker(&attempt.commit, is_prepare)?;
+        let id = self.locks.find_blocker(&attempt.commit, is_prepare)?;
         if !is_prepare {
-            self.locks.add_waiter(prepare_id);
-            return Some(Status::Locked(prepare_id));
+            self.locks.add_waiter(id);
+            return Some(Status::Locked(id));
         }
         let is_younger = self
             .prepared
-            .get(&prepare_id)
+            .get(&id)
             .is_some_and(|holder| holder.get_age_key() < attempt.get_age_key());
         Some(if is_younger {
             Status::Done(Reply::Busy)
         } else {
-            Status::Queued(prepare_id)
+            Status::Queued(id)
         })
     }
 
@@ -284,45 +291,97 @@ impl Participant {
         self.store.expire_outcomes(self.outcome_window.into());
     }
 
-    fn prepare_part(&mut self, attempt: &Attempt, context: &mut Context) -> Reply {
-        self.counters.version += 1;
-        let prepare_id = self.counters.version;
-        self.prepared.insert(prepare_id, attempt.clone());
-        self.locks.acquire_locks(prepare_id, &attempt.commit);
-        self.prepare_timers
-            .set(prepare_id, self.prepare_timeout, context);
+    fn prepare_part(&mut self, id: TransactionId, attempt: &Attempt, context: &mut Context) {
+        self.prepared.insert(id, attempt.clone());
+        self.locks.acquire_locks(id, &attempt.commit);
+        self.prepare_timers.set(id, self.prepare_timeout, context);
         self.source.has_prepared = true;
-        Reply::Prepared(self.source.create_vote(prepare_id))
     }
 
-    /// Removes a prepared part and releases its locks. Prepare ids never repeat, so a delayed abort
-    /// cannot affect a later transaction.
-    pub(crate) fn remove_part(
+    /// Returns the vote on a part whose attempt has just ended with `status`.
+    pub(crate) fn create_vote(
+        &self,
+        attempt: &Attempt,
+        status: Status<Reply>,
+        context: &Context,
+    ) -> Vote {
+        match status.into_result() {
+            Some(Reply::Prepared) => {
+                let uncovered = self
+                    .source
+                    .get_uncovered_progress()
+                    .map(|progress| (context.get_member(), progress));
+                Vote {
+                    version: self.counters.version + 1,
+                    uncovered: uncovered.into_iter().collect(),
+                    ..Vote::new(Tally::Prepared)
+                }
+            }
+            Some(Reply::Busy) => Vote {
+                abort_floor: self.source.applied.abort_floor,
+                ..Vote::new(Tally::Busy)
+            },
+            Some(Reply::Finished(outcome)) if attempt.is_home() => {
+                Vote::new(Tally::Finished(outcome))
+            }
+            Some(Reply::Finished(_)) => Vote::new(Tally::Conflict),
+            Some(Reply::Appended { .. } | Reply::TimedOut) | None => Vote::new(Tally::TimedOut),
+        }
+    }
+
+    fn find_header(&self, id: TransactionId) -> Option<Header> {
+        Some(self.prepared.get(&id)?.get_part()?.header)
+    }
+
+    /// A participant cannot abort a part that it has voted for. It asks the sequencer to.
+    pub(crate) fn request_abort(&mut self, id: TransactionId) {
+        self.source
+            .request_abort(self.find_header(id).expect("the part is prepared").base_cut);
+    }
+
+    /// Ids never repeat at one coordinator, so a delayed abort cannot affect a later attempt.
+    pub(crate) fn abort_part(
         &mut self,
-        prepare_id: u64,
+        id: TransactionId,
+        coordinator: Member,
         context: &mut Context,
-    ) -> Option<Attempt> {
-        let attempt = self.prepared.remove(&prepare_id)?;
-        self.locks.release_locks(prepare_id, context);
-        self.prepare_timers.cancel(&prepare_id);
+    ) {
+        if self
+            .find_header(id)
+            .is_some_and(|header| header.coordinator == coordinator)
+        {
+            self.remove_part(id, context);
+        }
+    }
+
+    fn abort_parts_below(&mut self, abort_floor: u64, context: &mut Context) {
+        let headers = self.prepared.keys().filter_map(|&id| self.find_header(id));
+        for header in headers
+            .filter(|header| header.base_cut < abort_floor)
+            .collect::<Vec<_>>()
+        {
+            self.remove_part(header.id, context);
+        }
+    }
+
+    fn remove_part(&mut self, id: TransactionId, context: &mut Context) -> Option<Attempt> {
+        let attempt = self.prepared.remove(&id)?;
+        self.locks.release_locks(id, context);
+        self.prepare_timers.cancel(&id);
         self.source.has_prepared = !self.prepared.is_empty();
         Some(attempt)
     }
 
     /// Applies the slices that have arrived.
     pub fn apply_slices(&mut self, context: &mut Context) {
-        let first_position = self.source.applied.first_position;
-        while let Some(slice) = self.source.take_slice() {
+        let AppliedState {
+            abort_floor,
+            first_position,
+            ..
+        } = *self.source.applied;
+        while let Some(slice) = self.source.take_slice(|id| self.prepared.contains_key(&id)) {
             for decision in slice.decisions {
                 self.commit_part(decision, context);
-            }
-            while let Some(&prepare_id) = self
-                .prepared
-                .keys()
-                .next()
-                .filter(|&&id| id < slice.abort_floor)
-            {
-                self.remove_part(prepare_id, context);
             }
             let uncovered_count =
                 (self.counters.progress.count - slice.run.get_end_index()) as usize;
@@ -332,6 +391,10 @@ impl Participant {
                     .len()
                     .saturating_sub(uncovered_count),
             );
+        }
+        // No later slice commits what an earlier floor aborts, so the last floor stands for all.
+        if self.source.applied.abort_floor > abort_floor {
+            self.abort_parts_below(self.source.applied.abort_floor, context);
         }
         if self.source.applied.first_position > first_position {
             let first_index = self.source.get_first_retained_index();
@@ -350,15 +413,15 @@ impl Participant {
     fn commit_part(
         &mut self,
         Decision {
-            prepare_id,
+            id,
             position,
             version,
         }: Decision,
         context: &mut Context,
     ) {
         let attempt = self
-            .remove_part(prepare_id, context)
-            .expect("a committed transaction is still prepared");
+            .remove_part(id, context)
+            .expect("take_slice checked that it is prepared");
         let part = attempt.get_part().expect("only parts are prepared");
         self.counters.version = self.counters.version.max(version);
         self.counters.transaction_position = position;

@@ -1,6 +1,7 @@
 //! Commits and their results, as clients see them.
 
 use crate::ByteString;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A key.
 pub type Key = ByteString;
@@ -64,6 +65,11 @@ impl Commit {
         written.chain(self.conditions.iter().map(|condition| &condition.key))
     }
 
+    /// Hashes the client id and the request id.
+    pub(crate) fn hash_ids(&self) -> u64 {
+        xxh3_64_with_seed(&self.client_id, self.request_id ^ 0x9E37_79B9_7F4A_7C15)
+    }
+
     /// Returns the size that the commit counts for in the global log.
     pub(crate) fn count_log_bytes(&self) -> u64 {
         self.writes
@@ -83,7 +89,7 @@ impl Write {
 
 /// The result of a commit.
 #[pavane::data(json)]
-#[derive(Copy)]
+#[derive(Copy, PartialOrd, Ord)]
 pub enum Outcome {
     /// It took effect.
     Committed {

@@ -116,5 +116,5 @@ fn plan_write(token: u64, request_id: u64, context: &Context) -> Plan {
     };
     let find_shard =
         |key: &[u8]| context.get_member_at::<Shard>(usize::from(key == DATA_KEY.as_bytes()));
-    Plan::new(commit, find_shard(DATA_KEY.as_bytes()), 0, find_shard)
+    Plan::new(commit, find_shard(DATA_KEY.as_bytes()), find_shard)
 }

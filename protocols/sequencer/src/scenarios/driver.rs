@@ -26,7 +26,7 @@ choreography! {
     }
 
     on condition take_slices at writer: Writer when (!self.source.inbox.is_empty()) {
-        writer.{ while self.source.take_slice().is_some() {} }
+        writer.{ while self.source.take_slice(|_| false).is_some() {} }
     }
 
     /// Appends one entry to any log, and returns its position.

@@ -2,6 +2,7 @@
 
 use crate::{Action, Attempt, Commit, Condition, Item, Outcome, Plan, Write};
 use pavane::prelude::*;
+use std::collections::BTreeSet;
 
 const KEY: &str = "key";
 
@@ -40,6 +41,11 @@ choreography! {
 
     role Driver[] {
         include coordinator: crate::Coordinator,
+        durable home: Cell<Option<Member>>,
+        /// The transactions that `contend` has started.
+        durable transaction_count: Cell<u64>,
+        /// The position and number of each of them that was acknowledged.
+        acknowledged: BTreeSet<(u64, u64)>,
     }
 
     node driver { Driver }
@@ -48,16 +54,22 @@ choreography! {
 
     /// Commits on every shard.
     on request transact(update: Update) -> Outcome at driver: Driver {
-        let plan: Plan = driver.({
-            let shards = context.list_members::<Participant>();
-            let home = context.choose_member(&shards);
-            Plan::replicate_commit(&update.to_commit(), home, self.coordinator.subscriber.cut_number, &shards)
-        });
-        let outcome: Outcome = call crate::commit_across_shards(plan) at driver;
+        let outcome: Outcome = call crate::commit_across_shards(self.plan_update(update, context)) at driver;
         if driver.(outcome == Outcome::Unknown) {
             refuse driver.(Refusal::new(RefusalKind::Unknown, "the retries ran out"));
         }
         return driver.(outcome);
+    }
+
+    /// The same without a client, whose history would multiply the states of a large scenario.
+    on timer contend at driver: Driver every (Duration::from_secs(1)) limit (8) {
+        driver.{ *self.transaction_count += 1; }
+        let number: u64 = driver.(*self.transaction_count);
+        let outcome: Outcome =
+            call crate::commit_across_shards(self.plan_update(Update { number, is_conditional: false }, context)) at driver;
+        if let Outcome::Committed { position, .. } = driver.(outcome) {
+            driver.{ self.acknowledged.insert((position, number)); }
+        }
     }
 
     /// Commits on the only shard, without a prepare.
@@ -78,5 +90,16 @@ choreography! {
             Some(item) => { return driver.(item); }
             None => { refuse driver.(Refusal::new(RefusalKind::Unavailable, "the retries ran out")); }
         }
+    }
+}
+
+impl Driver {
+    /// All transactions have one first key, and so one home.
+    fn plan_update(&mut self, update: Update, context: &mut Context) -> Plan {
+        let shards = context.list_members::<crate::Participant>();
+        let home = *self
+            .home
+            .get_or_insert_with(|| context.choose_member(&shards));
+        Plan::replicate_commit(&update.to_commit(), home, &shards)
     }
 }

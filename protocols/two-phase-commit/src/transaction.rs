@@ -1,0 +1,187 @@
+//! How a coordinator splits a commit over several shards, and combines their votes.
+
+use crate::{Action, Attempt, Commit, Coordinator, Header, Outcome, Part};
+use pavane::prelude::*;
+use sequencer::{Progress, Transaction};
+
+/// The verdict of some votes. A later variant overrides an earlier one.
+#[pavane::data]
+#[derive(Copy, PartialOrd, Ord)]
+pub(crate) enum Tally {
+    Prepared,
+    Busy,
+    TimedOut,
+    /// A shard other than the home has found a conflict.
+    Conflict,
+    /// The home knows the outcome. Elsewhere, an earlier attempt that committed is a conflict.
+    Finished(Outcome),
+}
+
+/// One vote, or the join of several. It names a shard only if that has entries without a position,
+/// so the checker need not distinguish who voted what (journal/store-checking.md).
+#[pavane::data]
+pub(crate) struct Vote {
+    pub tally: Tally,
+    /// Exceeds every version of the locked keys.
+    pub version: u64,
+    pub uncovered: MemberMap<Progress>,
+    /// The least base cut that the next attempt needs, or 0.
+    pub abort_floor: u64,
+}
+
+impl Vote {
+    pub fn new(tally: Tally) -> Self {
+        Self {
+            tally,
+            version: 0,
+            uncovered: MemberMap::new(),
+            abort_floor: 0,
+        }
+    }
+}
+
+impl Join for Vote {
+    fn join(mut self, other: Self) -> Self {
+        let (tally, abort_floor) = (
+            self.tally.max(other.tally),
+            self.abort_floor.max(other.abort_floor),
+        );
+        if tally != Tally::Prepared {
+            return Self {
+                abort_floor,
+                ..Self::new(tally)
+            };
+        }
+        self.uncovered.merge(&other.uncovered, |progress, &other| {
+            *progress = other.max(*progress)
+        });
+        Self {
+            version: self.version.max(other.version),
+            abort_floor,
+            ..self
+        }
+    }
+}
+
+/// A commit that is split over several shards.
+#[pavane::data]
+pub struct Plan {
+    pub(crate) home: Member,
+    /// Each shard's part, and the index of each of its writes in the whole commit.
+    parts: MemberMap<(Commit, Vec<u32>)>,
+    byte_count: u64,
+}
+
+impl Plan {
+    /// Splits `commit` by the shard of each key. `home` records the outcome: it must be the same in
+    /// every retry, and hold one of the keys.
+    pub fn new(commit: Commit, home: Member, find_shard: impl Fn(&[u8]) -> Member) -> Self {
+        let shards: MemberSet = commit.iter_keys().map(|key| find_shard(key)).collect();
+        let mut parts = shards.map_members(|_| (commit.clone_ids(), Vec::new()));
+        let byte_count = commit.count_log_bytes();
+        for condition in commit.conditions {
+            let (part, _) = parts
+                .get_mut(find_shard(&condition.key))
+                .expect("every key has a shard");
+            part.conditions.push(condition);
+        }
+        for (write, index) in commit.writes.into_iter().zip(0..) {
+            let (part, write_indices) = parts
+                .get_mut(find_shard(&write.key))
+                .expect("every key has a shard");
+            part.writes.push(write);
+            write_indices.push(index);
+        }
+        Self {
+            home,
+            parts,
+            byte_count,
+        }
+    }
+
+    /// Returns a plan that applies all of `commit` on each of `shards`. Unlike hashed keys, this
+    /// leaves the shards interchangeable for the checker.
+    pub(crate) fn replicate_commit(commit: &Commit, home: Member, shards: &MemberSet) -> Self {
+        Self {
+            home,
+            parts: shards.map_members(|_| (commit.clone(), Vec::new())),
+            byte_count: commit.count_log_bytes(),
+        }
+    }
+
+    pub(crate) fn list_shards(&self) -> MemberSet {
+        self.parts.list_members()
+    }
+
+    pub(crate) fn create_prepare(&self, shard: Member, header: Header) -> Attempt {
+        let (commit, write_indices) = self.parts[shard].clone();
+        Attempt::new(
+            commit,
+            Action::Prepare(Part {
+                write_indices,
+                is_home: shard == self.home,
+                header,
+            }),
+        )
+    }
+
+    pub(crate) fn create_conflict_attempt(&self) -> Attempt {
+        Attempt::new(self.parts[self.home].0.clone_ids(), Action::RecordConflict)
+    }
+
+    pub(crate) fn create_transaction(&self, header: Header, vote: Vote) -> Transaction {
+        let Vote {
+            version, uncovered, ..
+        } = vote;
+        let (sources, byte_count) = (self.list_shards(), self.byte_count);
+        Transaction {
+            id: header.id,
+            base_cut: header.base_cut,
+            sources,
+            uncovered,
+            version,
+            byte_count,
+        }
+    }
+}
+
+/// What a coordinator keeps from one attempt of a transaction to the next.
+#[pavane::data]
+#[derive(Default)]
+pub(crate) struct Retries {
+    pub timeout_count: u32,
+    pub busy_count: u32,
+    pub min_base_cut: u64,
+    start_cut: Option<u64>,
+}
+
+impl Coordinator {
+    pub(crate) fn can_retry(&self, retries: &Retries) -> bool {
+        retries.timeout_count < self.timeout_limit && retries.busy_count < self.busy_limit
+    }
+
+    pub(crate) fn create_header(
+        &mut self,
+        plan: &Plan,
+        retries: &mut Retries,
+        context: &Context,
+    ) -> Header {
+        let base_cut = self.subscriber.cut_number.max(retries.min_base_cut);
+        // The next attempt must stay above the floor that may abort this one.
+        retries.min_base_cut = base_cut + 1;
+        Header {
+            id: self
+                .subscriber
+                .allocate_transaction_id(plan.parts[plan.home].0.hash_ids(), context),
+            coordinator: context.get_member(),
+            base_cut,
+            start_cut: *retries.start_cut.get_or_insert(base_cut),
+        }
+    }
+}
+
+/// Returns a random delay that doubles with `busy_count`, up to about two commit latencies.
+pub(crate) fn draw_backoff(busy_count: u32, context: &Context) -> Duration {
+    let maximum = Duration::from_millis(2 << busy_count.min(4));
+    context.draw_duration(maximum / 4, maximum)
+}

@@ -14,7 +14,7 @@ const INTACT: &[Disk] = &[Disk::Intact];
 
 /// Returns the scenarios of this protocol.
 pub fn list_scenarios() -> Vec<Scenario> {
-    vec![
+    let mut scenarios = vec![
         create_scenario("exclusion", 2)
             .add_request("user", take_lease::Request { request_id: 2 })
             .limit_starts("renew_grant", 1)
@@ -47,7 +47,28 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .limit_starts("drop_lease", 1)
             .limit_starts("expire", 1)
             .allow_restarts("shard", 1, INTACT),
-    ]
+        create_scenario("timeouts", 2)
+            .set_parameter("coordinator_limit", 2)
+            .limit_starts("renew_grant", 1)
+            .limit_starts("pass_lease", 1)
+            .limit_timeouts(1),
+        create_race("fourteen-nodes", 10, 0),
+    ];
+    scenarios.extend((2..=10).map(|user_count| {
+        create_race(&format!("race-{user_count}"), user_count, 1).set_suite(Suite::Nightly)
+    }));
+    scenarios
+}
+
+/// Two handoffs race with an expiry and a fenced write, while a shard and a holder restart.
+fn create_race(name: &str, user_count: usize, restart_count: usize) -> Scenario {
+    create_scenario(name, user_count)
+        .limit_starts("pass_lease", 2)
+        .limit_starts("expire", 1)
+        .limit_starts("write_data", 1)
+        .allow_restarts("shard", restart_count, INTACT)
+        .allow_restarts("user", restart_count, INTACT)
+        .expect_event("a write after a transfer is refused", |_: &StaleToken| true)
 }
 
 /// The pairs of a position and a token at which the token was granted or used.

@@ -7,7 +7,7 @@ pub use driver::{describe_system, nodes};
 pub use model::Model;
 
 use crate::{Outcome, PageLimit, Participant};
-use driver::{Update, get, put, transact};
+use driver::{Driver, Update, get, put, transact};
 use pavane::checker::prelude::*;
 
 const INTACT: &[Disk] = &[Disk::Intact];
@@ -50,6 +50,15 @@ fn list_quick_scenarios() -> Vec<Scenario> {
             )
             .limit_starts("expire_part", 1)
             .limit_timeouts(1),
+        create_scenario("slow-cut", 1, 2, 1)
+            .add_request("driver", create_put(1, false))
+            .add_request("driver", get::Request {})
+            .limit_timeouts(2),
+        create_scenario("slow-lock", 1, 1, 1)
+            .add_request("driver", create_transaction(2, false))
+            .add_request("driver", create_transaction(1, false))
+            .add_request("driver", create_put(3, true))
+            .limit_timeouts(1),
         create_restart_scenario("participant-restart", "participant"),
         create_restart_scenario("sequencer-restart", "sequencer"),
         create_restart_scenario("coordinator-restart", "driver"),
@@ -68,7 +77,90 @@ fn list_quick_scenarios() -> Vec<Scenario> {
 }
 
 fn list_larger_scenarios() -> Vec<Scenario> {
-    Vec::new()
+    let gate = Bounds {
+        transactions: 4,
+        timeouts: 2,
+        expiries: 0,
+        role_restarts: 1,
+        shard_restarts: 1,
+    };
+    let with_expiry = Bounds {
+        transactions: 3,
+        timeouts: 1,
+        expiries: 1,
+        ..gate
+    };
+    let mut scenarios = vec![
+        create_contended_scenario(
+            "twelve-shards",
+            12,
+            Bounds {
+                transactions: 2,
+                ..with_expiry
+            },
+        ),
+        create_contended_scenario(
+            "sixty-in-flight",
+            12,
+            Bounds {
+                transactions: 3,
+                ..gate
+            },
+        ),
+        create_scenario("busy-retry", 2, 1, 2)
+            .add_request("driver", create_transaction(1, false))
+            .add_request("driver", create_transaction(2, true))
+            .set_suite(Suite::Nightly),
+        create_contended_scenario("expiry", 12, with_expiry).set_suite(Suite::Nightly),
+        create_contended_scenario(
+            "contention-with-expiry",
+            12,
+            Bounds {
+                expiries: 1,
+                ..gate
+            },
+        )
+        .set_suite(Suite::Extended),
+        create_contended_scenario(
+            "five-transactions",
+            12,
+            Bounds {
+                transactions: 5,
+                ..gate
+            },
+        )
+        .set_suite(Suite::Extended),
+    ];
+    scenarios.extend((1..=12).map(|shard_count| {
+        create_contended_scenario(&format!("contention-{shard_count}"), shard_count, gate)
+            .set_suite(Suite::Nightly)
+    }));
+    scenarios
+}
+
+/// The budgets of a scenario with contending transactions.
+#[derive(Clone, Copy)]
+struct Bounds {
+    transactions: usize,
+    timeouts: usize,
+    /// Parts whose abort a shard requests.
+    expiries: usize,
+    /// Restarts of the coordinator, and as many of the sequencer.
+    role_restarts: usize,
+    /// Restarts of each shard.
+    shard_restarts: usize,
+}
+
+/// Transactions that all write one key on every shard.
+fn create_contended_scenario(name: &str, shard_count: usize, bounds: Bounds) -> Scenario {
+    create_scenario(name, shard_count, 1, 1)
+        .set_engine(Engine::Decoupled)
+        .limit_starts("contend", bounds.transactions)
+        .limit_timeouts(bounds.timeouts)
+        .limit_starts("expire_part", bounds.expiries)
+        .allow_restarts("driver", bounds.role_restarts, INTACT)
+        .allow_restarts("sequencer", bounds.role_restarts, INTACT)
+        .allow_restarts_per_node("participant", bounds.shard_restarts, INTACT)
 }
 
 /// One transaction and one read, with a restart. No lock may remain once the faults stop.
@@ -109,21 +201,56 @@ fn create_put(number: u64, is_conditional: bool) -> put::Request {
     }
 }
 
-/// Lists the position and request id of each commit in the shard's share of the global log.
-fn list_commits(node: &NodeView) -> Option<Vec<(u64, u64)>> {
-    let limit = PageLimit {
-        length: usize::MAX,
-        byte_count: usize::MAX,
-    };
-    let page = node
-        .get_role::<Participant>()?
-        .read_log(1..u64::MAX, limit)?;
-    Some(
-        page.elements
+/// What one node knows of the commits, which are identified by their request ids.
+#[pavane::data]
+struct View {
+    /// The position and id of each commit that it has applied or acknowledged.
+    committed: Vec<(u64, u64)>,
+    /// `None` at the coordinator.
+    prepared: Option<Vec<u64>>,
+}
+
+fn get_view(node: &NodeView) -> Option<View> {
+    if let Some(driver) = node.get_role::<Driver>() {
+        return Some(View {
+            committed: driver.acknowledged.iter().copied().collect(),
+            prepared: None,
+        });
+    }
+    let shard = node.get_role::<Participant>()?;
+    let page = shard.read_log(
+        1..u64::MAX,
+        PageLimit {
+            length: usize::MAX,
+            byte_count: usize::MAX,
+        },
+    )?;
+    Some(View {
+        committed: page
+            .elements
             .iter()
             .map(|fragment| (fragment.entry.position, fragment.entry.request_id))
             .collect(),
-    )
+        prepared: Some(
+            shard
+                .prepared
+                .values()
+                .map(|attempt| attempt.commit.request_id)
+                .collect(),
+        ),
+    })
+}
+
+/// Whether the shard `right` has applied what `left` knows to be committed, or still can.
+fn is_atomic(left: &View, right: &View) -> bool {
+    let Some(prepared) = &right.prepared else {
+        return true;
+    };
+    let last_position = right.committed.last().map_or(0, |commit| commit.0);
+    left.committed.iter().all(|commit| {
+        right.committed.contains(commit)
+            || (commit.0 > last_position && prepared.contains(&commit.1))
+    })
 }
 
 fn create_scenario(
@@ -142,10 +269,14 @@ fn create_scenario(
         .set_parameter("timeout_limit", timeout_limit)
         .set_parameter("busy_limit", busy_limit)
         .add_pair_invariant(
-            "all shards apply the same transactions in one order",
-            list_commits,
-            |left: &Vec<_>, right| left.starts_with(right) || right.starts_with(left),
+            "a commit reaches every shard, in one order",
+            get_view,
+            is_atomic,
         )
+        .add_node_invariant("a shard prepares one writer of a key at a time", |node| {
+            node.get_role::<Participant>()
+                .is_none_or(|shard| shard.prepared.len() <= 1)
+        })
         .require_linearizability(
             SequentialModel::new(Model::default())
                 .add_operation(move |model, request: &transact::Request, outcome| {

@@ -17,6 +17,8 @@ pub enum Reduction {
     DeadMessages,
     /// The deferral of silent steps, and gathers as one step.
     Deferral,
+    /// The early delivery of messages that can never have an effect again.
+    StaleMessages,
     /// Sleep sets.
     SleepSets,
     /// Source sets.
@@ -122,6 +124,7 @@ impl CheckArguments {
             symmetry: is_on(Reduction::Symmetry),
             dead_messages: is_on(Reduction::DeadMessages),
             deferral: is_on(Reduction::Deferral),
+            stale_messages: is_on(Reduction::StaleMessages),
             sleep_sets: is_on(Reduction::SleepSets),
             source_sets: is_on(Reduction::SourceSets),
             subsumption: is_on(Reduction::Subsumption),

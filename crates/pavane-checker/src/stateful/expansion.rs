@@ -2,6 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
+use super::stale::Analysis;
 use crate::machine::BudgetMask;
 use crate::search::SearchOptions;
 use crate::semantics::{EnabledStep, GlobalState, Semantics, Step, StepList};
@@ -98,6 +99,7 @@ pub(super) struct Expander<'a> {
     pub canonicalizer: Option<Canonicalizer<'a>>,
     /// For each node, the lowest node that is interchangeable with it in the expanded state.
     pub twins: Vec<usize>,
+    stale: Option<&'a Analysis<'a>>,
     pub defers_steps: bool,
     /// Whether the search must reach every quiescent state.
     pub needs_quiescence: bool,
@@ -109,7 +111,11 @@ pub(super) struct Expander<'a> {
 }
 
 impl<'a> Expander<'a> {
-    pub fn new(transitions: &'a Transitions, options: &SearchOptions) -> Self {
+    pub fn new(
+        transitions: &'a Transitions,
+        options: &SearchOptions,
+        stale: Option<&'a Analysis<'a>>,
+    ) -> Self {
         let (reductions, layout) = (options.reductions, transitions.get_layout());
         Self {
             semantics: Semantics {
@@ -122,6 +128,7 @@ impl<'a> Expander<'a> {
                 .then(|| Canonicalizer::new(transitions))
                 .flatten(),
             twins: (0..layout.nodes.len()).collect(),
+            stale,
             defers_steps: reductions.deferral,
             needs_quiescence: layout.checks_quiescence || options.collects_outcomes,
             list: StepList::default(),
@@ -138,6 +145,7 @@ impl<'a> Expander<'a> {
             ("symmetry", self.canonicalizer.is_some()),
             ("dead-messages", self.semantics.drops_dead_messages),
             ("deferral", self.defers_steps),
+            ("stale-messages", self.stale.is_some()),
         ];
         switches
             .iter()
@@ -159,12 +167,22 @@ impl<'a> Expander<'a> {
         self.is_quiescent = !self.list.steps.iter().any(|enabled| enabled.is_mandatory);
         let fingerprint = self.semantics.compute_fingerprint(state);
         if self.defers_steps {
-            return self.expand_deferred(state, fingerprint, is_closing);
+            self.expand_deferred(state, fingerprint, is_closing);
+        } else {
+            for enabled in &self.list.steps {
+                let successor = self.successors.push_slot();
+                successor.reset_to(state, fingerprint);
+                successor.apply_step(&self.semantics, enabled);
+            }
         }
-        for enabled in &self.list.steps {
-            let successor = self.successors.push_slot();
-            successor.reset_to(state, fingerprint);
-            successor.apply_step(&self.semantics, enabled);
+        if let Some(stale) = self.stale {
+            for successor in self
+                .successors
+                .iter_mut()
+                .filter(|next| next.violation.is_none())
+            {
+                stale.consume_stale_messages(&self.semantics, successor);
+            }
         }
     }
 

@@ -121,6 +121,10 @@ pub(super) struct Frontier {
 }
 
 impl Frontier {
+    pub(super) fn is_empty(&self) -> bool {
+        self.current.is_empty() && self.next.is_empty()
+    }
+
     /// Begins the next level. Returns false if it has more states than an index can address.
     pub(super) fn advance_level(&mut self) -> bool {
         let mut links = Vec::with_capacity(self.next.iter().map(|chunk| chunk.links.len()).sum());

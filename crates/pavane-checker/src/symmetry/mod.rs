@@ -6,6 +6,7 @@
 //! fingerprints always mean isomorphic states, whatever order was chosen. No state is ever renamed,
 //! so a search runs on concrete ids and its traces need no translation.
 
+mod alignment;
 mod shape;
 
 use smallvec::SmallVec;

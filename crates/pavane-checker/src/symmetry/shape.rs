@@ -23,11 +23,14 @@ pub(crate) struct Shape {
 }
 
 impl Shape {
+    /// Returns the slots in one of their orders.
+    pub(crate) fn list_slots(&self) -> &[u64] {
+        &self.labelings[..self.slot_count]
+    }
+
     /// Returns the mask of all mentioned nodes.
     pub(crate) fn get_mentions(&self) -> u64 {
-        self.labelings[..self.slot_count]
-            .iter()
-            .fold(0, |all, slot| all | slot)
+        self.list_slots().iter().fold(0, |all, slot| all | slot)
     }
 }
 

@@ -42,19 +42,20 @@ pub fn list_configurations() -> Vec<Configuration> {
         });
     };
     for bits in 0..32 {
-        let [symmetry, dead_messages, third, sleep_sets, hashing] =
+        let [symmetry, dead_messages, third, fourth, hashing] =
             [0, 1, 2, 3, 4].map(|bit| bits >> bit & 1 == 1);
         let common = Reductions {
             symmetry,
             dead_messages,
             ..Reductions::NONE
         };
-        if bits < 8 {
+        if !hashing && (dead_messages || !fourth) {
             add(
                 "stateful",
                 stateful::explore as fn(&_, &_) -> _,
                 Reductions {
                     deferral: third,
+                    stale_messages: fourth,
                     hashing: true,
                     ..common
                 },
@@ -67,7 +68,7 @@ pub fn list_configurations() -> Vec<Configuration> {
                 dpor::explore,
                 Reductions {
                     source_sets: third,
-                    sleep_sets,
+                    sleep_sets: fourth,
                     hashing,
                     ..common
                 },

@@ -48,6 +48,16 @@ fn independence_of_visible_steps_is_caught() {
     assert_dpor_fault_caught(PlantedFault::IgnoreVisibility);
 }
 
+#[test]
+fn trusting_that_a_no_op_stays_one_is_caught() {
+    assert_caught(|_, subject| {
+        subject.compare_engine(
+            &stateful::explore_without_confirmation,
+            &SearchOptions::default(),
+        )
+    });
+}
+
 /// A false claim of a machine, which makes a reduction that trusts it unsound.
 #[derive(Clone, Copy, PartialEq)]
 enum FalseClaim {

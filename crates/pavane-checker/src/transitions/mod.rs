@@ -232,6 +232,18 @@ impl Transitions {
         cell.get_or_init(|| self.compute_transitions(state, cause))
     }
 
+    /// Returns the outcomes of `message`, or none if it is not ready.
+    #[inline]
+    pub fn list_deliveries(&self, state: StateId, message: MessageId) -> &[Transition] {
+        let delivery = self.get_delivery(state, message);
+        if delivery.readiness != Readiness::Ready {
+            return &[];
+        }
+        delivery
+            .transitions
+            .get_or_init(|| self.compute_transitions(state, Cause::Message(message)))
+    }
+
     fn compute_transitions(&self, state: StateId, cause: Cause) -> Box<[Transition]> {
         let record = self.get_state(state);
         let (input, input_key) = match cause {

@@ -299,13 +299,8 @@ impl<'a> SetStore<'a> {
                     && match cause {
                         Cause::Budgets(_) => true,
                         Cause::SharedMessage(_) | Cause::SharedDuplicate(..) => false,
-<<<<<<< Updated upstream
                         Cause::Gather(sequence, _) => {
                             self.is_end_dominated(&sources, source, next, sequence)
-=======
-                        Cause::Join(..) | Cause::Gather(..) => {
-                            self.is_end_dominated(&sources, source, next, cause)
->>>>>>> Stashed changes
                         }
                     };
                 if !is_redundant {
@@ -336,11 +331,7 @@ impl<'a> SetStore<'a> {
         set: &[Configuration],
         source: &Configuration,
         next: &Move,
-<<<<<<< Updated upstream
         sequence: SequenceId,
-=======
-        cause: Cause,
->>>>>>> Stashed changes
     ) -> bool {
         let model = &self.model;
         let mut image = source.apply_move(model, next, None);

@@ -5,12 +5,13 @@
 //! a trie with one level for each named member, so one failed inclusion excludes a whole subtree.
 
 use super::interner::Interner;
+use super::model::LocalId;
 use super::paths::PathId;
 use super::sets::{SetId, SetStore};
 use super::state::{Center, SortKey, State};
 use super::successors::Engine;
 use dashmap::DashMap;
-use foldhash::fast::RandomState;
+use foldhash::{HashMap, fast::RandomState};
 use smallvec::SmallVec;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -27,10 +28,93 @@ struct Entry {
     is_subsumed: AtomicBool,
 }
 
+/// A trie node with this many branches gets a [`BranchIndex`].
+const INDEXED_BRANCH_COUNT: usize = 48;
+
 #[derive(Default)]
 struct Trie {
     branches: Vec<Branch>,
+    index: Option<Box<BranchIndex>>,
     states: SmallVec<[StateId; 2]>,
+}
+
+/// An inverted index of branches. A superset contains the last state of its subset, and the last
+/// state is the newest, which few sets have.
+#[derive(Default)]
+struct BranchIndex {
+    by_state: HashMap<LocalId, SmallVec<[u32; 4]>>,
+    by_last_state: HashMap<LocalId, SmallVec<[u32; 4]>>,
+}
+
+impl BranchIndex {
+    fn add_branch(&mut self, states: Vec<LocalId>, branch: usize) {
+        self.by_last_state
+            .entry(states[states.len() - 1])
+            .or_default()
+            .push(branch as u32);
+        for state in states {
+            self.by_state.entry(state).or_default().push(branch as u32);
+        }
+    }
+}
+
+impl Trie {
+    /// Lists at least the branches whose sets are related to `set`.
+    fn list_candidates(
+        &self,
+        sets: &SetStore,
+        set: SetId,
+        direction: Direction,
+    ) -> SmallVec<[u32; INDEXED_BRANCH_COUNT]> {
+        let Some(index) = &self.index else {
+            return (0..self.branches.len() as u32).collect();
+        };
+        let states = sets.get_set(set).list_states();
+        match direction {
+            Direction::Supersets => index
+                .by_state
+                .get(&states[states.len() - 1])
+                .into_iter()
+                .flatten()
+                .copied()
+                .collect(),
+            Direction::Subsets => states
+                .iter()
+                .filter_map(|state| index.by_last_state.get(state))
+                .flatten()
+                .copied()
+                .collect(),
+        }
+    }
+
+    fn get_or_add_branch(&mut self, sets: &SetStore, (set, features): (SetId, u128)) -> &mut Self {
+        let mut candidates = self
+            .list_candidates(sets, set, Direction::Supersets)
+            .into_iter();
+        if let Some(branch) = candidates.find(|&branch| self.branches[branch as usize].set == set) {
+            return &mut self.branches[branch as usize].trie;
+        }
+        let count = self.branches.len();
+        if count == 0 {
+            self.branches.reserve_exact(1);
+        }
+        self.branches.push(Branch {
+            set,
+            features,
+            trie: Self::default(),
+        });
+        if count >= INDEXED_BRANCH_COUNT {
+            let first_branch = if self.index.is_some() { count } else { 0 };
+            let index = self.index.get_or_insert_default();
+            for branch in first_branch..=count {
+                index.add_branch(
+                    sets.get_set(self.branches[branch].set).list_states(),
+                    branch,
+                );
+            }
+        }
+        &mut self.branches[count].trie
+    }
 }
 
 struct Branch {
@@ -178,10 +262,6 @@ impl Frontier {
         (state, entry.path)
     }
 
-    pub fn get_center_id(&self, id: StateId) -> u32 {
-        self.entries[id as usize].center
-    }
-
     pub fn count_states(&self) -> usize {
         self.entries.count()
     }
@@ -228,21 +308,8 @@ impl Frontier {
             return None;
         }
         self.remove_subsets(trie, &keys, &mut query);
-        for &(set, features) in &keys {
-            let index = trie
-                .branches
-                .iter()
-                .position(|branch| branch.set == set)
-                .unwrap_or_else(|| {
-                    trie.branches.reserve_exact(trie.branches.len() / 2 + 1);
-                    trie.branches.push(Branch {
-                        set,
-                        features,
-                        trie: Trie::default(),
-                    });
-                    trie.branches.len() - 1
-                });
-            trie = &mut trie.branches[index].trie;
+        for &key in &keys {
+            trie = trie.get_or_add_branch(sets, key);
         }
         let key_count = sort_keys
             .iter()
@@ -270,10 +337,15 @@ impl Frontier {
                 .map(|&id| &self.entries[id as usize]);
             return entries.any(|entry| query.has_matching(&entry.members, Direction::Supersets));
         };
-        trie.branches.iter().rev().any(|branch| {
-            query.is_branch_related(first, branch, Direction::Supersets)
-                && self.has_superset(&branch.trie, rest, query)
-        })
+        let candidates = trie.list_candidates(query.sets, first.0, Direction::Supersets);
+        candidates
+            .into_iter()
+            .rev()
+            .map(|branch| &trie.branches[branch as usize])
+            .any(|branch| {
+                query.is_branch_related(first, branch, Direction::Supersets)
+                    && self.has_superset(&branch.trie, rest, query)
+            })
     }
 
     fn remove_subsets(&self, trie: &mut Trie, keys: &[(SetId, u128)], query: &mut Query) {
@@ -285,11 +357,11 @@ impl Frontier {
                 !is_subsumed
             });
         };
-        trie.branches.retain_mut(|branch| {
+        for branch in trie.list_candidates(query.sets, first.0, Direction::Subsets) {
+            let branch = &mut trie.branches[branch as usize];
             if query.is_branch_related(first, branch, Direction::Subsets) {
                 self.remove_subsets(&mut branch.trie, rest, query);
             }
-            !branch.trie.branches.is_empty() || !branch.trie.states.is_empty()
-        });
+        }
     }
 }

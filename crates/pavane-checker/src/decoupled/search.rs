@@ -130,8 +130,6 @@ impl<'a> Search<'a> {
                         .flat_map(|worker| worker.next_states.drain(..)),
                 );
                 layer.retain(|&id| !self.frontier.is_subsumed(id));
-                // States of one center are compared with each other, and share many sets.
-                layer.sort_by_cached_key(|&id| self.frontier.get_center_id(id));
                 result.depth += u64::from(!layer.is_empty());
             }
         }

@@ -30,7 +30,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_scenario("catch-up", 3, Bounds { elections: 1, writes: 2, catch_ups: 1, ..NONE })
             .set_parameter("catch_up_buffer_bytes", 1 << 20)
             .set_parameter("apply_bytes", 0),
-        create_compaction("compaction", 3, Bounds { elections: 1, reads: 1, heartbeats: 1, restarts: 1, catch_ups: 1, disks: &[Disk::Empty], ..NONE })
+        create_compaction("compaction", 3, Bounds { elections: 1, reads: 1, heartbeats: 1, restarts: 1, catch_ups: 1, rejoins: 1, use_pre_vote: false, disks: &[Disk::Empty], ..NONE })
             .expect_response("the first write is read", |_: &read::Request, value| value.is_some()),
         create_scenario("timers", 3, Bounds { elections: 1, writes: 1, ..NONE })
             .set_parameter("always_suspect_leader", false)

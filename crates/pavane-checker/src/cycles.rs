@@ -18,6 +18,8 @@ enum Resource {
     Entered(u128),
     Left(u128),
     Sent(u128),
+    /// Every transition provides it, so none that remains has an empty list.
+    Step,
 }
 
 #[derive(Default)]
@@ -52,10 +54,9 @@ pub fn may_contain_cycle(transitions: &Transitions) -> bool {
             _ => continue,
         };
         let (source, target) = (hash_state(source), hash_state(transition.state));
-        for needed in [Resource::Entered(source), Resource::Left(target)]
-            .into_iter()
-            .chain(consumed)
-        {
+        // A step that keeps its state must not support the steps into and out of that state.
+        let moves = |resources: [Resource; 2]| resources.into_iter().filter(|_| source != target);
+        for needed in moves([Resource::Entered(source), Resource::Left(target)]).chain(consumed) {
             supplies
                 .entry(needed)
                 .or_default()
@@ -66,9 +67,10 @@ pub fn may_contain_cycle(transitions: &Transitions) -> bool {
             .messages
             .iter()
             .map(|&id| Resource::Sent(hash_message(id)));
-        let resources: Vec<_> = sent
-            .chain([Resource::Entered(target), Resource::Left(source)])
+        let mut resources: Vec<_> = sent
+            .chain(moves([Resource::Entered(target), Resource::Left(source)]))
             .collect();
+        resources.push(Resource::Step);
         resources
             .iter()
             .for_each(|&resource| supplies.entry(resource).or_default().provider_count += 1);

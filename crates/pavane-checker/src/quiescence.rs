@@ -3,6 +3,8 @@
 //! Budgets end a search while frames still wait for their timeouts. These properties are therefore
 //! judged at the end of a *continuation*: one fair schedule without faults that ignores the budgets.
 
+use std::sync::atomic::Ordering;
+
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::machine::{ActionKind, MessageKind, ViewPropertyKind};
@@ -211,6 +213,9 @@ fn judge_end(
             ))
         }
         None if !is_cut_off => Err(Violation::new(ViolationKind::LeakedFrame, frames)),
-        _ => Ok(()),
+        _ => {
+            transitions.has_excused_state.store(true, Ordering::Relaxed);
+            Ok(())
+        }
     }
 }

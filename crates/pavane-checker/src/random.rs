@@ -30,6 +30,8 @@ struct Schedule {
     violation: Option<Violation>,
     /// The largest number of messages in flight, and the number of steps before it.
     peak: (usize, usize),
+    /// The counts of states in which a budget disabled a step.
+    counts: Exploration,
 }
 
 /// The scheduler's preferences for a while.
@@ -108,7 +110,7 @@ fn run_steps(
         }
         let step_seed: u64 = random.random();
         let mut best = [None::<((bool, u64), EnabledStep<'_>)>; CLASS_COUNT];
-        semantics.visit_inputs(
+        let cutoffs = semantics.visit_inputs(
             &state,
             |_| true,
             |enabled| {
@@ -125,6 +127,7 @@ fn run_steps(
                 }
             },
         );
+        schedule.counts.record_cutoffs(cutoffs);
         // While only slow nodes can step, time passes, so the optional steps get a fair chance.
         let is_idle = best[0].is_none_or(|((is_slow, _), _)| is_slow);
         let draw_delay = |class: usize| match class {
@@ -181,6 +184,7 @@ pub fn explore(transitions: &Transitions, options: &SearchOptions) -> Exploratio
                 .state_count
                 .fetch_add(step_count, Ordering::Relaxed);
             let mut totals = totals.lock().expect("no thread panics under this lock");
+            totals.merge_counts(&schedule.counts);
             totals.transition_count += step_count;
             totals.depth = totals.depth.max(step_count);
             *totals.execution_count.get_or_insert(0) += 1;

@@ -105,6 +105,14 @@ impl Progress {
         }
     }
 
+    /// Returns whether the search has explored more states than its limit.
+    #[inline]
+    pub fn has_reached_state_limit(&self) -> bool {
+        self.state_limit.is_some_and(|limit| {
+            limit < u64::MAX && self.state_count.load(Ordering::Relaxed) > limit
+        })
+    }
+
     /// Asks the engine to return an incomplete result, because of a time or memory limit.
     pub fn request_stop(&self, reason: impl Into<String>) {
         self.stop_reason.get_or_init(|| reason.into());
@@ -114,10 +122,8 @@ impl Progress {
     /// Returns why the engine must stop. Engines poll this often.
     #[inline]
     pub fn get_stop_reason(&self) -> Option<&String> {
-        if let Some(limit) = self
-            .state_limit
-            .filter(|&limit| self.state_count.load(Ordering::Relaxed) > limit)
-        {
+        if self.has_reached_state_limit() {
+            let limit = self.state_limit.unwrap_or_default();
             self.request_stop(format!("the limit of {limit} states was reached"));
         }
         let is_stopped = self.is_stopped.load(Ordering::Acquire);

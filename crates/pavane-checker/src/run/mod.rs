@@ -30,6 +30,10 @@ use crate::violation::ViolationKind;
 const DEFAULT_STEP_TIMEOUT: Duration = Duration::from_secs(30);
 /// A replay repeats each step this often, so that a nondeterministic one almost surely differs.
 const REPLAY_REPEAT_COUNT: usize = 24;
+/// Without a chosen engine, a system of this many nodes moves to the decoupled engine once the
+/// stateful one has explored `STATEFUL_STATE_LIMIT` states.
+const DECOUPLED_NODE_COUNT: usize = 5;
+const STATEFUL_STATE_LIMIT: u64 = 30_000_000;
 
 /// The scenarios of one protocol crate.
 pub struct Checker {
@@ -43,6 +47,7 @@ struct Finding {
     report: ScenarioReport,
     violation_steps: Option<Vec<TraceStep>>,
     peak_steps: Vec<TraceStep>,
+    has_reached_state_limit: bool,
 }
 
 impl Checker {
@@ -147,34 +152,8 @@ impl Checker {
         arguments: &CheckArguments,
     ) -> ScenarioReport {
         let start = Instant::now();
-        let engine = arguments
-            .engine
-            .or(scenario.engine)
-            .unwrap_or(Engine::Stateful);
-        let supervision = Supervision {
-            progress_label: (!arguments.quiet).then(|| scenario.name.clone()),
-            time_limit: arguments.time_limit,
-            memory_bytes: arguments
-                .memory
-                .unwrap_or_else(supervisor::get_default_memory_bytes),
-            step_timeout: arguments.step_timeout.unwrap_or(DEFAULT_STEP_TIMEOUT),
-            repeat_count: 1,
-        };
-        let options = self.create_options(scenario, engine, arguments, supervision.memory_bytes);
         let protocol_fingerprint = format!("{:016x}", machine.compute_protocol_fingerprint());
-        let finding = supervision.run_job(
-            &(machine as Arc<dyn Machine>),
-            move |transitions, progress| {
-                run_search(
-                    transitions,
-                    engine,
-                    &SearchOptions {
-                        progress,
-                        ..options.clone()
-                    },
-                )
-            },
-        );
+        let finding = self.search_scenario(scenario, &(machine as Arc<dyn Machine>), arguments);
         let mut report = finding.report;
         report.name.clone_from(&scenario.name);
         report.contracts.clone_from(&scenario.contracts);
@@ -210,6 +189,61 @@ impl Checker {
         }
         report.elapsed_seconds = start.elapsed().as_secs_f64();
         report
+    }
+
+    /// Runs the engine that was asked for. Otherwise it begins with the stateful engine, which decides
+    /// every property, and moves to the decoupled one if a system with many nodes proves too large.
+    fn search_scenario(
+        &self,
+        scenario: &Scenario,
+        machine: &Arc<dyn Machine>,
+        arguments: &CheckArguments,
+    ) -> Finding {
+        let start = Instant::now();
+        let run_engine = |engine, state_limit| {
+            let supervision = Supervision {
+                progress_label: (!arguments.quiet).then(|| scenario.name.clone()),
+                start,
+                time_limit: arguments.time_limit,
+                state_limit,
+                memory_bytes: arguments
+                    .memory
+                    .unwrap_or_else(supervisor::get_default_memory_bytes),
+                step_timeout: arguments.step_timeout.unwrap_or(DEFAULT_STEP_TIMEOUT),
+                repeat_count: 1,
+            };
+            let options =
+                self.create_options(scenario, engine, arguments, supervision.memory_bytes);
+            supervision.run_job(machine, move |transitions, progress| {
+                run_search(
+                    transitions,
+                    engine,
+                    &SearchOptions {
+                        progress,
+                        ..options.clone()
+                    },
+                )
+            })
+        };
+        let (chosen, layout) = (arguments.engine.or(scenario.engine), machine.get_layout());
+        if chosen.is_some() || layout.requires_progress || layout.nodes.len() < DECOUPLED_NODE_COUNT
+        {
+            return run_engine(chosen.unwrap_or(Engine::Stateful), u64::MAX);
+        }
+        let first = run_engine(Engine::Stateful, STATEFUL_STATE_LIMIT);
+        let Some(reason) = first
+            .report
+            .incomplete_reason
+            .as_ref()
+            .filter(|_| first.has_reached_state_limit)
+        else {
+            return first;
+        };
+        let mut second = run_engine(Engine::Decoupled, u64::MAX);
+        second.report.notes.push(format!(
+            "the stateful engine ran first, until {reason}; `set_engine` skips that"
+        ));
+        second
     }
 
     fn create_options(
@@ -286,7 +320,9 @@ impl Checker {
             .is_some_and(|v| v.kind == ViolationKind::Nondeterminism);
         let supervision = Supervision {
             progress_label: None,
+            start: Instant::now(),
             time_limit: None,
+            state_limit: u64::MAX,
             memory_bytes: usize::MAX,
             step_timeout: step_timeout.unwrap_or(DEFAULT_STEP_TIMEOUT),
             repeat_count: if is_nondeterministic {
@@ -419,6 +455,7 @@ fn run_search(transitions: &Transitions, engine: Engine, options: &SearchOptions
     Finding {
         report,
         violation_steps,
+        has_reached_state_limit: options.progress.has_reached_state_limit(),
         peak_steps: trace::record_steps(transitions, &exploration.peak_steps),
     }
 }

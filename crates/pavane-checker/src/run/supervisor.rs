@@ -18,7 +18,9 @@ const STACK_BYTES: usize = 512 << 20;
 pub(super) struct Supervision {
     /// The scenario, if progress is to be shown.
     pub progress_label: Option<String>,
+    pub start: Instant,
     pub time_limit: Option<Duration>,
+    pub state_limit: u64,
     pub memory_bytes: usize,
     pub step_timeout: Duration,
     /// The number of further runs of each step that must give the same result.
@@ -50,9 +52,12 @@ impl Supervision {
         machine: &Arc<dyn Machine>,
         job: impl Fn(&Transitions, Arc<Progress>) -> R + Send + Sync + 'static,
     ) -> R {
-        let (job, watchdog, start) = (Arc::new(job), Arc::<Watchdog>::default(), Instant::now());
+        let (job, watchdog, start) = (Arc::new(job), Arc::<Watchdog>::default(), self.start);
         loop {
-            let (progress, (sender, receiver)) = (Arc::<Progress>::default(), mpsc::channel());
+            let (progress, (sender, receiver)) = (
+                Arc::new(Progress::with_state_limit(self.state_limit)),
+                mpsc::channel(),
+            );
             let transitions =
                 Transitions::with_watchdog(machine.clone(), watchdog.clone(), self.repeat_count);
             let (job, job_progress) = (job.clone(), progress.clone());

@@ -115,7 +115,7 @@ fn search_until_confirmed<'a>(
         }
         if refuted_count > 0 {
             notes.push(format!(
-                "the counts are those of pass {}; earlier passes took too many messages for stale",
+                "the counts are those of pass {}, which confirmed the stale messages",
                 refuted_count + 1
             ));
         }

@@ -47,6 +47,8 @@ pub struct Transitions {
     /// The sites that other layers over the same machine reached.
     imported_sites: Mutex<HashSet<u64>>,
     state_bytes: AtomicUsize,
+    /// Set when a budget explains why a request or frame remains at quiescence.
+    pub(crate) has_excused_state: AtomicBool,
 }
 
 impl Transitions {
@@ -78,6 +80,7 @@ impl Transitions {
             reached_goals: AtomicU64::new(0),
             imported_sites: Mutex::default(),
             state_bytes: AtomicUsize::new(0),
+            has_excused_state: AtomicBool::new(false),
         }
     }
 

@@ -12,6 +12,7 @@ import shlex
 import subprocess
 import tempfile
 import time
+import urllib.request
 from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
@@ -24,6 +25,13 @@ TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
 SECTOR_BYTES = 512
 SAMPLE_INTERVAL_SECONDS = 2.0
+METRIC_SCALES = {
+    "pavane_loop_turns_total": 1,
+    "pavane_socket_reads_total": 1,
+    "pavane_socket_writes_total": 1,
+    "pavane_wal_sync_seconds_count": 1,
+    "pavane_wal_sync_seconds_sum": 1_000_000,
+}
 
 
 @dataclass
@@ -51,8 +59,30 @@ def classify_node(node: dict[str, Any]) -> str:
     return f"{node['kind']}_{'leader' if node['is_leader'] else 'follower'}"
 
 
-def take_sample(classes: dict[int, str], directory: Path) -> Sample:
+def add_metrics(sample: Sample, node: dict[str, Any]) -> None:
+    try:
+        with urllib.request.urlopen(f"http://{node['http_address']}/metrics", timeout=5) as page:
+            lines = page.read().decode().splitlines()
+    except OSError:
+        return  # The node is down, or requires TLS.
+    for name, value in (line.split()[:2] for line in lines):
+        if name in METRIC_SCALES:
+            sample.counters[f"{classify_node(node)} {name}"] += round(
+                float(value) * METRIC_SCALES[name]
+            )
+
+
+def describe_metrics(rates: dict[str, float], name: str) -> str:
+    """Describe one node of the class `name`: its turns, socket calls and syncs in a second."""
+    turns, reads, writes, sync_count, sync_us = (rates[f"{name} {key}"] for key in METRIC_SCALES)
+    sync_ms = sync_us / max(sync_count, 1) / 1000
+    return f"{turns:.0f}t,{reads:.0f}r,{writes:.0f}w,{sync_count:.0f}x{sync_ms:.1f}ms"
+
+
+def take_sample(classes: dict[int, str], probes: list[dict[str, Any]], directory: Path) -> Sample:
     sample = Sample(time.monotonic(), Counter(), Counter())
+    for node in probes:
+        add_metrics(sample, node)
     for pid, name in classes.items():
         try:
             fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
@@ -79,9 +109,10 @@ def measure_rate(directory: Path, arguments: list[str], duration: float) -> dict
     with tempfile.TemporaryFile() as output:
         process = subprocess.Popen(command, cwd=ROOT, stdout=output)
         classes = {node["pid"]: classify_node(node) for node in nodes} | {process.pid: "bench"}
+        probes = list({classify_node(node): node for node in nodes}.values())
         samples = []
         while process.poll() is None:
-            samples.append(take_sample(classes, directory))
+            samples.append(take_sample(classes, probes, directory))
             time.sleep(SAMPLE_INTERVAL_SECONDS)
         output.seek(0)
         report: dict[str, Any] = json.load(output)
@@ -95,6 +126,11 @@ def measure_rate(directory: Path, arguments: list[str], duration: float) -> dict
         name.removeprefix("cores_"): round(rate / TICKS_PER_SECOND, 1)
         for name, rate in rates.items()
         if name.startswith("cores_")
+    }
+    report["node_activity"] = {
+        name: describe_metrics(rates, name)
+        for name in map(classify_node, probes)
+        if f"{name} pavane_loop_turns_total" in rates
     }
     report["resident_mib"] = {name: size >> 20 for name, size in last.resident_bytes.items()}
     report["disk_writes_per_second"] = round(rates.get("disk_writes", 0))
@@ -119,6 +155,7 @@ def format_report(report: dict[str, Any]) -> str:
             f"log_error={report['log_error']}" if report["log_error"] else "",
             f"disk={report['disk_writes_per_second']}/s,{report['disk_mb_per_second']}MB/s",
             "cores:" + ",".join(f"{name}={n}" for name, n in report["cores"].items() if n > 0),
+            *(f"{name}:{text}" for name, text in report["node_activity"].items()),
         ]
     )
 

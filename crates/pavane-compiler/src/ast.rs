@@ -211,6 +211,10 @@ pub struct Statement {
 /// The statements of the language. `docs/language.md` gives their meaning.
 #[derive(Clone, Debug)]
 #[allow(missing_docs, reason = "each variant's comment names its fields")]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "most variants hold several expressions"
+)]
 pub enum StatementKind {
     /// `a.{ ... }`.
     Local(Located),

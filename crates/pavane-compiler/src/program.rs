@@ -60,6 +60,7 @@ pub(crate) struct Procedure {
 impl Procedure {
     pub const ROOT_BODY: BodyId = BodyId(0);
     pub const INITIATOR: NameId = NameId(0);
+    pub const HEADER_SITE: SiteId = SiteId(0);
 
     pub fn add_action(&mut self, action: Action) -> ActionId {
         self.actions.push(action);
@@ -241,6 +242,30 @@ pub(crate) enum Statement {
     Jump(Jump),
 }
 
+impl Statement {
+    /// Returns the action that the statement is, or that selects among its blocks.
+    pub fn get_action(&self) -> Option<ActionId> {
+        match self {
+            Self::Action(action) | Self::Choice { action, .. } | Self::Region { action, .. } => {
+                Some(*action)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn list_blocks(&self) -> Vec<&[Self]> {
+        match self {
+            Self::Action(_) | Self::Jump(_) => Vec::new(),
+            Self::Choice { arms, .. } => arms.iter().map(Vec::as_slice).collect(),
+            Self::Region {
+                body, interruption, ..
+            } => vec![body, interruption],
+            Self::Loop { body, .. } => vec![body],
+            Self::PerMember { statement, .. } => vec![std::slice::from_ref(statement)],
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Jump {
     Break(LoopId),
@@ -340,7 +365,7 @@ pub(crate) enum Quorum {
     All,
     Majority,
     Any,
-    Count(Code),
+    Count(Box<Code>),
 }
 
 pub(crate) struct Pattern {
@@ -425,7 +450,7 @@ pub(crate) fn list_counts(thresholds: &[Threshold]) -> impl Iterator<Item = &Cod
     thresholds
         .iter()
         .filter_map(|threshold| match &threshold.quorum {
-            Quorum::Count(count) => Some(count),
+            Quorum::Count(count) => Some(&**count),
             _ => None,
         })
 }

@@ -2,6 +2,7 @@
 
 use crate::{Durable, ParameterInfo, Parameters, PartInfo, ProcedureInfo, RoleId, Value};
 use std::any::Any;
+use xxhash_rust::const_xxh3::xxh3_64;
 
 /// The number and kind of a role's members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,6 +102,18 @@ pub struct ProtocolInfo {
     pub procedures: &'static [&'static ProcedureInfo],
     /// The projection as JSON, in the format of `pavane-compiler`.
     pub projection_json: &'static str,
+}
+
+impl ProtocolInfo {
+    /// Returns whether this protocol is the protocol `name` or uses it, at any depth.
+    pub const fn contains_protocol(&self, name: &str) -> bool {
+        let mut index = 0;
+        while index < self.uses.len() && !self.uses[index].contains_protocol(name) {
+            index += 1;
+        }
+        // Strings cannot be compared in a constant, but their hashes can.
+        xxh3_64(self.name.as_bytes()) == xxh3_64(name.as_bytes()) || index < self.uses.len()
+    }
 }
 
 /// A choreography.

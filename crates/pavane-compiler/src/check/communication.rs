@@ -186,7 +186,7 @@ impl Checker<'_> {
                 ast::Quorum::All => Quorum::All,
                 ast::Quorum::Majority => Quorum::Majority,
                 ast::Quorum::Any => Quorum::Any,
-                ast::Quorum::Count(count) => Quorum::Count(self.check_code(count, name)),
+                ast::Quorum::Count(count) => Quorum::Count(Box::new(self.check_code(count, name))),
             },
             pattern: threshold.pattern.clone(),
         }

@@ -47,7 +47,7 @@ pub(crate) fn check_procedure(
         scopes: Scopes::default(),
         open: OpenBlocks::default(),
         log: Log::default(),
-        site: SiteId(0),
+        site: Procedure::HEADER_SITE,
         unknown_names: Vec::new(),
         loop_count: 0,
         ordinal_count: 0,

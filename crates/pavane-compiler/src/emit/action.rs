@@ -434,7 +434,12 @@ impl PartEmitter<'_> {
             self.procedure.describe_name(self.part.name),
             format_tokens(path),
         );
+        let (protocol, path_text) = (self.parent.protocol, format_tokens(path));
+        let protocol_message = format!(
+            "`{protocol}` needs `use protocol` for the protocol of `{path_text}`, so that its nodes run it"
+        );
         quote_spanned! {span=>
+            const _: () = ::core::assert!(<#protocol as pavane_core::Protocol>::INFO.contains_protocol(#path::PROTOCOL), #protocol_message);
             const _: () = ::core::assert!(<#role as pavane_core::Role>::INFO.contains_role(#path::#role_constant), #message);
             let (part, child) = #path::#function(#names, #(#values),*);
         }

@@ -94,7 +94,7 @@ fn emit_request_module(
                 ::pavane::serde::Deserialize,
             )]
             #[borsh(crate = "::pavane::borsh")]
-            #[serde(crate = "::pavane::serde")]
+            #[serde(crate = "::pavane::serde", deny_unknown_fields)]
             #(#attributes)*
             pub struct Request { #(#fields),* }
         }
@@ -115,7 +115,7 @@ pub(super) struct ProcedureEmitter<'a> {
     /// The names whose identifier an earlier name of the procedure also has.
     pub repeated_names: HashSet<NameId>,
     pub is_broadcast: bool,
-    protocol: &'a Ident,
+    pub protocol: &'a Ident,
 }
 
 impl<'a> ProcedureEmitter<'a> {

@@ -219,7 +219,13 @@ impl PartEmitter<'_> {
             action.is_some_and(|action| self.procedure[action].kind.get_timeout().is_some());
         let cancellation = has_timeout.then(|| code!(#context.cancel_timeout(#STATEMENT_SLOT);));
         match wake {
-            Wake::Continue => step.wake = code!(pavane_core::Wake::Continue),
+            Wake::Continue => {
+                step.wake = code!(pavane_core::Wake::Continue);
+                if action.is_none() && self.part.name == Procedure::INITIATOR {
+                    let site = Procedure::HEADER_SITE.0 as u32;
+                    step.prologue = code!(#context.mark_site(#site););
+                }
+            }
             Wake::Condition => {
                 step.wake = code!(pavane_core::Wake::Condition);
                 step.prologue = code!(#cancellation);

@@ -9,7 +9,7 @@ pub const MAX_NESTING_DEPTH: usize = 64;
 
 /// The greatest number of operators, calls and keywords that may enclose or precede a token in
 /// one expression or type. Each can add a level to the syntax tree without adding a bracket.
-pub const MAX_EXPRESSION_DEPTH: usize = 512;
+pub const MAX_EXPRESSION_DEPTH: usize = 256;
 
 /// The keywords that can start an expression or type with an operand.
 const PREFIX_KEYWORDS: [&str; 10] = [
@@ -24,7 +24,9 @@ struct Level {
     /// The depth at the last `<` or `|`. A comma can stay inside those, so it resets only to here.
     comma_depth: usize,
     depth: usize,
+    open_angle_count: usize,
     follows_brace: bool,
+    previous_mark: Option<char>,
 }
 
 impl Level {
@@ -34,23 +36,33 @@ impl Level {
             base_depth: depth,
             comma_depth: depth,
             depth,
+            open_angle_count: 0,
             follows_brace: false,
+            previous_mark: None,
         }
     }
 
     fn end_statement(&mut self) {
         self.depth = self.base_depth;
         self.comma_depth = self.base_depth;
+        self.open_angle_count = 0;
     }
 
     fn count_token(&mut self, token: &TokenTree) {
         let follows_brace = std::mem::take(&mut self.follows_brace);
+        let previous_mark = self.previous_mark.take();
         match token {
-            TokenTree::Punct(punctuation) => match punctuation.as_char() {
+            TokenTree::Punct(mark) => match *self.previous_mark.insert(mark.as_char()) {
+                '>' if previous_mark == Some('=') => self.end_statement(),
+                '>' if previous_mark != Some('-') && self.open_angle_count > 0 => {
+                    self.open_angle_count -= 1;
+                    self.comma_depth -= 1;
+                }
                 ';' => self.end_statement(),
                 '#' if follows_brace => self.end_statement(),
                 ',' => self.depth = self.comma_depth,
-                '<' | '|' => {
+                mark @ ('<' | '|') => {
+                    self.open_angle_count += usize::from(mark == '<');
                     self.comma_depth += 1;
                     self.depth += 1;
                 }

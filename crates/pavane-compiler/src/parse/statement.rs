@@ -254,11 +254,16 @@ impl Parser<'_> {
     }
 
     fn parse_par(&mut self, input: ParseStream) -> syn::Result<StatementKind> {
+        let span = input.span();
         let mut blocks = vec![self.parse_block(input)?];
-        expect_keyword(input, "and")?;
-        blocks.push(self.parse_block(input)?);
         while take_keyword(input, "and") {
             blocks.push(self.parse_block(input)?);
+        }
+        if blocks.len() == 1 {
+            return Err(syn::Error::new(
+                span,
+                "expected `and` and a second block after this one",
+            ));
         }
         Ok(StatementKind::Par(blocks))
     }

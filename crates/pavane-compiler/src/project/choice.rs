@@ -5,16 +5,55 @@
 //! them at once, which is sound if each is a message that is sent only when it is really the next
 //! action. An arm with any other option gets a label, which becomes its only option.
 
-use super::graph::NodeKind;
-use super::merge::{describe_code, get_signature};
-use super::view::{END, Reachability, View};
-use crate::program::{ActionKind, LoopId, MessageKind, NameId};
+use super::graph::{Graph, NodeKind};
+use super::signature::Signature;
+use super::view::{END, View};
+use crate::program::{ActionId, ActionKind, LoopId, MessageKind};
+use rpds::RedBlackTreeSet;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::Rc;
 
-/// Nodes of the graph: an action of the name, an arm with a new label, the end of a loop (the name
-/// continues with the options of the next iteration), or [`END`].
-pub(super) type Options = Rc<BTreeSet<usize>>;
+/// The options of a node, with what decides whether the name can wait for them beside others.
+#[derive(Clone, Default)]
+pub(super) struct Options {
+    /// Each is an action of the name, an arm with a new label, the end of a loop (the name continues
+    /// with the options of the next iteration), or [`END`]. The set is persistent, so that a chain
+    /// of choices that each add one option takes linear time.
+    pub nodes: RedBlackTreeSet<usize>,
+    /// Whether each option is a message that belongs to one receive.
+    are_messages: bool,
+    /// The loops that the name counts, but whose index some message lacks.
+    unindexed_loops: BTreeSet<LoopId>,
+    /// Whether the name may have started before some option.
+    is_started: bool,
+    /// The signature of the timeout that all options share.
+    timeout: Option<Rc<[String]>>,
+}
+
+impl Options {
+    fn create_end() -> Self {
+        Self {
+            nodes: RedBlackTreeSet::new().insert(END),
+            ..Self::default()
+        }
+    }
+
+    fn add_options(&mut self, other: &Self) {
+        other
+            .nodes
+            .iter()
+            .for_each(|&node| self.nodes.insert_mut(node));
+        self.are_messages &= other.are_messages;
+        self.unindexed_loops.extend(&other.unindexed_loops);
+        self.is_started |= other.is_started;
+    }
+
+    /// Returns whether the arrival of a message proves its option, in the iteration of `choice`.
+    fn is_evidence(&self, graph: &Graph, choice: usize) -> bool {
+        let mut loops = self.unindexed_loops.iter();
+        self.are_messages && !loops.any(|id| graph.loops[id].is_on_cycle(choice))
+    }
+}
 
 /// How a name learns that an arm was taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +68,7 @@ pub(crate) enum Means {
 
 #[derive(Default)]
 pub(super) struct Inference {
-    pub options: HashMap<usize, Options>,
+    options: HashMap<usize, Rc<Options>>,
     /// The nodes after which the name needs a label that the graph does not have yet.
     pub new_labels: BTreeSet<usize>,
     /// The arms that the name learns of.
@@ -39,11 +78,9 @@ pub(super) struct Inference {
 }
 
 impl Inference {
-    pub fn get_options(&self, node: usize) -> Options {
-        match self.options.get(&node) {
-            Some(options) => options.clone(),
-            None => Rc::new(BTreeSet::from([END])),
-        }
+    pub fn get_options(&self, node: usize) -> Rc<Options> {
+        let options = self.options.get(&node).cloned();
+        options.unwrap_or_else(|| Rc::new(Options::create_end()))
     }
 }
 
@@ -81,14 +118,14 @@ struct Solver<'a> {
 }
 
 impl Solver<'_> {
-    fn compute_options(&mut self, node: usize) -> Options {
+    fn compute_options(&mut self, node: usize) -> Rc<Options> {
         let view = self.view;
         let kind = view.graph.nodes[node].kind;
         if view.get_own_action(node).is_some()
             || self.result.new_labels.contains(&node)
             || matches!(kind, NodeKind::LoopEnd(_))
         {
-            return Rc::new(BTreeSet::from([node]));
+            return self.create_option(node);
         }
         let options = match view.nodes[&node].successors[..] {
             [] => self.result.get_options(END),
@@ -97,38 +134,61 @@ impl Solver<'_> {
         };
         if let NodeKind::LoopStart(id) = kind
             && view.graph.is_participant(view.name, id)
-            && !options
-                .iter()
-                .all(|&option| self.is_evidence(option, node) && self.get_timeout(option).is_none())
+            && (!options.is_evidence(view.graph, node) || options.timeout.is_some())
         {
             self.result.silent_loops.insert(id);
         }
         options
     }
 
-    fn merge_arms(&mut self, choice: usize, arms: &[usize]) -> Options {
+    fn create_option(&self, node: usize) -> Rc<Options> {
+        let (view, graph) = (self.view, self.view.graph);
+        let action = graph.get_action(node).map(|action| &view.procedure[action]);
+        let sender = action.and_then(|action| match action.kind {
+            _ if self.result.new_labels.contains(&node) => Some(action.name),
+            ActionKind::Receive { message, .. } if graph.receive_nodes[&message].len() == 1 => {
+                Some(view.procedure[message].sender)
+            }
+            _ => None,
+        });
+        let is_unindexed =
+            |&id: &LoopId| sender.is_some_and(|sender| !graph.can_know_iteration(sender, id));
+        Rc::new(Options {
+            nodes: RedBlackTreeSet::new().insert(node),
+            are_messages: match graph.nodes[node].kind {
+                NodeKind::LoopEnd(id) => !self.result.silent_loops.contains(&id),
+                _ => sender.is_some(),
+            },
+            unindexed_loops: graph
+                .list_counted_loops(node, view.name)
+                .into_iter()
+                .filter(is_unindexed)
+                .collect(),
+            is_started: view.nodes[&node].is_started,
+            timeout: sender.and_then(|_| self.get_timeout(node)).map(Rc::from),
+        })
+    }
+
+    fn merge_arms(&mut self, choice: usize, arms: &[usize]) -> Rc<Options> {
         loop {
             let options: Vec<_> = arms
                 .iter()
                 .map(|&arm| self.result.get_options(arm))
                 .collect();
-            if options
+            let largest = options
                 .iter()
-                .all(|other| Rc::ptr_eq(other, &options[0]) || *other == options[0])
-            {
-                return options[0].clone();
+                .max_by_key(|options| options.nodes.size())
+                .unwrap_or(&options[0]);
+            let others = Vec::from_iter(options.iter().filter(|other| !Rc::ptr_eq(other, largest)));
+            if others.iter().all(|other| other.nodes == largest.nodes) {
+                return largest.clone();
             }
-            let union: BTreeSet<usize> = options
-                .iter()
-                .flat_map(|options| options.iter().copied())
-                .collect();
-            let conflicts = self.find_conflicts(choice, arms, &options, &union);
+            let mut union = Options::clone(largest);
+            others.iter().for_each(|other| union.add_options(other));
             let mut has_new_label = false;
-            for (&arm, options) in arms.iter().zip(&options) {
-                if !options.is_disjoint(&conflicts) && self.result.new_labels.insert(arm) {
-                    self.result
-                        .options
-                        .insert(arm, Rc::new(BTreeSet::from([arm])));
+            for arm in self.list_conflicting_arms(choice, arms, &options, &union) {
+                if self.result.new_labels.insert(arm) {
+                    self.result.options.insert(arm, self.create_option(arm));
                     has_new_label = true;
                 }
             }
@@ -139,109 +199,96 @@ impl Solver<'_> {
         }
     }
 
-    /// Returns the options that the name cannot wait for together with the others.
-    fn find_conflicts(
+    /// Lists the arms whose options the name cannot wait for beside those of the other arms.
+    fn list_conflicting_arms(
         &self,
         choice: usize,
         arms: &[usize],
-        options: &[Options],
-        union: &BTreeSet<usize>,
-    ) -> BTreeSet<usize> {
+        options: &[Rc<Options>],
+        union: &Options,
+    ) -> Vec<usize> {
         let view = self.view;
-        let all = union.iter().copied();
+        let select_arms = |predicate: &dyn Fn(&Options) -> bool| {
+            let selected = arms
+                .iter()
+                .zip(options)
+                .filter(|(_, options)| predicate(options));
+            Vec::from_iter(selected.map(|(&arm, _)| arm))
+        };
         if !view.nodes[&choice].is_started {
             // A part that never starts needs no message, and a part starts only once.
-            return all
-                .filter(|&option| option != END && view.nodes[&option].is_started)
-                .collect();
+            return select_arms(&|options| options.is_started);
         }
-        let mut conflicts: BTreeSet<_> = all
-            .clone()
-            .filter(|&option| !self.is_evidence(option, choice))
-            .collect();
         // A message that a later statement also sends can overtake the one that comes first.
-        for (&arm, own) in arms.iter().zip(options) {
-            let mut reachability = Reachability::new(view, arm);
-            let others = union.difference(own).copied();
-            conflicts.extend(
-                others.filter(|&option| option != END && reachability.is_reachable(option)),
+        let get_last = |options: &Options| {
+            options
+                .nodes
+                .iter()
+                .rev()
+                .copied()
+                .find(|&node| node != END)
+        };
+        let mut last_nodes =
+            Vec::from_iter(options.iter().map(|options| get_last(options)).zip(arms));
+        last_nodes.sort();
+        let mut overtaking = BTreeSet::new();
+        for (arm, own) in arms.iter().zip(options) {
+            let last_of_others = last_nodes.iter().rev().find(|(_, other)| *other != arm);
+            let reachable = view.list_reachable(
+                *arm,
+                last_of_others
+                    .and_then(|(last, _)| *last)
+                    .unwrap_or_default(),
+            );
+            overtaking.extend(
+                reachable.filter(|node| union.nodes.contains(node) && !own.nodes.contains(node)),
             );
         }
-        if conflicts.is_empty() {
-            let timeouts: Vec<_> = all.clone().map(|option| self.get_timeout(option)).collect();
-            if timeouts.iter().any(|timeout| *timeout != timeouts[0]) {
-                conflicts.extend(
-                    all.zip(timeouts)
-                        .filter_map(|(option, timeout)| timeout.map(|_| option)),
-                );
-            }
+        let can_overtake = |options: &Options| match options.nodes.size() < overtaking.len() {
+            true => options.nodes.iter().any(|node| overtaking.contains(node)),
+            false => overtaking.iter().any(|node| options.nodes.contains(node)),
+        };
+        let conflicting = select_arms(&|options| {
+            !options.is_evidence(view.graph, choice) || can_overtake(options)
+        });
+        if conflicting.is_empty()
+            && options
+                .iter()
+                .any(|options| options.timeout != union.timeout)
+        {
+            return select_arms(&|options| options.timeout.is_some());
         }
-        conflicts
-    }
-
-    /// Returns the sender of the message that `option` waits for, unless several receives share it.
-    fn get_sender(&self, option: usize) -> Option<NameId> {
-        let (procedure, graph) = (self.view.procedure, self.view.graph);
-        let action = &procedure[graph.get_action(option)?];
-        match action.kind {
-            _ if self.result.new_labels.contains(&option) => Some(action.name),
-            ActionKind::Receive { message, .. } if graph.receive_nodes[&message].len() == 1 => {
-                Some(procedure[message].sender)
-            }
-            _ => None,
-        }
-    }
-
-    /// Returns whether the arrival of a message proves `option`, for the iteration of `choice`.
-    fn is_evidence(&self, option: usize, choice: usize) -> bool {
-        let graph = self.view.graph;
-        if option == END {
-            return false;
-        }
-        if let NodeKind::LoopEnd(id) = graph.nodes[option].kind {
-            return !self.result.silent_loops.contains(&id);
-        }
-        self.get_sender(option).is_some_and(|sender| {
-            let mut loops = graph.list_counted_loops(option, self.view.name).into_iter();
-            loops.all(|id| {
-                !graph.loops[&id].is_on_cycle(choice) || graph.can_know_iteration(sender, id)
-            })
-        })
+        conflicting
     }
 
     /// Returns a text that is equal for receives whose timeouts are interchangeable: the name does
     /// not know which of them timed out, so their arms must be the same local code.
-    fn get_timeout(&self, option: usize) -> Option<String> {
+    fn get_timeout(&self, option: usize) -> Option<Vec<String>> {
         let (view, procedure) = (self.view, self.view.procedure);
         let timeout = procedure[view.get_own_action(option)?].kind.get_timeout()?;
         let node = &view.graph.nodes[option];
-        let mut text = format!(
-            "{} {:?}",
-            describe_code(procedure, timeout),
-            node.innermost_loop
-        );
+        let mut signature = Signature::new(procedure);
+        signature.add_code(timeout);
+        let is_local = |&action: &ActionId| {
+            use ActionKind::{Arm, Leave, Local, Spawn};
+            matches!(
+                procedure[action].kind,
+                Arm { .. } | Leave(_) | Local(..) | Spawn { .. }
+            )
+        };
         let (mut index, arm_end) = (node.successors[0], node.successors[1]);
         while index < arm_end {
-            let signature =
-                view.get_own_action(index)
-                    .and_then(|action| match procedure[action].kind {
-                        ActionKind::Arm { .. } => Some(String::new()),
-                        ActionKind::Leave(region) => Some(format!("{region:?}")),
-                        ActionKind::Local(..) | ActionKind::Spawn { .. } => {
-                            get_signature(procedure, action)
-                        }
-                        _ => None,
-                    });
-            let Some(signature) = signature else {
-                return Some(option.to_string());
+            let Some(action) = view.get_own_action(index).filter(is_local) else {
+                return Some(vec![option.to_string()]);
             };
-            text += &signature;
+            signature.add_action(action);
             index = view.graph.nodes[index].successors[0];
         }
-        Some(format!("{text} {index}"))
+        signature.add_text(format!("{:?} {index}", node.innermost_loop));
+        Some(signature.parts)
     }
 
-    fn record_means(&mut self, choice: usize, arms: &[usize], options: &[Options]) {
+    fn record_means(&mut self, choice: usize, arms: &[usize], options: &[Rc<Options>]) {
         let (view, procedure) = (self.view, self.view.procedure);
         let is_started = view.nodes[&choice].is_started;
         for (&arm, options) in arms.iter().zip(options) {
@@ -259,7 +306,7 @@ impl Solver<'_> {
                             .is_some_and(|arm| procedure[arm].site == procedure[message].site)
                 })
             };
-            let means = match options.first() {
+            let means = match options.nodes.first() {
                 Some(&END) | None => continue,
                 Some(option) if is_own_label(option) => Means::Label,
                 Some(_) if is_started => Means::Message,

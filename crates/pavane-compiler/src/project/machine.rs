@@ -160,11 +160,11 @@ impl Builder<'_> {
                 alternatives.push(Alternative { action, updates });
             }
         };
-        for &option in self.inference.get_options(target).iter() {
+        for &option in self.inference.get_options(target).nodes.iter() {
             match graph.nodes.get(option).map(|node| node.kind) {
                 Some(NodeKind::LoopEnd(id)) => {
                     let start = graph.loops[&id].start;
-                    for &first in self.inference.get_options(start).iter() {
+                    for &first in self.inference.get_options(start).nodes.iter() {
                         add_alternative(first, start, vec![Update::Increment(id)]);
                     }
                 }
@@ -323,10 +323,10 @@ impl Builder<'_> {
     }
 
     fn list_step_edges(&mut self, state: usize, wake: &Wake, regions: &[RegionId]) -> Vec<Edge> {
-        let VertexKind::State(kind) = self.vertices[state].kind.clone() else {
+        let VertexKind::State(kind) = &self.vertices[state].kind else {
             unreachable!("a step starts from a state");
         };
-        let (action, updates) = match (wake, &kind) {
+        let (action, updates) = match (wake, kind) {
             (Wake::Abandon, _) => {
                 return vec![create_plain_edge(self.get_vertex(VertexKind::End, &[]))];
             }

@@ -1,24 +1,19 @@
-//! Moves an action that a name performs first in every arm of a branch before that branch, so that
-//! the name need not learn the arm to perform it. Each name keeps its program order.
+//! Moves a statement that its names perform first in every arm of a branch before that branch, so
+//! that they need not learn the arm to perform it. Each name keeps its program order.
 
-use crate::program::{
-    ActionId, ActionKind, Code, Effect, MessageId, NameId, Procedure, Quorum, Statement,
-};
-use crate::source_text::format_tokens;
+use super::signature::Signature;
+use crate::program::{ActionId, ActionKind, Jump, LoopId, MessageId, NameId, Procedure, Statement};
 use std::collections::{BTreeSet, HashMap, VecDeque};
-use std::fmt::Write;
 
-/// Merges the identical actions of all bodies.
-pub(super) fn merge_identical_actions(procedure: &mut Procedure) {
-    let mut merger = Merger {
-        procedure,
-        receives: HashMap::new(),
-    };
-    for (index, action) in merger.procedure.actions.iter().enumerate() {
-        if let Some(message) = action.kind.get_received_message() {
-            merger.receives.insert(message, vec![ActionId(index)]);
+/// Merges the identical statements of all bodies.
+pub(super) fn merge_identical_statements(procedure: &mut Procedure) {
+    let mut peers = HashMap::<_, Vec<_>>::new();
+    for (index, action) in procedure.actions.iter().enumerate() {
+        if let Some(address) = get_address(&action.kind) {
+            peers.entry(address).or_default().push(ActionId(index));
         }
     }
+    let mut merger = Merger { procedure, peers };
     for index in 0..merger.procedure.bodies.len() {
         let mut statements = std::mem::take(&mut merger.procedure.bodies[index].statements);
         merger.merge_block(&mut statements);
@@ -26,78 +21,44 @@ pub(super) fn merge_identical_actions(procedure: &mut Procedure) {
     }
 }
 
-pub(super) fn describe_code(procedure: &Procedure, code: &Code) -> String {
-    let variables = code.variables.iter();
-    let variables: BTreeSet<_> = variables
-        .map(|&id| procedure.resolve_variable(id))
-        .collect();
-    format!(
-        "{} {variables:?} {:?}",
-        format_tokens(&code.expression),
-        code.names
-    )
+/// What the actions of several names must agree on.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Address {
+    Message(MessageId),
+    Call(u32),
 }
 
-/// Returns a text that is equal for interchangeable actions, or `None` if the action never merges.
-pub(super) fn get_signature(procedure: &Procedure, action: ActionId) -> Option<String> {
-    let kind = &procedure[action].kind;
-    let mut signature = match kind {
-        ActionKind::Local(effect, _) => match effect {
-            Effect::Let(_, ty) => format!("let {}", format_tokens(ty)),
-            Effect::Choose(_, ty) => format!("choose {}", format_tokens(ty)),
-            Effect::Run => "run".into(),
-            Effect::Emit => "emit".into(),
-            Effect::Return => "return".into(),
-            Effect::Refuse => "refuse".into(),
-        },
-        ActionKind::Send {
-            message,
-            value: Some(_),
-            member,
-            is_optional,
-        } => {
-            let message = &procedure[*message];
-            let (ty, member) = (format_tokens(&message.ty), format_tokens(member));
-            format!(
-                "send {:?} {:?} {ty} {member} {is_optional}",
-                message.receiver, message.kind
-            )
-        }
-        ActionKind::Receive { message, .. } => format!("receive {message:?}"),
-        ActionKind::Gather {
-            message,
-            thresholds,
-            ..
-        } => thresholds
-            .iter()
-            .fold(format!("gather {message:?}"), |text, threshold| {
-                let quorum = match threshold.quorum {
-                    Quorum::All => "all",
-                    Quorum::Majority => "majority",
-                    Quorum::Any => "any",
-                    Quorum::Count(_) => "count",
-                };
-                format!("{text} {quorum}({})", format_tokens(&threshold.pattern))
-            }),
-        ActionKind::Wait { .. } => "wait".into(),
-        ActionKind::Sleep(_) => "sleep".into(),
-        ActionKind::Yield => "yield".into(),
-        ActionKind::Spawn { path, .. } => format!("spawn {}", format_tokens(path)),
-        _ => return None,
-    };
-    if let Some(variable) = kind.get_declared_variable() {
-        let variable = &procedure[variable];
-        write!(signature, " -> {} {}", variable.ident, variable.is_mutable).ok()?;
+fn get_address(kind: &ActionKind) -> Option<Address> {
+    match kind {
+        ActionKind::Send { message, .. } => Some(Address::Message(*message)),
+        ActionKind::Call(call) => Some(Address::Call(call.ordinal)),
+        _ => kind.get_received_message().map(Address::Message),
     }
-    for code in kind.list_code() {
-        write!(signature, "\n{}", describe_code(procedure, code)).ok()?;
-    }
-    Some(signature)
 }
+
+fn set_address(kind: &mut ActionKind, address: Address) {
+    match (kind, address) {
+        (ActionKind::Call(call), Address::Call(ordinal)) => call.ordinal = ordinal,
+        (
+            ActionKind::Send { message, .. }
+            | ActionKind::Receive { message, .. }
+            | ActionKind::Gather { message, .. },
+            Address::Message(id),
+        ) => *message = id,
+        _ => unreachable!("an action keeps the kind of its address"),
+    }
+}
+
+/// For each name, the indices of its statements in one arm that are certain to be reached.
+type Queues = HashMap<NameId, VecDeque<usize>>;
+
+/// Statements at one index of each arm, and the actions of each.
+type Copies = Vec<(usize, Vec<ActionId>)>;
 
 struct Merger<'a> {
     procedure: &'a mut Procedure,
-    receives: HashMap<MessageId, Vec<ActionId>>,
+    /// The actions that have each address.
+    peers: HashMap<Address, Vec<ActionId>>,
 }
 
 impl Merger<'_> {
@@ -108,13 +69,13 @@ impl Merger<'_> {
         }
     }
 
-    /// Appends the actions that move out of `statement` to `moved`.
+    /// Appends the statements that move out of `statement` to `moved`.
     fn merge_statement(&mut self, statement: &mut Statement, moved: &mut Vec<Statement>) {
         match statement {
             Statement::Choice { action, arms } => {
                 arms.iter_mut().for_each(|arm| self.merge_block(arm));
                 if matches!(self.procedure[*action].kind, ActionKind::Branch { .. }) {
-                    self.merge_arms(arms, moved);
+                    self.merge_arms(self.procedure[*action].name, arms, moved);
                 }
             }
             Statement::Region {
@@ -129,50 +90,79 @@ impl Merger<'_> {
         }
     }
 
-    fn merge_arms(&mut self, arms: &mut [Vec<Statement>], moved: &mut Vec<Statement>) {
+    fn merge_arms(
+        &mut self,
+        decider: NameId,
+        arms: &mut [Vec<Statement>],
+        moved: &mut Vec<Statement>,
+    ) {
         let mut queues: Vec<_> = arms
             .iter()
             .map(|arm| self.list_leading_statements(arm))
             .collect();
-        let mut removed = BTreeSet::new();
-        for (index, statement) in arms[0].iter().enumerate() {
-            let &Statement::Action(first) = statement else {
+        let mut merged_indices = BTreeSet::new();
+        for index in 0..arms[0].len() {
+            let Some(copies) = self.find_copies(decider, index, arms, &queues) else {
                 continue;
             };
-            // The decider's first action in each arm is the arm itself, which never merges.
-            let name = self.procedure[first].name;
-            let get_front =
-                |(queues, arm): (&HashMap<NameId, VecDeque<usize>>, &Vec<Statement>)| match arm
-                    [*queues.get(&name)?.front()?]
-                {
-                    Statement::Action(action) => Some(action),
-                    _ => None,
-                };
-            let fronts: Option<Vec<_>> = queues.iter().zip(&*arms).map(get_front).collect();
-            let is_front = |_: &Vec<_>| queues[0][&name].front() == Some(&index);
-            let Some(fronts) = fronts.filter(is_front) else {
-                continue;
+            for (arm_index, (index, actions)) in copies.iter().enumerate() {
+                merged_indices.insert((arm_index, *index));
+                for (&other, &first) in actions.iter().zip(&copies[0].1) {
+                    let queue = queues[arm_index]
+                        .entry(self.procedure[other].name)
+                        .or_default();
+                    queue.pop_front_if(|front| front == index);
+                    if other != first {
+                        self.merge_action(other, first);
+                    }
+                }
+            }
+        }
+        for (arm_index, arm) in arms.iter_mut().enumerate() {
+            let mut indices = 0..;
+            let is_merged = |_: &mut _| {
+                indices
+                    .next()
+                    .is_some_and(|index| merged_indices.contains(&(arm_index, index)))
             };
-            let signature = get_signature(self.procedure, first);
-            let is_identical =
-                |&other: &ActionId| get_signature(self.procedure, other) == signature;
-            if signature.is_none() || !fronts[1..].iter().all(is_identical) {
-                continue;
-            }
-            for queue in queues.iter_mut().filter_map(|queues| queues.get_mut(&name)) {
-                queue.pop_front();
-            }
-            fronts[1..]
+            moved.extend(arm.extract_if(.., is_merged).filter(|_| arm_index == 0));
+        }
+    }
+
+    /// Finds the statement at `index` of the first arm in every arm, as the next of all its names.
+    fn find_copies(
+        &self,
+        decider: NameId,
+        index: usize,
+        arms: &[Vec<Statement>],
+        queues: &[Queues],
+    ) -> Option<Copies> {
+        let procedure = &*self.procedure;
+        let get_front = |queues: &Queues, name| queues.get(&name)?.front().copied();
+        let first_action = find_first_action(&arms[0][index])?;
+        let first_name = procedure[first_action].name;
+        // A name that one arm binds is not the name that another binds.
+        let is_binding = matches!(arms[0][index], Statement::Action(action) if matches!(procedure[action].kind, ActionKind::Bind { .. }));
+        if first_name == decider || is_binding || get_front(&queues[0], first_name) != Some(index) {
+            return None;
+        }
+        let mut first_parts = None;
+        let find_copy = |(arm, queues): (&Vec<Statement>, &Queues)| {
+            let (index, mut signature) =
+                (get_front(queues, first_name)?, Signature::new(procedure));
+            signature.add_statement(&arm[index])?;
+            let names = signature
+                .actions
                 .iter()
-                .for_each(|&other| self.merge_action(other, first));
-            removed.extend(fronts);
-            moved.push(Statement::Action(first));
-        }
-        for arm in arms {
-            arm.retain(
-                |statement| !matches!(statement, Statement::Action(id) if removed.contains(id)),
-            );
-        }
+                .map(|&action| procedure[action].name);
+            let is_next = names
+                .filter(|name| !signature.is_declared(name))
+                .all(|name| get_front(queues, name) == Some(index));
+            let is_identical =
+                *first_parts.get_or_insert_with(|| signature.parts.clone()) == signature.parts;
+            (is_next && is_identical).then_some((index, signature.actions))
+        };
+        arms.iter().zip(queues).map(find_copy).collect()
     }
 
     fn merge_action(&mut self, other: ActionId, first: ActionId) {
@@ -183,26 +173,23 @@ impl Merger<'_> {
         if let Some(variable) = procedure[other].kind.get_declared_variable() {
             procedure[variable].merged_into = procedure[first].kind.get_declared_variable();
         }
-        if let (&ActionKind::Send { message: old, .. }, &ActionKind::Send { message: new, .. }) =
-            (&procedure[other].kind, &procedure[first].kind)
+        // The actions of the other names stay in their arms, and must now agree with `first`.
+        if let Some((old, new)) =
+            get_address(&procedure[other].kind).zip(get_address(&procedure[first].kind))
+            && old != new
         {
-            for receive in self.receives.remove(&old).unwrap_or_default() {
-                if let ActionKind::Receive { message, .. } | ActionKind::Gather { message, .. } =
-                    &mut procedure[receive].kind
-                {
-                    *message = new;
-                }
-                self.receives.entry(new).or_default().push(receive);
+            for peer in self.peers.remove(&old).unwrap_or_default() {
+                set_address(&mut procedure[peer].kind, new);
+                self.peers.entry(new).or_default().push(peer);
             }
         }
     }
 
-    /// Lists, for each name, the indices of its statements that are certain to be reached.
-    fn list_leading_statements(&self, arm: &[Statement]) -> HashMap<NameId, VecDeque<usize>> {
-        let mut queues = HashMap::<_, VecDeque<_>>::new();
+    fn list_leading_statements(&self, arm: &[Statement]) -> Queues {
+        let mut queues = Queues::new();
         for (index, statement) in arm.iter().enumerate() {
             let mut names = BTreeSet::new();
-            if !self.collect_names(statement, &mut names) {
+            if !self.collect_names(statement, &mut Vec::new(), &mut names) {
                 break;
             }
             for name in names {
@@ -212,21 +199,31 @@ impl Merger<'_> {
         queues
     }
 
-    /// Adds the acting names to `names`, and returns whether control always reaches the end.
-    fn collect_names(&self, statement: &Statement, names: &mut BTreeSet<NameId>) -> bool {
-        let (action, blocks) = match statement {
-            Statement::Jump(_) | Statement::Loop { .. } => return false,
-            Statement::PerMember { statement, .. } => return self.collect_names(statement, names),
-            Statement::Action(action) => (action, Vec::new()),
-            Statement::Choice { action, arms } => (action, arms.iter().collect()),
-            Statement::Region {
-                action,
-                body,
-                interruption,
-            } => (action, vec![body, interruption]),
-        };
-        names.insert(self.procedure[*action].name);
-        let mut statements = blocks.into_iter().flatten();
-        statements.all(|statement| self.collect_names(statement, names))
+    /// Adds the acting names to `names`, and returns whether no jump leaves the statement.
+    fn collect_names(
+        &self,
+        statement: &Statement,
+        loops: &mut Vec<LoopId>,
+        names: &mut BTreeSet<NameId>,
+    ) -> bool {
+        match statement {
+            Statement::Jump(Jump::Return) => return false,
+            Statement::Jump(Jump::Break(id) | Jump::Continue(id)) => return loops.contains(id),
+            Statement::Loop { id, .. } => loops.push(*id),
+            _ => names.extend(
+                statement
+                    .get_action()
+                    .map(|action| self.procedure[action].name),
+            ),
+        }
+        let mut statements = statement.list_blocks().into_iter().flatten();
+        statements.all(|statement| self.collect_names(statement, loops, names))
     }
+}
+
+fn find_first_action(statement: &Statement) -> Option<ActionId> {
+    let mut inner = statement.list_blocks().into_iter().flatten();
+    statement
+        .get_action()
+        .or_else(|| inner.find_map(find_first_action))
 }

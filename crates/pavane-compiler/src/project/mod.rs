@@ -2,7 +2,7 @@
 //!
 //! | Module | Pass |
 //! |---|---|
-//! | `merge` | Moves actions that are identical in all arms before their branch |
+//! | `merge`, `signature` | Moves statements that are identical in all arms before their branch |
 //! | `graph`, `view` | The control-flow graph, and how one name sees it |
 //! | `choice`, `label` | Which name needs a label in which arm; adds the projection's own messages |
 //! | `knowledge` | Which bindings and loop indices travel with which messages |
@@ -19,6 +19,7 @@ mod lint;
 mod liveness;
 mod machine;
 mod merge;
+mod signature;
 mod view;
 
 pub(crate) use choice::Means;
@@ -130,7 +131,7 @@ pub(crate) fn project_procedure(
         error.set_hint("split it into several procedures");
         return None;
     }
-    merge::merge_identical_actions(&mut procedure);
+    merge::merge_identical_statements(&mut procedure);
     let error_count = diagnostics.get_error_count();
     let mut projection = Projection {
         procedure,

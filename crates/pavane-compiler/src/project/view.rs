@@ -5,8 +5,7 @@
 
 use super::graph::{Graph, NodeKind};
 use crate::program::{ActionId, ActionKind, NameId, Procedure};
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 /// Stands for every node outside the scope of the name.
 pub(super) const END: usize = usize::MAX;
@@ -70,6 +69,22 @@ impl<'a> View<'a> {
         (self.procedure[action].name == self.name).then_some(action)
     }
 
+    /// Lists the nodes up to `last` that are reachable from `start` without beginning another
+    /// iteration of a loop that contains them.
+    pub fn list_reachable(&self, start: usize, last: usize) -> impl Iterator<Item = usize> {
+        // Nodes are visited in ascending order, so the end of a loop comes after all nodes in it.
+        let (mut visited, mut frontier) = (HashSet::from([start]), BTreeSet::from([start]));
+        let mut greatest = 0;
+        let nodes = std::iter::from_fn(move || {
+            let index = frontier.pop_first().filter(|&index| index <= last)?;
+            let successors = self.nodes[&index].successors.iter().copied();
+            frontier.extend(successors.filter(|&successor| visited.insert(successor)));
+            greatest = index.max(greatest);
+            Some((index == greatest).then_some(index))
+        });
+        nodes.flatten()
+    }
+
     fn list_successors(&self, index: usize) -> Vec<usize> {
         let (procedure, graph) = (self.procedure, self.graph);
         let node = &graph.nodes[index];
@@ -99,36 +114,5 @@ impl<'a> View<'a> {
             }
             _ => node.successors.clone(),
         }
-    }
-}
-
-/// Answers which nodes are reachable from one node without starting another iteration of a loop
-/// that contains them. Queries must come in ascending order.
-pub(super) struct Reachability<'a> {
-    view: &'a View<'a>,
-    visited: HashSet<usize>,
-    frontier: BinaryHeap<Reverse<usize>>,
-}
-
-impl<'a> Reachability<'a> {
-    pub fn new(view: &'a View<'a>, start: usize) -> Self {
-        Self {
-            view,
-            visited: HashSet::from([start]),
-            frontier: BinaryHeap::from([Reverse(start)]),
-        }
-    }
-
-    pub fn is_reachable(&mut self, target: usize) -> bool {
-        // The end of a loop is expanded only for the targets after it, which are outside it.
-        while let Some(&Reverse(index)) = self.frontier.peek().filter(|index| index.0 < target) {
-            self.frontier.pop();
-            for &successor in &self.view.nodes[&index].successors {
-                if self.visited.insert(successor) {
-                    self.frontier.push(Reverse(successor));
-                }
-            }
-        }
-        self.visited.contains(&target)
     }
 }

@@ -33,6 +33,28 @@ fn p1_identical_arms_need_no_label() {
 }
 
 #[test]
+fn p1_identical_choices_and_calls_need_no_label() {
+    define_case!(
+        case {
+            if a.(choose_bool(context)) {
+                emit a.(true);
+                if b.(choose_bool(context)) { let helper: Peer = b.(get_peer(context, 3)); emit helper.(1); }
+                call answer(1) at a with c;
+            } else {
+                if b.(choose_bool(context)) { let helper: Peer = b.(get_peer(context, 3)); emit helper.(1); }
+                call answer(2) at a with c;
+            }
+        }
+
+        procedure answer(x: u32) at source: Peer with target: Peer {
+            source.(x) -> target.x: u32;
+            emit target.(x);
+        }
+    );
+    case::create_explorer().assert_outcomes(&["a:true c:1", "a:true c:1 d:1", "c:2", "c:2 d:1"]);
+}
+
+#[test]
 fn p1_a_merged_send_does_not_prove_an_arm_to_its_receiver() {
     define_case!(case {
         if a.(choose_bool(context)) {

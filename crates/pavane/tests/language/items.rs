@@ -145,6 +145,13 @@ fn a_request_is_refused_by_its_limit_or_its_body() {
             "a:refuses(Overloaded) a:returns(2)",
         ]);
     assert_eq!(case::run::Request::NAME, "run");
+    let misspelled = serde_json::from_str::<case::run::Request>(r#"{"request": 1, "notes": ""}"#);
+    assert!(
+        misspelled
+            .unwrap_err()
+            .to_string()
+            .contains("unknown field `notes`")
+    );
 }
 
 #[test]

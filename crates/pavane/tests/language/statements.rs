@@ -169,6 +169,16 @@ fn bindings_travel_through_names_that_do_not_use_them() {
 }
 
 #[test]
+fn a_binding_that_no_message_carries_is_sent_by_itself() {
+    define_case!(case {
+        let late: Peer = a.(get_peer(context, 2));
+        a.(()) -> late._: ();
+        if b.(choose_bool(context)) { emit late.(1); } else { emit late.(2); }
+    });
+    case::create_explorer().assert_outcomes(&["c:1 labels=1", "c:2 labels=1"]);
+}
+
+#[test]
 fn each_member_of_a_group_branches_and_loops_for_itself() {
     define_case!(case {
         let group: [Peer] = a.(list_peers(context, &[1, 2, 3]));

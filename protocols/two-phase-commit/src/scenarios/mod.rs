@@ -24,6 +24,10 @@ fn list_quick_scenarios() -> Vec<Scenario> {
         create_scenario("conflict", 2, 1, 2)
             .add_request("driver", create_transaction(1, true))
             .add_request("driver", create_transaction(2, true))
+            .add_monitor("the older transaction never gives up", |count: &mut u8, observation: &Observation| {
+                *count += u8::from(observation.get_refusal::<transact::Request>().is_some());
+                if *count > 1 { Err("both transactions were refused".into()) } else { Ok(()) }
+            })
             .expect_response("a conflict", |_: &transact::Request, outcome| {
                 *outcome == Outcome::Conflict
             }),

@@ -293,6 +293,23 @@ choreography! {
         return gateway.(sum_statistics(&replies));
     }
 
+    /// Makes the next storage node responsible for a lease. Until it confirms, this one stays so,
+    /// and acquires the lease again if it expires.
+    procedure pass_policy(key: Key) at storage: Storage {
+        let successor: Storage = storage.(get_successor(context));
+        storage.(self.policies.get(&key).map(|&policy| (key.clone(), policy)))? -> successor.lease: (Key, Policy);
+        successor.{
+            self.policies.insert(lease.0.clone(), lease.1);
+            self.schedule_rotation(lease.0, context);
+        }
+        successor.(()) -> storage._: () timeout (self.holder.coordinator_timeout) else { return; }
+        storage.{
+            if !self.holder.grants.contains_key(&key) {
+                self.policies.remove(&key);
+            }
+        }
+    }
+
     /// Acquires, hands off or releases one lease of a storage node.
     on timer rotate_lease(key: Key) at storage: Storage from self.rotation_timers {
         let shard: Member = storage.(find_shard(&key, context));
@@ -302,13 +319,8 @@ choreography! {
             }
             Rotation::HandOff(transfer) => {
                 let is_handed_off: bool = call lease::hand_off(shard, transfer, get_successor(context)) at storage;
-                if let Some(policy) = storage.(is_handed_off.then(|| self.policies.remove(&key)).flatten()) {
-                    let successor: Storage = storage.(get_successor(context));
-                    storage.((key.clone(), policy)) -> successor.lease: (Key, Policy);
-                    successor.{
-                        self.policies.insert(lease.0.clone(), lease.1);
-                        self.schedule_rotation(lease.0, context);
-                    }
+                if storage.(is_handed_off) {
+                    call pass_policy(key.clone()) at storage;
                 }
             }
             Rotation::Release(transfer) => {

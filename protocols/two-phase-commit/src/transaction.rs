@@ -99,13 +99,15 @@ impl Plan {
         }
     }
 
-    /// Returns a plan that applies all of `commit` on each of `shards`. Unlike hashed keys, this
-    /// leaves the shards interchangeable for the checker.
-    pub(crate) fn replicate_commit(commit: &Commit, home: Member, shards: &MemberSet) -> Self {
+    /// Returns the plan of a commit that is already split into `parts`, with equal ids. Its log
+    /// entry lists the writes in no particular order. Unlike hashed keys, equal parts leave their
+    /// shards interchangeable for the checker.
+    pub fn from_parts(parts: &MemberMap<Commit>, home: Member) -> Self {
+        let byte_counts = parts.map_values(|_, part| part.count_log_bytes());
         Self {
             home,
-            parts: shards.map_members(|_| (commit.clone(), Vec::new())),
-            byte_count: commit.count_log_bytes(),
+            parts: parts.map_values(|_, part| (part.clone(), Vec::new())),
+            byte_count: byte_counts.list_sorted_values().into_iter().sum(),
         }
     }
 

@@ -1,4 +1,4 @@
-//! Holders that acquire one lease, hand it off, and write to another shard under its token.
+//! Holders that acquire one lease, hand it off, and write to other shards under its token.
 
 use crate::{Grant, Holder, Terms, Transfer, get_lease_key};
 use pavane::prelude::*;
@@ -23,9 +23,12 @@ choreography! {
     use role two_phase_commit::Coordinator;
     use role sequencer::Sequencer;
 
-    /// Shard 0 holds the lease, and shard 1 the data.
-    role Shard[ordered] {
+    role LeaseShard {
         include grantor: crate::Grantor,
+    }
+
+    role DataShard[] {
+        include participant: two_phase_commit::Participant,
     }
 
     role User[] {
@@ -35,11 +38,12 @@ choreography! {
 
     node coordinator { Coordinator }
     node sequencer { Sequencer }
-    node shard { Shard }
+    node lease_shard { LeaseShard }
+    node data_shard { DataShard }
     node user { User }
 
     on request take_lease(request_id: u64) -> bool at user: User {
-        let shard: Member = user.(context.get_member_at::<Shard>(0));
+        let shard: Member = user.(context.get_single_member::<LeaseShard>());
         let is_acquired: bool = call crate::acquire(shard, create_transfer("take", request_id, None, true)) at user;
         return user.(is_acquired);
     }
@@ -100,21 +104,35 @@ fn create_transfer(
     }
 }
 
+/// The write goes to every data shard, and its condition to the shard of the lease.
 fn plan_write(token: u64, request_id: u64, context: &Context) -> Plan {
-    let fence = Condition {
-        key: get_key(),
-        version: Some(token),
-    };
-    let commit = Commit {
+    let ids = Commit {
         client_id: format!("write-{token}").into(),
         request_id,
-        conditions: vec![fence],
-        writes: vec![Write {
-            key: DATA_KEY.into(),
-            value: Some(token.to_string().into()),
-        }],
+        conditions: Vec::new(),
+        writes: Vec::new(),
     };
-    let find_shard =
-        |key: &[u8]| context.get_member_at::<Shard>(usize::from(key == DATA_KEY.as_bytes()));
-    Plan::new(commit, find_shard(DATA_KEY.as_bytes()), find_shard)
+    let write = Write {
+        key: DATA_KEY.into(),
+        value: Some(token.to_string().into()),
+    };
+    let mut parts = context.list_members::<DataShard>().map_members(|_| Commit {
+        writes: vec![write.clone()],
+        ..ids.clone()
+    });
+    let (home, fence) = (
+        context.get_single_member::<LeaseShard>(),
+        Condition {
+            key: get_key(),
+            version: Some(token),
+        },
+    );
+    parts.insert(
+        home,
+        Commit {
+            conditions: vec![fence],
+            ..ids
+        },
+    );
+    Plan::from_parts(&parts, home)
 }

@@ -46,13 +46,23 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .limit_starts("renew_grant", 1)
             .limit_starts("drop_lease", 1)
             .limit_starts("expire", 1)
-            .allow_restarts("shard", 1, INTACT),
+            .allow_restarts("lease_shard", 1, INTACT),
         create_scenario("timeouts", 2)
             .set_parameter("coordinator_limit", 2)
             .limit_starts("renew_grant", 1)
             .limit_starts("pass_lease", 1)
             .limit_timeouts(1),
         create_race("fourteen-nodes", 10, 0),
+        create_wide_writes("wide-write", 1, 1)
+            .limit_starts("pass_lease", 2)
+            .allow_restarts_per_node("lease_shard", 1, INTACT)
+            .allow_restarts_per_node("data_shard", 1, INTACT),
+        create_wide_writes("two-wide-writes", 2, 0)
+            .limit_starts("pass_lease", 2)
+            .allow_restarts_per_node("lease_shard", 1, INTACT)
+            .allow_restarts_per_node("data_shard", 1, INTACT)
+            .set_suite(Suite::Nightly),
+        create_wide_writes("sixty-in-flight", 4, 2).set_suite(Suite::Nightly),
     ];
     scenarios.extend((2..=10).map(|user_count| {
         create_race(&format!("race-{user_count}"), user_count, 1).set_suite(Suite::Nightly)
@@ -66,9 +76,18 @@ fn create_race(name: &str, user_count: usize, restart_count: usize) -> Scenario 
         .limit_starts("pass_lease", 2)
         .limit_starts("expire", 1)
         .limit_starts("write_data", 1)
-        .allow_restarts("shard", restart_count, INTACT)
+        .allow_restarts("lease_shard", restart_count, INTACT)
         .allow_restarts("user", restart_count, INTACT)
         .expect_event("a write after a transfer is refused", |_: &StaleToken| true)
+}
+
+/// Fenced writes on nine shards race with an expiry, on 14 nodes.
+fn create_wide_writes(name: &str, write_count: usize, timeout_count: usize) -> Scenario {
+    create_cluster(name, 2, 9)
+        .set_engine(Engine::Decoupled)
+        .limit_starts("expire", 1)
+        .limit_starts("write_data", write_count)
+        .limit_timeouts_in("commit_across_shards", timeout_count)
 }
 
 /// The pairs of a position and a token at which the token was granted or used.
@@ -93,10 +112,15 @@ fn check_token_order(uses: &mut TokenUses, observation: &Observation) -> Result<
 
 /// Starts with the lease held by one user.
 fn create_scenario(name: &str, user_count: usize) -> Scenario {
+    create_cluster(name, user_count, 1)
+}
+
+fn create_cluster(name: &str, user_count: usize, data_shard_count: usize) -> Scenario {
     Scenario::new(name)
         .add_nodes(nodes::coordinator(), 1)
         .add_nodes(nodes::sequencer(), 1)
-        .add_nodes(nodes::shard(), 2)
+        .add_nodes(nodes::lease_shard(), 1)
+        .add_nodes(nodes::data_shard(), data_shard_count)
         .add_nodes(nodes::user(), user_count)
         .set_parameter("timeout_limit", 1)
         .set_parameter("busy_limit", 1)

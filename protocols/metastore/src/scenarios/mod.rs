@@ -71,7 +71,7 @@ fn list_whole_scenarios() -> Vec<Scenario> {
         add_requests(create_whole_store("whole-store-with-failover", 3, 3, 1))
             .limit_starts("elect", 1)
             .set_engine(Engine::Decoupled)
-            .set_suite(Suite::Extended),
+            .set_suite(Suite::Nightly),
         random
             .set_random_schedules(100_000, 2000)
             .set_suite(Suite::Extended),

@@ -152,6 +152,12 @@ fn storage_nodes_renew_hand_off_and_release_their_leases() {
     );
     assert_eq!(count_leases(&mut cluster), 30);
 
+    cluster.loss_probability = 0.02;
+    cluster.run_for(TTL * 20);
+    cluster.loss_probability = 0.0;
+    cluster.run_for(TTL * 15);
+    assert_eq!(count_leases(&mut cluster), 30);
+
     cluster.call(&release_assigned_leases::Request {}).unwrap();
     cluster.run_for(TTL / 2);
     assert_eq!(count_leases(&mut cluster), 0);

@@ -100,6 +100,6 @@ impl Driver {
         let home = *self
             .home
             .get_or_insert_with(|| context.choose_member(&shards));
-        Plan::replicate_commit(&update.to_commit(), home, &shards)
+        Plan::from_parts(&shards.map_members(|_| update.to_commit()), home)
     }
 }

@@ -24,10 +24,12 @@ fn list_quick_scenarios() -> Vec<Scenario> {
         create_scenario("conflict", 2, 1, 2)
             .add_request("driver", create_transaction(1, true))
             .add_request("driver", create_transaction(2, true))
-            .add_monitor("the older transaction never gives up", |count: &mut u8, observation: &Observation| {
-                *count += u8::from(observation.get_refusal::<transact::Request>().is_some());
-                if *count > 1 { Err("both transactions were refused".into()) } else { Ok(()) }
-            })
+            .require_progress(&[])
+            .add_progress_goal(
+                "the transactions do not deadlock",
+                get_view,
+                |views: &[View]| views.iter().any(|view| !view.committed.is_empty()),
+            )
             .expect_response("a conflict", |_: &transact::Request, outcome| {
                 *outcome == Outcome::Conflict
             }),
@@ -162,8 +164,8 @@ fn create_contended_scenario(name: &str, shard_count: usize, bounds: Bounds) -> 
         .limit_starts("contend", bounds.transactions)
         .limit_timeouts(bounds.timeouts)
         .limit_starts("expire_part", bounds.expiries)
-        .allow_restarts("driver", bounds.role_restarts, INTACT)
-        .allow_restarts("sequencer", bounds.role_restarts, INTACT)
+        .allow_restarts_per_node("driver", bounds.role_restarts, INTACT)
+        .allow_restarts_per_node("sequencer", bounds.role_restarts, INTACT)
         .allow_restarts_per_node("participant", bounds.shard_restarts, INTACT)
 }
 

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::mpsc;
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -12,6 +12,9 @@ use pavane_wal::{Directory, Identity, Options, Reader, Writer};
 
 use crate::NodeError;
 use crate::network::Waker;
+
+/// After a longer sync the next one is never inline, so that a slow disk does not block the node.
+const SLOW_SYNC_DURATION: Duration = Duration::from_millis(20);
 
 struct LogDisk(Reader);
 
@@ -63,6 +66,20 @@ struct Append {
     retained_offset: u64,
 }
 
+impl Append {
+    fn write_record(self, writer: &Mutex<Writer>) -> Result<Completion, NodeError> {
+        let start = Instant::now();
+        let mut writer = writer.lock().map_err(|_| NodeError::Panicked)?;
+        writer.delete_prefix(self.retained_offset);
+        let end_offset = writer.append(self.write.offset, &[&self.write.bytes])?;
+        Ok(Completion {
+            byte_count: self.write.bytes.len(),
+            duration: start.elapsed(),
+            end_offset,
+        })
+    }
+}
+
 /// A record that is on disk.
 pub(crate) struct Completion {
     pub byte_count: usize,
@@ -73,31 +90,25 @@ pub(crate) struct Completion {
 /// Appends one record at a time. Changes that the node makes during a sync form the next record,
 /// which is group commit.
 pub(crate) struct Storage {
+    writer: Arc<Mutex<Writer>>,
     appends: Option<mpsc::SyncSender<Append>>,
-    completions: mpsc::Receiver<pavane_wal::Result<Completion>>,
+    completions: mpsc::Receiver<Result<Completion, NodeError>>,
     thread: Option<JoinHandle<()>>,
+    /// The record that the next poll writes on the calling thread.
+    inline_append: Option<Append>,
     is_writing: bool,
+    is_disk_slow: bool,
 }
 
 impl Storage {
-    pub fn spawn(mut writer: Writer, waker: Waker) -> io::Result<Self> {
+    pub fn spawn(writer: Writer, waker: Waker) -> io::Result<Self> {
+        let writer = Arc::new(Mutex::new(writer));
+        let thread_writer = writer.clone();
         let (appends, append_receiver) = mpsc::sync_channel::<Append>(1);
         let (completion_sender, completions) = mpsc::sync_channel(1);
         let append_records = move || {
-            for Append {
-                write,
-                retained_offset,
-            } in append_receiver
-            {
-                let start = Instant::now();
-                writer.delete_prefix(retained_offset);
-                let result = writer.append(write.offset, &[&write.bytes]);
-                let byte_count = write.bytes.len();
-                _ = completion_sender.send(result.map(|end_offset| Completion {
-                    byte_count,
-                    duration: start.elapsed(),
-                    end_offset,
-                }));
+            for append in append_receiver {
+                _ = completion_sender.send(append.write_record(&thread_writer));
                 waker.wake_loop();
             }
         };
@@ -105,40 +116,59 @@ impl Storage {
             .name("wal-writer".to_owned())
             .spawn(append_records)?;
         Ok(Self {
+            writer,
             appends: Some(appends),
             completions,
             thread: Some(thread),
+            inline_append: None,
             is_writing: false,
+            is_disk_slow: false,
         })
     }
 
-    /// Tells `node` about the record that has been synced since the last call, if any.
+    /// Tells `node` about the record that has been synced since the last call, if any. It blocks
+    /// if [`Self::has_inline_record`].
     pub fn poll_completion(&mut self, node: &mut Node) -> Result<Option<Completion>, NodeError> {
-        let completion = match self.completions.try_recv() {
-            Ok(result) => result?,
-            Err(mpsc::TryRecvError::Empty) => return Ok(None),
-            Err(mpsc::TryRecvError::Disconnected) => return Err(NodeError::Panicked),
+        let completion = match self.inline_append.take() {
+            Some(append) => append.write_record(&self.writer)?,
+            None => match self.completions.try_recv() {
+                Ok(result) => result?,
+                Err(mpsc::TryRecvError::Empty) => return Ok(None),
+                Err(mpsc::TryRecvError::Disconnected) => return Err(NodeError::Panicked),
+            },
         };
         self.is_writing = false;
+        self.is_disk_slow = completion.duration > SLOW_SYNC_DURATION;
         node.handle_synced(completion.end_offset);
         Ok(Some(completion))
     }
 
-    /// Starts writing the changes of `node`, unless a record is in progress.
-    pub fn submit_changes(&mut self, node: &mut Node) {
+    /// Starts writing the changes of `node`, unless a record is in progress. A record of at most
+    /// `max_inline_bytes` is left to [`Self::poll_completion`] while the disk is fast.
+    pub fn submit_changes(&mut self, node: &mut Node, max_inline_bytes: usize) {
         if self.is_writing {
             return;
         }
         // Read before `take_write`, so that it depends on synced records only.
         let retained_offset = node.get_retained_offset();
-        if let (Some(write), Some(appends)) = (node.take_write(), &self.appends) {
-            self.is_writing = appends
-                .send(Append {
-                    write,
-                    retained_offset,
-                })
-                .is_ok();
+        let Some(write) = node.take_write() else {
+            return;
+        };
+        self.is_writing = true;
+        let append = Append {
+            write,
+            retained_offset,
+        };
+        if append.write.bytes.len() <= max_inline_bytes && !self.is_disk_slow {
+            self.inline_append = Some(append);
+        } else if let Some(appends) = &self.appends {
+            // If the thread has ended, the next poll reports it.
+            _ = appends.send(append);
         }
+    }
+
+    pub fn has_inline_record(&self) -> bool {
+        self.inline_append.is_some()
     }
 
     pub fn is_writing(&self) -> bool {

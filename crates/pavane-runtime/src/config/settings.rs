@@ -51,6 +51,13 @@ declare_settings! {
     max_queue_bytes: usize = 64 << 20,
     /// The client requests in progress at one node, past which requests are refused.
     max_pending_requests: usize = 262_144,
+    /// The time for which a client's input may wait behind that of other connections, past which
+    /// its requests are refused.
+    #[serde(with = "humantime_serde")]
+    max_queue_delay: Duration = Duration::from_millis(200),
+    /// The longest record that a follower syncs on its event loop, which saves two thread wakeups.
+    /// Zero leaves every sync to the log's thread.
+    max_inline_sync_bytes: usize = 256 << 10,
     /// The accepted connections of one node, past which connections are closed.
     max_connections: usize = 16_384,
     /// The time without an answer from a group's leader after which the group is probed.

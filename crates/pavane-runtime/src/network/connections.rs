@@ -36,6 +36,9 @@ const UNPACED_OUTPUT_BYTES: usize = 128 << 10;
 /// `epoll_wait` rounds up to milliseconds, which matters only for timeouts below this.
 const PRECISE_TIMEOUT: Duration = Duration::from_millis(4);
 
+/// A longer turn is a stall, such as a pause of the process, and no sign of overload.
+const MAX_COUNTED_TURN: Duration = Duration::from_millis(20);
+
 /// Identifies a connection, also after its slot has been reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ConnectionId {
@@ -105,7 +108,12 @@ pub(crate) struct Connections {
     slots: Slab<Connection>,
     next_generation: u32,
     urgent: Vec<ConnectionId>,
-    readable: Vec<ConnectionId>,
+    /// Peers are read before clients: their messages end requests, while clients start new ones.
+    readable_peers: VecDeque<ConnectionId>,
+    /// Each has the value of `busy_time` at which it was queued.
+    readable_clients: VecDeque<(ConnectionId, Duration)>,
+    /// Advances with each turn, by at most `MAX_COUNTED_TURN`.
+    busy_time: Duration,
     unflushed: Vec<ConnectionId>,
     closures: Vec<Closure>,
     timeouts: VecDeque<(Duration, ConnectionId)>,
@@ -151,7 +159,9 @@ impl Connections {
             slots: Slab::new(),
             next_generation: 0,
             urgent: Vec::new(),
-            readable: Vec::new(),
+            readable_peers: VecDeque::new(),
+            readable_clients: VecDeque::new(),
+            busy_time: Duration::ZERO,
             unflushed: Vec::new(),
             closures: Vec::new(),
             timeouts: VecDeque::new(),
@@ -193,14 +203,27 @@ impl Connections {
         if let Some(connection) = find_slot(&mut self.slots, id) {
             connection.is_paused = false;
             if !std::mem::replace(&mut connection.is_read_queued, true) {
-                self.readable.push(id);
+                match connection.protocol {
+                    Protocol::Peer(_) | Protocol::Connecting(_) => {
+                        self.readable_peers.push_back(id)
+                    }
+                    _ => self.readable_clients.push_back((id, self.busy_time)),
+                }
             }
         }
     }
 
-    /// Moves the connections that may have input to `ids`. The caller reads each once.
-    pub fn take_readable(&mut self, ids: &mut Vec<ConnectionId>) {
-        for id in self.readable.drain(..) {
+    /// Returns the next connection that may have input, and how long a client has been waiting for
+    /// this read. The caller reads it once.
+    pub fn take_readable(&mut self, prefer_client: bool) -> Option<(ConnectionId, Duration)> {
+        loop {
+            let is_client_next = self.readable_peers.is_empty()
+                || (prefer_client && !self.readable_clients.is_empty());
+            let (id, queue_time) = if is_client_next {
+                self.readable_clients.pop_front()?
+            } else {
+                (self.readable_peers.pop_front()?, self.busy_time)
+            };
             let Some(connection) = find_slot(&mut self.slots, id) else {
                 continue;
             };
@@ -210,7 +233,7 @@ impl Connections {
                 self.pacer.record_call();
                 self.next_paced_read = self.now + self.pacer.get_interval();
             }
-            ids.push(id);
+            return Some((id, self.busy_time - queue_time));
         }
     }
 
@@ -345,7 +368,9 @@ impl Connections {
 
     /// Blocks from `now` until there is something to do, or until `deadline`.
     pub fn wait_for_events(&mut self, now: Duration, deadline: Option<Duration>) -> io::Result<()> {
-        let has_work = !self.readable.is_empty() || !self.closures.is_empty();
+        let has_work = !self.readable_peers.is_empty()
+            || !self.readable_clients.is_empty()
+            || !self.closures.is_empty();
         let deadlines = [
             deadline,
             has_work.then_some(now),
@@ -391,6 +416,7 @@ impl Connections {
 
     /// Starts a turn at `now` with the events of the last wait.
     pub fn handle_events(&mut self, now: Duration) {
+        self.busy_time += (now - self.now).min(MAX_COUNTED_TURN);
         self.now = now;
         self.pacer.update_interval(now);
         let events = std::mem::replace(&mut self.events, Events::with_capacity(0));

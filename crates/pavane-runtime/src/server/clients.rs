@@ -50,6 +50,8 @@ pub(super) struct Clients {
     /// Indexed by the token that the node returns with the response.
     pending: Slab<PendingRequest>,
     pending_bytes: usize,
+    /// Whether the connection that is being read has waited longer than `max_queue_delay`.
+    pub is_shedding: bool,
     max_queue_bytes: usize,
 }
 
@@ -64,6 +66,7 @@ impl Clients {
             procedures: requests.iter().map(create_procedure).collect(),
             pending: Slab::new(),
             pending_bytes: 0,
+            is_shedding: false,
             max_queue_bytes: settings.max_queue_bytes,
         }
     }
@@ -258,6 +261,11 @@ impl Server {
             )
         } else if self.stop_time.is_some() {
             Refusal::new(RefusalKind::Unavailable, "the node is stopping")
+        } else if clients.is_shedding {
+            Refusal::new(
+                RefusalKind::Overloaded,
+                "requests arrive faster than this node can start them",
+            )
         } else if pending_count >= self.settings.max_pending_requests
             || clients.pending_bytes >= MAX_PENDING_BYTES
         {

@@ -1,6 +1,7 @@
 //! Reads connections, determines their protocol, and passes on what they carry.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -12,20 +13,29 @@ use crate::wire::{
     encode_packet,
 };
 
+/// The time for which one turn reads. The rest waits, so that timers and flushes stay on time.
+const READ_BUDGET: Duration = Duration::from_millis(4);
 /// The first byte of a TLS handshake record.
 const TLS_HANDSHAKE_BYTE: u8 = 22;
 
 impl Server {
+    /// Reads until no connection has input or `READ_BUDGET` is spent. Then it reads one more,
+    /// a client if any waits, so that busy peers cannot starve clients.
     pub(super) fn read_connections(&mut self) {
-        let mut ids = std::mem::take(&mut self.readable_ids);
         let mut buffer = std::mem::take(&mut self.input_buffer);
-        self.connections.take_readable(&mut ids);
-        for id in ids.drain(..) {
+        let mut is_over_budget = false;
+        while let Some((id, queue_delay)) = self.connections.take_readable(is_over_budget) {
+            self.clients.is_shedding = queue_delay > self.settings.max_queue_delay;
             if let Err(error) = self.read_connection(id, &mut buffer) {
                 self.connections.close_connection(id, Some(error));
             }
+            // The outputs are still in the processor's cache.
+            self.dispatch_outputs();
+            if is_over_budget {
+                break;
+            }
+            is_over_budget = self.start_time.elapsed() > self.now + READ_BUDGET;
         }
-        self.readable_ids = ids;
         self.input_buffer = buffer;
     }
 

@@ -1,6 +1,6 @@
 //! The event loop of one node.
 //!
-//! Each turn waits, reads every readable connection once, runs the node, starts a write to the
+//! Each turn waits, reads the readable connections, runs the node, starts a write to the
 //! log if none is in progress, and flushes. So a turn is a batch on every hop.
 
 mod clients;
@@ -25,7 +25,7 @@ use tokio::sync::broadcast;
 
 use crate::NodeError;
 use crate::config::{ClusterId, NodeEntry, Settings};
-use crate::network::{ConnectionId, Connections, Peers, Waker};
+use crate::network::{Connections, Peers, Waker};
 use crate::storage::Storage;
 use crate::wire::Packet;
 use clients::Clients;
@@ -92,7 +92,6 @@ pub(crate) struct Server {
     /// The current second, and the number of warnings in it.
     warning_count: (u64, u32),
     input_buffer: Vec<u8>,
-    readable_ids: Vec<ConnectionId>,
 }
 
 impl Server {
@@ -121,32 +120,55 @@ impl Server {
             tracing::info!(node = %self.entry.name, "draining before the stop");
             self.stop_time = Some(self.now);
         }
+        self.poll_storage()?;
+        self.read_connections();
+        self.connections.expire_connections();
+        self.handle_failures();
+        self.run_node();
+        if self.storage.has_inline_record() {
+            // The node's time stands still, so no timer fires before the waiting input is read.
+            self.poll_storage()?;
+            self.run_node();
+        }
+        Ok(())
+    }
+
+    fn poll_storage(&mut self) -> Result<(), NodeError> {
         if let Some(completion) = self.storage.poll_completion(&mut self.node)? {
             self.metrics.log_bytes += completion.byte_count as u64;
             self.metrics
                 .sync_durations
                 .record_duration(completion.duration);
         }
-        self.read_connections();
-        self.connections.expire_connections();
-        self.handle_failures();
+        Ok(())
+    }
+
+    /// Runs everything that is due, and passes the results to the log and the sockets.
+    fn run_node(&mut self) {
         for _ in 0..MAX_ROUND_COUNT {
             self.deliver_local_packets();
             self.node.run_ready();
-            self.update_leadership();
             self.dispatch_outputs();
             self.run_router();
             if self.local_packets.is_empty() {
                 break;
             }
         }
-        self.storage.submit_changes(&mut self.node);
+        // Whatever a follower could do during a sync would wait for that sync anyway.
+        let is_follower = self.node.get_port().is_some() && self.leadership.is_none();
+        let max_inline_bytes = if is_follower {
+            self.settings.max_inline_sync_bytes
+        } else {
+            0
+        };
+        self.storage
+            .submit_changes(&mut self.node, max_inline_bytes);
         self.peers.connect_peers(&mut self.connections, self.now);
         self.connections.flush_connections(false);
-        Ok(())
     }
 
     fn dispatch_outputs(&mut self) {
+        self.update_leadership();
         while let Some(output) = self.node.poll_output() {
             match output {
                 Output::Message(message) => self.send_message(message),
@@ -166,7 +188,8 @@ impl Server {
 
     fn get_next_deadline(&self) -> Option<Duration> {
         let deadlines = [
-            (!self.local_packets.is_empty()).then_some(Duration::ZERO),
+            (!self.local_packets.is_empty() || self.storage.has_inline_record())
+                .then_some(Duration::ZERO),
             self.node.get_next_deadline(),
             self.router.get_next_deadline(),
             self.peers.get_next_deadline(),

@@ -107,7 +107,6 @@ impl Server {
             stop_time: None,
             warning_count: (0, 0),
             input_buffer: Vec::new(),
-            readable_ids: Vec::new(),
         })
     }
 }

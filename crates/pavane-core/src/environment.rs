@@ -2,7 +2,7 @@
 
 use crate::settings::Settings;
 use crate::{Membership, Parameters, ProcedureInfo};
-use bytes::{BufMut, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use std::{cell::Cell, io, sync::Arc, time::Duration};
 
 /// The driver of a node.
@@ -54,7 +54,7 @@ pub struct Observations {
 
 /// The arena from which payloads are split, so that a small message allocates nothing.
 const ARENA_BYTES: usize = 16 << 10;
-const ARENA_RESERVE_BYTES: usize = 1 << 10;
+const MAX_ARENA_PAYLOAD_BYTES: usize = 4 << 10;
 
 pub(crate) struct Environment {
     pub config: NodeConfig,
@@ -69,6 +69,7 @@ pub(crate) struct Environment {
     pub observations: Observations,
     draw_count: Cell<u64>,
     arena: BytesMut,
+    scratch: Vec<u8>,
 }
 
 impl Environment {
@@ -84,6 +85,7 @@ impl Environment {
             observations: Observations::default(),
             draw_count: Cell::new(0),
             arena: BytesMut::new(),
+            scratch: Vec::new(),
             config,
         }
     }
@@ -101,10 +103,23 @@ impl Environment {
     }
 
     pub fn encode_payload<T: borsh::BorshSerialize + ?Sized>(&mut self, value: &T) -> Bytes {
-        if self.arena.capacity() < ARENA_RESERVE_BYTES && !self.arena.try_reclaim(ARENA_BYTES) {
+        // Many small writes are much cheaper on a `Vec` than on a `BytesMut`.
+        self.scratch.clear();
+        crate::encode_into(value, &mut self.scratch);
+        self.take_payload()
+    }
+
+    fn take_payload(&mut self) -> Bytes {
+        let length = self.scratch.len();
+        if length == 0 {
+            return Bytes::new();
+        } else if length > MAX_ARENA_PAYLOAD_BYTES {
+            return std::mem::take(&mut self.scratch).into();
+        }
+        if self.arena.capacity() < length && !self.arena.try_reclaim(ARENA_BYTES) {
             self.arena = BytesMut::with_capacity(ARENA_BYTES);
         }
-        crate::encode_into(value, &mut (&mut self.arena).writer());
+        self.arena.extend_from_slice(&self.scratch);
         self.arena.split().freeze()
     }
 }

@@ -127,7 +127,7 @@ impl Host {
             Readiness::Never => Err(io::Error::other("the message cannot start its part")),
             // The payload is validated now, while the message can still be rejected.
             Readiness::Later => (point.codec.canonicalize)(&message.payload).map(|payload| {
-                self.entries.slots[slot].get_links().mailbox.push(Message {
+                self.entries.slots[slot].get_extras().mailbox.push(Message {
                     payload: payload.into(),
                     ..message
                 });
@@ -164,7 +164,7 @@ impl Host {
         slot: usize,
         index: usize,
     ) {
-        let message = self.entries.slots[slot].get_links().mailbox.remove(index);
+        let message = self.entries.slots[slot].get_extras().mailbox.remove(index);
         self.consume_message(surroundings, slot, &message)
             .expect("the payload was validated on arrival");
     }

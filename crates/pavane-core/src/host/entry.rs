@@ -2,11 +2,10 @@
 
 use super::{services::AwaitedGroups, waiters::Registration};
 use crate::{Frame, FrameId, Message, PartInfo, Readiness, Wait};
-use borsh::{BorshDeserialize, BorshSerialize};
+use hashbrown::HashTable;
 use slab::Slab;
 use smallvec::SmallVec;
-use std::collections::{BTreeMap, HashMap};
-use std::time::Duration;
+use std::{collections::BTreeMap, hash::BuildHasher, time::Duration};
 
 #[derive(Clone, Copy)]
 pub(super) struct Timeout {
@@ -15,20 +14,25 @@ pub(super) struct Timeout {
     pub deadline: Duration,
 }
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+/// Refers to an entry without a lookup by id. It resolves to nothing once the frame has ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Handle {
+    slot: u32,
+    generation: u32,
+}
+
+#[derive(Clone, Copy)]
 pub(super) struct Child {
-    pub id: FrameId,
+    pub handle: Handle,
     pub branch: u8,
     /// False for a keyed instance, which outlives its callers.
     pub is_owned: bool,
 }
 
 /// The state of an entry that most frames do not have.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Links {
+#[derive(Default)]
+pub(super) struct Extras {
     pub mailbox: Vec<Message>,
-    pub parents: Vec<FrameId>,
-    pub children: Vec<Child>,
     pub key: Option<Vec<u8>>,
 }
 
@@ -43,16 +47,22 @@ pub(super) struct Entry {
     pub abandon_deadline: Duration,
     /// The time of the last step, in whole seconds. Only status reports read it.
     pub step_time_seconds: u32,
-    pub links: Option<Box<Links>>,
+    /// The frames that called this one. Only a keyed instance has several.
+    pub parents: SmallVec<[Handle; 2]>,
+    pub children: SmallVec<[Child; 1]>,
+    pub extras: Option<Box<Extras>>,
     /// The client request that the frame answers.
     pub token: Option<u64>,
     /// The trigger whose limit the frame counts against.
     pub trigger_index: Option<u16>,
     pub registration: Registration,
     pub awaited_groups: AwaitedGroups,
+    generation: u32,
+    is_addressable: bool,
 }
 
 impl Entry {
+    #[inline]
     pub fn new(
         id: FrameId,
         part: &'static PartInfo,
@@ -67,20 +77,28 @@ impl Entry {
             timeouts: SmallVec::new(),
             abandon_deadline: Duration::MAX,
             step_time_seconds: 0,
-            links: None,
+            parents: SmallVec::new(),
+            children: SmallVec::new(),
+            extras: None,
             token: None,
             trigger_index: None,
             registration: Registration::None,
             awaited_groups: AwaitedGroups::None,
+            generation: 0,
+            is_addressable: false,
         }
     }
 
-    pub fn get_links(&mut self) -> &mut Links {
-        self.links.get_or_insert_default()
+    pub fn get_extras(&mut self) -> &mut Extras {
+        self.extras.get_or_insert_default()
     }
 
     pub fn list_mailbox(&self) -> &[Message] {
-        self.links.as_ref().map_or(&[], |links| &links.mailbox)
+        self.extras.as_ref().map_or(&[], |extras| &extras.mailbox)
+    }
+
+    pub fn get_key(&self) -> Option<&Vec<u8>> {
+        self.extras.as_ref()?.key.as_ref()
     }
 
     pub fn classify(&self, message: &Message) -> Readiness {
@@ -104,46 +122,86 @@ impl Entry {
 }
 
 /// Frame ids come from authenticated peers, so a fixed hash seed is safe.
-type SlotMap = HashMap<FrameId, u32, foldhash::fast::FixedState>;
+fn hash_id(id: FrameId) -> u64 {
+    foldhash::fast::FixedState::default().hash_one(id)
+}
 
 #[derive(Default)]
 pub(super) struct Entries {
     pub slots: Slab<Entry>,
-    by_id: SlotMap,
+    /// The slots of the frames that messages can reach. It holds no ids, so that it fits the cache.
+    by_id: HashTable<u32>,
     by_key: BTreeMap<Vec<u8>, usize>,
+    last_generation: u32,
 }
 
 impl Entries {
+    /// Returns the slot of the frame `id`, if it has blocked and its part receives messages.
     pub fn find_slot(&self, id: FrameId) -> Option<usize> {
-        self.by_id.get(&id).map(|&slot| slot as usize)
+        let slot = self
+            .by_id
+            .find(hash_id(id), |&slot| self.slots[slot as usize].id == id)?;
+        Some(*slot as usize)
     }
 
     pub fn find_keyed_slot(&self, key: &[u8]) -> Option<usize> {
         self.by_key.get(key).copied()
     }
 
-    pub fn insert(&mut self, entry: Entry) -> usize {
-        let slot = self.slots.vacant_key();
-        let previous = self.by_id.insert(entry.id, slot as u32);
-        assert!(
-            previous.is_none(),
-            "frame {:?} of `{}` started twice",
-            entry.id,
-            entry.part.procedure.name
-        );
-        if let Some(key) = entry.links.as_ref().and_then(|links| links.key.clone()) {
-            self.by_key.insert(key, slot);
+    pub fn get_handle(&self, slot: usize) -> Handle {
+        Handle {
+            slot: slot as u32,
+            generation: self.slots[slot].generation,
         }
+    }
+
+    pub fn resolve_handle(&self, handle: Handle) -> Option<usize> {
+        let slot = handle.slot as usize;
+        (self.slots.get(slot)?.generation == handle.generation).then_some(slot)
+    }
+
+    #[inline]
+    pub fn insert(&mut self, mut entry: Entry) -> usize {
+        if let Some(key) = entry.get_key() {
+            self.by_key.insert(key.clone(), self.slots.vacant_key());
+        }
+        self.last_generation = self.last_generation.wrapping_add(1);
+        entry.generation = self.last_generation;
         self.slots.insert(entry)
     }
 
-    pub fn remove(&mut self, slot: usize) -> Entry {
-        let entry = self.slots.remove(slot);
-        self.by_id.remove(&entry.id);
-        if let Some(key) = entry.links.as_ref().and_then(|links| links.key.as_ref()) {
+    /// Lets [`Self::find_slot`] find the frame at `slot`, which is about to block. A frame that ends
+    /// in its first step, or receives no messages, never pays for that.
+    pub fn make_addressable(&mut self, slot: usize) {
+        let entry = &mut self.slots[slot];
+        if entry.part.points.is_empty() || std::mem::replace(&mut entry.is_addressable, true) {
+            return;
+        }
+        let (id, name) = (entry.id, entry.part.procedure.name);
+        let get_id = |&slot: &u32| self.slots[slot as usize].id;
+        match self.by_id.entry(
+            hash_id(id),
+            |slot| get_id(slot) == id,
+            |slot| hash_id(get_id(slot)),
+        ) {
+            hashbrown::hash_table::Entry::Vacant(vacant) => _ = vacant.insert(slot as u32),
+            _ => panic!("frame {id:?} of `{name}` started twice"),
+        }
+    }
+
+    pub fn remove(&mut self, slot: usize) {
+        let entry = &self.slots[slot];
+        if entry.is_addressable
+            && let Ok(indexed) = self
+                .by_id
+                .find_entry(hash_id(entry.id), |&listed| listed as usize == slot)
+        {
+            indexed.remove();
+        }
+        if let Some(key) = entry.get_key() {
             self.by_key.remove(key);
         }
-        entry
+        self.slots.remove(slot);
     }
 
     pub fn clear(&mut self) {

@@ -133,6 +133,13 @@ impl Host {
         self.held.unsealed_bytes = 0;
         match self.held.sealed.back_mut() {
             Some(batch) => batch.outputs.append(&mut self.services.outputs),
+            None if self.services.outputs.is_empty() => {}
+            None if self.released.is_empty() => {
+                // The two buffers trade places, so no output is copied.
+                let outputs = std::mem::take(&mut self.services.outputs);
+                self.services.outputs =
+                    std::mem::replace(&mut self.released, outputs.into()).into();
+            }
             None => self.released.extend(self.services.outputs.drain(..)),
         }
     }

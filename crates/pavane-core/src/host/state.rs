@@ -1,14 +1,34 @@
 //! The encoding of frames and of a whole role: stored frames, and the checker's canonical state.
 
-use super::entry::{Entry, Links, Timeout};
+use super::entry::{Child, Entries, Entry, Timeout};
 use super::{Host, Surroundings};
 use crate::codec::create_error;
 use crate::storage::DurableFields;
-use crate::{Field, FrameId, PartId, Wait, decode, encode, encode_into};
+use crate::{Field, FrameId, Message, PartId, Wait, decode, encode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{io, time::Duration};
 
 const FRAME_FORMAT_VERSION: u8 = 1;
+
+/// The callers and callees of a frame, by id. Those that have ended are omitted.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct SavedLinks {
+    parents: Vec<FrameId>,
+    /// The id, the branch, and whether the child is owned.
+    children: Vec<(FrameId, u8, bool)>,
+}
+
+impl SavedLinks {
+    fn new(entries: &Entries, entry: &Entry) -> Self {
+        let find_id = |handle| Some(entries.slots[entries.resolve_handle(handle)?].id);
+        let save_child =
+            |child: &Child| Some((find_id(child.handle)?, child.branch, child.is_owned));
+        Self {
+            parents: entry.parents.iter().copied().filter_map(find_id).collect(),
+            children: entry.children.iter().filter_map(save_child).collect(),
+        }
+    }
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct SavedEntry {
@@ -18,23 +38,26 @@ struct SavedEntry {
     wait: Wait,
     /// Slots and durations in microseconds. A resumed timeout runs for its whole duration again.
     timeouts: Vec<(u8, u64)>,
-    links: Links,
+    mailbox: Vec<Message>,
+    links: SavedLinks,
+    key: Option<Vec<u8>>,
     token: Option<u64>,
     is_triggered: bool,
 }
 
 impl SavedEntry {
     /// With `is_canonical`, the result omits time and arrival order.
-    fn new(entry: &Entry, is_canonical: bool) -> Self {
-        let mut links = entry.links.as_deref().cloned().unwrap_or_default();
+    fn new(entries: &Entries, slot: usize, is_canonical: bool) -> Self {
+        let entry = &entries.slots[slot];
+        let mut mailbox = entry.list_mailbox().to_vec();
         if is_canonical {
-            for message in &mut links.mailbox {
+            for message in &mut mailbox {
                 let codec = entry.part.points[usize::from(message.header.point)].codec;
                 message.payload = (codec.canonicalize)(&message.payload)
                     .expect("a buffered payload decodes")
                     .into();
             }
-            links.mailbox.sort_by_cached_key(encode);
+            mailbox.sort_by_cached_key(encode);
         }
         let frame = entry.frame.as_ref().map(|frame| {
             let mut bytes = Vec::new();
@@ -60,7 +83,9 @@ impl SavedEntry {
             frame,
             wait: entry.wait,
             timeouts,
-            links,
+            mailbox,
+            links: SavedLinks::new(entries, entry),
+            key: entry.get_key().cloned(),
             token: entry.token,
             is_triggered,
         }
@@ -75,7 +100,7 @@ impl Host {
             // The client's connection does not survive a restart.
             let saved = SavedEntry {
                 token: None,
-                ..SavedEntry::new(entry, surroundings.environment.is_checked())
+                ..SavedEntry::new(&self.entries, slot, surroundings.environment.is_checked())
             };
             self.stored_frames.insert(
                 entry.id,
@@ -86,6 +111,7 @@ impl Host {
     }
 
     pub(super) fn load_stored_frames(&mut self, surroundings: &mut Surroundings) -> io::Result<()> {
+        let mut restored = Vec::new();
         for bytes in Vec::from_iter(self.stored_frames.values().cloned()) {
             let mut input = bytes.as_slice();
             let (version, procedure) = <(u8, String)>::deserialize(&mut input)?;
@@ -94,20 +120,48 @@ impl Host {
                     "stored frame has format version {version}, expected {FRAME_FORMAT_VERSION}"
                 )));
             }
-            self.restore_entry(surroundings, decode(input)?).map_err(|error| {
+            let entry = self.restore_entry(surroundings, decode(input)?).map_err(|error| {
                 create_error(format!(
                     "cannot resume a stored instance of procedure `{procedure}`: {error}; start the previous build and stop it gracefully, which drains its durable instances"
                 ))
             })?;
+            restored.push(entry);
         }
+        self.restore_links(&mut restored);
         Ok(())
     }
 
+    /// Links the frames that [`Self::restore_entry`] returned.
+    fn restore_links(&mut self, restored: &mut [(usize, SavedLinks)]) {
+        restored.sort_unstable_by_key(|entry| self.entries.slots[entry.0].id);
+        for (slot, links) in &*restored {
+            let entries = &self.entries;
+            let find_handle = |id: &FrameId| {
+                let index = restored
+                    .binary_search_by_key(id, |entry| entries.slots[entry.0].id)
+                    .ok()?;
+                Some(entries.get_handle(restored[index].0))
+            };
+            let restore_child = |&(id, branch, is_owned): &(FrameId, u8, bool)| {
+                Some(Child {
+                    handle: find_handle(&id)?,
+                    branch,
+                    is_owned,
+                })
+            };
+            let parents = links.parents.iter().filter_map(find_handle).collect();
+            let children = links.children.iter().filter_map(restore_child).collect();
+            let entry = &mut self.entries.slots[*slot];
+            (entry.parents, entry.children) = (parents, children);
+        }
+    }
+
+    /// Returns the frame's slot, and its links for [`Self::restore_links`].
     fn restore_entry(
         &mut self,
         surroundings: &mut Surroundings,
         saved: SavedEntry,
-    ) -> io::Result<usize> {
+    ) -> io::Result<(usize, SavedLinks)> {
         let part = self
             .get_program()
             .parts
@@ -126,7 +180,11 @@ impl Host {
                 deadline: surroundings.environment.now.saturating_add(duration),
             });
         }
-        (entry.links, entry.token) = (Some(Box::new(saved.links)), saved.token);
+        entry.token = saved.token;
+        if !saved.mailbox.is_empty() || saved.key.is_some() {
+            let extras = entry.get_extras();
+            (extras.mailbox, extras.key) = (saved.mailbox, saved.key);
+        }
         if let Some(index) = self
             .triggers
             .iter()
@@ -137,7 +195,7 @@ impl Host {
         }
         let slot = self.entries.insert(entry);
         self.block_frame(surroundings, slot);
-        Ok(slot)
+        Ok((slot, saved.links))
     }
 
     /// Appends the durable fields: what a restart finds.
@@ -197,7 +255,7 @@ impl Host {
             &Vec::from_iter(
                 slots
                     .iter()
-                    .map(|&slot| SavedEntry::new(&self.entries.slots[slot], true)),
+                    .map(|&slot| SavedEntry::new(&self.entries, slot, true)),
             ),
             output,
         );
@@ -229,8 +287,12 @@ impl Host {
             services.outputs,
             self.held,
         ) = BorshDeserialize::deserialize(input)?;
-        for saved in Vec::<SavedEntry>::deserialize(input)? {
-            let slot = self.restore_entry(surroundings, saved)?;
+        let saved_entries = Vec::<SavedEntry>::deserialize(input)?.into_iter();
+        let mut restored: Vec<_> = saved_entries
+            .map(|saved| self.restore_entry(surroundings, saved))
+            .collect::<io::Result<_>>()?;
+        self.restore_links(&mut restored);
+        for (slot, _) in restored {
             self.store_frame(surroundings, slot);
         }
         crate::Durable::take_changes(&mut self.stored_frames, &mut Vec::new(), None);

@@ -1,22 +1,20 @@
 //! One atomic step: a frame, and the calls, returns and spawns that it causes.
 
-use super::entry::{Child, Entry, Timeout};
+use super::entry::{Child, Entry, Handle, Timeout};
 use super::services::AwaitedGroups;
 use super::{Effect, Host, Surroundings};
-use crate::{
-    Condition, Frame, FrameId, Output, PartInfo, Readiness, Refusal, RefusalKind, Wait, Wake,
-};
+use crate::{Condition, Frame, Output, PartInfo, Readiness, Refusal, RefusalKind, Wait, Wake};
 use bytes::Bytes;
 use std::{io, time::Duration};
 
 /// Work that remains in the current step. A queue keeps deep recursion off the stack.
 pub(super) enum Task {
-    Continue(FrameId),
-    Abandon(FrameId),
+    Continue(Handle),
+    Abandon(Handle),
     /// `result` is `None` if the child was abandoned.
     Return {
-        parent: FrameId,
-        child: FrameId,
+        parent: Handle,
+        child: Handle,
         result: Option<Bytes>,
     },
 }
@@ -49,9 +47,9 @@ impl Host {
     ) -> Option<usize> {
         let mut failed_slot = None;
         while self.has_scoped_calls
-            && let Some(links) = &self.entries.slots[slot].links
-            && let (None, [parent]) = (&links.key, &links.parents[..])
-            && let Some(parent_slot) = self.entries.find_slot(*parent)
+            && let entry = &self.entries.slots[slot]
+            && let (None, &[parent]) = (entry.get_key(), &entry.parents[..])
+            && let Some(parent_slot) = self.entries.resolve_handle(parent)
         {
             slot = parent_slot;
             if self.evaluate_condition(surroundings, slot).is_ready() {
@@ -68,16 +66,17 @@ impl Host {
     }
 
     fn run_task(&mut self, surroundings: &mut Surroundings, task: Task) -> io::Result<()> {
-        let (Task::Continue(id) | Task::Abandon(id) | Task::Return { parent: id, .. }) = task;
-        let Some(slot) = self.entries.find_slot(id) else {
+        let (Task::Continue(handle) | Task::Abandon(handle) | Task::Return { parent: handle, .. }) =
+            task;
+        let Some(slot) = self.entries.resolve_handle(handle) else {
             return Ok(());
         };
         let wake = match &task {
             Task::Continue(_) => Wake::Continue,
             Task::Abandon(_) => Wake::Abandon,
             Task::Return { child, result, .. } => {
-                let children = &mut self.entries.slots[slot].get_links().children;
-                let Some(index) = children.iter().position(|listed| listed.id == *child) else {
+                let children = &mut self.entries.slots[slot].children;
+                let Some(index) = children.iter().position(|listed| listed.handle == *child) else {
                     return Ok(());
                 };
                 let branch = children.remove(index).branch;
@@ -129,7 +128,6 @@ impl Host {
 
     fn apply_effect(&mut self, surroundings: &mut Surroundings, slot: usize, effect: Effect) {
         let entry = &mut self.entries.slots[slot];
-        let parent = entry.id;
         match effect {
             Effect::StartTimeout(slot, duration) => {
                 entry.timeouts.retain(|timeout| timeout.slot != slot);
@@ -142,8 +140,7 @@ impl Host {
             }
             Effect::CancelTimeout(slot) => entry.timeouts.retain(|timeout| timeout.slot != slot),
             Effect::CancelChildren => {
-                let children = std::mem::take(&mut entry.get_links().children);
-                self.abandon_children(&children);
+                self.abandon_children(slot);
             }
             Effect::Call {
                 part,
@@ -151,44 +148,57 @@ impl Host {
                 id,
                 branch,
             } => {
-                entry.get_links().children.push(Child {
-                    id,
-                    branch,
-                    is_owned: true,
-                });
-                let child_slot = self.entries.find_slot(id).unwrap_or_else(|| {
+                // A message that overtook the call has created the entry already.
+                let existing_slot = if part.points.is_empty() {
+                    None
+                } else {
+                    self.entries.find_slot(id)
+                };
+                let child_slot = existing_slot.unwrap_or_else(|| {
                     self.entries.insert(Entry::new(id, part, None, Wait::Yield))
                 });
-                let child = &mut self.entries.slots[child_slot];
-                child.frame = Some(frame);
-                child.get_links().parents.push(parent);
-                self.tasks.push_back(Task::Continue(id));
+                self.entries.slots[child_slot].frame = Some(frame);
+                self.link_child(slot, child_slot, branch, true);
+                self.queue_first_step(child_slot);
             }
             Effect::CallKeyed { part, frame, key } => {
                 let child_slot = self.entries.find_keyed_slot(&key).unwrap_or_else(|| {
                     let mut child = self.create_root_entry(part, frame, true);
-                    child.get_links().key = Some(key);
-                    self.tasks.push_back(Task::Continue(child.id));
-                    self.entries.insert(child)
+                    child.get_extras().key = Some(key);
+                    let child_slot = self.entries.insert(child);
+                    self.queue_first_step(child_slot);
+                    child_slot
                 });
-                let child = &mut self.entries.slots[child_slot];
-                child.get_links().parents.push(parent);
-                let link = Child {
-                    id: child.id,
-                    branch: 0,
-                    is_owned: false,
-                };
-                self.entries.slots[slot].get_links().children.push(link);
+                self.link_child(slot, child_slot, 0, false);
                 self.store_frame(surroundings, child_slot);
             }
             Effect::Spawn { part, frame } => {
                 let child = self.create_root_entry(part, frame, part.procedure.is_durable);
-                self.tasks.push_back(Task::Continue(child.id));
-                self.entries.insert(child);
+                let child_slot = self.entries.insert(child);
+                self.queue_first_step(child_slot);
             }
         }
     }
 
+    fn queue_first_step(&mut self, slot: usize) {
+        self.tasks
+            .push_back(Task::Continue(self.entries.get_handle(slot)));
+    }
+
+    fn link_child(&mut self, slot: usize, child_slot: usize, branch: u8, is_owned: bool) {
+        let (parent, handle) = (
+            self.entries.get_handle(slot),
+            self.entries.get_handle(child_slot),
+        );
+        self.entries.slots[slot].children.push(Child {
+            handle,
+            branch,
+            is_owned,
+        });
+        self.entries.slots[child_slot].parents.push(parent);
+    }
+
+    #[inline]
     pub(super) fn create_root_entry(
         &mut self,
         part: &'static PartInfo,
@@ -203,17 +213,17 @@ impl Host {
         )
     }
 
-    fn abandon_children(&mut self, children: &[Child]) {
-        self.tasks.extend(
-            children
-                .iter()
-                .filter(|child| child.is_owned)
-                .map(|child| Task::Abandon(child.id)),
-        );
+    fn abandon_children(&mut self, slot: usize) {
+        let children = &mut self.entries.slots[slot].children;
+        for child in children.iter().filter(|child| child.is_owned) {
+            self.tasks.push_back(Task::Abandon(child.handle));
+        }
+        children.clear();
     }
 
     fn finish_frame(&mut self, slot: usize, is_abandoned: bool) {
-        let entry = self.entries.remove(slot);
+        self.abandon_children(slot);
+        let (child, entry) = (self.entries.get_handle(slot), &self.entries.slots[slot]);
         self.services.waiters.remove(entry.registration, slot);
         if entry.id.is_durable() {
             self.stored_frames.remove(&entry.id);
@@ -231,25 +241,35 @@ impl Host {
             }
             result => result.unwrap_or(Ok(Bytes::new())),
         };
-        if let Some(links) = entry.links {
-            self.abandon_children(&links.children);
-            for parent in links.parents {
+        match (entry.token, &entry.parents[..]) {
+            // A request starts a frame that nothing calls.
+            (Some(token), _) => self
+                .services
+                .outputs
+                .push(Output::Response { token, result }),
+            (None, [others @ .., last]) => {
+                let result = result.ok();
+                for &parent in others {
+                    self.tasks.push_back(Task::Return {
+                        parent,
+                        child,
+                        result: result.clone(),
+                    });
+                }
                 self.tasks.push_back(Task::Return {
-                    parent,
-                    child: entry.id,
-                    result: result.as_ref().ok().cloned(),
+                    parent: *last,
+                    child,
+                    result,
                 });
             }
+            (None, []) => {}
         }
-        if let Some(token) = entry.token {
-            self.services
-                .outputs
-                .push(Output::Response { token, result });
-        }
+        self.entries.remove(slot);
     }
 
     /// Indexes the frame at `slot` under everything that can wake it.
     pub(super) fn block_frame(&mut self, surroundings: &mut Surroundings, slot: usize) {
+        self.entries.make_addressable(slot);
         let entry = &mut self.entries.slots[slot];
         entry.step_time_seconds = surroundings.environment.now.as_secs() as u32;
         entry.abandon_deadline = if entry.is_abandonable() {
@@ -264,18 +284,18 @@ impl Host {
         if entry.wait == Wait::Yield {
             self.services.waiters.yielded.push(slot);
         }
-        if let Some(mut links) = entry.links.take() {
-            links
+        if let Some(mut extras) = entry.extras.take() {
+            extras
                 .mailbox
                 .retain(|message| entry.classify(message) != Readiness::Never);
-            if links
+            if extras
                 .mailbox
                 .iter()
                 .any(|message| entry.classify(message) == Readiness::Ready)
             {
                 self.services.waiters.ready.push_back(slot);
             }
-            entry.links = Some(links);
+            entry.extras = Some(extras);
         }
         if self.register_condition(surroundings, slot) {
             self.services.waiters.ready.push_back(slot);

@@ -85,16 +85,14 @@ impl<'a> Model<'a> {
     }
 
     fn is_ready(&self, state: LocalId, reply: MessageId) -> bool {
-        self.transitions
-            .classify_message(self.list_node_states(state)[0], reply)
-            == Readiness::Ready
+        self.classify_message(state, reply) == Readiness::Ready
     }
 
     /// Returns the probe of the frame that waits for replies to `session`, if `state` has one.
     pub fn find_probe(&self, state: LocalId, session: SessionId) -> Option<LocalId> {
         let identify_frame = || {
             let (record, reply) = (
-                self.transitions.get_state(self.list_node_states(state)[0]),
+                self.transitions.get_state(self.get_node_state(state)),
                 self.transitions.get_message(session),
             );
             let frame = self.transitions.get_machine().identify_gather(
@@ -126,7 +124,7 @@ impl<'a> Model<'a> {
         let gather = self.transitions.get_message(session).info.gather;
         let actions = self
             .transitions
-            .get_details(self.list_node_states(state)[0])
+            .get_details(self.get_node_state(state))
             .actions
             .iter();
         actions
@@ -137,7 +135,14 @@ impl<'a> Model<'a> {
     /// Returns the probe after `reply`, if its delivery only fills the accumulator.
     fn store_reply(&self, probe: LocalId, reply: MessageId) -> Option<LocalId> {
         match self.list_delivery_moves(probe, reply) {
-            [next] if next.transition.is_partial && next.label == LOCAL_LABEL => Some(next.state),
+            [next]
+                if next
+                    .transition
+                    .is_some_and(|transition| transition.is_partial)
+                    && next.label == LOCAL_LABEL =>
+            {
+                Some(next.state)
+            }
             _ => None,
         }
     }
@@ -213,8 +218,9 @@ impl<'a> Model<'a> {
         let moves =
             self.create_message_moves(self.store_replies(state, stored)?, Input::Deliver(last), 0);
         // Counting discards the other replies, so nothing may take them afterwards.
-        let takes_more =
-            |next: &Move| next.transition.violation.is_none() && self.is_ready(next.state, last);
+        let takes_more = |next: &Move| {
+            !self.labels.get_value(next.label).is_violation && self.is_ready(next.state, last)
+        };
         if self.get_join_value(last).is_some() && moves.iter().any(takes_more) {
             self.request_fallback(Fallback::SentReplies);
         }
@@ -224,7 +230,7 @@ impl<'a> Model<'a> {
     /// Returns the state after `replies`, which its probe has stored.
     fn store_replies(&self, state: LocalId, replies: &[MessageId]) -> Option<LocalId> {
         let transitions = self.transitions;
-        let record = transitions.get_state(self.list_node_states(state)[0]);
+        let record = transitions.get_state(self.get_node_state(state));
         let replies: Vec<_> = replies
             .iter()
             .map(|&reply| &*transitions.get_message(reply).bytes)
@@ -236,9 +242,7 @@ impl<'a> Model<'a> {
             self.request_fallback(Fallback::SentReplies);
             return None;
         };
-        Some(self.intern_local(smallvec::smallvec![
-            transitions.intern_state(record.node, &bytes)
-        ]))
+        Some(self.intern_local(transitions.intern_state(record.node, &bytes)))
     }
 }
 

@@ -28,6 +28,8 @@ struct Entry {
     is_subsumed: AtomicBool,
 }
 
+/// The measured size of a state with its share of the tries.
+const BYTES_PER_STATE: usize = 640;
 /// A trie node with this many branches gets a [`BranchIndex`].
 const INDEXED_BRANCH_COUNT: usize = 48;
 
@@ -260,6 +262,10 @@ impl Frontier {
                 .collect(),
         };
         (state, entry.path)
+    }
+
+    pub fn estimate_bytes(&self) -> usize {
+        self.count_states() * BYTES_PER_STATE
     }
 
     pub fn count_states(&self) -> usize {

@@ -22,15 +22,9 @@ pub struct ConcreteState {
 impl Engine<'_> {
     pub fn convert_state(&self, state: &GlobalState) -> ConcreteState {
         let model = &self.sets.model;
-        let intern_member = |member| {
-            model.intern_local(
-                model
-                    .members
-                    .list_nodes(member)
-                    .iter()
-                    .map(|&node| state.nodes[node])
-                    .collect(),
-            )
+        let intern_member = |member| match &model.groups {
+            Some(groups) => model.intern_local(groups.create_initial_state(member)),
+            None => model.intern_local(state.nodes[model.members.get_node(member)]),
         };
         let members = (0..model.members.count_members())
             .map(intern_member)
@@ -55,10 +49,13 @@ impl Engine<'_> {
             origins[family.clone()].sort_by_key(|&member| anonymous.contains(&member.into()));
             named_counts.push((family.len() - anonymous.len()) as u8);
         }
-        let renamed = self.rename_concrete_state(
-            initial,
-            model.intern_permutation(invert_permutation(&origins)),
-        );
+        let renamed = match origins.is_sorted() {
+            true => initial.clone(),
+            false => self.rename_concrete_state(
+                initial,
+                model.intern_permutation(invert_permutation(&origins)),
+            ),
+        };
         let budget_count = model
             .transitions
             .get_layout()
@@ -94,7 +91,9 @@ impl Engine<'_> {
         for member in 0..state.members.len() {
             state.members[member] = self.close_member(&state, member, &[]);
         }
-        self.send_messages(&mut state, &renamed.network);
+        if model.members.get_group(0).is_none() {
+            self.send_messages(&mut state, &renamed.network);
+        }
         Draft { state, origins }
     }
 

@@ -9,6 +9,7 @@ mod configuration;
 mod constraints;
 mod frontier;
 mod gathers;
+mod groups;
 mod initial;
 mod interner;
 mod members;
@@ -87,7 +88,13 @@ fn run_passes(
             }
             Some(Fallback::SentReplies) => {
                 settings.held_replies = false;
-                notes.push("every gather reply is a global step, because a reply can arrive twice or was in flight after the setup".into());
+                notes.push("every gather reply is a global step, because a reply can arrive twice, comes from another merged group or was in flight after the setup".into());
+            }
+            Some(Fallback::ConcreteIds) => {
+                settings.symmetry = false;
+                notes.push(
+                    "symmetry is off, because the id of a replica occurs outside its group".into(),
+                );
             }
             Some(Fallback::ConsumedMessages(point)) => {
                 settings.consumed_points.push(point);
@@ -104,7 +111,11 @@ fn run_passes(
 }
 
 fn list_reductions(model: &model::Model) -> Vec<&'static str> {
-    let settings = &model.settings;
+    let settings = &model
+        .groups
+        .as_ref()
+        .map_or(model, |groups| &groups.engine.sets.model)
+        .settings;
     let switches = [
         ("decoupling", true),
         ("symmetry", settings.symmetry),
@@ -119,7 +130,7 @@ fn list_reductions(model: &model::Model) -> Vec<&'static str> {
             "answered-messages",
             settings.held_replies && settings.answered_messages,
         ),
-        ("merged-groups", model.members.has_merged_groups()),
+        ("merged-groups", model.groups.is_some()),
     ];
     switches
         .into_iter()

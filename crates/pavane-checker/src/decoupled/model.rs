@@ -2,12 +2,13 @@
 
 use super::accumulators::Accumulators;
 use super::configuration::Item;
+use super::groups::{GroupMove, Groups};
 use super::interner::Interner;
 use super::members::Members;
 use super::renaming::Renamings;
 use super::sets::Selection;
 use super::settings::{Fallback, Settings, has_defect};
-use crate::machine::{BudgetMask, GoalMask, Readiness};
+use crate::machine::{ActionInfo, BudgetMask, GoalMask, Readiness};
 use crate::search::Progress;
 use crate::semantics::{Input, Step};
 use crate::transitions::{EventId, Memo, MessageId, StateId, Transition, Transitions};
@@ -15,7 +16,7 @@ use smallvec::SmallVec;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-/// An interned state of one member: the states of its nodes.
+/// An interned state of one member.
 pub type LocalId = u32;
 pub type LabelId = u32;
 /// An interned pair of coverage sites and `sometimes` properties.
@@ -44,7 +45,10 @@ pub struct Label {
 /// A step of one member.
 pub struct Move<'a> {
     pub step: Step,
-    pub transition: &'a Transition,
+    /// `None` for a move of a merged group.
+    pub transition: Option<&'a Transition>,
+    /// The last statement that the step runs.
+    pub site: Option<u64>,
     pub state: LocalId,
     pub label: LabelId,
     pub coverage: CoverageId,
@@ -65,7 +69,8 @@ pub type Moves<'a> = Box<[Move<'a>]>;
 
 struct LocalRecord<'a> {
     member: usize,
-    nodes: SmallVec<[StateId; 4]>,
+    /// The state of a node, or of a merged group.
+    state: StateId,
     /// The moves of the actions, by the budgets that they spend. The first entry spends none.
     actions: OnceLock<Box<[(BudgetMask, OnceLock<Moves<'a>>)]>>,
 }
@@ -92,6 +97,8 @@ pub struct Model<'a> {
     pub transitions: &'a Transitions,
     pub settings: Settings,
     pub members: Members,
+    /// The inner search, if the members are merged groups.
+    pub groups: Option<Box<Groups<'a>>>,
     pub labels: Interner<Label>,
     pub selections: Interner<Selection>,
     pub renamings: Renamings,
@@ -99,7 +106,7 @@ pub struct Model<'a> {
     max_set_size: AtomicUsize,
     pub progress: &'a Progress,
     fallback: OnceLock<Fallback>,
-    locals: Memo<SmallVec<[StateId; 4]>, LocalRecord<'a>>,
+    locals: Memo<StateId, LocalRecord<'a>>,
     deliveries: Memo<(LocalId, MessageId), Delivery<'a>>,
     duplicates: Memo<(LocalId, MessageId), Moves<'a>>,
     routes: Memo<MessageId, Route>,
@@ -108,20 +115,16 @@ pub struct Model<'a> {
 }
 
 impl<'a> Model<'a> {
-    pub fn new(
-        transitions: &'a Transitions,
-        mut settings: Settings,
-        progress: &'a Progress,
-    ) -> Self {
-        let members = Members::new(transitions, &settings);
-        // A merged group may reply several times to one gather, and to itself.
-        settings.held_replies &= !members.has_merged_groups();
+    /// Creates a model whose members are nodes.
+    pub fn new(transitions: &'a Transitions, settings: Settings, progress: &'a Progress) -> Self {
+        let members = Members::from_nodes(transitions, &settings);
         let labels = Interner::default();
         assert_eq!(labels.intern_value(Label::default()), LOCAL_LABEL);
         Self {
             transitions,
             settings,
             members,
+            groups: None,
             labels,
             selections: Interner::default(),
             renamings: Renamings::new(),
@@ -142,13 +145,33 @@ impl<'a> Model<'a> {
         }
     }
 
+    /// Creates a model whose `members` are the groups of an inner search.
+    pub fn from_groups(groups: Groups<'a>, members: Members) -> Self {
+        let Model {
+            transitions,
+            progress,
+            ref settings,
+            ..
+        } = *groups.engine.sets.model;
+        let mut settings = settings.clone();
+        settings.held_replies = false;
+        Self {
+            members,
+            groups: Some(Box::new(groups)),
+            ..Self::new(transitions, settings, progress)
+        }
+    }
+
     /// Ends the pass, because one of its assumptions is false.
     pub fn request_fallback(&self, fallback: Fallback) {
         self.fallback.get_or_init(|| fallback);
     }
 
     pub fn get_fallback(&self) -> Option<Fallback> {
-        self.fallback.get().copied()
+        match &self.groups {
+            Some(groups) => groups.engine.sets.model.get_fallback(),
+            None => self.fallback.get().copied(),
+        }
     }
 
     /// Whether the pass must end without a verdict. Later results may then be partial.
@@ -159,7 +182,7 @@ impl<'a> Model<'a> {
     /// Returns whether a closure that has expanded `size` configurations may continue.
     pub fn check_closure_size(&self, size: usize, state: LocalId) -> bool {
         if size >= CLOSURE_SIZE_LIMIT {
-            let node = self.members.list_nodes(self.get_member(state))[0];
+            let node = self.members.get_node(self.get_member(state));
             let name = &self.transitions.get_layout().nodes[node].name;
             self.progress.request_stop(format!(
                 "{name} has more than {CLOSURE_SIZE_LIMIT} configurations without a global step; give its loops and triggers a budget"
@@ -178,15 +201,20 @@ impl<'a> Model<'a> {
         self.max_set_size.load(Ordering::Relaxed)
     }
 
-    pub fn intern_local(&self, nodes: SmallVec<[StateId; 4]>) -> LocalId {
-        let create_record = || LocalRecord {
-            member: self
+    pub fn intern_local(&self, state: StateId) -> LocalId {
+        let get_member = || match &self.groups {
+            Some(groups) => groups.get_state(state).0,
+            None => self
                 .members
-                .get_member(self.transitions.get_state(nodes[0]).node),
-            nodes: nodes.clone(),
-            actions: OnceLock::new(),
+                .get_member(self.transitions.get_state(state).node),
         };
-        self.locals.get_or_insert(&nodes, create_record).0
+        self.locals
+            .get_or_insert(&state, || LocalRecord {
+                member: get_member(),
+                state,
+                actions: OnceLock::new(),
+            })
+            .0
     }
 
     pub fn count_locals(&self) -> usize {
@@ -197,8 +225,8 @@ impl<'a> Model<'a> {
         self.locals.get(state).member
     }
 
-    pub fn list_node_states(&self, state: LocalId) -> &[StateId] {
-        &self.locals.get(state).nodes
+    pub fn get_node_state(&self, state: LocalId) -> StateId {
+        self.locals.get(state).state
     }
 
     pub fn get_route(&self, message: MessageId) -> &Route {
@@ -224,7 +252,8 @@ impl<'a> Model<'a> {
             .filter(|&first| members.all(|other| other == first));
         let key = member
             .zip(info.gather.map(|gather| (gather, point, iteration)))
-            .filter(|_| self.settings.held_replies);
+            // The replies to a single node come from other groups.
+            .filter(|&(member, _)| self.settings.held_replies && !self.members.is_single(member));
         let budgets = self.transitions.get_layout().budgets.iter().enumerate();
         let empty_budgets: BudgetMask = budgets
             .map(|(index, budget)| BudgetMask::from(budget.limit == 0) << index)
@@ -275,11 +304,17 @@ impl<'a> Model<'a> {
     fn get_actions(&self, state: LocalId) -> &[(BudgetMask, OnceLock<Moves<'a>>)] {
         let record = self.locals.get(state);
         record.actions.get_or_init(|| {
-            let actions = record
-                .nodes
-                .iter()
-                .flat_map(|&node| &self.transitions.get_details(node).actions);
-            let mut masks: Vec<_> = actions.map(|action| action.budgets).chain([0]).collect();
+            let mut masks = vec![0];
+            match &self.groups {
+                Some(groups) => masks.extend(groups.list_budget_masks(record.state)),
+                None => masks.extend(
+                    self.transitions
+                        .get_details(record.state)
+                        .actions
+                        .iter()
+                        .map(|action| action.budgets),
+                ),
+            }
             masks.sort_unstable();
             masks.dedup();
             masks
@@ -303,65 +338,64 @@ impl<'a> Model<'a> {
         else {
             return &[];
         };
-        moves.get_or_init(|| self.create_action_moves(state, |action| action.budgets == budgets))
+        moves.get_or_init(|| match &self.groups {
+            Some(groups) => self.convert_group_moves(
+                state,
+                Input::Action(0),
+                groups.list_moves(self.get_node_state(state), None, budgets),
+            ),
+            None => self.create_action_moves(state, |action| action.budgets == budgets),
+        })
     }
 
     pub fn create_action_moves(
         &self,
         state: LocalId,
-        is_selected: impl Fn(&crate::machine::ActionInfo) -> bool,
+        is_selected: impl Fn(&ActionInfo) -> bool,
     ) -> Moves<'a> {
-        let mut moves = Vec::new();
-        for (slot, &node) in self.list_node_states(state).iter().enumerate() {
-            let actions = self
-                .transitions
-                .get_details(node)
-                .actions
-                .iter()
-                .enumerate();
-            for (index, action) in actions.filter(|(_, action)| is_selected(action)) {
-                self.append_moves(
-                    &mut moves,
-                    state,
-                    slot,
-                    Input::Action(index as u32),
-                    action.budgets,
-                );
-            }
-        }
-        moves.into()
+        let actions = self
+            .transitions
+            .get_details(self.get_node_state(state))
+            .actions
+            .iter()
+            .enumerate();
+        let selected = actions.filter(|(_, action)| is_selected(action));
+        selected
+            .flat_map(|(index, action)| {
+                self.create_node_moves(state, Input::Action(index as u32), action.budgets)
+            })
+            .collect()
     }
 
-    /// Lists the readiness of each node of the member that is a destination, by its slot.
-    fn classify_message(
-        &self,
-        state: LocalId,
-        message: MessageId,
-    ) -> impl Iterator<Item = (usize, Readiness)> {
-        let transitions = self.transitions;
-        let destinations = &transitions.get_message(message).info.destinations;
-        let slots = self.list_node_states(state).iter().enumerate();
-        let slots = slots
-            .filter(move |(_, node)| destinations.contains(&transitions.get_state(**node).node));
-        slots.map(move |(slot, &node)| (slot, transitions.classify_message(node, message)))
+    /// Classifies `message` at the node of `state`, which need not be a destination.
+    pub fn classify_message(&self, state: LocalId, message: MessageId) -> Readiness {
+        let (transitions, state) = (self.transitions, self.get_node_state(state));
+        match transitions
+            .get_message(message)
+            .info
+            .destinations
+            .contains(&transitions.get_state(state).node)
+        {
+            true => transitions.classify_message(state, message),
+            false => Readiness::Never,
+        }
     }
 
     fn get_delivery(&self, state: LocalId, message: MessageId) -> &Delivery<'a> {
-        let classify = || {
-            let is_live = |readiness| {
-                readiness == Readiness::Ready
-                    || readiness == Readiness::Later && !has_defect!(self, EarlyMessageDrop)
-            };
-            let is_dead = self.settings.dead_messages
-                && !self
-                    .classify_message(state, message)
-                    .any(|pair| is_live(pair.1));
-            Delivery {
-                is_dead,
-                moves: OnceLock::new(),
-            }
+        let is_dead = || match &self.groups {
+            Some(groups) => groups.is_dead(self.get_node_state(state), message),
+            None => match self.classify_message(state, message) {
+                Readiness::Ready => false,
+                Readiness::Later => has_defect!(self, EarlyMessageDrop),
+                Readiness::Never => self.settings.dead_messages,
+            },
         };
-        self.deliveries.get_or_insert(&(state, message), classify).1
+        self.deliveries
+            .get_or_insert(&(state, message), || Delivery {
+                is_dead: is_dead(),
+                moves: OnceLock::new(),
+            })
+            .1
     }
 
     /// Whether the member can take `message` in no future of `state`.
@@ -398,74 +432,103 @@ impl<'a> Model<'a> {
         budgets: BudgetMask,
     ) -> Moves<'a> {
         let message = input.get_message().expect("the input is a delivery");
-        let mut moves = Vec::new();
-        for (slot, _) in self
-            .classify_message(state, message)
-            .filter(|pair| pair.1 == Readiness::Ready)
-        {
-            self.append_moves(&mut moves, state, slot, input, budgets);
+        match &self.groups {
+            Some(groups) => self.convert_group_moves(
+                state,
+                input,
+                groups.list_moves(self.get_node_state(state), Some(message), budgets),
+            ),
+            None if self.classify_message(state, message) == Readiness::Ready => {
+                self.create_node_moves(state, input, budgets).collect()
+            }
+            None => Moves::default(),
         }
-        moves.into()
     }
 
-    fn append_moves(
+    fn intern_coverage(&self, sites: &'a [u64], goals: GoalMask) -> CoverageId {
+        self.coverage
+            .get_or_insert(&(sites, goals), || AtomicBool::new(false))
+            .0
+    }
+
+    fn create_node_moves(
         &self,
-        moves: &mut Vec<Move<'a>>,
-        state: LocalId,
-        slot: usize,
+        source: LocalId,
         input: Input,
         budgets: BudgetMask,
-    ) {
-        let LocalRecord { member, nodes, .. } = self.locals.get(state);
-        let node = self.members.list_nodes(*member)[slot] as u32;
-        let cause = input.get_cause().expect("a loss is no move");
-        for (outcome, transition) in self
+    ) -> impl Iterator<Item = Move<'a>> {
+        let &LocalRecord { member, state, .. } = self.locals.get(source);
+        let outcomes = self
             .transitions
-            .list_transitions(nodes[slot], cause)
+            .list_transitions(state, input.get_cause().expect("a loss is no move"));
+        outcomes
             .iter()
             .enumerate()
-        {
-            let is_violation = transition.violation.is_some();
-            let mut label = Label {
-                budgets,
-                messages: Vec::new(),
-                events: transition.events.to_vec(),
-                is_violation,
-            };
-            let mut items = SmallVec::new();
-            for &message in &transition.messages {
-                match self.get_route(message) {
-                    Route {
-                        session: Some(_), ..
-                    } => items.push(Item::Reply(message)),
-                    route if route.member == Some(*member) => items.push(Item::Message(message)),
-                    _ => label.messages.push(message),
+            .map(move |(outcome, transition)| {
+                let mut label = Label {
+                    budgets,
+                    messages: Vec::new(),
+                    events: transition.events.to_vec(),
+                    is_violation: transition.violation.is_some(),
+                };
+                let mut items = SmallVec::new();
+                for &message in &transition.messages {
+                    let route = self.get_route(message);
+                    if route.session.is_some() && !self.is_external(member, message) {
+                        items.push(Item::Reply(message));
+                    } else if route.member == Some(member) {
+                        items.push(Item::Message(message));
+                    } else {
+                        label.messages.push(message);
+                    }
                 }
-            }
-            label.messages.sort_unstable();
-            let mut next_nodes = nodes.clone();
-            next_nodes[slot] = transition.state;
-            let coverage = (&*transition.sites, transition.goals);
-            let is_stutter = transition.state == nodes[slot]
-                && label == Label::default()
-                && transition.goals == self.transitions.get_details(transition.state).goals;
-            moves.push(Move {
-                is_stutter,
-                step: Step {
-                    node,
-                    input,
-                    outcome: outcome as u32,
-                },
-                transition,
-                state: self.intern_local(next_nodes),
-                label: self.labels.intern_value(label),
-                coverage: self
-                    .coverage
-                    .get_or_insert(&coverage, || AtomicBool::new(false))
-                    .0,
-                items,
-            });
-        }
+                label.messages.sort_unstable();
+                Move {
+                    step: Step {
+                        node: self.members.get_node(member) as u32,
+                        input,
+                        outcome: outcome as u32,
+                    },
+                    transition: Some(transition),
+                    site: transition.sites.last().copied(),
+                    state: self.intern_local(transition.state),
+                    coverage: self.intern_coverage(&transition.sites, transition.goals),
+                    is_stutter: transition.state == state
+                        && label == Label::default()
+                        && transition.goals == self.transitions.get_details(state).goals,
+                    label: self.labels.intern_value(label),
+                    items,
+                }
+            })
+    }
+
+    fn convert_group_moves(
+        &self,
+        source: LocalId,
+        input: Input,
+        moves: Vec<GroupMove>,
+    ) -> Moves<'a> {
+        let convert_move = |GroupMove {
+                                id,
+                                state,
+                                label,
+                                site,
+                            }| Move {
+            step: Step {
+                node: self.get_member(source) as u32,
+                input,
+                outcome: id,
+            },
+            transition: None,
+            site,
+            state: self.intern_local(state),
+            // The inner search records the coverage.
+            coverage: self.intern_coverage(&[], 0),
+            is_stutter: false,
+            label: self.labels.intern_value(label),
+            items: SmallVec::new(),
+        };
+        moves.into_iter().map(convert_move).collect()
     }
 
     /// Whether a reachable state is known to take a move with this coverage.
@@ -475,7 +538,8 @@ impl<'a> Model<'a> {
 
     /// Records that a reachable state takes `next`.
     pub fn record_move(&self, next: &Move) {
-        self.transitions.record_transition(next.transition);
+        next.transition
+            .inspect(|transition| self.transitions.record_transition(transition));
         self.coverage
             .get(next.coverage)
             .store(true, Ordering::Relaxed);

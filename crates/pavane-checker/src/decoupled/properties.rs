@@ -12,8 +12,7 @@ use crate::transitions::{Memo, ViewId};
 use foldhash::HashMap;
 use smallvec::SmallVec;
 
-/// The views of the nodes of one member.
-pub type MemberView = SmallVec<[ViewId; 4]>;
+pub type MemberView = Option<ViewId>;
 /// An interned, sorted list of distinct member views.
 type ViewListId = u32;
 
@@ -52,10 +51,10 @@ impl ViewChecker {
 }
 
 pub fn get_member_view(model: &Model, state: LocalId, property: usize) -> MemberView {
-    let nodes = model.list_node_states(state).iter();
-    nodes
-        .filter_map(|&node| model.transitions.get_details(node).views[property])
-        .collect()
+    model
+        .transitions
+        .get_details(model.get_node_state(state))
+        .views[property]
 }
 
 /// Whether the views violate an invariant, or satisfy a `sometimes` property. A panic violates both.
@@ -88,7 +87,7 @@ fn list_choices(
         {
             for (index, &(view, mask_list)) in member_options.iter().enumerate() {
                 let mut choice = (
-                    [&views[..], view].concat(),
+                    [&views[..], view.as_slice()].concat(),
                     [&mask_lists[..], &[mask_list]].concat(),
                 );
                 choice.0.sort_unstable();
@@ -110,7 +109,13 @@ impl Engine<'_> {
         let layout = model.transitions.get_layout();
         let member_count = state.members.len();
         let mut targets = Vec::new();
-        for (property, definition) in layout.view_properties.iter().enumerate() {
+        // The inner search checks the views of merged groups.
+        for (property, definition) in layout
+            .view_properties
+            .iter()
+            .enumerate()
+            .filter(|_| model.groups.is_none())
+        {
             let all_members = || self.find_match(state, property, &Vec::from_iter(0..member_count));
             targets.extend(match definition.kind {
                 ViewPropertyKind::Pair | ViewPropertyKind::GroupPair => {
@@ -145,23 +150,17 @@ impl Engine<'_> {
         let layout = model.transitions.get_layout();
         let is_by_group = layout.view_properties[property].kind == ViewPropertyKind::GroupPair;
         let get_group =
-            |member| is_by_group.then(|| layout.nodes[model.members.list_nodes(member)[0]].group);
+            |member| is_by_group.then(|| layout.nodes[model.members.get_node(member)].group);
         let is_twin = |member: usize, distance| {
             state.members.get(member + distance) == Some(&state.members[member])
         };
         // Two of the members that have one set stand for all of them.
         let members = (0..state.members.len()).filter(|&member| !is_twin(member, 2));
         members.clone().find_map(|left| {
-            let is_merged = model.members.list_nodes(left).len() > 1;
             let mut partners = members
                 .clone()
                 .filter(|&right| right > left && get_group(right) == get_group(left));
-            let alone = is_merged
-                .then(|| self.find_match(state, property, &[left]))
-                .flatten();
-            alone.or_else(|| {
-                partners.find_map(|right| self.find_match(state, property, &[left, right]))
-            })
+            partners.find_map(|right| self.find_match(state, property, &[left, right]))
         })
     }
 

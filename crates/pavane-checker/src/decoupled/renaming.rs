@@ -55,15 +55,10 @@ impl Model<'_> {
 
     pub fn rename_state(&self, state: LocalId, permutation: PermutationId) -> LocalId {
         let rename = || {
-            let nodes = self.list_node_states(state).iter();
-            self.intern_local(
-                nodes
-                    .map(|&node| {
-                        self.transitions
-                            .rename_state(node, self.get_node_permutation(permutation))
-                    })
-                    .collect(),
-            )
+            self.intern_local(self.transitions.rename_state(
+                self.get_node_state(state),
+                self.get_node_permutation(permutation),
+            ))
         };
         *self
             .renamings

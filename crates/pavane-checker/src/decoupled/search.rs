@@ -4,6 +4,7 @@
 //! their expansion. An expanded state then subsumes only its exact repeats, through a fingerprint.
 
 use super::frontier::{Frontier, InclusionCache, StateId};
+use super::groups::Groups;
 use super::initial::ConcreteState;
 use super::model::Model;
 use super::paths::{PathId, Paths};
@@ -75,11 +76,18 @@ impl<'a> Search<'a> {
         global_initial: &'a GlobalState,
     ) -> Self {
         let frontier = Frontier::new(settings.subsumption);
-        let engine = Engine::new(Arc::new(Model::new(
+        let mut engine = Engine::new(Arc::new(Model::new(
             transitions,
             settings,
             &options.progress,
         )));
+        if let Some(members) = engine.sets.model.members.merge_groups() {
+            let initial = engine.convert_state(global_initial);
+            engine = Engine::new(Arc::new(Model::from_groups(
+                Groups::new(engine, initial),
+                members,
+            )));
+        }
         Self {
             initial: engine.convert_state(global_initial),
             engine,
@@ -153,7 +161,7 @@ impl<'a> Search<'a> {
     }
 
     fn is_over_limit(&self) -> bool {
-        self.engine.sets.estimate_bytes() > self.byte_limit
+        self.engine.sets.estimate_bytes() + self.frontier.estimate_bytes() > self.byte_limit
     }
 
     /// Expands a prefix of `layer`, and returns its length.
@@ -196,7 +204,7 @@ impl<'a> Search<'a> {
                 .into_iter()
                 .map(|target| (path, Ending::Views(target))),
         );
-        let expansion = engine.expand_state(&state);
+        let expansion = engine.expand_scope(&state, None);
         inspect(self, &state, path);
         worker.counts.state_count += 1;
         worker.counts.transition_count += expansion.successors.len() as u64;
@@ -278,7 +286,9 @@ impl<'a> Search<'a> {
         });
         self.dropped_set_count += self.engine.sets.count_sets() - engine.sets.count_sets();
         self.collection_count += 1;
-        self.byte_limit = self.byte_limit.max(2 * engine.sets.estimate_bytes());
+        self.byte_limit = self
+            .byte_limit
+            .max(2 * (engine.sets.estimate_bytes() + frontier.estimate_bytes()));
         self.garbage = Mutex::new(Some((
             replace(&mut self.engine, engine),
             replace(&mut self.frontier, frontier),

@@ -97,7 +97,7 @@ type ClosureKey = (SetId, SmallVec<[MessageId; 2]>);
 /// A closure, with the answers about open gathers that it depends on.
 type ClosureEntry = (Box<[(SessionId, bool)]>, SetId);
 
-/// The measured share of one set in the memo tables and in the frontier.
+/// The measured share of one set in the memo tables.
 const TABLE_BYTES_PER_SET: usize = 640;
 
 struct SetRecord {
@@ -111,7 +111,7 @@ pub struct SetStore<'a> {
     transforms: Memo<(SetId, Transform), Option<SetId>>,
     closures: DashMap<ClosureKey, SmallVec<[ClosureEntry; 1]>, RandomState>,
     steps: Memo<(SetId, Cause), Steps>,
-    open_sessions: Memo<(SetId, SessionId), bool>,
+    live_messages: Memo<(SetId, MessageId), bool>,
     waiting: Memo<(SetId, SessionId), Waiting>,
     byte_count: AtomicUsize,
 }
@@ -124,7 +124,7 @@ impl<'a> SetStore<'a> {
             transforms: Memo::new(16),
             closures: DashMap::default(),
             steps: Memo::new(16),
-            open_sessions: Memo::new(16),
+            live_messages: Memo::new(16),
             waiting: Memo::new(14),
             byte_count: AtomicUsize::new(0),
         }
@@ -251,15 +251,15 @@ impl<'a> SetStore<'a> {
             })
     }
 
-    /// Whether some configuration of the initiator's `set` can still take a reply of `session`.
-    pub fn is_session_open(&self, set: SetId, session: SessionId) -> bool {
-        let is_open = || {
+    /// Whether some configuration of `set` can still take `message`.
+    pub fn can_receive(&self, set: SetId, message: MessageId) -> bool {
+        let is_live = || {
             self.get_set(set)
                 .list_states()
                 .into_iter()
-                .any(|state| !self.model.is_dead(state, session))
+                .any(|state| !self.model.is_dead(state, message))
         };
-        *self.open_sessions.get_or_insert(&(set, session), is_open).1
+        *self.live_messages.get_or_insert(&(set, message), is_live).1
     }
 
     /// Returns how the configurations of `set` wait for replies to `session`.
@@ -306,7 +306,7 @@ impl<'a> SetStore<'a> {
                 if !is_redundant {
                     let entry = images
                         .entry(next.label)
-                        .or_insert_with(|| (next.transition.sites.last().copied(), Vec::new()));
+                        .or_insert_with(|| (next.site, Vec::new()));
                     entry.1.push(source.apply_move(&self.model, next, consumed));
                 }
             });

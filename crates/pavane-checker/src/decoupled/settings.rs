@@ -30,6 +30,8 @@ impl Settings {
 pub enum Fallback {
     /// A reply can arrive twice or was in flight after the setup, so replies cannot be held.
     SentReplies,
+    /// The id of a replica left its merged group, so the group cannot permute its nodes.
+    ConcreteIds,
     /// A message to this receive could have an effect a second time.
     ConsumedMessages(u64),
 }

@@ -50,6 +50,16 @@ pub struct Successor {
     pub draft: Option<Draft>,
 }
 
+/// The steps of one merged group that form the moves for one input of the outer search.
+#[derive(Clone, Copy)]
+pub struct Scope {
+    pub group: usize,
+    /// The message from outside the group that the steps take.
+    pub message: Option<MessageId>,
+    /// The budgets that the steps spend.
+    pub budgets: BudgetMask,
+}
+
 /// The result of expanding one state.
 #[derive(Default)]
 pub struct Expansion {
@@ -57,6 +67,7 @@ pub struct Expansion {
     /// The exhausted budgets that disabled a step.
     pub cutoffs: BudgetMask,
     exhausted: BudgetMask,
+    scope: Option<Scope>,
 }
 
 impl Expansion {
@@ -78,7 +89,8 @@ impl<'a> Engine<'a> {
         }
     }
 
-    pub fn expand_state(&self, state: &State) -> Expansion {
+    /// Lists the successors of `state`, or only those in `scope`.
+    pub fn expand_scope(&self, state: &State, scope: Option<Scope>) -> Expansion {
         let (sets, model) = (&self.sets, &self.sets.model);
         let budgets = model.transitions.get_layout().budgets.iter().enumerate();
         let get_spent = |index| state.center.spent.get(index).copied().unwrap_or(0);
@@ -86,7 +98,8 @@ impl<'a> Engine<'a> {
             .map(|(index, budget)| BudgetMask::from(get_spent(index) >= budget.limit) << index)
             .sum();
         let mut expansion = Expansion {
-            exhausted,
+            exhausted: scope.map_or(exhausted, |scope| !scope.budgets),
+            scope,
             ..Expansion::default()
         };
         let mut source = Draft::new(state.clone());
@@ -108,11 +121,33 @@ impl<'a> Engine<'a> {
                 .symmetry
                 .get_representative(center, member)
                 .unwrap_or(member);
-            if actor != member && members[member + 1] == set {
+            if actor != member && members[member + 1] == set
+                || model.members.get_group(member) != scope.map(|scope| scope.group)
+            {
                 continue;
             }
             let mut draft = source.clone();
             draft.swap_members(member, actor);
+            if let Some(Scope {
+                message: Some(message),
+                budgets,
+                ..
+            }) = scope
+            {
+                let cause = if budgets == 0 {
+                    Cause::SharedMessage(message)
+                } else {
+                    Cause::SharedDuplicate(message, budgets)
+                };
+                self.add_steps(
+                    &mut expansion,
+                    &draft,
+                    actor,
+                    cause,
+                    &Repliers::Listed(Vec::new()),
+                );
+                continue;
+            }
             let mut causes = vec![Cause::FREE];
             let budget_masks = sets.get_summary(set).budget_masks.iter().copied();
             causes.extend(
@@ -187,7 +222,12 @@ impl<'a> Engine<'a> {
             self.record_coverage(&source.state, actor, cause, expansion.exhausted);
         }
         for step in &steps.global_steps {
-            if !expansion.check_budgets(self.sets.model.labels.get_value(step.label).budgets) {
+            let budgets = self.sets.model.labels.get_value(step.label).budgets;
+            if !expansion.check_budgets(budgets)
+                || expansion
+                    .scope
+                    .is_some_and(|scope| scope.budgets != budgets)
+            {
                 continue;
             }
             let mut draft = source.clone();
@@ -212,9 +252,10 @@ impl<'a> Engine<'a> {
                 .name_members(&self.sets, &mut draft, &mut pending);
             self.symmetry
                 .sort_named_members(&self.sets, &mut draft, &mut pending);
-            pending.consumed = pending
-                .consumed
-                .filter(|_| matches!(cause, Cause::SharedMessage(_)));
+            pending.consumed = pending.consumed.filter(|_| {
+                matches!(cause, Cause::SharedMessage(_))
+                    && expansion.scope.is_none_or(|scope| scope.message.is_none())
+            });
             let (origins, repliers) = (source.origins.clone(), repliers.clone());
             let transition = Transition {
                 origins,
@@ -267,7 +308,9 @@ impl<'a> Engine<'a> {
             return None;
         }
         let state = &mut draft.state;
-        for &event in &label.events {
+        // The outer search observes the events and spends the budgets of a merged group.
+        let is_outermost = model.members.get_group(step.actor).is_none();
+        for &event in label.events.iter().filter(|_| is_outermost) {
             let observed = model
                 .transitions
                 .observe_event(state.center.observer, event);
@@ -276,7 +319,9 @@ impl<'a> Engine<'a> {
             }
             state.center.observer = observed.observer;
         }
-        iterate_bits(label.budgets).for_each(|index| state.center.spent[index] += 1);
+        iterate_bits(label.budgets)
+            .filter(|_| is_outermost)
+            .for_each(|index| state.center.spent[index] += 1);
         if let Some(message) = step.consumed {
             let index = state.center.shared_messages.binary_search(&message);
             state
@@ -288,7 +333,12 @@ impl<'a> Engine<'a> {
         simplify_constraints(&self.sets, state).expect("the constraints are satisfiable");
         state.members[step.actor] = self.close_member(state, step.actor, &[]);
         self.drop_dead_replies(state);
-        self.send_messages(state, &label.messages);
+        let messages = label
+            .messages
+            .iter()
+            .copied()
+            .filter(|&message| !model.is_external(step.actor, message));
+        self.send_messages(state, &SmallVec::<[_; 16]>::from_iter(messages));
         self.symmetry.sort_members(&mut draft);
         Some(draft)
     }
@@ -311,7 +361,7 @@ impl<'a> Engine<'a> {
         self.symmetry
             .get_representative(&state.center, initiator)
             .is_some()
-            || self.sets.is_session_open(state.members[initiator], session)
+            || self.sets.can_receive(state.members[initiator], session)
     }
 
     fn drop_dead_replies(&self, state: &mut State) {

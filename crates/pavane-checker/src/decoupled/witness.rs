@@ -104,7 +104,12 @@ impl Engine<'_> {
                 });
             }
         }
-        self.merge_histories(&steps, &self.choose_candidates(&steps, &candidates)?)
+        let schedule =
+            self.merge_histories(&steps, &self.choose_candidates(&steps, &candidates)?)?;
+        match &model.groups {
+            Some(groups) => groups.build_schedule(&schedule),
+            None => Some(schedule),
+        }
     }
 
     fn rename_transition(&self, transition: &Transition, ids: Permutation) -> ConcreteStep {
@@ -173,16 +178,14 @@ impl Engine<'_> {
             .iter()
             .map(|&state| vec![(Configuration::new(state), None)])
             .collect();
-        let (mut observer, mut messages) = (initial.observer, initial.network.clone());
+        // A message from outside a merged group is taken by a global step, like a shared one.
+        let mut messages = initial.network.clone();
+        messages.retain(|_| model.members.get_group(0).is_none());
         for epoch in 0..=steps.len() {
             if let Some(step) = epoch.checked_sub(1).map(|index| &steps[index]) {
                 self.take_global_step(&mut members, step, epoch);
-                let label = model.labels.get_value(step.label);
-                messages.clone_from(&label.messages);
-                for &event in &label.events {
-                    let observed = model.transitions.observe_event(observer, event);
-                    observer = observed.observer;
-                }
+                messages.clone_from(&model.labels.get_value(step.label).messages);
+                messages.retain(|&message| !model.is_external(step.actor, message));
             }
             let needed_sessions: Vec<SessionId> = steps[epoch..]
                 .iter()

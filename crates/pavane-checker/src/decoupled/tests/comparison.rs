@@ -5,6 +5,7 @@ use crate::decoupled::run_passes;
 use crate::decoupled::search::Search;
 use crate::decoupled::settings::Settings;
 use crate::decoupled::state::State;
+use crate::decoupled::successors::Engine;
 use crate::decoupled::witness::Ending;
 use crate::machine::{GoalMask, Machine};
 use crate::search::SearchOptions;
@@ -13,6 +14,7 @@ use crate::testing::differential::list_permutations;
 use crate::transitions::{StateId, Transitions};
 use crate::violation::{Violation, ViolationKind};
 use foldhash::{HashMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -206,18 +208,46 @@ impl Reference {
         }
     }
 
-    /// Lists the concrete states that `state` denotes. This shares no code with the constraint solver.
+    /// Lists the concrete states that `state` denotes.
     fn expand_state(&self, search: &Search, state: &State) -> Vec<Projection> {
-        let (engine, center) = (&search.engine, &state.center);
-        let model = &engine.sets.model;
-        let node_count = self.transitions.get_layout().nodes.len();
+        let observer = &search
+            .engine
+            .sets
+            .model
+            .transitions
+            .get_value(state.center.observer.0)
+            .bytes;
+        let mut spent = SpentBudgets::default();
+        spent[..state.center.spent.len()].copy_from_slice(&state.center.spent);
+        let choices = self
+            .list_node_states(&search.engine, state, None)
+            .into_iter();
+        choices
+            .map(|nodes| (nodes.into_values().collect(), observer.clone(), spent))
+            .collect()
+    }
+
+    /// Lists the choices of states by node for the members of `group`. This shares no code with the
+    /// constraint solver.
+    fn list_node_states(
+        &self,
+        engine: &Engine,
+        state: &State,
+        group: Option<usize>,
+    ) -> Vec<BTreeMap<usize, StateId>> {
+        let (model, center) = (&engine.sets.model, &state.center);
         let counts: Vec<_> = center
             .constraints
             .iter()
             .map(|constraint| constraint.count)
             .collect();
-        let mut prefixes = HashSet::from_iter([(vec![StateId::default(); node_count], counts)]);
-        for (member, &set) in state.members.iter().enumerate() {
+        let mut prefixes = HashSet::from_iter([(BTreeMap::new(), counts)]);
+        for (member, &set) in state
+            .members
+            .iter()
+            .enumerate()
+            .filter(|pair| model.members.get_group(pair.0) == group)
+        {
             let swap = model.intern_swap(
                 member,
                 engine
@@ -225,43 +255,42 @@ impl Reference {
                     .get_representative(center, member)
                     .unwrap_or(member),
             );
-            let sources = std::mem::take(&mut prefixes);
-            for configuration in engine.sets.get_set(set).list_configurations() {
-                let mask = compute_mask(&configuration, &center.constraints);
-                let records = model
-                    .list_node_states(model.rename_state(configuration.state, swap))
-                    .iter()
-                    .map(|&id| model.transitions.get_state(id));
-                let states: Vec<_> = records
-                    .map(|record| {
-                        (
-                            record.node,
-                            self.transitions.intern_state(record.node, &record.bytes),
-                        )
-                    })
-                    .collect();
-                for (mut nodes, mut counts) in sources.iter().cloned() {
-                    states.iter().for_each(|&(node, id)| nodes[node] = id);
-                    counts.iter_mut().enumerate().for_each(|(index, count)| {
-                        *count = count.saturating_sub((mask >> index & 1) as u8)
+            let options =
+                engine
+                    .sets
+                    .get_set(set)
+                    .list_configurations()
+                    .flat_map(|configuration| {
+                        let choices = if let Some(groups) = &model.groups {
+                            let (group, state) =
+                                groups.get_state(model.get_node_state(configuration.state));
+                            self.list_node_states(&groups.engine, state, Some(*group))
+                        } else {
+                            let record = model.transitions.get_state(
+                                model.get_node_state(model.rename_state(configuration.state, swap)),
+                            );
+                            vec![BTreeMap::from([(
+                                record.node,
+                                self.transitions.intern_state(record.node, &record.bytes),
+                            )])]
+                        };
+                        let mask = compute_mask(&configuration, &center.constraints);
+                        choices.into_iter().map(move |choice| (choice, mask))
                     });
+            let sources = std::mem::take(&mut prefixes);
+            for (choice, mask) in HashSet::from_iter(options) {
+                for (mut nodes, mut counts) in sources.iter().cloned() {
+                    nodes.extend(&choice);
+                    for (index, count) in counts.iter_mut().enumerate() {
+                        *count = count.saturating_sub((mask >> index & 1) as u8);
+                    }
                     prefixes.insert((nodes, counts));
                 }
             }
         }
-        let mut spent = SpentBudgets::default();
-        spent[..center.spent.len()].copy_from_slice(&center.spent);
         let satisfied = prefixes
             .into_iter()
             .filter(|(_, counts)| counts.iter().all(|&count| count == 0));
-        satisfied
-            .map(|(nodes, _)| {
-                (
-                    nodes,
-                    model.transitions.get_value(center.observer.0).bytes.clone(),
-                    spent,
-                )
-            })
-            .collect()
+        satisfied.map(|(nodes, _)| nodes).collect()
     }
 }

@@ -13,6 +13,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const STARTS: BudgetMask = 1 << 0;
 const TIMEOUTS: BudgetMask = 1 << 1;
+/// Addresses from here on mean any node of a group.
+const FIRST_GROUP_ADDRESS: u8 = 100;
 
 pub struct QuorumProtocol {
     seed: u64,
@@ -89,7 +91,12 @@ impl Value for QuorumState {
 
 impl Value for QuorumMessage {
     fn rename_nodes(&mut self, rename: &mut dyn FnMut(u8) -> u8) {
-        (self.sender, self.receiver) = (rename(self.sender), rename(self.receiver));
+        for address in [&mut self.sender, &mut self.receiver]
+            .into_iter()
+            .filter(|address| **address < FIRST_GROUP_ADDRESS)
+        {
+            *address = rename(*address);
+        }
         if let Body::Reply { vote, .. } = &mut self.body {
             vote.rename_nodes(rename);
         }
@@ -112,7 +119,8 @@ pub fn create_quorum_machine(seed: u64) -> Encoded<QuorumProtocol> {
         &[0; 4],
         &[0, 0, 1, 1],
         &[0; 5],
-    ][usize::from(draw("groups", 7))];
+        &[0, 0, 0, 1, 1],
+    ][usize::from(draw("groups", 8))];
     let start_limit = if groups.len() == 3 || draw("starts", 4) == 0 {
         2
     } else {
@@ -138,7 +146,11 @@ pub fn create_quorum_machine(seed: u64) -> Encoded<QuorumProtocol> {
         ViewPropertyKind::GroupPair,
         ViewPropertyKind::Global,
     ];
-    let kind = kinds[usize::from(draw("property", 4))];
+    let kind = kinds[if groups.contains(&1) && draw("is merged", 4) != 0 {
+        2
+    } else {
+        usize::from(draw("property", 4))
+    }];
     layout.view_properties.push(ViewProperty {
         name: format!("{kind:?}"),
         kind,
@@ -158,6 +170,10 @@ impl QuorumProtocol {
 
     fn list_nodes(&self) -> std::ops::Range<u8> {
         0..self.layout.nodes.len() as u8
+    }
+
+    fn get_group(&self, node: u8) -> u8 {
+        self.layout.nodes[usize::from(node)].group as u8
     }
 
     fn list_actions(&self, state: &QuorumState) -> Vec<Action> {
@@ -195,9 +211,13 @@ impl QuorumProtocol {
         let receivers: Vec<_> = self
             .list_nodes()
             .filter(|&receiver| Some(receiver) != excluded)
+            .filter(|&receiver| {
+                self.get_group(receiver) == self.get_group(node)
+                    || self.has_feature("spans groups", 4)
+            })
             .collect();
         let size = receivers.len() as u8;
-        let threshold = [1, size / 2 + 1, size / 2 + 1, size - 1, size]
+        let threshold = [1, size / 2 + 1, size / 2 + 1, (size - 1).max(1), size]
             [usize::from(self.draw_number("threshold", key, 5))];
         let body = Body::Query {
             gather: state.gather_count,
@@ -239,6 +259,13 @@ impl QuorumProtocol {
             0 if gather.has_next_round => self.start_gather(node, &mut state, &key, false),
             1 => state.peer.into_iter().map(create_data).collect(),
             2 => gather.join.members.into_iter().map(create_data).collect(),
+            3 if self.layout.nodes.iter().any(|node| node.group == 1) => {
+                let group = FIRST_GROUP_ADDRESS + self.draw_number("group", &key, 2);
+                vec![QuorumMessage {
+                    sender: group,
+                    ..create_data(group)
+                }]
+            }
             _ => Vec::new(),
         };
         let mut outcome = TypedOutcome::new(state, messages);
@@ -305,7 +332,13 @@ impl TypedMachine for QuorumProtocol {
             _ => None,
         };
         MessageInfo {
-            destinations: vec![message.receiver.into()],
+            destinations: self
+                .list_nodes()
+                .filter(|&node| {
+                    [node, FIRST_GROUP_ADDRESS + self.get_group(node)].contains(&message.receiver)
+                })
+                .map(usize::from)
+                .collect(),
             gather,
             ..MessageInfo::default()
         }

@@ -18,8 +18,6 @@ use crate::workload::Clients;
 
 /// A connection with more unsent bytes takes no further request.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
-/// A gateway that answers nothing for this long is paused or cut off. A failover is shorter.
-const SILENCE_TIMEOUT_US: u64 = 3_000_000;
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(20);
 /// While writes are coalesced, the thread sleeps for this long instead of waking for each event.
@@ -56,6 +54,7 @@ pub struct Connections {
     /// The connections with unwritten requests, and the time of their first one.
     flush_queue: VecDeque<(usize, u64)>,
     max_delay_us: u64,
+    silence_timeout_us: u64,
     writes_per_us: f64,
     write_credit: f64,
     credit_time_us: u64,
@@ -80,6 +79,7 @@ impl Connections {
             read_buffer: Vec::new(),
             flush_queue: VecDeque::new(),
             max_delay_us: clients.max_coalescing_delay_us.into(),
+            silence_timeout_us: u64::from(clients.silence_timeout_ms) * 1_000,
             writes_per_us: f64::from(clients.coalescing_threshold) * fraction / 1e6,
             write_credit: 0.0,
             credit_time_us: 0,
@@ -139,7 +139,7 @@ impl Connections {
         for index in 0..self.connections.len() {
             let connection = &self.connections[index];
             if connection.unanswered_count > 0
-                && now_us > connection.progress_time_us + SILENCE_TIMEOUT_US
+                && now_us > connection.progress_time_us + self.silence_timeout_us
             {
                 self.close_connection(index);
             }

@@ -18,6 +18,11 @@ const PIPELINED_PAGE_COUNT: usize = 16;
 /// The least time between two polls of the log's end.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+/// The log has become shorter.
+#[derive(Debug, thiserror::Error)]
+#[error("the log had an entry at position {0}, and now ends before it")]
+pub struct LostEntry(pub u64);
+
 /// Passes the entries from `first_position` on to `handle_entries`, in order. Once `is_stopping`
 /// is set, it reads the log to its current end and returns.
 pub async fn follow_log(
@@ -37,12 +42,7 @@ pub async fn follow_log(
             })
             .await?;
         let end = response.next_position;
-        ensure!(
-            end >= from,
-            "the log ended at {} and now ends at {}",
-            from - 1,
-            end.saturating_sub(1)
-        );
+        ensure!(end >= from, LostEntry(from - 1));
         from += response.entries.len() as u64;
         handle_entries(response.entries);
         let pages = (from..end)
@@ -71,11 +71,7 @@ async fn read_range(client: &StoreClient, positions: Range<u64>) -> Result<Vec<L
                 limit: (positions.end - from) as u32,
             })
             .await?;
-        ensure!(
-            !response.entries.is_empty(),
-            "the log has no entry at {from}, although it had ended after {}",
-            positions.end - 1
-        );
+        ensure!(!response.entries.is_empty(), LostEntry(from));
         from += response.entries.len() as u64;
         entries.append(&mut response.entries);
     }

@@ -232,7 +232,7 @@ async fn feed_log(
         next_position = segment.get_next_position();
         _ = inputs.send(Input::Log(segment));
     });
-    let result = result.await.map_err(|error| format!("{error:#}"));
+    let result = result.await;
     _ = inputs.send(Input::LogEnd(result));
 }
 

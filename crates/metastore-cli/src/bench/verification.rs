@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use super::verifier::{Answers, LogSegment, Verifier, Violations};
+use super::log_reader::LostEntry;
+use super::verifier::{Answers, LogSegment, Verifier, ViolationKind, Violations};
 
 /// Larger batches make fewer wakeups.
 const REPLAY_INTERVAL: Duration = Duration::from_millis(10);
@@ -19,7 +20,7 @@ pub enum Input {
     },
     Log(LogSegment),
     /// The log was read to its end after the last answer, or cannot be followed.
-    LogEnd(Result<(), String>),
+    LogEnd(anyhow::Result<()>),
 }
 
 /// The verifier's verdict.
@@ -40,7 +41,7 @@ pub fn verify_inputs(
     let mut min_floors = vec![0; worker_count];
     let log_result = 'replay: loop {
         let Ok(first_input) = inputs.recv() else {
-            break Err("the log reader stopped".to_owned());
+            break Err(anyhow::anyhow!("the log reader stopped"));
         };
         for input in std::iter::once(first_input).chain(inputs.try_iter()) {
             match input {
@@ -60,6 +61,10 @@ pub fn verify_inputs(
         std::thread::sleep(REPLAY_INTERVAL);
     };
     let (mut violations, mut unverified_count) = verifier.finish(log_result.is_ok());
+    let log_error = log_result.err();
+    if let Some(error) = log_error.as_ref().filter(|error| error.is::<LostEntry>()) {
+        violations.add(ViolationKind::LostCommit, || error.to_string());
+    }
     for input in inputs {
         if let Input::Answers { answers, .. } = input {
             unverified_count += answers.count_claims() as u64;
@@ -69,6 +74,6 @@ pub fn verify_inputs(
     Verification {
         violations,
         unverified_count,
-        log_error: log_result.err(),
+        log_error: log_error.map(|error| format!("{error:#}")),
     }
 }

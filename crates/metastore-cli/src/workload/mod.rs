@@ -57,6 +57,8 @@ pub struct Clients {
     pub connection_count: u32,
     /// A request without an answer by then has infinite latency.
     pub request_timeout_ms: u32,
+    /// A connection with requests and no response for this long moves to another gateway.
+    pub silence_timeout_ms: u32,
     /// Socket writes per second, over all connections, above which requests are coalesced.
     pub coalescing_threshold: u32,
     /// The longest time for which coalescing delays a request.
@@ -69,6 +71,8 @@ impl Default for Clients {
             count: 64,
             connection_count: 8,
             request_timeout_ms: 10_000,
+            // Longer than a failover, during which every gateway is silent.
+            silence_timeout_ms: 3_000,
             coalescing_threshold: 20_000,
             max_coalescing_delay_us: 4_000,
         }

@@ -95,6 +95,11 @@ impl Workload {
             self.clients.request_timeout_ms,
             1..=600_000,
         )?;
+        require_range(
+            "clients.silence_timeout_ms",
+            self.clients.silence_timeout_ms,
+            10..=600_000,
+        )?;
         self.validate_data()?;
         for (name, distribution) in &self.distributions {
             let path = format!("distributions.{name}");

@@ -1,10 +1,12 @@
 //! `metastore bench` on the shipped workloads, at sizes that fit a debug build on two cores.
 
 use std::process::{Child, Stdio};
+use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::support::{Cluster, expect_success, get_protocol_path};
+use crate::support::{Cluster, TIMEOUT, expect_success, get_protocol_path};
 
 fn spawn_bench(cluster: &Cluster, workload_path: &str, arguments: &str) -> Child {
     let mut command = cluster.create_metastore_command(&[
@@ -133,4 +135,40 @@ fn every_operation_verifies_while_nodes_fail() {
     for operation in report["operations"].as_array().unwrap() {
         assert!(operation["success_count"].as_u64() > Some(0), "{operation}");
     }
+}
+
+#[test]
+fn loss_of_all_disks_is_reported() {
+    let cluster = Cluster::start("single");
+    let history_path = cluster.get_directory().join("history.jsonl");
+    let arguments = format!(
+        "--rate 200 --duration 3 --history={}",
+        history_path.display()
+    );
+    let bench = spawn_bench(
+        &cluster,
+        &get_protocol_path("workloads/put.toml"),
+        &arguments,
+    );
+    let deadline = Instant::now() + TIMEOUT;
+    while !std::fs::read_to_string(&history_path).is_ok_and(|history| history.contains("committed"))
+    {
+        assert!(Instant::now() < deadline, "no commit within {TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    // The bench is stopped meanwhile, so that it cannot finish before the loss.
+    let process_id = Pid::from_child(&bench);
+    kill_process(process_id, Signal::STOP).unwrap();
+    let nodes = cluster.list_nodes("name", |_| true);
+    cluster.apply_action("kill", &nodes);
+    for directory in cluster.list_nodes("data_directory", |node| node["group"].is_string()) {
+        std::fs::remove_dir_all(directory).unwrap();
+    }
+    cluster.apply_action("start", &nodes);
+    kill_process(process_id, Signal::CONT).unwrap();
+
+    let output = bench.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(report["violation_count"].as_u64() > Some(0), "{report:#}");
 }

@@ -20,6 +20,12 @@ impl ClusterGuard {
     /// Returns `pavane cluster <subcommand>`, built from this checkout.
     fn create_command(&self, subcommand: &str) -> Command {
         let mut command = Command::new(env!("CARGO"));
+        // Build scripts watch the package variables of `cargo run`, and would rebuild their dependents.
+        let variables = std::env::vars_os().filter(|(name, _)| {
+            let name = name.to_string_lossy();
+            !name.starts_with("CARGO_PKG_") && !name.starts_with("CARGO_MANIFEST_")
+        });
+        command.env_clear().envs(variables);
         command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."));
         command
             .args([

@@ -1,10 +1,11 @@
 //! Starts and operates clusters through the `pavane` and `metastore` commands.
 
+use std::fs::File;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
-use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use metastore::compute_shard_index;
@@ -33,17 +34,21 @@ static PAVANE_PATH: LazyLock<PathBuf> = LazyLock::new(|| {
         "--profile",
         PROFILE,
     ];
+    // Build scripts watch the package variables of a test, and would rebuild their dependents.
+    let variables = std::env::vars_os().filter(|(name, _)| {
+        let name = name.to_string_lossy();
+        !name.starts_with("CARGO_PKG_") && !name.starts_with("CARGO_MANIFEST_")
+    });
     expect_success(
         Command::new(env!("CARGO"))
             .args(arguments)
+            .env_clear()
+            .envs(variables)
             .output()
             .unwrap(),
     );
     Path::new(METASTORE_PATH).with_file_name("pavane")
 });
-
-/// One cluster has about 20 processes, so the tests take turns.
-static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
 
 pub fn get_protocol_path(relative_path: &str) -> String {
     format!(
@@ -79,13 +84,20 @@ pub fn list_keys_by_shard(prefix: &str) -> [String; SHARD_COUNT] {
 /// A running cluster, which is stopped and deleted on drop.
 pub struct Cluster {
     directory: TempDir,
-    _lock: MutexGuard<'static, ()>,
+    /// One cluster has about 20 processes, so tests take turns, even across test processes.
+    _lock: File,
 }
 
 impl Cluster {
     pub fn start(topology: &str) -> Self {
+        let lock = File::create(concat!(
+            env!("CARGO_TARGET_TMPDIR"),
+            "/metastore-cluster.lock"
+        ))
+        .unwrap();
+        lock.lock().unwrap();
         let cluster = Self {
-            _lock: CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner),
+            _lock: lock,
             directory: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
         };
         let topology =

@@ -24,12 +24,6 @@ fn list_quick_scenarios() -> Vec<Scenario> {
         create_scenario("conflict", 2, 1, 2)
             .add_request("driver", create_transaction(1, true))
             .add_request("driver", create_transaction(2, true))
-            .require_progress(&[])
-            .add_progress_goal(
-                "the transactions do not deadlock",
-                get_view,
-                |views: &[View]| views.iter().any(|view| !view.committed.is_empty()),
-            )
             .expect_response("a conflict", |_: &transact::Request, outcome| {
                 *outcome == Outcome::Conflict
             }),

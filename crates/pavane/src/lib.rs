@@ -11,7 +11,6 @@ pub use pavane_core::{
     Role, Sequence, Signal, SpillSequence, System, Table, Timer, Timers, borsh, bytes, decode,
     encode, encode_into, read_slice, serde,
 };
-#[allow(unused_imports)]
 pub use pavane_macros::*;
 pub use pavane_runtime as runtime;
 
@@ -27,7 +26,11 @@ pub mod prelude {
         MemberMap, MemberSet, Min, Refusal, RefusalKind, Replies, Sequence, Signal, SpillSequence,
         Table, Timer, Timers,
     };
-    #[allow(unused_imports)]
     pub use pavane_macros::*;
     pub use std::time::Duration;
 }
+
+/// Compiles the examples of the language reference.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/language.md")]
+struct LanguageReference;

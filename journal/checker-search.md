@@ -1,0 +1,67 @@
+# The general engine: stateful search with deferral, not DPOR
+
+## Problem
+
+The design named source-set DPOR with state hashing as the engine that takes every program. It has
+to finish two-phase commit at 14 nodes, and the log at 3 replicas within the quick suite.
+
+## Options
+
+Both engines were built over one memoised transition layer and tested against the same oracle. The
+counts are explored states, with 3 shards, 2 transactions, 1 timeout and 2 restarts (`three-shards`),
+and on the log's `catch-up-3`. The machine was shared, so times are not reported.
+
+| Engine | `three-shards` | `catch-up-3` |
+|---|---|---|
+| Breadth-first, hashing only | 1,488,368 | over 50M |
+| Breadth-first, symmetry and dead messages | 64,604 | not measured |
+| DPOR with the same, source sets only | 63,340 | over 3M |
+| DPOR, sleep sets only | 105,720 | over 3M |
+| DPOR, source sets and sleep sets | 96,060 | over 3M |
+| Breadth-first, plus deferral | 5,607 | 346,028 |
+| Breadth-first, plus deferral and stale messages | 5,607 | 23,035 |
+
+`docs/reductions.md` has each reduction alone.
+
+Source sets gain 2%. Requests and replies race everywhere, a state's other nodes can nearly always
+send to it, and a cache hit has no clocks, so its summary makes most states expand fully. Sleep sets
+cut transitions by 2% and *add* half as many states again, because a state that returns with a smaller
+sleep set is explored once more. They pay only without a cache, where they give exactly one execution
+for each class. Both stay on in the DPOR engine, whose use is searches that cannot hold a cache.
+
+Deferral attacks what DPOR cannot: the states themselves. In these protocols most steps are silent
+(a vote that completes nothing, a decision that a shard applies, a restart), and moving them right
+needs no knowledge of the future, so it works in a parallel breadth-first search. It gains 11 to 16
+times alone.
+
+## Choice
+
+The default is the breadth-first engine. `thirteen-shards` (2 transactions, 1 timeout, 1 restart, 14
+nodes) completes in 1,279,197 states with a peak of 39 messages in flight.
+
+## What fell short
+
+- 60 messages in flight at 14 nodes with a restart does not finish on this engine. Three sequential
+  transactions with two timeouts reach 65, and were still growing at 2 and 3 million states when
+  stopped. A shard has a few dozen local situations, and 13 shards take every multiset of them.
+  Decoupled search explores `thirteen-shards` in 86 states, so the runner moves to it.
+- On the published specifications, a Stateright model with a hand-packed state and a hand-written
+  sorting symmetry explores the same states, and on one thread it was faster than this engine in the
+  trial runs of `bench/checkers`: a generic hypergraph costs more than sorting ten bytes. The ratios
+  still need a quiet machine.
+
+## Smaller decisions
+
+- **Symmetry without renaming.** Renaming a node state means decoding and encoding it. Each value is
+  instead split once into a shape and masks of ids, and only the fingerprint is canonical. The search
+  stays on concrete ids, so traces need no inverse permutation.
+- **The tree stores two integers a state**, the parent and the successor's index, and a trace is rebuilt
+  by expanding its path again. That is why a checkpoint saves the interned ids.
+- **Old disks are messages.** A backup step sends the disk to its own node and reserves the restart.
+  Keeping each node's history of disks in its state would have split states by their past.
+- **A step that never returns** cannot be interrupted. The supervisor marks the call, abandons the thread
+  and searches again, so no step pays for a second thread.
+- **Incremental fingerprints and a memo for pair invariants** together raised the rate without symmetry
+  by about 1.8 times, in one trial run.
+- **Wrong guess:** the first test for cycles let a step that keeps its state support the steps into and
+  out of that state. It reported a possible cycle in the acyclic `read-3` and searched it twice.

@@ -36,16 +36,16 @@ pub struct Offer {
 pub type Subset = (Vec<(usize, usize)>, GatherEnd);
 
 /// The tables behind the gather methods of [`Model`].
-pub struct Accumulators<'a> {
+pub struct Accumulators {
     pub sequences: Interner<Vec<MessageId>>,
     probes_by_state: Memo<(LocalId, SessionId), Option<LocalId>>,
     probes_by_frame: Memo<(SessionId, u128), LocalId>,
     subsets: Memo<(LocalId, Vec<Offer>, bool), Vec<Subset>>,
-    moves: Memo<(LocalId, SequenceId, GatherEnd), Moves<'a>>,
+    moves: Memo<(LocalId, SequenceId, GatherEnd), Moves>,
     joins: Memo<(MessageId, MessageId), MessageId>,
 }
 
-impl Accumulators<'_> {
+impl Accumulators {
     pub fn new() -> Self {
         Self {
             sequences: Interner::default(),
@@ -58,7 +58,7 @@ impl Accumulators<'_> {
     }
 }
 
-impl<'a> Model<'a> {
+impl Model<'_> {
     pub fn join_values(&self, left: MessageId, right: MessageId) -> MessageId {
         let compute_join = || {
             let [left_bytes, right_bytes] =
@@ -135,14 +135,7 @@ impl<'a> Model<'a> {
     /// Returns the probe after `reply`, if its delivery only fills the accumulator.
     fn store_reply(&self, probe: LocalId, reply: MessageId) -> Option<LocalId> {
         match self.list_delivery_moves(probe, reply) {
-            [next]
-                if next
-                    .transition
-                    .is_some_and(|transition| transition.is_partial)
-                    && next.label == LOCAL_LABEL =>
-            {
-                Some(next.state)
-            }
+            [next] if next.is_partial && next.label == LOCAL_LABEL => Some(next.state),
             _ => None,
         }
     }
@@ -183,7 +176,7 @@ impl<'a> Model<'a> {
         state: LocalId,
         sequence: SequenceId,
         end: GatherEnd,
-    ) -> &[Move<'a>] {
+    ) -> &[Move] {
         let create_moves = || {
             self.create_gather_moves(state, self.accumulators.sequences.get_value(sequence), end)
                 .unwrap_or_default()
@@ -199,7 +192,7 @@ impl<'a> Model<'a> {
         state: LocalId,
         replies: &[MessageId],
         end: GatherEnd,
-    ) -> Option<Moves<'a>> {
+    ) -> Option<Moves> {
         let last = *replies.last()?;
         let stored = &replies[..replies.len() - usize::from(end == GatherEnd::Reply)];
         let probe = self.find_probe(state, self.get_session(last))?;

@@ -138,14 +138,14 @@ impl Configuration {
     }
 
     /// Calls `visit` with each move for `cause`, and the message that the move takes from `self`.
-    pub fn visit_moves<'m, 'a>(
+    pub fn visit_moves<'m>(
         &self,
-        model: &'m Model<'a>,
+        model: &'m Model,
         cause: Cause,
-        mut visit: impl FnMut(&'m Move<'a>, Option<MessageId>),
+        mut visit: impl FnMut(&'m Move, Option<MessageId>),
     ) {
         let mut visit_all =
-            |moves: &'m [Move<'a>], consumed| moves.iter().for_each(|next| visit(next, consumed));
+            |moves: &'m [Move], consumed| moves.iter().for_each(|next| visit(next, consumed));
         match cause {
             Cause::Budgets(budgets) => {
                 visit_all(model.list_action_moves(self.state, budgets), None);

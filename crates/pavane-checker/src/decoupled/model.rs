@@ -11,7 +11,7 @@ use super::settings::{Fallback, Settings, has_defect};
 use crate::machine::{ActionInfo, BudgetMask, GoalMask, Readiness};
 use crate::search::Progress;
 use crate::semantics::{Input, Step};
-use crate::transitions::{EventId, Memo, MessageId, StateId, Transition, Transitions};
+use crate::transitions::{EventId, Memo, MessageId, StateId, Transitions};
 use smallvec::SmallVec;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -43,41 +43,46 @@ pub struct Label {
 }
 
 /// A step of one member.
-pub struct Move<'a> {
+pub struct Move {
     pub step: Step,
-    /// `None` for a move of a merged group.
-    pub transition: Option<&'a Transition>,
-    /// The last statement that the step runs.
-    pub site: Option<u64>,
+    /// The state that takes `step`. In a gather it has stored the earlier replies.
+    source: StateId,
     pub state: LocalId,
     pub label: LabelId,
     pub coverage: CoverageId,
+    /// See [`crate::machine::Outcome::is_partial`].
+    pub is_partial: bool,
     /// Whether the step is local, keeps the state and satisfies no further `sometimes` property.
     pub is_stutter: bool,
     /// The messages that stay with the member: those to itself, and held replies.
     pub items: SmallVec<[Item; 2]>,
 }
 
-impl Move<'_> {
+impl Move {
     /// Whether the move is local, and its result is not dominated by its source.
     pub fn is_local_change(&self) -> bool {
         self.label == LOCAL_LABEL && !(self.is_stutter && self.items.is_empty())
     }
 }
 
-pub type Moves<'a> = Box<[Move<'a>]>;
+pub type Moves = Box<[Move]>;
 
-struct LocalRecord<'a> {
+struct LocalRecord {
     member: usize,
     /// The state of a node, or of a merged group.
     state: StateId,
     /// The moves of the actions, by the budgets that they spend. The first entry spends none.
-    actions: OnceLock<Box<[(BudgetMask, OnceLock<Moves<'a>>)]>>,
+    actions: OnceLock<Box<[(BudgetMask, OnceLock<Moves>)]>>,
 }
 
-struct Delivery<'a> {
+struct Delivery {
     is_dead: bool,
-    moves: OnceLock<Moves<'a>>,
+    moves: OnceLock<Moves>,
+}
+
+struct Coverage {
+    last_site: Option<u64>,
+    is_reached: AtomicBool,
 }
 
 /// Where a message goes.
@@ -102,16 +107,16 @@ pub struct Model<'a> {
     pub labels: Interner<Label>,
     pub selections: Interner<Selection>,
     pub renamings: Renamings,
-    pub accumulators: Accumulators<'a>,
+    pub accumulators: Accumulators,
     max_set_size: AtomicUsize,
     pub progress: &'a Progress,
     fallback: OnceLock<Fallback>,
-    locals: Memo<StateId, LocalRecord<'a>>,
-    deliveries: Memo<(LocalId, MessageId), Delivery<'a>>,
-    duplicates: Memo<(LocalId, MessageId), Moves<'a>>,
+    locals: Memo<StateId, LocalRecord>,
+    deliveries: Memo<(LocalId, MessageId), Delivery>,
+    duplicates: Memo<(LocalId, MessageId), Moves>,
     routes: Memo<MessageId, Route>,
     sessions: Memo<(usize, GatherKey), SessionId>,
-    coverage: Memo<(&'a [u64], GoalMask), AtomicBool>,
+    coverage: Memo<(Box<[u64]>, GoalMask), Coverage>,
 }
 
 impl<'a> Model<'a> {
@@ -301,7 +306,7 @@ impl<'a> Model<'a> {
         })
     }
 
-    fn get_actions(&self, state: LocalId) -> &[(BudgetMask, OnceLock<Moves<'a>>)] {
+    fn get_actions(&self, state: LocalId) -> &[(BudgetMask, OnceLock<Moves>)] {
         let record = self.locals.get(state);
         record.actions.get_or_init(|| {
             let mut masks = vec![0];
@@ -330,7 +335,7 @@ impl<'a> Model<'a> {
     }
 
     /// Lists the moves of the actions that spend exactly `budgets`.
-    pub fn list_action_moves(&self, state: LocalId, budgets: BudgetMask) -> &[Move<'a>] {
+    pub fn list_action_moves(&self, state: LocalId, budgets: BudgetMask) -> &[Move] {
         let Some((_, moves)) = self
             .get_actions(state)
             .iter()
@@ -352,7 +357,7 @@ impl<'a> Model<'a> {
         &self,
         state: LocalId,
         is_selected: impl Fn(&ActionInfo) -> bool,
-    ) -> Moves<'a> {
+    ) -> Moves {
         let actions = self
             .transitions
             .get_details(self.get_node_state(state))
@@ -376,12 +381,12 @@ impl<'a> Model<'a> {
             .destinations
             .contains(&transitions.get_state(state).node)
         {
-            true => transitions.classify_message(state, message),
+            true => transitions.compute_readiness(state, message),
             false => Readiness::Never,
         }
     }
 
-    fn get_delivery(&self, state: LocalId, message: MessageId) -> &Delivery<'a> {
+    fn get_delivery(&self, state: LocalId, message: MessageId) -> &Delivery {
         let is_dead = || match &self.groups {
             Some(groups) => groups.is_dead(self.get_node_state(state), message),
             None => match self.classify_message(state, message) {
@@ -403,7 +408,7 @@ impl<'a> Model<'a> {
         self.get_delivery(state, message).is_dead
     }
 
-    pub fn list_delivery_moves(&self, state: LocalId, message: MessageId) -> &[Move<'a>] {
+    pub fn list_delivery_moves(&self, state: LocalId, message: MessageId) -> &[Move] {
         self.get_delivery(state, message)
             .moves
             .get_or_init(|| self.create_message_moves(state, Input::Deliver(message), 0))
@@ -415,7 +420,7 @@ impl<'a> Model<'a> {
         state: LocalId,
         message: MessageId,
         budgets: BudgetMask,
-    ) -> &[Move<'a>] {
+    ) -> &[Move] {
         if self.get_route(message).duplicate_budgets != Some(budgets) {
             return &[];
         }
@@ -425,12 +430,7 @@ impl<'a> Model<'a> {
             .1
     }
 
-    pub fn create_message_moves(
-        &self,
-        state: LocalId,
-        input: Input,
-        budgets: BudgetMask,
-    ) -> Moves<'a> {
+    pub fn create_message_moves(&self, state: LocalId, input: Input, budgets: BudgetMask) -> Moves {
         let message = input.get_message().expect("the input is a delivery");
         match &self.groups {
             Some(groups) => self.convert_group_moves(
@@ -445,24 +445,31 @@ impl<'a> Model<'a> {
         }
     }
 
-    fn intern_coverage(&self, sites: &'a [u64], goals: GoalMask) -> CoverageId {
+    fn intern_coverage(&self, sites: Box<[u64]>, goals: GoalMask) -> CoverageId {
+        let last_site = sites.last().copied();
+        // The inner search records the coverage of a merged group.
+        let is_reached = AtomicBool::new(self.groups.is_some());
         self.coverage
-            .get_or_insert(&(sites, goals), || AtomicBool::new(false))
+            .get_or_insert(&(sites, goals), || Coverage {
+                last_site,
+                is_reached,
+            })
             .0
     }
 
+    /// The transition layer stores none of these steps: a move is a third of the size.
     fn create_node_moves(
         &self,
         source: LocalId,
         input: Input,
         budgets: BudgetMask,
-    ) -> impl Iterator<Item = Move<'a>> {
+    ) -> impl Iterator<Item = Move> {
         let &LocalRecord { member, state, .. } = self.locals.get(source);
         let outcomes = self
             .transitions
-            .list_transitions(state, input.get_cause().expect("a loss is no move"));
+            .compute_transitions(state, input.get_cause().expect("a loss is no move"));
         outcomes
-            .iter()
+            .into_iter()
             .enumerate()
             .map(move |(outcome, transition)| {
                 let mut label = Label {
@@ -489,10 +496,10 @@ impl<'a> Model<'a> {
                         input,
                         outcome: outcome as u32,
                     },
-                    transition: Some(transition),
-                    site: transition.sites.last().copied(),
+                    source: state,
+                    is_partial: transition.is_partial,
                     state: self.intern_local(transition.state),
-                    coverage: self.intern_coverage(&transition.sites, transition.goals),
+                    coverage: self.intern_coverage(transition.sites, transition.goals),
                     is_stutter: transition.state == state
                         && label == Label::default()
                         && transition.goals == self.transitions.get_details(state).goals,
@@ -500,14 +507,12 @@ impl<'a> Model<'a> {
                     items,
                 }
             })
+            .filter(|next| {
+                !(next.is_stutter && next.items.is_empty() && self.is_covered(next.coverage))
+            })
     }
 
-    fn convert_group_moves(
-        &self,
-        source: LocalId,
-        input: Input,
-        moves: Vec<GroupMove>,
-    ) -> Moves<'a> {
+    fn convert_group_moves(&self, source: LocalId, input: Input, moves: Vec<GroupMove>) -> Moves {
         let convert_move = |GroupMove {
                                 id,
                                 state,
@@ -519,11 +524,10 @@ impl<'a> Model<'a> {
                 input,
                 outcome: id,
             },
-            transition: None,
-            site,
+            source: self.get_node_state(source),
+            is_partial: false,
             state: self.intern_local(state),
-            // The inner search records the coverage.
-            coverage: self.intern_coverage(&[], 0),
+            coverage: self.intern_coverage(site.into_iter().collect(), 0),
             is_stutter: false,
             label: self.labels.intern_value(label),
             items: SmallVec::new(),
@@ -531,17 +535,29 @@ impl<'a> Model<'a> {
         moves.into_iter().map(convert_move).collect()
     }
 
+    /// Returns the last statement that `next` runs.
+    pub fn get_site(&self, next: &Move) -> Option<u64> {
+        self.coverage.get(next.coverage).last_site
+    }
+
     /// Whether a reachable state is known to take a move with this coverage.
     pub fn is_covered(&self, coverage: CoverageId) -> bool {
-        self.coverage.get(coverage).load(Ordering::Relaxed)
+        self.coverage
+            .get(coverage)
+            .is_reached
+            .load(Ordering::Relaxed)
     }
 
     /// Records that a reachable state takes `next`.
     pub fn record_move(&self, next: &Move) {
-        next.transition
+        let cause = next.step.input.get_cause().expect("a loss is no move");
+        let outcomes = self.transitions.list_transitions(next.source, cause);
+        outcomes
+            .get(next.step.outcome as usize)
             .inspect(|transition| self.transitions.record_transition(transition));
         self.coverage
             .get(next.coverage)
+            .is_reached
             .store(true, Ordering::Relaxed);
     }
 }

@@ -306,7 +306,7 @@ impl<'a> SetStore<'a> {
                 if !is_redundant {
                     let entry = images
                         .entry(next.label)
-                        .or_insert_with(|| (next.site, Vec::new()));
+                        .or_insert_with(|| (self.model.get_site(next), Vec::new()));
                     entry.1.push(source.apply_move(&self.model, next, consumed));
                 }
             });

@@ -204,17 +204,20 @@ impl Transitions {
         }
     }
 
+    /// Like [`Self::classify_message`], without storing the result.
+    pub(crate) fn compute_readiness(&self, state: StateId, message: MessageId) -> Readiness {
+        let (record, message) = (self.get_state(state), self.get_message(message));
+        let machine = &self.machine;
+        let classify = || machine.classify_message(record.node, &record.bytes, &message.bytes);
+        // The delivery repeats a panic of the classification and reports it with a trace.
+        catch_panic(classify).unwrap_or(Readiness::Ready)
+    }
+
     #[inline]
     fn get_delivery(&self, state: StateId, message: MessageId) -> &Delivery {
-        let classify = || {
-            let (record, message) = (self.get_state(state), self.get_message(message));
-            let machine = &self.machine;
-            let classify = || machine.classify_message(record.node, &record.bytes, &message.bytes);
-            Delivery {
-                // The delivery repeats a panic of the classification and reports it with a trace.
-                readiness: catch_panic(classify).unwrap_or(Readiness::Ready),
-                transitions: OnceLock::new(),
-            }
+        let classify = || Delivery {
+            readiness: self.compute_readiness(state, message),
+            transitions: OnceLock::new(),
         };
         self.deliveries.get_or_insert(&(state, message), classify).1
     }
@@ -247,7 +250,8 @@ impl Transitions {
             .get_or_init(|| self.compute_transitions(state, Cause::Message(message)))
     }
 
-    fn compute_transitions(&self, state: StateId, cause: Cause) -> Box<[Transition]> {
+    /// Like [`Self::list_transitions`], without storing the result.
+    pub(crate) fn compute_transitions(&self, state: StateId, cause: Cause) -> Box<[Transition]> {
         let record = self.get_state(state);
         let (input, input_key) = match cause {
             Cause::Action(action) => (NodeInput::Action(action), action as u128 + 1),

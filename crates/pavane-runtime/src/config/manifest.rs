@@ -67,6 +67,8 @@ pub struct Manifest {
     pub tls: bool,
     /// Overrides of the roles' `parameter` fields.
     pub parameters: BTreeMap<String, ParameterValue>,
+    /// Overrides by node kind, on top of `parameters`.
+    pub parameters_by_kind: BTreeMap<String, BTreeMap<String, ParameterValue>>,
     /// Runtime settings of all nodes.
     pub runtime: SettingsOverrides,
     /// Runtime settings by node kind, on top of `runtime`.
@@ -110,6 +112,11 @@ impl Manifest {
                 .map_or_else(|| ClusterId(rand::random()), |manifest| manifest.cluster_id),
             tls: topology.tls,
             parameters: topology.parameters.clone(),
+            parameters_by_kind: topology
+                .groups
+                .iter()
+                .map(|spec| (spec.kind.clone(), spec.parameters.clone()))
+                .collect(),
             runtime: topology.runtime.clone(),
             runtime_by_kind: topology
                 .groups
@@ -130,8 +137,8 @@ impl Manifest {
         self.nodes.iter().filter(move |node| node.kind == kind)
     }
 
-    /// Returns `parameters` in the form that a node takes.
-    pub fn get_parameters(&self) -> pavane_core::Parameters {
+    /// Returns the parameter overrides of the nodes of `kind`.
+    pub fn get_parameters(&self, kind: &str) -> pavane_core::Parameters {
         let convert_value = |value| match value {
             ParameterValue::Bool(value) => pavane_core::ParameterValue::Boolean(value),
             ParameterValue::Integer(value) => pavane_core::ParameterValue::Integer(value),
@@ -140,6 +147,7 @@ impl Manifest {
         pavane_core::Parameters(
             self.parameters
                 .iter()
+                .chain(self.parameters_by_kind.get(kind).into_iter().flatten())
                 .map(|(name, &value)| (name.clone(), convert_value(value)))
                 .collect(),
         )

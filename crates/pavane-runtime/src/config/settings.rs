@@ -58,6 +58,12 @@ declare_settings! {
     /// The longest record that a follower syncs on its event loop, which saves two thread wakeups.
     /// Zero leaves every sync to the log's thread.
     max_inline_sync_bytes: usize = 256 << 10,
+    /// The time for which a leader holds its output to the replicas beyond a majority, so that they
+    /// sync once for several rounds. It is off by default, because a round then waits for the slowest
+    /// of a fixed majority. Turn it on when many groups share a disk; it saves about 30% of the syncs
+    /// at five replicas (journal/fleet-on-one-machine.md). Keep it well below the election timeout.
+    #[serde(with = "humantime_serde")]
+    surplus_replica_interval: Duration = Duration::ZERO,
     /// The accepted connections of one node, past which connections are closed.
     max_connections: usize = 16_384,
     /// The time without an answer from a group's leader after which the group is probed.

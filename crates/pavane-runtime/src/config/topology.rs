@@ -45,6 +45,9 @@ pub struct GroupSpec {
     /// Runtime settings for this kind, on top of `[runtime]`.
     #[serde(default)]
     pub runtime: SettingsOverrides,
+    /// Parameter overrides for this kind, on top of `[parameters]`.
+    #[serde(default, deserialize_with = "deserialize_parameters")]
+    pub parameters: BTreeMap<String, ParameterValue>,
 }
 
 /// A machine that hosts nodes.
@@ -93,6 +96,16 @@ struct TopologyFile {
 
 /// A mistake and the bytes of the file that hold it.
 type Mistake = (Range<usize>, String);
+
+fn deserialize_parameters<'a, D: serde::Deserializer<'a>>(
+    deserializer: D,
+) -> Result<BTreeMap<String, ParameterValue>, D::Error> {
+    let mut parameters = BTreeMap::new();
+    for (name, value) in toml::Table::deserialize(deserializer)? {
+        flatten_parameter(name, &value, &mut parameters).map_err(serde::de::Error::custom)?;
+    }
+    Ok(parameters)
+}
 
 fn get_default_count() -> u32 {
     1

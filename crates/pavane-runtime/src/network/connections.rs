@@ -21,6 +21,7 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use super::Waker;
 use super::pacer::Pacer;
+use super::thrift::Thrift;
 use crate::channel::Channel;
 use crate::config::Settings;
 
@@ -33,6 +34,8 @@ const KEEPALIVE_TIME: Duration = Duration::from_secs(120);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Holding more output than this saves nothing: copying it dominates the cost of the write.
 const UNPACED_OUTPUT_BYTES: usize = 128 << 10;
+/// The same for a replica beyond the majority, where holding also saves syncs.
+const MAX_HELD_OUTPUT_BYTES: usize = 1 << 20;
 /// `epoll_wait` rounds up to milliseconds, which matters only for timeouts below this.
 const PRECISE_TIMEOUT: Duration = Duration::from_millis(4);
 
@@ -118,6 +121,9 @@ pub(crate) struct Connections {
     closures: Vec<Closure>,
     timeouts: VecDeque<(Duration, ConnectionId)>,
     pacer: Pacer,
+    pub thrift: Thrift,
+    /// When the output that `thrift` holds is due.
+    next_held_flush: Option<Duration>,
     /// The start of the current turn of the event loop.
     now: Duration,
     next_paced_read: Duration,
@@ -169,6 +175,8 @@ impl Connections {
                 settings.target_socket_call_rate,
                 settings.max_flush_interval,
             ),
+            thrift: Thrift::new(settings.surplus_replica_interval),
+            next_held_flush: None,
             now: Duration::ZERO,
             next_paced_read: Duration::ZERO,
             next_paced_flush: Duration::ZERO,
@@ -232,6 +240,8 @@ impl Connections {
             if !connection.is_urgent {
                 self.pacer.record_call();
                 self.next_paced_read = self.now + self.pacer.get_interval();
+            } else if let Protocol::Peer(node_index) = connection.protocol {
+                self.thrift.record_input(node_index, self.now);
             }
             return Some((id, self.busy_time - queue_time));
         }
@@ -321,12 +331,10 @@ impl Connections {
     pub fn flush_connections(&mut self, ignore_pacing: bool) {
         let is_due = ignore_pacing || self.now >= self.next_paced_flush;
         let mut ids = std::mem::take(&mut self.unflushed);
-        for &id in &self.urgent.iter().copied().collect::<SmallVec<[_; 16]>>() {
-            self.flush_connection(id);
-        }
+        self.flush_urgent_connections(ignore_pacing);
         ids.retain(|&id| {
-            let Some(connection) =
-                find_slot(&mut self.slots, id).filter(|connection| connection.is_flush_queued)
+            let Some(connection) = find_slot(&mut self.slots, id)
+                .filter(|connection| connection.is_flush_queued && !connection.is_urgent)
             else {
                 return false;
             };
@@ -341,6 +349,31 @@ impl Connections {
             false
         });
         self.unflushed = ids;
+    }
+
+    fn flush_urgent_connections(&mut self, ignore_pacing: bool) {
+        self.next_held_flush = None;
+        let mut has_flushed = false;
+        for id in SmallVec::<[_; 16]>::from_slice(&self.urgent) {
+            let connection = &self.slots[id.key as usize];
+            let can_hold =
+                !ignore_pacing && connection.channel.get_queued_bytes() < MAX_HELD_OUTPUT_BYTES;
+            let flush_time = match connection.protocol {
+                _ if !connection.is_flush_queued => continue,
+                Protocol::Peer(node_index) if can_hold => {
+                    self.thrift.get_flush_time(node_index, self.now)
+                }
+                _ => None,
+            };
+            self.next_held_flush = self.next_held_flush.or(flush_time);
+            if flush_time.is_none() {
+                self.flush_connection(id);
+                has_flushed = true;
+            }
+        }
+        if has_flushed {
+            self.thrift.record_flush(self.now);
+        }
     }
 
     fn flush_connection(&mut self, id: ConnectionId) {
@@ -375,6 +408,7 @@ impl Connections {
             deadline,
             has_work.then_some(now),
             (!self.unflushed.is_empty()).then_some(self.next_paced_flush),
+            self.next_held_flush,
             self.accept_time,
             self.timeouts.front().map(|timeout| timeout.0),
         ];

@@ -3,6 +3,7 @@
 mod connections;
 mod pacer;
 mod peers;
+mod thrift;
 mod waker;
 
 pub(crate) use connections::{Connection, ConnectionId, Connections, Protocol};

@@ -74,6 +74,16 @@ impl Server {
             Some(term) => tracing::info!(node = %self.entry.name, term, "started leading"),
             None => tracing::info!(node = %self.entry.name, "stopped leading"),
         }
+        let group_nodes = self.membership.list_groups()[self.group_index]
+            .nodes
+            .clone();
+        match leadership {
+            Some(_) => self
+                .connections
+                .thrift
+                .start_leading(self.node_index, group_nodes),
+            None => self.connections.thrift.stop_leading(),
+        }
         self.metrics.leadership_change_count += 1;
         let packet = leadership.map_or(Packet::NotLeader, |term| Packet::Leader { term });
         for node_index in self.subscribers.keys().copied().collect::<Vec<_>>() {

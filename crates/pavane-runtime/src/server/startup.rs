@@ -146,7 +146,7 @@ fn create_node_config(
     let sizes: Vec<_> = groups
         .map(|nodes| (nodes[0].kind.as_str(), nodes.len()))
         .collect();
-    let parameters = manifest.get_parameters();
+    let parameters = manifest.get_parameters(&manifest.nodes[node_index].kind);
     system.validate_parameters(&parameters)?;
     Ok(NodeConfig {
         membership: Arc::new(Membership::new(system, &sizes)?),

@@ -46,7 +46,7 @@ choreography! {
         /// The number of timeouts after which an operation fails.
         parameter timeout_limit: u32 = 10,
         /// The number of attempts with a busy lock after which a transaction fails.
-        parameter busy_limit: u32 = 100,
+        parameter busy_limit: u32 = 40,
     }
 
     /// One shard.

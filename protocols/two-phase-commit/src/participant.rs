@@ -127,15 +127,15 @@ impl Participant {
         {
             return Status::Done(Reply::Busy);
         }
-        if let Some(status) = self.check_locks(attempt) {
-            return status;
-        }
         if let Some(required_count) = self.find_conflict(attempt) {
             if attempt.is_home() {
                 self.store.record_conflict(commit);
                 self.store.expire_outcomes(self.outcome_window.into());
             }
             return self.require_coverage(required_count, Reply::Finished(Outcome::Conflict));
+        }
+        if let Some(status) = self.check_locks(attempt) {
+            return status;
         }
         if let Some(part) = attempt.get_part() {
             self.prepare_part(part.header.id, attempt, context);
@@ -242,13 +242,19 @@ impl Participant {
     }
 
     /// If a condition fails, returns the number of entries that must have positions to say so.
+    ///
+    /// A prepared write may yet make a condition hold, unless the expected version is already past.
+    /// Such a condition is left to the lock check, which makes the attempt wait.
     fn find_conflict(&self, attempt: &Attempt) -> Option<u64> {
         if attempt.action == Action::RecordConflict {
             return Some(0);
         }
         attempt.commit.conditions.iter().find_map(|condition| {
             let entry = self.store.get_entry(&condition.key);
-            (entry.get_version() != condition.version).then(|| self.get_required_count(entry))
+            let is_past = condition.version.is_some_and(|version| version < entry.version);
+            let is_failed = entry.get_version() != condition.version
+                && (is_past || self.locks.find_writer(&condition.key).is_none());
+            is_failed.then(|| self.get_required_count(entry))
         })
     }
 

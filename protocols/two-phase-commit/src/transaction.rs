@@ -182,8 +182,9 @@ impl Coordinator {
     }
 }
 
-/// Returns a random delay that doubles with `busy_count`, up to about two commit latencies.
+/// Returns a random delay that grows with `busy_count`, so that the retries on an oversubscribed key
+/// stay few. It grows slowly, because the oldest transactions, which get the key next, sleep longest.
 pub(crate) fn draw_backoff(busy_count: u32, context: &Context) -> Duration {
-    let maximum = Duration::from_millis(2 << busy_count.min(4));
+    let maximum = Duration::from_millis(3) * busy_count;
     context.draw_duration(maximum / 4, maximum)
 }

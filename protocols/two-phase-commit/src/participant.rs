@@ -251,7 +251,9 @@ impl Participant {
         }
         attempt.commit.conditions.iter().find_map(|condition| {
             let entry = self.store.get_entry(&condition.key);
-            let is_past = condition.version.is_some_and(|version| version < entry.version);
+            let is_past = condition
+                .version
+                .is_some_and(|version| version < entry.version);
             let is_failed = entry.get_version() != condition.version
                 && (is_past || self.locks.find_writer(&condition.key).is_none());
             is_failed.then(|| self.get_required_count(entry))

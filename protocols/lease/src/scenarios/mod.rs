@@ -53,16 +53,10 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .limit_starts("pass_lease", 1)
             .limit_timeouts(1),
         create_race("fourteen-nodes", 10, 0),
-        create_wide_writes("wide-write", 1, 1)
-            .limit_starts("pass_lease", 2)
-            .allow_restarts_per_node("lease_shard", 1, INTACT)
-            .allow_restarts_per_node("data_shard", 1, INTACT),
-        create_wide_writes("two-wide-writes", 2, 0)
-            .limit_starts("pass_lease", 2)
-            .allow_restarts_per_node("lease_shard", 1, INTACT)
-            .allow_restarts_per_node("data_shard", 1, INTACT)
-            .set_suite(Suite::Nightly),
-        create_wide_writes("sixty-in-flight", 4, 2).set_suite(Suite::Nightly),
+        add_handoffs(create_wide_writes("wide-write", 1, 1)),
+        add_handoffs(create_wide_writes("two-wide-writes", 2, 0)).set_suite(Suite::Nightly),
+        create_wide_writes("sixty-in-flight", 3, 3).set_suite(Suite::Nightly),
+        add_handoffs(create_wide_writes("sixty-with-handoffs", 3, 3)).set_suite(Suite::Extended),
     ];
     scenarios.extend((2..=10).map(|user_count| {
         create_race(&format!("race-{user_count}"), user_count, 1).set_suite(Suite::Nightly)
@@ -88,6 +82,14 @@ fn create_wide_writes(name: &str, write_count: usize, timeout_count: usize) -> S
         .limit_starts("expire", 1)
         .limit_starts("write_data", write_count)
         .limit_timeouts_in("commit_across_shards", timeout_count)
+}
+
+/// Adds two handoffs, and a restart of every shard.
+fn add_handoffs(scenario: Scenario) -> Scenario {
+    scenario
+        .limit_starts("pass_lease", 2)
+        .allow_restarts_per_node("lease_shard", 1, INTACT)
+        .allow_restarts_per_node("data_shard", 1, INTACT)
 }
 
 /// The pairs of a position and a token at which the token was granted or used.

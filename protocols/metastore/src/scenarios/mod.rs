@@ -1,13 +1,13 @@
 //! What the checker explores: the store's requests on plain crashing roles, and the whole store.
 
 mod leases;
+mod whole_store;
 
 use crate::{
     CommitResponse, Condition, Key, Write, commit, compute_shard_index, describe_store,
     limits::MAX_KEY_BYTES, nodes, read, read_log, scan,
 };
 use pavane::checker::prelude::*;
-use replicated_log::{bootstrap_log, configure_log};
 use two_phase_commit::scenarios::Model;
 use two_phase_commit::{Commit, Outcome};
 
@@ -19,63 +19,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let groups = [
         list_plain_scenarios(),
         leases::list_scenarios(),
-        list_whole_scenarios(),
+        whole_store::list_scenarios(),
     ];
     groups.into_iter().flatten().collect()
-}
-
-fn list_whole_scenarios() -> Vec<Scenario> {
-    let add_requests = |scenario: Scenario| {
-        scenario
-            .add_request("gateway", create_commit(1, &[0], &[0, 1]))
-            .add_request("gateway", create_commit(2, &[], &[0]))
-            .add_request("gateway", create_read(&[1]))
-    };
-    let random = add_requests(create_whole_store("random-whole-store", 3, 3, 4))
-        .add_client(
-            Client::new()
-                .send("gateway", create_commit(3, &[], &[1, 0]))
-                .send("gateway", create_read(&[0, 1]))
-                .send("gateway", create_log_read()),
-        )
-        .add_client(
-            Client::new()
-                .send("gateway", create_deletion(4, 0))
-                .send("gateway", create_commit(1, &[0], &[0, 1])),
-        )
-        .set_parameter("busy_limit", 3)
-        .limit_timeouts(4)
-        .allow_restarts("shard", 2, &[Disk::Intact, Disk::Old, Disk::Empty])
-        .allow_restarts("sequencer", 1, &[Disk::Intact, Disk::Old, Disk::Empty])
-        .allow_deadlock();
-    let budgets = [
-        ("elect", 3),
-        ("catch_up", 8),
-        ("rejoin", 4),
-        ("send_heartbeat", 6),
-        ("pull", 4),
-        ("expire_part", 2),
-        ("expire_versions", 2),
-    ];
-    let random = budgets
-        .into_iter()
-        .fold(random, |scenario, (procedure, limit)| {
-            scenario.limit_starts(procedure, limit)
-        });
-    vec![
-        add_requests(create_whole_store("whole-store", 3, 3, 1)).set_engine(Engine::Decoupled),
-        create_whole_store("transaction-with-failover", 3, 3, 1)
-            .add_request("gateway", create_commit(1, &[0], &[0, 1]))
-            .limit_starts("elect", 1)
-            .set_engine(Engine::Decoupled),
-        add_requests(create_whole_store("whole-store-with-failover", 3, 3, 1))
-            .limit_starts("elect", 1)
-            .set_engine(Engine::Decoupled)
-            .set_suite(Suite::Nightly),
-        random
-            .set_random_schedules(100_000, 2000)
-            .set_suite(Suite::Extended),
-    ]
 }
 
 fn list_plain_scenarios() -> Vec<Scenario> {
@@ -299,24 +245,4 @@ fn create_plain_store(name: &str, gateway_count: usize, timeout_limit: u64) -> S
         .add_nodes(nodes::gateway(), gateway_count)
         .run_unreplicated("shard")
         .run_unreplicated("sequencer")
-}
-
-/// Creates the store with nothing replaced. Every group starts with a leader.
-fn create_whole_store(
-    name: &str,
-    shard_size: usize,
-    sequencer_size: usize,
-    timeout_limit: u64,
-) -> Scenario {
-    let scenario = configure_log(create_store(name, timeout_limit))
-        .add_groups(nodes::shard(), SHARD_COUNT, shard_size)
-        .add_nodes(nodes::sequencer(), sequencer_size)
-        .add_nodes(nodes::gateway(), 1)
-        .set_parameter("use_pre_vote", false)
-        .limit_starts("catch_up", 0)
-        .limit_starts("rejoin", 0)
-        .add_setup(bootstrap_log(Target::group("sequencer", 0)));
-    (0..SHARD_COUNT).fold(scenario, |scenario, index| {
-        scenario.add_setup(bootstrap_log(Target::group("shard", index)))
-    })
 }

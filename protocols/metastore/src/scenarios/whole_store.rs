@@ -1,0 +1,94 @@
+//! The store with nothing replaced: shards and the sequencer run on the replicated log.
+
+use super::{
+    SHARD_COUNT, create_commit, create_deletion, create_log_read, create_read, create_store,
+};
+use crate::{CommitResponse, commit, nodes};
+use pavane::checker::prelude::*;
+use replicated_log::{bootstrap_log, configure_log};
+
+const SEQUENCER_SIZE: usize = 3;
+
+pub fn list_scenarios() -> Vec<Scenario> {
+    let second_transaction = create_commit(3, &[], &[1, 0]);
+    vec![
+        add_requests(create_whole_store("whole-store", 5, 1)),
+        create_whole_store("transaction-with-failover", 3, 1),
+        add_requests(create_whole_store("three-replicas", 3, 1)).set_suite(Suite::Nightly),
+        create_whole_store("three-failovers", 3, 3).set_suite(Suite::Nightly),
+        add_requests(create_whole_store("two-failovers", 3, 2)).set_suite(Suite::Extended),
+        add_requests(create_whole_store("two-transactions", 3, 0))
+            .add_request("gateway", second_transaction)
+            .set_suite(Suite::Extended),
+        create_random_scenario().set_suite(Suite::Extended),
+    ]
+}
+
+fn create_transaction() -> commit::Request {
+    create_commit(1, &[0], &[0, 1])
+}
+
+/// Adds a write that conflicts with the transaction, and a read.
+fn add_requests(scenario: Scenario) -> Scenario {
+    scenario
+        .add_request("gateway", create_commit(2, &[], &[0]))
+        .add_request("gateway", create_read(&[1]))
+        .expect_response(
+            "the transaction conflicts",
+            |_: &commit::Request, response| *response == CommitResponse::Conflict,
+        )
+}
+
+/// Creates groups that each have a leader, and a client with one cross-shard transaction.
+fn create_groups(name: &str, shard_size: usize, timeout_limit: u64) -> Scenario {
+    let scenario = configure_log(create_store(name, timeout_limit))
+        .add_groups(nodes::shard(), SHARD_COUNT, shard_size)
+        .add_nodes(nodes::sequencer(), SEQUENCER_SIZE)
+        .add_nodes(nodes::gateway(), 1)
+        .add_request("gateway", create_transaction())
+        .add_setup(bootstrap_log(Target::group("sequencer", 0)));
+    (0..SHARD_COUNT).fold(scenario, |scenario, index| {
+        scenario.add_setup(bootstrap_log(Target::group("shard", index)))
+    })
+}
+
+/// The elections may be in any groups. Every replica may restart, but does not rejoin.
+fn create_whole_store(name: &str, shard_size: usize, election_count: usize) -> Scenario {
+    let disks = &[Disk::Intact, Disk::Empty];
+    create_groups(name, shard_size, 1)
+        .set_engine(Engine::Decoupled)
+        .set_parameter("use_pre_vote", false)
+        .limit_starts("elect", election_count)
+        .limit_starts("catch_up", 0)
+        .limit_starts("rejoin", 0)
+        .allow_restarts_per_node("shard", 1, disks)
+        .allow_restarts_per_node("sequencer", 1, disks)
+}
+
+/// Retries, failovers, rejoins and aborts together, far beyond what a search can finish.
+fn create_random_scenario() -> Scenario {
+    let disks = &[Disk::Intact, Disk::Old, Disk::Empty];
+    let writer = Client::new()
+        .send("gateway", create_commit(3, &[], &[1, 0]))
+        .send("gateway", create_read(&[0, 1]))
+        .send("gateway", create_log_read());
+    let retrier = Client::new()
+        .send("gateway", create_deletion(4, 0))
+        .send("gateway", create_transaction());
+    add_requests(create_groups("random-whole-store", 3, 4))
+        .add_client(writer)
+        .add_client(retrier)
+        .set_parameter("busy_limit", 3)
+        .limit_timeouts(4)
+        .limit_starts("elect", 3)
+        .limit_starts("catch_up", 8)
+        .limit_starts("rejoin", 4)
+        .limit_starts("send_heartbeat", 6)
+        .limit_starts("pull", 4)
+        .limit_starts("expire_part", 2)
+        .limit_starts("expire_versions", 2)
+        .allow_restarts("shard", 2, disks)
+        .allow_restarts("sequencer", 1, disks)
+        .allow_deadlock()
+        .set_random_schedules(100_000, 2000)
+}

@@ -120,9 +120,12 @@ impl Configuration {
         message: MessageId,
         is_live: &mut impl FnMut(MessageId) -> bool,
     ) -> bool {
-        model.list_delivery_moves(self.state, message).iter().all(|next| {
-            next.is_stutter && next.items.iter().all(|&item| matches!(item, Item::Reply(reply) if self.has_item(item) || !is_live(reply)))
-        })
+        let mut is_useless = |item| match item {
+            Item::Reply(reply) => self.has_item(item) || !is_live(reply),
+            _ => false,
+        };
+        let mut moves = model.list_delivery_moves(self.state, message).iter();
+        moves.all(|next| next.is_stutter && next.items.iter().copied().all(&mut is_useless))
     }
 
     /// Keeps `message`, which `next` has just delivered, if it was answered and is now redundant.

@@ -14,11 +14,14 @@ pub const MAX_CONSTRAINT_COUNT: usize = Mask::BITS as usize;
 /// The id of the maximal masks that the configurations of one set have.
 pub type MaskListId = u32;
 
+/// The mask list of each member, and the count of each constraint.
+type Problem = (Box<[MaskListId]>, Box<[u8]>);
+
 pub struct ConstraintSolver {
     token_lists: Interner<Vec<Item>>,
     mask_lists: Interner<Vec<Mask>>,
     set_masks: Memo<(SetId, u32), MaskListId>,
-    verdicts: Memo<(Box<[MaskListId]>, Box<[u8]>), bool>,
+    verdicts: Memo<Problem, bool>,
 }
 
 impl ConstraintSolver {

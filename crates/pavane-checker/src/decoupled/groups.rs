@@ -33,11 +33,14 @@ pub struct GroupMove {
     pub site: Option<u64>,
 }
 
+/// A group and its state, without the sort keys.
+type StateKey = (usize, Center, SmallVec<[SetId; 16]>);
+
 pub struct Groups<'a> {
     pub engine: Engine<'a>,
     initial: ConcreteState,
     /// The values are the group and its state.
-    states: Memo<(usize, Center, SmallVec<[SetId; 16]>), (usize, State)>,
+    states: Memo<StateKey, (usize, State)>,
     steps: boxcar::Vec<GroupStep>,
 }
 

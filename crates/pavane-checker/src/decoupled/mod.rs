@@ -7,6 +7,7 @@
 mod accumulators;
 mod configuration;
 mod constraints;
+mod differential;
 mod frontier;
 mod gathers;
 mod groups;
@@ -30,8 +31,9 @@ mod symmetry;
 mod tests;
 mod witness;
 
+pub use self::differential::compare_with_reference;
 use self::search::{Inspector, Search};
-use self::settings::{Fallback, Settings};
+use self::settings::Settings;
 use crate::search::{Exploration, SearchOptions};
 use crate::semantics::Semantics;
 use crate::transitions::Transitions;
@@ -80,33 +82,16 @@ fn run_passes(
         let mut search = Search::new(transitions, options, settings.clone(), &initial);
         let mut result = search.run_pass(inspect);
         let model = &search.engine.sets.model;
-        match model.get_fallback() {
-            None => {
-                result.reductions = list_reductions(model);
-                result.notes.append(&mut notes);
-                return result;
-            }
-            Some(Fallback::SentReplies) => {
-                settings.held_replies = false;
-                notes.push("every gather reply is a global step, because a reply can arrive twice, comes from another merged group or was in flight after the setup".into());
-            }
-            Some(Fallback::ConcreteIds) => {
-                settings.symmetry = false;
-                notes.push(
-                    "symmetry is off, because the id of a replica occurs outside its group".into(),
-                );
-            }
-            Some(Fallback::ConsumedMessages(point)) => {
-                settings.consumed_points.push(point);
-                let site = transitions
-                    .get_machine()
-                    .list_sites()
-                    .into_iter()
-                    .find(|site| site.id == point);
-                let location = site.map_or_else(|| "a receive".into(), |site| site.location);
-                notes.push(format!("the search started again after {} states, because an answered message to {location} can have an effect later", result.state_count));
-            }
-        }
+        let Some(fallback) = model.get_fallback() else {
+            result.reductions = list_reductions(model);
+            result.notes.append(&mut notes);
+            return result;
+        };
+        let cause = settings.apply_fallback(fallback, transitions.get_machine());
+        notes.push(format!(
+            "the search started again after {} states, because {cause}",
+            result.state_count
+        ));
     }
 }
 

@@ -67,12 +67,15 @@ impl Move {
 
 pub type Moves = Box<[Move]>;
 
+/// The moves of the actions that spend the same budgets.
+type ActionMoves = (BudgetMask, OnceLock<Moves>);
+
 struct LocalRecord {
     member: usize,
     /// The state of a node, or of a merged group.
     state: StateId,
-    /// The moves of the actions, by the budgets that they spend. The first entry spends none.
-    actions: OnceLock<Box<[(BudgetMask, OnceLock<Moves>)]>>,
+    /// The first entry spends no budget.
+    actions: OnceLock<Box<[ActionMoves]>>,
 }
 
 struct Delivery {
@@ -306,7 +309,7 @@ impl<'a> Model<'a> {
         })
     }
 
-    fn get_actions(&self, state: LocalId) -> &[(BudgetMask, OnceLock<Moves>)] {
+    fn get_actions(&self, state: LocalId) -> &[ActionMoves] {
         let record = self.locals.get(state);
         record.actions.get_or_init(|| {
             let mut masks = vec![0];

@@ -336,7 +336,10 @@ impl<'a> SetStore<'a> {
         let model = &self.model;
         let mut image = source.apply_move(model, next, None);
         let session = model.get_session(model.accumulators.sequences.get_value(sequence)[0]);
-        image.items.retain(|item| !matches!(*item, Item::Quorum(token) | Item::Witness(token) if model.get_session(token) == session));
+        image.items.retain(|item| match *item {
+            Item::Quorum(token) | Item::Witness(token) => model.get_session(token) != session,
+            _ => true,
+        });
         set.iter().any(|other| image.is_dominated_by(other))
     }
 

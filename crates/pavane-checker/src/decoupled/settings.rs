@@ -1,5 +1,6 @@
 //! The switches of one pass of the search.
 
+use crate::machine::Machine;
 use crate::search::Reductions;
 use std::ops::{Deref, DerefMut};
 
@@ -21,6 +22,29 @@ impl Settings {
             consumed_points: Vec::new(),
             #[cfg(test)]
             defect: None,
+        }
+    }
+
+    /// Turns off what `fallback` names, and returns the cause for the report.
+    pub fn apply_fallback(&mut self, fallback: Fallback, machine: &dyn Machine) -> String {
+        match fallback {
+            Fallback::SentReplies => {
+                self.held_replies = false;
+                "a gather reply arrives twice, crosses merged groups or outlives the setup".into()
+            }
+            Fallback::ConcreteIds => {
+                self.symmetry = false;
+                "the id of a replica occurs outside its group".into()
+            }
+            Fallback::ConsumedMessages(point) => {
+                self.consumed_points.push(point);
+                let site = machine
+                    .list_sites()
+                    .into_iter()
+                    .find(|site| site.id == point);
+                let location = site.map_or_else(|| "a receive".into(), |site| site.location);
+                format!("an answered message to {location} can have an effect later")
+            }
         }
     }
 }

@@ -1,12 +1,11 @@
 //! Differential tests: decoupled search must denote exactly the reachable states.
 
-mod comparison;
 mod log_machine;
 mod quorum_machine;
 
-use self::comparison::Reference;
 use self::log_machine::create_log_machine;
 use self::quorum_machine::create_quorum_machine;
+use super::differential::Reference;
 use super::settings::{Defect, Settings};
 use crate::machine::Machine;
 use crate::search::{Exploration, Reductions, SearchOptions};
@@ -15,13 +14,16 @@ use crate::transitions::Transitions;
 use std::ops::Range;
 use std::sync::Arc;
 
+/// Protocols with more concrete states are skipped.
+const STATE_LIMIT: usize = 40_000;
+
 /// Even seeds give general protocols and odd seeds give quorum protocols.
 fn explore_reference(seed: u64) -> Option<Reference> {
     let machine: Arc<dyn Machine> = match seed % 2 {
         0 => Arc::new(create_random_machine(seed / 2)),
         _ => Arc::new(create_quorum_machine(seed / 2)),
     };
-    Reference::explore_machine(machine)
+    Reference::explore_machine(machine, STATE_LIMIT)
 }
 
 /// Returns the settings in which the set bits of `mask` turn reductions off.

@@ -1,14 +1,14 @@
 //! Expands the states of a decoupled search and compares them with those of an unreduced search.
 
-use crate::decoupled::constraints::compute_mask;
-use crate::decoupled::run_passes;
-use crate::decoupled::search::Search;
-use crate::decoupled::settings::Settings;
-use crate::decoupled::state::State;
-use crate::decoupled::successors::Engine;
-use crate::decoupled::witness::Ending;
+use super::constraints::compute_mask;
+use super::run_passes;
+use super::search::Search;
+use super::settings::Settings;
+use super::state::State;
+use super::successors::Engine;
+use super::witness::Ending;
 use crate::machine::{GoalMask, Machine};
-use crate::search::SearchOptions;
+use crate::search::{Reductions, SearchOptions};
 use crate::semantics::{Semantics, SpentBudgets, StepList};
 use crate::testing::differential::list_permutations;
 use crate::transitions::{StateId, Transitions};
@@ -18,14 +18,28 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-/// Protocols with more concrete states are skipped.
-const STATE_LIMIT: usize = 40_000;
-
 /// A global state without its network: the nodes, the observer and the spent budgets.
 type Projection = (Vec<StateId>, Box<[u8]>, SpentBudgets);
 
+/// Checks that decoupled search stands for exactly the node states, monitor states and budgets that
+/// an unreduced search of `machine` reaches, with the same verdict. Returns the number of their
+/// combinations up to symmetry, or `None` if the unreduced search exceeds `state_limit` states.
+///
+/// # Errors
+/// The first difference.
+pub fn compare_with_reference(
+    machine: Arc<dyn Machine>,
+    state_limit: usize,
+) -> Result<Option<usize>, String> {
+    let Some(reference) = Reference::explore_machine(machine, state_limit) else {
+        return Ok(None);
+    };
+    reference.compare_search(Settings::new(Reductions::ALL), &SearchOptions::default())?;
+    Ok(Some(reference.projections.len()))
+}
+
 /// What an unreduced search reaches. It continues past failed invariants, as decoupled search does.
-pub struct Reference {
+pub(super) struct Reference {
     transitions: Transitions,
     projections: HashSet<Projection>,
     violations: HashSet<Violation>,
@@ -35,8 +49,8 @@ pub struct Reference {
 }
 
 impl Reference {
-    /// Returns `None` if `machine` has too many states.
-    pub fn explore_machine(machine: Arc<dyn Machine>) -> Option<Self> {
+    /// Returns `None` if `machine` has more than `state_limit` states.
+    pub(super) fn explore_machine(machine: Arc<dyn Machine>, state_limit: usize) -> Option<Self> {
         let transitions = Transitions::with_watchdog(machine, Arc::default(), 0);
         let semantics = Semantics {
             records_coverage: true,
@@ -72,7 +86,7 @@ impl Reference {
                 }
                 violations.extend(violation);
             }
-            if visited.len() > STATE_LIMIT {
+            if visited.len() > state_limit {
                 return None;
             }
         }
@@ -149,7 +163,7 @@ impl Reference {
     }
 
     /// Runs decoupled search and describes the first difference.
-    pub fn compare_search(
+    pub(super) fn compare_search(
         &self,
         settings: Settings,
         options: &SearchOptions,

@@ -1,0 +1,40 @@
+//! Decoupled search with merged groups, which checks the whole store, must reach exactly the states
+//! that an unreduced search reaches on a small one.
+
+use metastore::{Write, commit, describe_system, nodes};
+use pavane::checker::decoupled::compare_with_reference;
+use pavane::checker::prelude::*;
+use pavane::checker::system::SystemMachine;
+use replicated_log::{bootstrap_log, configure_log};
+use std::sync::Arc;
+
+const STATE_LIMIT: usize = 3_000_000;
+
+#[test]
+fn put_races_with_a_failover() {
+    let put = commit::Request {
+        client_id: "client".into(),
+        request_id: 1,
+        conditions: Vec::new(),
+        writes: vec![Write {
+            key: "key".into(),
+            value: Some("value".into()),
+        }],
+    };
+    let scenario = configure_log(Scenario::new("store"))
+        .add_nodes(nodes::shard(), 3)
+        .add_nodes(nodes::sequencer(), 2)
+        .add_nodes(nodes::gateway(), 1)
+        .set_parameter("use_pre_vote", false)
+        .limit_starts("catch_up", 0)
+        .limit_starts("elect", 1)
+        .add_setup(bootstrap_log(Target::group("sequencer", 0)))
+        .add_setup(bootstrap_log(Target::group("shard", 0)))
+        .add_request("gateway", put);
+    let machine = SystemMachine::new(&describe_system(), &scenario, &[]).unwrap();
+    let state_count = compare_with_reference(Arc::new(machine), STATE_LIMIT).unwrap();
+    assert!(
+        state_count.is_some_and(|count| count > 100),
+        "state_count is {state_count:?}"
+    );
+}

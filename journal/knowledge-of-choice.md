@@ -33,6 +33,9 @@ actions, and the inference runs again until it adds none, so its last round veri
   binding. The error remains for names of different group members.
 - **Identical arms.** Merging single actions left 10 label points in a test whose arms were the same
   loop; the loop alone has 4. Compound statements and calls now merge too, and it has 4.
+- **Moving too much.** Reading the rule again showed two faults that no test had hit. A call that
+  moved before the choice could block the binder that had to activate the call's other name. A
+  `return` inside a region could move into a step that was not the frame's last. Both are excluded.
 - **Quadratic cases.** Copying the option set at each choice made a chain of 5,000 early returns
   allocate 8.1 GB, and its test ran for over six minutes in a debug build, which is how macros are
   built. Persistent sets with a summary of their properties allocate 0.8 GB. Separately, cloning a

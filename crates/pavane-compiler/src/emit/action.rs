@@ -1,5 +1,6 @@
 //! The code of each action.
 
+use super::locate_at;
 use super::naming::{PartEmitter, emit_payload, emit_tuple};
 use crate::local_code::dereference_variables;
 use crate::program::{
@@ -8,10 +9,9 @@ use crate::program::{
 };
 use crate::project::{Fact, Flow, Local, VertexKind};
 use crate::source_text::format_tokens;
-use proc_macro2::{Span, TokenStream};
+use proc_macro2::TokenStream;
 use quote::{ToTokens, quote_spanned};
 use std::collections::BTreeSet;
-use syn::spanned::Spanned;
 use syn::{Expr, Ident, Path, Type};
 
 /// Returns whether `expression` names a location that can be borrowed while `context` is used.
@@ -23,11 +23,6 @@ fn is_place(expression: &Expr) -> bool {
         Expr::Group(group) => is_place(&group.expr),
         _ => false,
     }
-}
-
-/// Returns a span that reports errors at `tokens`, and resolves names like generated code.
-fn locate_at(tokens: &impl Spanned) -> Span {
-    Span::mixed_site().located_at(tokens.span())
 }
 
 impl PartEmitter<'_> {
@@ -64,8 +59,8 @@ impl PartEmitter<'_> {
         );
         match members.is_empty() && prefix.is_empty() {
             true if is_atom => expression.to_token_stream(),
-            true => quote_spanned!(locate_at(expression)=> (#expression)),
-            false => quote_spanned!(locate_at(expression)=> ({ #members #prefix #expression })),
+            true => code!(@expression => (#expression)),
+            false => code!(@expression => ({ #members #prefix #expression })),
         }
     }
 
@@ -112,7 +107,7 @@ impl PartEmitter<'_> {
         let ty = ty.unwrap_or(code!(_));
         match is_place(expression) {
             true => {
-                let reference = quote_spanned!(locate_at(expression)=> &#expression);
+                let reference = code!(@expression => &#expression);
                 code!(#members let value: &#ty = #reference;)
             }
             false => code!(#members let value: #ty = #expression; let value = &value;),
@@ -144,7 +139,7 @@ impl PartEmitter<'_> {
             ActionKind::Branch { value, patterns } => self.emit_branch(value, patterns, &arms),
             ActionKind::Wait { condition, .. } => {
                 let condition = self.emit_value(condition);
-                code!(if !pavane_core::Condition::from(#condition).is_ready() { #blocked })
+                code!(@condition => if !pavane_core::Condition::from(#condition).is_ready() { #blocked })
             }
             ActionKind::Gather { .. } => {
                 let (accumulator, is_complete) = (
@@ -159,10 +154,8 @@ impl PartEmitter<'_> {
                     self.get_region_slot(region),
                 );
                 match self.procedure[region].kind {
-                    RegionKind::Within { .. } => {
-                        code!({ let duration = #value; #context.start_timeout(#slot, duration); })
-                    }
-                    RegionKind::Scope { .. } => code!(if !#value { #blocked }),
+                    RegionKind::Within { .. } => self.emit_timeout_start(slot, &value),
+                    RegionKind::Scope { .. } => code!(@value => if !#value { #blocked }),
                 }
             }
             ActionKind::Call(call) => self.emit_call(vertex, action, call),
@@ -212,6 +205,11 @@ impl PartEmitter<'_> {
         code!(#marks #statements)
     }
 
+    pub(super) fn emit_timeout_start(&self, slot: u8, duration: &impl ToTokens) -> TokenStream {
+        let context = &self.context;
+        code!({ let duration: ::core::time::Duration = #duration; #context.start_timeout(#slot, duration); })
+    }
+
     pub(super) fn emit_region_exit(&self, region: RegionId) -> TokenStream {
         let (context, slot) = (&self.context, self.get_region_slot(region));
         match self.procedure[region].kind {
@@ -242,7 +240,7 @@ impl PartEmitter<'_> {
             }
             Effect::Emit => {
                 let value = self.emit_reference(code, None);
-                let call = quote_spanned!(locate_at(expression)=> #context.emit(value));
+                let call = code!(@expression => #context.emit(value));
                 code!({ #value #call; })
             }
             Effect::Return => {
@@ -263,7 +261,7 @@ impl PartEmitter<'_> {
             .map(|code| self.emit_members(code))
             .collect();
         let expression = &value.expression;
-        let value = quote_spanned!(locate_at(expression)=> (#expression));
+        let value = code!(@expression => (#expression));
         match (patterns, arms) {
             ([], [then_arm, else_arm]) => {
                 code!(#members if #value { #then_arm } else { #else_arm })
@@ -303,6 +301,7 @@ impl PartEmitter<'_> {
             point.index,
         );
         let indices = self.emit_indices(self.graph.list_message_loops(self.procedure, *id));
+        let mut ty = message.ty.to_token_stream();
         let facts = point
             .facts
             .iter()
@@ -310,7 +309,7 @@ impl PartEmitter<'_> {
             .map(|fact| code!(&#fact));
         let payload = emit_payload(
             if value.is_some() {
-                code!(value)
+                code!(@ty => value)
             } else {
                 code!(&())
             },
@@ -319,23 +318,22 @@ impl PartEmitter<'_> {
         let payload = if point.facts.is_empty() {
             payload
         } else {
-            code!(&#payload)
+            code!(@ty => &#payload)
         };
         let receiver = self.emit_fact(Fact::Name(message.receiver));
         let is_group = self
             .procedure
             .is_group_for(message.receiver, self.part.name);
         let mut send = match member {
-            Some(_) => code!(#context.send(receiver, #part, #index, #indices, #payload);),
+            Some(_) => code!(@ty => #context.send(receiver, #part, #index, #indices, #payload);),
             None if is_group => {
-                code!(#context.multicast(&#receiver, #part, #index, #indices, #payload);)
+                code!(@ty => #context.multicast(&#receiver, #part, #index, #indices, #payload);)
             }
-            None => code!(#context.send(#receiver, #part, #index, #indices, #payload);),
+            None => code!(@ty => #context.send(#receiver, #part, #index, #indices, #payload);),
         };
         let Some(value) = value else {
             return send;
         };
-        let mut ty = message.ty.to_token_stream();
         if *is_optional {
             ty = code!(::core::option::Option<#ty>);
             send = code!(if let ::core::option::Option::Some(value) = value { #send });
@@ -387,7 +385,7 @@ impl PartEmitter<'_> {
             Quorum::Count(count) => self.emit_value(count),
         });
         let least = counts.reduce(|first, second| code!(usize::min(#first, #second)));
-        code!(#declaration = pavane_core::Joined::new(#least);)
+        code!(@self.procedure[*message].ty => #declaration = pavane_core::Joined::new(#least);)
     }
 
     /// Returns whether `local` is live after the operation at `vertex`.
@@ -417,11 +415,15 @@ impl PartEmitter<'_> {
         let values = arguments.iter().enumerate().map(|(position, code)| {
             let value = self.emit_value(code);
             let is_needed = |id: &VariableId| {
-                self.is_live_after(vertex, Local::Variable(self.procedure.resolve_variable(*id)))
-                    || arguments[position + 1..].iter().any(|later| later.variables.contains(id))
+                self.is_live_after(
+                    vertex,
+                    Local::Variable(self.procedure.resolve_variable(*id)),
+                ) || arguments[position + 1..]
+                    .iter()
+                    .any(|later| later.variables.contains(id))
             };
             match matches!(code.expression, Expr::Path(_)) && code.variables.iter().any(is_needed) {
-                true => quote_spanned!(locate_at(&code.expression)=> ::core::clone::Clone::clone(&#value)),
+                true => code!(@code.expression => ::core::clone::Clone::clone(&#value)),
                 false => value,
             }
         });

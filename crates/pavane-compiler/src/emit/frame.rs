@@ -145,14 +145,14 @@ impl PartEmitter<'_> {
             for &region in &self.part.vertices[state].regions {
                 if let RegionKind::Scope { condition, .. } = &self.procedure[region].kind {
                     let holds = self.emit_borrowing_code(condition);
-                    conditions.push((condition, code!(!#holds)));
+                    conditions.push((condition, code!(@holds => !#holds)));
                 }
             }
             let pattern =
                 self.emit_borrowing_pattern(state, conditions.iter().map(|(code, _)| *code));
             let conditions = conditions
                 .iter()
-                .map(|(_, value)| code!(pavane_core::Condition::from(#value)));
+                .map(|(_, value)| code!(@value => pavane_core::Condition::from(#value)));
             let condition = conditions.reduce(|first, second| code!(#first.or(#second)));
             arms.extend(condition.map(|condition| code!(#pattern => #condition,)));
         }
@@ -183,7 +183,7 @@ impl PartEmitter<'_> {
                 point.index,
                 self.get_ident(Local::Variable(*variable)),
             );
-            point.is_join.then(|| code! {
+            point.is_join.then(|| code! {@self.procedure[*message].ty =>
                 #path { #replies, .. } => ::core::option::Option::Some(pavane_core::GatherStatus {
                     point: #index,
                     missing_count: #replies.get_missing_count(),

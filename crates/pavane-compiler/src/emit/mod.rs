@@ -3,8 +3,12 @@
 //! The user's tokens keep their spans, so rustc reports errors in local code at the user's line.
 //! Generated locals have mixed-site hygiene and cannot collide with the user's variables.
 
-/// Like `quote!`, with the hygiene of `macro_rules!`.
+/// Like `quote!`, with the hygiene of `macro_rules!`. With `@location =>`, rustc reports errors in
+/// the generated tokens at the user's tokens `location`.
 macro_rules! code {
+    (@$location:expr => $($tokens:tt)*) => {
+        quote::quote_spanned!(crate::emit::locate_at(&$location)=> $($tokens)*)
+    };
     ($($tokens:tt)*) => {
         quote::quote_spanned!(proc_macro2::Span::mixed_site()=> $($tokens)*)
     };
@@ -22,9 +26,10 @@ use crate::ast::Choreography;
 use crate::check::Roles;
 use crate::diagnostic::{Diagnostic, Severity};
 use crate::project::Projection;
-use proc_macro2::{TokenStream, TokenTree};
+use proc_macro2::{Span, TokenStream, TokenTree};
 use procedure::ProcedureEmitter;
 use quote::{ToTokens, quote_spanned};
+use syn::spanned::Spanned;
 use syn::{Attribute, Ident};
 
 /// Returns the items of a choreography. `projections` is empty if any procedure has an error.
@@ -111,6 +116,11 @@ pub(crate) fn emit_diagnostic(diagnostic: &Diagnostic) -> TokenStream {
             };
         },
     }
+}
+
+/// Returns a span that reports errors at `tokens`, and resolves names like generated code.
+fn locate_at(tokens: &impl Spanned) -> Span {
+    Span::mixed_site().located_at(tokens.span())
 }
 
 /// Returns `attributes`, with `default_text` as documentation if they have none.

@@ -69,7 +69,7 @@ fn emit_request_module(
             &parameter.attributes,
             &format!("The parameter `{}`.", format_tokens(name)),
         );
-        code!(#attributes pub #name: #ty)
+        code!(@name => #attributes pub #name: #ty)
     });
     let result = emit_result_type(source);
     let types = parameters
@@ -78,7 +78,7 @@ fn emit_request_module(
     let signature = format!("{:?} {}", types.collect::<Vec<_>>(), format_tokens(&result));
     let fingerprint = xxhash_rust::xxh3::xxh3_64(signature.as_bytes());
     let request_text = format!("The parameters of `{name}`.");
-    code! {
+    code! {@name =>
         #documentation
         pub mod #name {
             #[allow(unused_imports)]
@@ -326,11 +326,9 @@ impl PartEmitter<'_> {
                 Some(key) => code!(pavane_core::Timers<#key>),
                 None => code!(pavane_core::Timer),
             };
-            let span =
-                proc_macro2::Span::mixed_site().located_at(syn::spanned::Spanned::span(field));
             methods.push(HeaderMethod {
                 signature: code!(fn get_timer(&mut #role) -> &mut #ty),
-                body: quote::quote_spanned!(span=> &mut #field),
+                body: code!(@field => &mut #field),
             });
         }
         let start = self.emit_state(0);

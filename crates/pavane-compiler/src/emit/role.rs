@@ -3,11 +3,10 @@
 use super::{emit_documented, emit_in_child_module};
 use crate::ast::{Cardinality, Choreography, Field, FieldKind, Role};
 use crate::check::Roles;
-use proc_macro2::{Span, TokenStream};
-use quote::{ToTokens, quote_spanned};
+use proc_macro2::TokenStream;
+use quote::ToTokens;
 use syn::Type;
 use syn::ext::IdentExt;
-use syn::spanned::Spanned;
 
 fn emit_field_type(field: &Field, roles: &Roles) -> TokenStream {
     match &field.ty {
@@ -28,7 +27,7 @@ pub(super) fn emit_role(role: &Role, roles: &Roles) -> (TokenStream, TokenStream
     let fields = role.fields.iter().map(|field| {
         let (name, ty) = (&field.name, emit_field_type(field, roles));
         let attributes = emit_documented(&field.attributes, &format!("The field `{name}`."));
-        code!(#attributes pub #name: #ty)
+        code!(@name => #attributes pub #name: #ty)
     });
     let definition = code! {
         #attributes
@@ -127,7 +126,7 @@ fn emit_visit(role_name: &str, field: &Field) -> TokenStream {
     let name = &field.name;
     let text = format!("{role_name}.{}", name.unraw());
     // A missing trait is reported at the type of the field.
-    let value = quote_spanned!(Span::mixed_site().located_at(field.ty.span())=> &mut self.#name);
+    let value = code!(@field.ty => &mut self.#name);
     match field.kind {
         FieldKind::Volatile => code!(visit(#text, pavane_core::Field::Volatile(#value));),
         FieldKind::Durable => code!(visit(#text, pavane_core::Field::Durable(#value));),

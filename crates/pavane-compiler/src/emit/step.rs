@@ -106,7 +106,6 @@ impl PartEmitter<'_> {
     }
 
     fn emit_instruction(&self, instruction: &Instruction) -> TokenStream {
-        let context = &self.context;
         match instruction {
             Instruction::Run { vertex, arms } => self.emit_operation(*vertex, arms),
             Instruction::Update(update) => {
@@ -121,7 +120,7 @@ impl PartEmitter<'_> {
                     .kind
                     .get_timeout()
                     .map(|code| self.emit_value(code));
-                code!({ let duration = #duration; #context.start_timeout(#STATEMENT_SLOT, duration); })
+                self.emit_timeout_start(STATEMENT_SLOT, &duration)
             }
             Instruction::Suspend(vertex) => self.emit_suspension(*vertex),
             Instruction::Jump(join) => {
@@ -238,7 +237,7 @@ impl PartEmitter<'_> {
                     && self.projection.points[message].is_join
                 {
                     let (replies, binding) = self.emit_accumulator(*variable);
-                    step.prologue = code!(let #binding = { let mut replies = #replies; replies.expire(); replies };);
+                    step.prologue = code!(@self.procedure[*message].ty => let #binding = { let mut replies = #replies; replies.expire(); replies };);
                 }
             }
             Wake::Message(alternative) => {
@@ -274,7 +273,7 @@ impl PartEmitter<'_> {
         let point = &self.projection.points[message];
         let (index, ty) = (point.index, self.emit_payload_type(*message));
         step.wake = code!(pavane_core::Wake::Message { point: #index, payload, .. });
-        step.decoding = code!(let message: #ty = pavane_core::decode(payload)?;);
+        step.decoding = code!(@self.procedure[*message].ty => let message: #ty = pavane_core::decode(payload)?;);
         let value = variable.map_or(code!(_), |id| self.emit_binding(Local::Variable(id)));
         let pattern = emit_payload(
             value,
@@ -287,7 +286,7 @@ impl PartEmitter<'_> {
         let guard = guard
             .as_ref()
             .map(|guard| self.emit_value(guard))
-            .map(|guard| code!(if !#guard { #retry }));
+            .map(|guard| code!(@guard => if !#guard { #retry }));
         step.prologue = code!(let #pattern = message; #guard);
     }
 
@@ -310,10 +309,10 @@ impl PartEmitter<'_> {
         let (index, ty) = (point.index, &self.procedure[*message].ty);
         let sender = (!point.is_join).then(|| code!(sender,));
         step.wake = code!(pavane_core::Wake::Message { point: #index, #sender payload, .. });
-        step.decoding = code!(let reply: #ty = pavane_core::decode(payload)?;);
+        step.decoding = code!(@ty => let reply: #ty = pavane_core::decode(payload)?;);
         let ((replies, binding), retry) = (self.emit_accumulator(*variable), &step.retry);
         let (is_complete, marks) = (self.emit_gather_test(action), self.emit_site_marks(action));
-        step.prologue = code! {
+        step.prologue = code! {@ty =>
             let #binding = { let mut replies = #replies; replies.add_reply(#sender reply); replies };
             if !#is_complete { #retry }
             #marks
@@ -364,8 +363,7 @@ impl PartEmitter<'_> {
                     let path = &call.path;
                     let ty = self.procedure[result].ty.as_ref().map(|ty| code!(: #ty));
                     let binding = self.emit_binding(Local::Variable(result));
-                    let span = Span::mixed_site().located_at(syn::spanned::Spanned::span(path));
-                    let value = quote::quote_spanned!(span=> #path::decode_result(payload)?);
+                    let value = code!(@path => #path::decode_result(payload)?);
                     step.decoding = code!(let result #ty = #value;);
                     step.prologue = code!(let #binding = result;);
                 }
@@ -415,7 +413,7 @@ impl PartEmitter<'_> {
             RegionKind::Scope { condition, .. } => {
                 let holds = self.emit_borrowing_code(condition);
                 step.state = self.emit_borrowing_pattern(state, [condition]);
-                (step.wake, step.guard) = (code!(_), code!(if !#holds));
+                (step.wake, step.guard) = (code!(_), code!(@holds => if !#holds));
             }
         }
         if let State::Blocked(action) = self.part.get_state(state)

@@ -2,7 +2,9 @@
 //! that they need not learn the arm to perform it. Each name keeps its program order.
 
 use super::signature::Signature;
-use crate::program::{ActionId, ActionKind, Jump, LoopId, MessageId, NameId, Procedure, Statement};
+use crate::program::{
+    ActionId, ActionKind, Effect, Jump, LoopId, MessageId, NameId, Procedure, Statement,
+};
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
 /// Merges the identical statements of all bodies.
@@ -13,9 +15,18 @@ pub(super) fn merge_identical_statements(procedure: &mut Procedure) {
             peers.entry(address).or_default().push(ActionId(index));
         }
     }
-    let mut merger = Merger { procedure, peers };
+    let mut merger = Merger {
+        procedure,
+        peers,
+        started_names: BTreeSet::new(),
+    };
     for index in 0..merger.procedure.bodies.len() {
         let mut statements = std::mem::take(&mut merger.procedure.bodies[index].statements);
+        merger.started_names = merger.procedure.bodies[index]
+            .participants
+            .iter()
+            .copied()
+            .collect();
         merger.merge_block(&mut statements);
         merger.procedure.bodies[index].statements = statements;
     }
@@ -59,14 +70,26 @@ struct Merger<'a> {
     procedure: &'a mut Procedure,
     /// The actions that have each address.
     peers: HashMap<Address, Vec<ActionId>>,
+    /// Names that have acted on every path to the current statement.
+    started_names: BTreeSet<NameId>,
 }
 
 impl Merger<'_> {
     fn merge_block(&mut self, statements: &mut Vec<Statement>) {
+        let outer_names = self.started_names.clone();
         for mut statement in std::mem::take(statements) {
+            self.mark_started(&statement);
             self.merge_statement(&mut statement, statements);
             statements.push(statement);
         }
+        self.started_names = outer_names;
+    }
+
+    fn mark_started(&mut self, statement: &Statement) {
+        let name = statement
+            .get_action()
+            .map(|action| self.procedure[action].name);
+        self.started_names.extend(name);
     }
 
     /// Appends the statements that move out of `statement` to `moved`.
@@ -105,6 +128,7 @@ impl Merger<'_> {
             let Some(copies) = self.find_copies(decider, index, arms, &queues) else {
                 continue;
             };
+            self.mark_started(&arms[0][index]);
             for (arm_index, (index, actions)) in copies.iter().enumerate() {
                 merged_indices.insert((arm_index, *index));
                 for (&other, &first) in actions.iter().zip(&copies[0].1) {
@@ -141,15 +165,14 @@ impl Merger<'_> {
         let get_front = |queues: &Queues, name| queues.get(&name)?.front().copied();
         let first_action = find_first_action(&arms[0][index])?;
         let first_name = procedure[first_action].name;
-        // A name that one arm binds is not the name that another binds.
-        let is_binding = matches!(arms[0][index], Statement::Action(action) if matches!(procedure[action].kind, ActionKind::Bind { .. }));
-        if first_name == decider || is_binding || get_front(&queues[0], first_name) != Some(index) {
+        if first_name == decider || get_front(&queues[0], first_name) != Some(index) {
             return None;
         }
         let mut first_parts = None;
         let find_copy = |(arm, queues): (&Vec<Statement>, &Queues)| {
             let (index, mut signature) =
                 (get_front(queues, first_name)?, Signature::new(procedure));
+            self.can_move(arm, index, queues).then_some(())?;
             signature.add_statement(&arm[index])?;
             let names = signature
                 .actions
@@ -163,6 +186,29 @@ impl Merger<'_> {
             (is_next && is_identical).then_some((index, signature.actions))
         };
         arms.iter().zip(queues).map(find_copy).collect()
+    }
+
+    fn can_move(&self, arm: &[Statement], index: usize, queues: &Queues) -> bool {
+        // A name that blocks earlier than in the source could be the one that must activate another.
+        let is_started = |name: &NameId| self.started_names.contains(name);
+        let mut earlier = queues
+            .iter()
+            .filter(|(_, queue)| queue.front().is_some_and(|&front| front < index));
+        let can_block = earlier.all(|(name, _)| is_started(name));
+        let Statement::Action(action) = arm[index] else {
+            return can_block;
+        };
+        match &self.procedure[action].kind {
+            // These belong to the name or the region exit of one arm.
+            ActionKind::Bind { .. } | ActionKind::Leave(_) | ActionKind::Arm { .. } => false,
+            // A result must be set in the last step of its frame.
+            ActionKind::Local(Effect::Return | Effect::Refuse, _) => {
+                matches!(arm.get(index + 1), Some(Statement::Jump(_)))
+            }
+            ActionKind::Local(..) | ActionKind::Send { .. } | ActionKind::Spawn { .. } => true,
+            ActionKind::Call(call) => can_block && call.participants.iter().all(is_started),
+            _ => can_block,
+        }
     }
 
     fn merge_action(&mut self, other: ActionId, first: ActionId) {

@@ -133,6 +133,8 @@ fn a_fingerprint_covers_points_and_types_but_not_lines_or_local_code() {
     let get_fingerprint = |body: &str| project_body(body)["procedures"][0]["fingerprint"].clone();
     let original =
         get_fingerprint("a.(1) -> b.x: u32; if b.(x > 0) { yield b; } b.(x) -> a._: u32;");
+    // Stored frames carry this value, so a change to the compiler must not alter it by accident.
+    assert_eq!(original, "316432f23e1f697b");
     for equivalent in [
         "\n\n// comment\na.(1) -> b.x: u32;\nif b.(x > 0) {\nyield b;\n}\nb.(x) -> a._: u32;",
         "a.{ count(); } a.(2) -> b.x: u32; if b.(x > 1) { emit b.(x); yield b; } b.(x + 1) -> a._: u32;",

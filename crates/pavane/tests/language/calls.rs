@@ -23,6 +23,46 @@ fn a_call_passes_arguments_to_each_name_and_a_group() {
 }
 
 #[test]
+fn a_call_in_every_arm_does_not_block_the_activation_of_its_other_name() {
+    define_case!(
+        case {
+            let helper: Peer = c.(get_peer(context, 3));
+            if a.(choose_bool(context)) {
+                call ask() at c with helper(1);
+            } else {
+                call ask() at c with helper(2);
+            }
+        }
+
+        procedure ask() at client: Peer with server: Peer(value: u32) {
+            server.(value) -> client.value: u32;
+            emit client.(value);
+        }
+    );
+    case::create_explorer().assert_outcomes(&["c:1 labels=1", "c:2 labels=1"]);
+}
+
+#[test]
+fn a_result_that_every_arm_returns_from_a_region_arrives() {
+    define_case!(
+        case {
+            let value: u32 = call fetch() at a with b;
+            emit a.(value);
+        }
+
+        procedure fetch() -> u32 at client: Peer with observer: Peer {
+            scope client.(true) {
+                let server: Peer = client.(get_peer(context, 2));
+                if server.(choose_bool(context)) { return client.(1); } else { return client.(1); }
+            }
+            emit observer.(Word::After);
+            return client.(2);
+        }
+    );
+    case::create_explorer().assert_outcomes(&["a:1 labels=2"]);
+}
+
+#[test]
 fn calls_in_a_loop_have_separate_frames() {
     define_case!(
         case {

@@ -80,6 +80,7 @@ impl FrameId {
 
     /// Returns the address that belongs to the call or binding at `site` in `iteration`. All names
     /// of a procedure derive the same addresses, so a call needs no message.
+    #[inline]
     pub fn derive_child(self, site: u32, iteration: &[u64]) -> Self {
         let mix = |seed, word: u64| xxh3::xxh3_64_with_seed(&word.to_le_bytes(), seed);
         let hash = iteration
@@ -155,6 +156,7 @@ pub struct Name {
 
 impl Name {
     /// Returns the same member's name inside the call at `site` in `iteration`.
+    #[inline]
     pub fn derive_child(self, site: u32, iteration: &[u64]) -> Self {
         Self {
             frame: self.frame.derive_child(site, iteration),
@@ -180,6 +182,7 @@ pub struct GroupName {
 
 impl GroupName {
     /// Returns the same members' name inside the call at `site` in `iteration`.
+    #[inline]
     pub fn derive_child(&self, site: u32, iteration: &[u64]) -> Self {
         Self {
             members: self.members.clone(),

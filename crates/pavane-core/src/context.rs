@@ -270,7 +270,7 @@ impl Context<'_> {
             part,
             frame: to.frame,
             point,
-            iteration: Iteration(iteration.into()),
+            iteration: Iteration(smallvec::SmallVec::from_slice(iteration)),
             delivery: Delivery::Once,
         };
         self.services

@@ -48,12 +48,14 @@ impl Member {
 }
 
 impl Member {
+    #[inline]
     fn to_bytes(self) -> [u8; ENCODED_LENGTH] {
         let [_, high, middle, low] = self.0.to_be_bytes();
         let [a, b, c, d, e] = MAGIC;
         [a, b, c, d, e, high, middle, low]
     }
 
+    #[inline]
     fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let &[high, middle, low] = bytes.strip_prefix(&MAGIC)?.first_chunk()?;
         Some(Self(u32::from_be_bytes([0, high, middle, low])))
@@ -70,12 +72,14 @@ impl fmt::Debug for Member {
 }
 
 impl BorshSerialize for Member {
+    #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         writer.write_all(&self.to_bytes())
     }
 }
 
 impl BorshDeserialize for Member {
+    #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let bytes = <[u8; ENCODED_LENGTH]>::deserialize_reader(reader)?;
         Self::from_bytes(&bytes).ok_or_else(|| crate::codec::create_error("invalid member id"))

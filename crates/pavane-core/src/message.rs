@@ -30,8 +30,11 @@ impl BorshSerialize for Iteration {
 
 impl BorshDeserialize for Iteration {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let indices = (0..u8::deserialize_reader(reader)?).map(|_| u64::deserialize_reader(reader));
-        Ok(Self(indices.collect::<io::Result<_>>()?))
+        let mut indices = SmallVec::new();
+        for _ in 0..u8::deserialize_reader(reader)? {
+            indices.push(u64::deserialize_reader(reader)?);
+        }
+        Ok(Self(indices))
     }
 }
 

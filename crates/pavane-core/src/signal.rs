@@ -45,6 +45,7 @@ impl Signal {
 struct ChainedHasher(u64);
 
 impl io::Write for ChainedHasher {
+    #[inline]
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.0 = xxh3::xxh3_64_with_seed(bytes, self.0);
         Ok(bytes.len())

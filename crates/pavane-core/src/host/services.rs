@@ -93,6 +93,7 @@ impl Services {
         FrameId::create_root(self.member, self.nonce, counter, part.id, is_durable)
     }
 
+    #[inline]
     pub fn send_message(&mut self, mut message: Message, environment: &Environment) {
         let receiver = message.header.receiver;
         if receiver.get_group_index().is_some() {

@@ -213,6 +213,7 @@ impl Host {
         )
     }
 
+    #[inline]
     fn abandon_children(&mut self, slot: usize) {
         let children = &mut self.entries.slots[slot].children;
         for child in children.iter().filter(|child| child.is_owned) {
@@ -302,6 +303,7 @@ impl Host {
         }
     }
 
+    #[inline]
     pub(super) fn evaluate_condition(
         &mut self,
         surroundings: &mut Surroundings,

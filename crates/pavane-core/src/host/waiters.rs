@@ -46,6 +46,7 @@ impl Waiters {
         Registration::Polled
     }
 
+    #[inline]
     pub(super) fn remove(&mut self, registration: Registration, slot: usize) {
         match registration {
             Registration::None => {}

@@ -18,6 +18,7 @@ pub mod client;
 pub mod config;
 mod embedded;
 mod error;
+mod memory;
 mod network;
 mod process;
 mod server;
@@ -27,4 +28,5 @@ mod wire;
 
 pub use embedded::EmbeddedNode;
 pub use error::NodeError;
+pub use memory::{Allocator, defer_huge_pages};
 pub use process::run_main;

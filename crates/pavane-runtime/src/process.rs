@@ -29,6 +29,7 @@ struct Arguments {
 /// Runs the node that the command line names (`--data-dir DIR --node NAME`), and exits the process:
 /// with 0 after SIGTERM or SIGINT, with 1 after a failure, and with 2 after a usage error.
 pub fn run_main(system: System, kind: NodeKind) -> ! {
+    crate::defer_huge_pages();
     let arguments = Arguments::parse();
     // A program that has set its own subscriber keeps it.
     _ = tracing_subscriber::fmt()

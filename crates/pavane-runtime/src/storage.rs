@@ -16,6 +16,9 @@ use crate::network::Waker;
 /// After a longer sync the next one is never inline, so that a slow disk does not block the node.
 const SLOW_SYNC_DURATION: Duration = Duration::from_millis(20);
 
+/// The replayed bytes between two checks of the size of the process.
+const MEMORY_CHECK_BYTES: u64 = 4 << 20;
+
 struct LogDisk(Reader);
 
 impl Disk for LogDisk {
@@ -42,6 +45,9 @@ pub(crate) fn recover_node(
         let mut recovery = directory.recover(Options::default())?;
         while let Some((offset, record)) = recovery.read_record()? {
             node.recover(offset, &record).map_err(create_error)?;
+            if offset / MEMORY_CHECK_BYTES != (offset + record.len() as u64) / MEMORY_CHECK_BYTES {
+                crate::memory::update_huge_pages();
+            }
         }
         let writer = recovery.finish()?;
         node.set_disk(Box::new(LogDisk(writer.create_reader())));

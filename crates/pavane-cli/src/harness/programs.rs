@@ -77,7 +77,7 @@ pub fn build_nodes(
         let call = format!(
             "pavane::runtime::run_main(protocol::describe_system(), protocol::nodes::r#{kind}())"
         );
-        (format!("node-{kind}"), format_main(&call))
+        (format!("node-{kind}"), format_main(&call) + NODE_ALLOCATOR)
     };
     let built_paths = harness.build_programs(&kinds.iter().map(create_source).collect(), &[])?;
     let mut paths = BTreeMap::new();
@@ -110,6 +110,11 @@ pub fn build_checker(
     copy_executable(&built_path, output_path)?;
     Ok(())
 }
+
+const NODE_ALLOCATOR: &str = "
+#[global_allocator]
+static ALLOCATOR: pavane::runtime::Allocator = pavane::runtime::Allocator;
+";
 
 fn format_main(body: &str) -> String {
     format!("fn main() -> impl std::process::Termination {{\n    {body}\n}}\n")

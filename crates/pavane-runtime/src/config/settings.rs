@@ -45,7 +45,7 @@ declare_settings! {
     #[serde(with = "humantime_serde")]
     max_flush_interval: Duration = Duration::from_millis(3),
     /// The socket reads and writes per second above which a node counts as loaded.
-    target_socket_call_rate: u32 = 40_000,
+    target_socket_call_rate: u32 = 20_000,
     /// The bytes queued for one connection, past which messages to a peer are dropped and a
     /// client's requests are no longer read.
     max_queue_bytes: usize = 64 << 20,

@@ -37,6 +37,7 @@ const MAX_ROUND_COUNT: usize = 16;
 /// The time for which a graceful stop waits for client requests, which may depend on nodes that
 /// have already stopped.
 const REQUEST_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+const MEMORY_CHECK_SECONDS: u64 = 2;
 const MAX_WARNINGS_PER_SECOND: u32 = 10;
 
 /// Lets another thread or a signal handler stop the server.
@@ -113,7 +114,10 @@ impl Server {
     }
 
     fn run_turn(&mut self) -> Result<(), NodeError> {
-        self.now = self.start_time.elapsed();
+        let previous = std::mem::replace(&mut self.now, self.start_time.elapsed());
+        if previous.as_secs() / MEMORY_CHECK_SECONDS != self.now.as_secs() / MEMORY_CHECK_SECONDS {
+            crate::memory::update_huge_pages();
+        }
         self.node.set_time(self.now);
         self.connections.handle_events(self.now);
         if self.stop_time.is_none() && self.control.is_stop_requested.load(Ordering::Relaxed) {

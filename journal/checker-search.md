@@ -63,5 +63,7 @@ nodes) completes in 1,279,197 states with a peak of 39 messages in flight.
   and searches again, so no step pays for a second thread.
 - **Incremental fingerprints and a memo for pair invariants** together raised the rate without symmetry
   by about 1.8 times, in one trial run.
+- **Wrong guess:** checking the continuation from every *explored* state finds every livelock. A request
+  that is accepted silently and then spins is never in an explored state, so that pass runs without deferral.
 - **Wrong guess:** the first test for cycles let a step that keeps its state support the steps into and
   out of that state. It reported a possible cycle in the acyclic `read-3` and searched it twice.

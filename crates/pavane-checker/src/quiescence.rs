@@ -80,7 +80,10 @@ fn find_missing_result(
     let transitions = semantics.transitions;
     let is_request = |&id| transitions.get_message(id).info.kind == MessageKind::Request;
     let has_request = |&id| transitions.get_details(id).pending_request_count > 0;
-    if state.network.iter().any(is_request) || state.nodes.iter().any(has_request) {
+    // A request that no node accepts is refused, which is an answer but not progress.
+    let is_unaccepted =
+        transitions.get_layout().requires_progress && state.network.iter().any(is_request);
+    if is_unaccepted || state.nodes.iter().any(has_request) {
         return Ok(Some("a request is never answered".to_owned()));
     }
     for (index, property) in transitions.get_layout().view_properties.iter().enumerate() {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use serde::{Deserialize, Serialize};
 
@@ -91,6 +91,8 @@ pub struct Progress {
     pub frontier_count: AtomicU64,
     /// The current depth.
     pub depth: AtomicU64,
+    /// The least allocation that would pass the memory limit, or 0 without a limit.
+    pub unavailable_bytes: AtomicUsize,
     state_limit: Option<u64>,
     is_stopped: AtomicBool,
     stop_reason: OnceLock<String>,
@@ -142,6 +144,9 @@ pub struct SearchOptions {
     pub cache_bytes: usize,
     /// The length of the longest execution. Reaching it makes the result incomplete.
     pub depth_limit: usize,
+    /// The most runs of silent steps of one node that the stateful engine defers in one state.
+    /// Further silent steps count as visible, which is always sound.
+    pub silent_run_limit: usize,
     /// The seed of the random engine.
     pub seed: u64,
     /// The number of schedules of the random engine.
@@ -174,6 +179,7 @@ impl Default for SearchOptions {
             reductions: Reductions::ALL,
             cache_bytes: 4 << 30,
             depth_limit: 10_000,
+            silent_run_limit: 128,
             seed: 0,
             schedule_count: 1_000,
             checks_livelock: false,

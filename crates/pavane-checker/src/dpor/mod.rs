@@ -25,11 +25,11 @@ use crate::transitions::Transitions;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PlantedFault {
     /// A cache hit contributes no races.
-    IgnoreSummaries,
+    HitsWithoutRaces,
     /// A cache hit counts whatever its sleep set was.
-    IgnoreStoredSleepSets,
+    AnySleepSetHits,
     /// Steps of different nodes always count as independent.
-    IgnoreVisibility,
+    VisibleStepsCommute,
 }
 
 struct Search<'a> {
@@ -152,9 +152,9 @@ impl<'a> Search<'a> {
                 .iter()
                 .all(|step| key.sleep_set.contains(step));
             #[cfg(test)]
-            let is_covered = is_covered || self.fault == Some(PlantedFault::IgnoreStoredSleepSets);
+            let is_covered = is_covered || self.fault == Some(PlantedFault::AnySleepSetHits);
             #[cfg(test)]
-            if is_covered && self.fault == Some(PlantedFault::IgnoreSummaries) {
+            if is_covered && self.fault == Some(PlantedFault::HitsWithoutRaces) {
                 return summary;
             }
             if is_covered {
@@ -223,7 +223,7 @@ impl<'a> Search<'a> {
                 .any(|other| other.step.node == node && is_visible(other));
             #[cfg(test)]
             let has_visible_step =
-                has_visible_step && self.fault != Some(PlantedFault::IgnoreVisibility);
+                has_visible_step && self.fault != Some(PlantedFault::VisibleStepsCommute);
             (
                 index,
                 KeyStep {

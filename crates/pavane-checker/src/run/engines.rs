@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use crate::search::{Engine, Exploration, SearchOptions};
+use crate::search::{Engine, Exploration, Reductions, SearchOptions};
 use crate::transitions::{MessageId, Transitions};
 use crate::violation::{Violation, ViolationKind};
 
@@ -32,7 +32,13 @@ pub fn check_machine(
         && result.has_checked_quiescence
         && crate::cycles::may_contain_cycle(transitions)
     {
+        // A cycle of silent steps lies between the states that deferral explores.
+        let reductions = Reductions {
+            deferral: false,
+            ..options.reductions
+        };
         let options = SearchOptions {
+            reductions,
             checks_livelock: true,
             checkpoint: None,
             ..options.clone()

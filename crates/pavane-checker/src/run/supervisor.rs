@@ -96,7 +96,11 @@ impl Supervision {
         }
         // The margin covers the growth until the workers stop, and the report.
         let resident_bytes = read_memory_bytes("/proc/self/status", "VmRSS:").unwrap_or(0);
-        if resident_bytes > self.memory_bytes / 100 * 85 {
+        let remaining_bytes = (self.memory_bytes / 100 * 85).saturating_sub(resident_bytes);
+        progress
+            .unavailable_bytes
+            .store(remaining_bytes.max(1), Ordering::Relaxed);
+        if remaining_bytes == 0 {
             progress.request_stop(format!(
                 "the memory limit of {} MiB was reached",
                 self.memory_bytes >> 20

@@ -64,6 +64,7 @@ pub(super) fn save_checkpoint(
     };
     let taken: Vec<_> = transitions.iterate_taken().map(encode_taken).collect();
     (taken, transitions.get_reached_goals(), snapshot).serialize(&mut output)?;
+    (table.get_count() as u64).serialize(&mut output)?;
     table.try_visit(|fingerprint| fingerprint.serialize(&mut output))?;
     0u128.serialize(&mut output)?;
     let Hashed(mut file, hasher) = output
@@ -130,17 +131,13 @@ pub(super) fn load_checkpoint(
     }
     transitions.record_goals(goals);
     // The file lists one shard after the other, so the table must have its final size first.
-    let mut fingerprints = Vec::new();
-    while let fingerprint @ 1.. =
-        u128::deserialize_reader(input).expect("the checksum was verified")
-    {
-        fingerprints.push(fingerprint);
-    }
-    table.add_count(fingerprints.len());
+    table.add_count(u64::deserialize_reader(input)? as usize);
     if !table.make_room(1) {
-        fingerprints
-            .into_iter()
-            .for_each(|fingerprint| _ = table.insert(fingerprint));
+        while let fingerprint @ 1.. =
+            u128::deserialize_reader(input).expect("the checksum was verified")
+        {
+            table.insert(fingerprint);
+        }
     }
     Ok(snapshot)
 }

@@ -14,9 +14,6 @@ use crate::machine::Readiness;
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, StepList};
 use crate::transitions::{Cause, MessageId, Transition};
 
-/// The most silent runs of one node. Further silent steps count as visible, which is always sound.
-const RUN_LIMIT: usize = 128;
-
 /// The memory that expansions reuse.
 #[derive(Default)]
 pub(super) struct Buffers<'a> {
@@ -34,6 +31,8 @@ pub(super) struct Buffers<'a> {
     covered: HashSet<u128, FixedState>,
     covered_runs: Pool,
     no_ops: Vec<EnabledStep<'a>>,
+    /// See `SearchOptions::silent_run_limit`.
+    run_limit: usize,
 }
 
 /// Returns whether `transition` of `message` changes nothing in `state` but consumes the message.
@@ -241,7 +240,7 @@ impl Expander<'_> {
             if is_silent && !buffers.seen.insert(next.fingerprint) {
                 continue;
             }
-            if is_silent && buffers.runs.len() < RUN_LIMIT {
+            if is_silent && buffers.runs.len() < buffers.run_limit {
                 std::mem::swap(buffers.runs.push_slot(), next);
             } else if is_silent || !is_closing {
                 next.is_closing = is_closing;
@@ -292,7 +291,7 @@ impl Expander<'_> {
                     continue;
                 }
                 // A silent successor stands for runs that were cut off, so it must not hide others.
-                if buffers.runs.len() < RUN_LIMIT && index + 1 < self.successors.len() {
+                if buffers.runs.len() < buffers.run_limit && index + 1 < self.successors.len() {
                     buffers.cover_silent_closure(semantics, node, successor);
                 }
             }
@@ -304,11 +303,18 @@ impl Expander<'_> {
 }
 
 impl<'a> Buffers<'a> {
+    pub fn new(run_limit: usize) -> Self {
+        Self {
+            run_limit,
+            ..Self::default()
+        }
+    }
+
     fn cover_silent_closure(&mut self, semantics: &Semantics<'a>, node: usize, start: &Successor) {
         self.covered_runs.truncate(0);
         self.covered_runs.push_slot().copy_from(start);
         let mut index = 0;
-        while index < self.covered_runs.len().min(RUN_LIMIT) {
+        while index < self.covered_runs.len().min(self.run_limit) {
             semantics.list_steps_where(
                 &self.covered_runs[index].state,
                 |n| n == node,

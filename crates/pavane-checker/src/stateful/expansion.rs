@@ -2,6 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
+use super::deferral::Buffers;
 use super::stale::Analysis;
 use crate::machine::BudgetMask;
 use crate::search::SearchOptions;
@@ -104,7 +105,7 @@ pub(super) struct Expander<'a> {
     /// Whether the search must reach every quiescent state.
     pub needs_quiescence: bool,
     pub list: StepList<'a>,
-    pub deferral: super::deferral::Buffers<'a>,
+    pub deferral: Buffers<'a>,
     pub successors: Pool,
     pub cutoffs: BudgetMask,
     pub is_quiescent: bool,
@@ -132,7 +133,7 @@ impl<'a> Expander<'a> {
             defers_steps: reductions.deferral,
             needs_quiescence: layout.checks_quiescence || options.collects_outcomes,
             list: StepList::default(),
-            deferral: Default::default(),
+            deferral: Buffers::new(options.silent_run_limit),
             successors: Pool::default(),
             cutoffs: 0,
             is_quiescent: false,

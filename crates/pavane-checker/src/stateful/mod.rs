@@ -19,7 +19,7 @@ use self::frontier::{Chunk, Frontier, Link, Packing, Position};
 use self::stale::{Analysis, Assumptions};
 use self::table::FingerprintTable;
 use crate::search::{Exploration, SearchOptions, describe_depth_limit};
-use crate::semantics::{GlobalState, Step};
+use crate::semantics::{GlobalState, Semantics, Step};
 use crate::transitions::Transitions;
 use crate::violation::Violation;
 
@@ -160,10 +160,21 @@ impl Pass<'_> {
         if let Some((violation, position)) = violation {
             result.record_violation(violation, || list_steps(position));
         }
-        if let (peak @ 1.., position) = snapshot.peak {
-            (result.peak_in_flight, result.peak_steps) = (peak as usize, list_steps(position));
-        }
         result.depth = snapshot.frontier.tree.len().saturating_sub(1) as u64;
+        // Early deliveries of stale messages hide peaks, most of all in long executions.
+        let deepest = Position {
+            level: result.depth as u32,
+            ..Position::default()
+        };
+        for position in [snapshot.peak.1, deepest]
+            .into_iter()
+            .filter(|_| result.state_count > 0)
+        {
+            let (peak, steps) = measure_peak(self.transitions, &initial, &list_steps(position));
+            if peak > result.peak_in_flight {
+                (result.peak_in_flight, result.peak_steps) = (peak, steps);
+            }
+        }
         result
     }
 
@@ -197,6 +208,11 @@ impl Pass<'_> {
             if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
                 self.save_search();
                 deadline = get_deadline();
+            }
+            if let byte_count @ 1.. = options.progress.unavailable_bytes.load(Ordering::Relaxed)
+                && self.table.is_crowded()
+            {
+                self.table.limit_growth(byte_count);
             }
             let snapshot = &mut self.snapshot;
             snapshot.cache_reset_count += u64::from(self.table.make_room(options.thread_count));
@@ -303,4 +319,33 @@ fn rebuild_steps(
         (state, is_closing) = (successor.state.clone(), successor.is_closing);
     }
     steps
+}
+
+/// Runs `steps` without the deliveries that have no effect. Returns the largest number of messages
+/// in flight, and the steps up to it.
+fn measure_peak(
+    transitions: &Transitions,
+    initial: &GlobalState,
+    steps: &[Step],
+) -> (usize, Vec<Step>) {
+    let (semantics, mut state) = (Semantics::new(transitions), initial.clone());
+    let (mut taken, mut peak) = (Vec::new(), (semantics.count_in_flight(initial), 0));
+    for &step in steps {
+        let mut next = state.clone();
+        let result = semantics
+            .find_step(&state, step)
+            .map(|enabled| semantics.apply_step(&mut next, &enabled));
+        let Some(Ok(is_silent)) = result else { break };
+        if !is_silent || next.nodes != state.nodes {
+            state = next;
+            taken.push(step);
+            peak = std::cmp::max_by_key(
+                (semantics.count_in_flight(&state), taken.len()),
+                peak,
+                |peak| peak.0,
+            );
+        }
+    }
+    taken.truncate(peak.1);
+    (peak.0, taken)
 }

@@ -108,8 +108,19 @@ impl FingerprintTable {
         self.entry_count.fetch_add(new_count, Ordering::Relaxed);
     }
 
+    pub(super) fn get_count(&self) -> usize {
+        self.entry_count.load(Ordering::Relaxed)
+    }
+
     pub(super) fn is_crowded(&self) -> bool {
         self.entry_count.load(Ordering::Relaxed) * 10 > self.shards[0].len() * SHARD_COUNT * 7
+    }
+
+    /// Keeps the table from growing by `byte_count` or more.
+    pub(super) fn limit_growth(&mut self, byte_count: usize) {
+        let length = self.shards[0].len();
+        let affordable = length + byte_count.saturating_sub(1) / SLOT_BYTES / SHARD_COUNT;
+        self.shard_length_limit = self.shard_length_limit.min(1 << affordable.ilog2());
     }
 
     /// Grows the table if it is crowded. At its limit it is emptied, and the result is true.

@@ -187,8 +187,7 @@ impl SystemMachine {
                     },
                 );
             };
-            // Site 0 is the header, which no step marks.
-            for (site, index) in procedure.sites.iter().zip(0..).skip(1) {
+            for (site, index) in procedure.sites.iter().zip(0..) {
                 let kind = if site.kind == SiteKind::Branch {
                     "branch"
                 } else {

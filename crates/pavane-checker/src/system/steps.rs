@@ -1,8 +1,8 @@
 //! Runs one step of a real node, once for each sequence of choices.
 
 use pavane_core::{
-    Action, ActionKind, Delivery, Member, Message, Node, Output, Readiness as CoreReadiness,
-    Refusal, RefusalKind, encode,
+    Action, ActionKind, Delivery, FrameId, Member, Message, Node, Output,
+    Readiness as CoreReadiness, Refusal, RefusalKind, encode,
 };
 
 use super::SystemMachine;
@@ -219,6 +219,14 @@ impl SystemMachine {
     }
 }
 
+/// Lists where each frame is blocked. A reply that is only stored changes none of this.
+fn list_frame_positions(node: &Node) -> Vec<(FrameId, Option<u32>)> {
+    let frames = node.list_frames();
+    frames
+        .map(|status| (status.id, status.frame.map(|frame| frame.get_site())))
+        .collect()
+}
+
 /// Calls `run` with every sequence of choices. It returns the option counts that it met.
 fn enumerate_choices(mut run: impl FnMut(&[usize]) -> (Outcome, Vec<usize>)) -> Vec<Outcome> {
     let (mut outcomes, mut choices) = (Vec::new(), Vec::new());
@@ -272,10 +280,15 @@ impl StepBuilder<'_> {
     fn deliver_envelope(&mut self, node: &mut Node, envelope: Envelope) {
         match envelope {
             Envelope::Message { message, .. } => {
-                self.outcome.is_partial = self.machine.can_delay_reply(&message);
+                let positions = self
+                    .machine
+                    .can_delay_reply(&message)
+                    .then(|| list_frame_positions(node));
                 if let Err(rejection) = node.handle_message(message) {
                     panic!("the node rejected the message: {rejection}");
                 }
+                self.outcome.is_partial =
+                    positions.is_some_and(|before| before == list_frame_positions(node));
             }
             Envelope::Request(request) => {
                 self.observe_request(&request, None);

@@ -24,8 +24,8 @@ pub struct Configuration {
     pub options: SearchOptions,
 }
 
-/// Lists every combination of the switches of the stateful and the DPOR engine, and each engine
-/// with a cache that is far too small.
+/// Lists every combination of the switches of the stateful and the DPOR engine, each engine
+/// with a cache that is far too small, and the stateful one with threads and little deferral.
 pub fn list_configurations() -> Vec<Configuration> {
     let mut configurations = Vec::new();
     let mut add = |name: &str, explore, reductions: Reductions, cache_bytes| {
@@ -78,6 +78,19 @@ pub fn list_configurations() -> Vec<Configuration> {
     }
     add("stateful", stateful::explore, Reductions::ALL, 1);
     add("dpor", dpor::explore, Reductions::ALL, 4 << 10);
+    let defaults = SearchOptions {
+        depth_limit: 200,
+        ..SearchOptions::default()
+    };
+    configurations.push(Configuration {
+        name: "stateful on three threads, with two silent runs".to_owned(),
+        explore: stateful::explore,
+        options: SearchOptions {
+            thread_count: 3,
+            silent_run_limit: 2,
+            ..defaults
+        },
+    });
     configurations
 }
 

@@ -35,17 +35,17 @@ fn assert_dpor_fault_caught(fault: PlantedFault) {
 
 #[test]
 fn a_cache_hit_without_races_is_caught() {
-    assert_dpor_fault_caught(PlantedFault::IgnoreSummaries);
+    assert_dpor_fault_caught(PlantedFault::HitsWithoutRaces);
 }
 
 #[test]
 fn a_cache_hit_that_ignores_the_sleep_set_is_caught() {
-    assert_dpor_fault_caught(PlantedFault::IgnoreStoredSleepSets);
+    assert_dpor_fault_caught(PlantedFault::AnySleepSetHits);
 }
 
 #[test]
 fn independence_of_visible_steps_is_caught() {
-    assert_dpor_fault_caught(PlantedFault::IgnoreVisibility);
+    assert_dpor_fault_caught(PlantedFault::VisibleStepsCommute);
 }
 
 #[test]

@@ -39,6 +39,8 @@ choreography! {
         wait primary.(self.is_open);
     }
 
+    on request inspect() at primary: Primary when (self.is_open) {}
+
     on request leave_waiter() at primary: Primary {
         spawn wait_until_open() at primary;
     }
@@ -231,6 +233,17 @@ fn quiescence_reveals_deadlocks_and_leaked_frames() {
     assert_passes(
         describe_system(),
         leak.allow_waiting_frames("wait_until_open"),
+    );
+}
+
+#[test]
+fn a_request_that_every_node_refuses_is_no_deadlock_and_no_progress() {
+    let scenario = create_nodes(1).add_request("primary", inspect::Request {});
+    assert_passes(describe_system(), scenario.clone());
+    assert_fails(
+        describe_system(),
+        scenario.require_progress(&[]),
+        ViolationKind::Deadlock,
     );
 }
 

@@ -105,7 +105,8 @@ fn a_setup_step_that_cannot_run_fails_the_scenario() {
 #[test]
 fn a_limit_makes_the_result_incomplete_and_explains_the_size() {
     let endless = create_lock_scenario(6).allow_restarts("shard", UNLIMITED, &[Disk::Intact]);
-    let limits: [(fn(&mut CheckArguments), &str); 3] = [
+    type Adjustment = fn(&mut CheckArguments);
+    let limits: [(Adjustment, &str); 3] = [
         (
             |arguments| arguments.time_limit = Some(Duration::from_millis(100)),
             "time limit",

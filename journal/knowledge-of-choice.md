@@ -36,6 +36,9 @@ actions, and the inference runs again until it adds none, so its last round veri
 - **Moving too much.** Reading the rule again showed two faults that no test had hit. A call that
   moved before the choice could block the binder that had to activate the call's other name. A
   `return` inside a region could move into a step that was not the frame's last. Both are excluded.
+- **Senders outside a group.** After `if h.(x) { return; }`, with `h` bound by a member of `g`, a
+  multicast to `g` counted as evidence of the other arm, although its sender skips the choice. The
+  member ran on after the return. A message now proves only choices that its sender follows.
 - **Quadratic cases.** Copying the option set at each choice made a chain of 5,000 early returns
   allocate 8.1 GB, and its test ran for over six minutes in a debug build, which is how macros are
   built. Persistent sets with a summary of their properties allocate 0.8 GB. Separately, cloning a

@@ -8,7 +8,7 @@
 use super::graph::{Graph, NodeKind};
 use super::signature::Signature;
 use super::view::{END, View};
-use crate::program::{ActionId, ActionKind, LoopId, MessageKind};
+use crate::program::{ActionId, ActionKind, LoopId, MessageKind, NameId};
 use rpds::RedBlackTreeSet;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::Rc;
@@ -24,6 +24,9 @@ pub(super) struct Options {
     are_messages: bool,
     /// The loops that the name counts, but whose index some message lacks.
     unindexed_loops: BTreeSet<LoopId>,
+    /// The least number of groups that a sender is inside. A sender outside a group does not follow
+    /// the choices of its members, so its message proves none of them.
+    sender_depth: usize,
     /// Whether the name may have started before some option.
     is_started: bool,
     /// The signature of the timeout that all options share.
@@ -45,6 +48,7 @@ impl Options {
             .for_each(|&node| self.nodes.insert_mut(node));
         self.are_messages &= other.are_messages;
         self.unindexed_loops.extend(&other.unindexed_loops);
+        self.sender_depth = self.sender_depth.min(other.sender_depth);
         self.is_started |= other.is_started;
     }
 
@@ -153,7 +157,13 @@ impl Solver<'_> {
         });
         let is_unindexed =
             |&id: &LoopId| sender.is_some_and(|sender| !graph.can_know_iteration(sender, id));
+        let get_depth = |name: &NameId| view.procedure[*name].groups.len();
+        let sender_depth = match graph.nodes[node].kind {
+            NodeKind::LoopEnd(id) => graph.loops[&id].participants.iter().map(get_depth).min(),
+            _ => sender.as_ref().map(get_depth),
+        };
         Rc::new(Options {
+            sender_depth: sender_depth.unwrap_or_default(),
             nodes: RedBlackTreeSet::new().insert(node),
             are_messages: match graph.nodes[node].kind {
                 NodeKind::LoopEnd(id) => !self.result.silent_loops.contains(&id),
@@ -248,8 +258,17 @@ impl Solver<'_> {
             true => options.nodes.iter().any(|node| overtaking.contains(node)),
             false => overtaking.iter().any(|node| options.nodes.contains(node)),
         };
+        let deciders = arms
+            .iter()
+            .filter(|&&arm| arm != END)
+            .filter_map(|&arm| view.graph.get_action(arm));
+        let decider_depths =
+            deciders.map(|arm| view.procedure[view.procedure[arm].name].groups.len());
+        let decider_depth = decider_depths.max().unwrap_or_default();
         let conflicting = select_arms(&|options| {
-            !options.is_evidence(view.graph, choice) || can_overtake(options)
+            !options.is_evidence(view.graph, choice)
+                || options.sender_depth < decider_depth
+                || can_overtake(options)
         });
         if conflicting.is_empty()
             && options

@@ -198,11 +198,7 @@ fn p7_names_stay_in_step_when_an_inner_loop_leaves_or_continues_the_outer() {
         }
         emit c.(9);
     });
-    let outcomes = case::create_explorer().list_outcomes();
-    let events: Vec<_> = outcomes
-        .iter()
-        .map(|text| text.split(" labels").next().unwrap())
-        .collect();
+    let events = case::create_explorer().list_events();
     assert_eq!(events, ["b:11 b:12 b:21 b:31 b:32 c:1 c:2 c:0 c:3 c:9"]);
 }
 

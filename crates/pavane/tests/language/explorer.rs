@@ -70,6 +70,15 @@ impl Explorer {
         assert_eq!(self.list_outcomes(), expected);
     }
 
+    /// Lists the distinct outcomes of a case that always sends labels, with their events only.
+    pub fn list_events(self) -> Vec<String> {
+        let outcomes = self.list_outcomes();
+        let events = outcomes
+            .iter()
+            .filter_map(|text| text.split(" labels=").next());
+        Vec::from_iter(BTreeSet::from_iter(events.map(String::from)))
+    }
+
     pub fn list_outcomes(mut self) -> BTreeSet<String> {
         let initial = self.start_nodes();
         let (mut visited, mut pending) = (HashSet::from([initial.clone()]), vec![initial]);

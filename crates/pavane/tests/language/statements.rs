@@ -197,6 +197,30 @@ fn each_member_of_a_group_branches_and_loops_for_itself() {
 }
 
 #[test]
+fn a_message_from_outside_a_group_does_not_prove_the_choice_of_a_member() {
+    define_case!(straight {
+        let group: [Peer] = a.(list_peers(context, &[1]));
+        let helper: Peer = group.(get_peer(context, 2));
+        if helper.(choose_bool(context)) { emit helper.(Word::No); return; }
+        a.(9) -> group.x: u32;
+        emit group.(x);
+    });
+    define_case!(repeated {
+        let group: [Peer] = a.(list_peers(context, &[1]));
+        let mut count: u32 = a.(0);
+        while a.(count < 2) {
+            a.{ count += 1; }
+            a.(count) -> group.x: u32;
+            emit group.(x);
+            let helper: Peer = group.(get_peer(context, 2));
+            if helper.(true) { return; }
+        }
+    });
+    assert_eq!(straight::create_explorer().list_events(), ["b:9", "c:No"]);
+    assert_eq!(repeated::create_explorer().list_events(), ["b:1"]);
+}
+
+#[test]
 fn a_wait_sees_the_variables_of_its_frame() {
     define_case!(
         case {

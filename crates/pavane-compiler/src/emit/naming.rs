@@ -13,13 +13,16 @@ pub(super) fn create_ident(text: &str) -> Ident {
     Ident::new(text, Span::mixed_site())
 }
 
-pub(super) fn convert_to_pascal_case(text: &str) -> String {
+fn convert_to_pascal_case(text: &str) -> String {
     let capitalize = |word: &str| {
         let mut characters = word.chars();
         let first = characters.next().map(|first| first.to_ascii_uppercase());
         first.into_iter().chain(characters).collect::<String>()
     };
-    text.split('_').map(capitalize).collect()
+    let words: String = text.split('_').map(capitalize).collect();
+    // A leading underscore may be all that makes `text` an identifier.
+    let prefix = if text.starts_with('_') { "_" } else { "" };
+    format!("{prefix}{words}")
 }
 
 /// Returns `(a, b)` for up to 12 elements, the most for which a tuple implements `Debug`, and nests

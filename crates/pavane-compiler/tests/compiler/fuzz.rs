@@ -164,3 +164,19 @@ fn random_statements_compile_or_get_diagnostics() {
         "only {valid_count} programs reached the projection"
     );
 }
+
+#[test]
+fn unusual_identifiers_are_valid_everywhere() {
+    for name in ["_1", "__", "r#type", "größe", "名前", "Self_"] {
+        let source = format!(
+            "protocol {name}; role {name} {{ {name}: u8 }} node {name} {{ {name} }}
+             on request {name}({name}: u8) at {name}: {name} {{
+                 let other: {name} = {name}.(member);
+                 {name}.({name}) -> other.{name}: u8;
+                 other.{{ println!(\"{{{name}}} {{1a}} {{:é$}} {{²}}\"); }}
+                 other.(1) -> {name}._: u8;
+             }}"
+        );
+        assert!(check_input(source.parse().unwrap(), 0), "{name}");
+    }
+}

@@ -6,6 +6,7 @@
 
 pub mod limits;
 mod query;
+mod read_batch;
 mod responses;
 mod routing;
 mod scenarios;
@@ -24,12 +25,13 @@ use lease::{Terms, Transfer};
 use limits::{refuse_as_invalid, validate_commit, validate_key, validate_keys, validate_transfer};
 use pavane::prelude::*;
 use query::{Answer, Answers, Query, ShardQuery, clamp_length};
+use read_batch::{BatchedRead, ReadBatch, ReadBatches, Ticket};
 use responses::{convert_lease_outcome, convert_outcome, refuse_as_unavailable};
 use routing::{Route, find_shard, route_commit};
 use sequencer::Snapshot;
 use std::collections::BTreeMap;
 use storage_node::{Instruction, Policy, Rotation, get_successor, sum_statistics};
-use two_phase_commit::{Action, Attempt, Commit, Outcome};
+use two_phase_commit::{Action, Attempt, Commit, Outcome, Reading};
 
 choreography! {
     protocol Metastore;
@@ -49,6 +51,8 @@ choreography! {
     role Gateway[] {
         /// Drives commits and reads.
         include coordinator: two_phase_commit::Coordinator,
+        /// The single-key reads in progress.
+        read_batches: ReadBatches,
         /// The number of commits, and of reads, in progress at which further ones are refused.
         parameter request_limit: usize = 16_384,
         /// The same for scans and for log reads, whose responses can be large.
@@ -108,8 +112,17 @@ choreography! {
             refuse gateway.(refusal);
         }
         if gateway.(keys.len() == 1) {
-            let item: Option<Item> =
-                call two_phase_commit::read_key(find_shard(&keys[0], context), keys[0].clone()) at gateway;
+            let ticket: Ticket = gateway.(self.read_batches.queue_read({ keys }.remove(0), context));
+            wait gateway.(self.read_batches.has_ended(ticket));
+            let read: BatchedRead = gateway.(self.read_batches.take_read(ticket));
+            while gateway.(read.reading.is_some()) {
+                wait gateway.(read.is_covered(&self.coordinator))
+                    timeout (self.coordinator.subscriber.cut_timeout) else { break; }
+                return gateway.(read.into_response());
+            }
+
+            // The key was locked, or a message was lost.
+            let item: Option<Item> = call two_phase_commit::read_key(read.shard, read.key) at gateway;
             match gateway.(item) {
                 Some(item) => { return gateway.(ReadResponse { items: vec![item] }); }
                 None => { refuse gateway.(refuse_as_unavailable()); }
@@ -120,6 +133,26 @@ choreography! {
             Ok(response) => { return gateway.(response); }
             Err(refusal) => { refuse gateway.(refusal); }
         }
+    }
+
+    /// Sends the single-key reads that have arrived since the last time.
+    on condition send_reads at gateway: Gateway when (self.read_batches.has_queued()) {
+        while gateway.(self.read_batches.has_queued()) {
+            let batch: ReadBatch = gateway.(self.read_batches.take_batch());
+            spawn run_read_batch(batch) at gateway;
+        }
+    }
+
+    /// Reads the newest values of some keys of one shard.
+    procedure run_read_batch(batch: ReadBatch) at gateway: Gateway {
+        let shard: Shard = gateway.(batch.shard);
+        gateway.(batch.keys) -> shard.keys: Vec<Key>;
+        shard.(self.grantor.participant.read_unlocked_keys(&keys)) -> gateway.readings: Vec<Option<Reading>>
+            timeout (self.coordinator.reply_timeout) else {
+                gateway.{ self.read_batches.end_batch(batch, Vec::new(), context); }
+                return;
+            }
+        gateway.{ self.read_batches.end_batch(batch, readings, context); }
     }
 
     /// Returns at most `limit` items whose keys start with `prefix` and are above `after`.

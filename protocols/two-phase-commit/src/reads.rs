@@ -8,6 +8,9 @@ use sequencer::Frontier;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+/// A batch of reads ends after this many bytes of values.
+const BATCH_BYTES: usize = 1 << 20;
+
 /// Asks for the newest value of a key.
 #[pavane::data]
 pub struct KeyQuery {
@@ -22,11 +25,12 @@ pub struct Reading {
     value: Option<Value>,
     version: Option<u64>,
     /// It may be revealed once this many entries of the shard's log have positions.
-    pub(crate) required_count: u64,
+    pub required_count: u64,
 }
 
 impl Reading {
-    pub(crate) fn into_item(self, key: Key) -> Item {
+    /// Returns the item of `key`, which must be the key that was read.
+    pub fn into_item(self, key: Key) -> Item {
         Item {
             key,
             value: self.value,
@@ -131,19 +135,40 @@ impl Participant {
     }
 
     fn read_newest(&self, query: &KeyQuery) -> Status<Reading> {
-        let entry = self.store.get_entry(&query.key);
-        let count = self.get_required_count(entry);
-        let is_left_to_coordinator = !query.is_retry && count > self.source.get_covered_count();
-        let reading = Reading {
-            value: entry.get_version().map(|_| entry.value.into()),
-            version: entry.get_version(),
-            required_count: if is_left_to_coordinator { count } else { 0 },
-        };
+        let mut reading = self.create_reading(&query.key);
         if query.is_retry {
-            self.require_coverage(count, reading)
+            self.require_coverage(std::mem::take(&mut reading.required_count), reading)
         } else {
             Status::Done(reading)
         }
+    }
+
+    fn create_reading(&self, key: &[u8]) -> Reading {
+        let entry = self.store.get_entry(key);
+        let count = self.get_required_count(entry);
+        Reading {
+            value: entry.get_version().map(|_| entry.value.into()),
+            version: entry.get_version(),
+            required_count: if count > self.source.get_covered_count() {
+                count
+            } else {
+                0
+            },
+        }
+    }
+
+    /// Reads the newest value of each key without waiting. A key has no reading if a prepared
+    /// transaction writes it, or if the values before it exceed 1 MiB.
+    pub fn read_unlocked_keys(&self, keys: &[Key]) -> Vec<Option<Reading>> {
+        self.store.prefetch_keys(keys.iter().map(|key| &**key));
+        let mut byte_count = 0;
+        let read_key = |key: &Key| {
+            let is_readable = byte_count <= BATCH_BYTES && self.locks.find_writer(key).is_none();
+            let reading = is_readable.then(|| self.create_reading(key))?;
+            byte_count += reading.value.as_ref().map_or(0, |value| value.len());
+            Some(reading)
+        };
+        keys.iter().map(read_key).collect()
     }
 
     /// Holds once this shard has applied the transactions of `frontier`.

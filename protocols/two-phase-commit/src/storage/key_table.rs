@@ -4,6 +4,7 @@ use super::Entry;
 use super::arena::{Arena, Handle};
 use super::key_index::KeyIndex;
 use hashbrown::{HashTable, hash_table};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Partitions grow one at a time, so that no step rehashes the whole table.
@@ -39,17 +40,17 @@ impl KeyTable {
     /// Loads what lookups of `keys` will read. The loops are short and their iterations independent,
     /// so the processor overlaps their cache misses.
     pub fn prefetch_keys<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
-        let hashes: Vec<u64> = keys.map(xxh3_64).collect();
+        let hashes: SmallVec<[u64; 64]> = keys.map(xxh3_64).collect();
         let find_candidate = |&hash: &u64| {
             self.partitions[get_partition_index(hash)]
                 .find(hash, |_| true)
                 .copied()
         };
-        let handles: Vec<Handle> = hashes.iter().filter_map(find_candidate).collect();
+        let handles: SmallVec<[Handle; 64]> = hashes.iter().filter_map(find_candidate).collect();
         std::hint::black_box(
             handles
-                .into_iter()
-                .fold(0, |bits, handle| bits | self.arena.touch_slot(handle)),
+                .iter()
+                .fold(0, |bits, &handle| bits | self.arena.touch_slot(handle)),
         );
     }
 

@@ -218,6 +218,11 @@ impl Store {
         self.contents.table.get_entry(key)
     }
 
+    /// Overlaps the cache misses of coming lookups of `keys`.
+    pub(crate) fn prefetch_keys<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        self.contents.table.prefetch_keys(keys);
+    }
+
     /// Calls `visit` with each entry from the key `start` on, in order, until it returns false.
     pub(crate) fn visit_entries<'a>(&'a self, start: &[u8], visit: impl FnMut(Entry<'a>) -> bool) {
         self.contents.table.visit_entries(start, visit);

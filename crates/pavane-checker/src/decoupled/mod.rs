@@ -34,6 +34,7 @@ mod witness;
 pub use self::differential::compare_with_reference;
 use self::search::{Inspector, Search};
 use self::settings::Settings;
+use crate::machine::ViewPropertyKind;
 use crate::search::{Exploration, SearchOptions};
 use crate::semantics::Semantics;
 use crate::transitions::Transitions;
@@ -42,14 +43,25 @@ use crate::transitions::Transitions;
 const NODE_LIMIT: usize = 127;
 
 /// Decides the safety and `sometimes` properties. Deadlocks, leaked frames and progress are not
-/// checked: dominance keeps undelivered messages, so it does not preserve quiescent states.
+/// checked: dominance keeps undelivered messages, so it does not preserve quiescent states. The
+/// result of a scenario that requires progress is therefore incomplete at best.
 pub fn explore(transitions: &Transitions, options: &SearchOptions) -> Exploration {
-    run_passes(
+    let mut result = run_passes(
         transitions,
         options,
         Settings::new(options.reductions),
         &|_, _, _| {},
-    )
+    );
+    let layout = transitions.get_layout();
+    let has_progress_goal = layout
+        .view_properties
+        .iter()
+        .any(|property| property.kind == ViewPropertyKind::Progress);
+    if (layout.requires_progress || has_progress_goal) && result.counterexample.is_none() {
+        let reason = "the scenario requires progress, which decoupled search cannot decide";
+        result.incomplete_reason.get_or_insert(reason.into());
+    }
+    result
 }
 
 /// Runs the search, and again without each assumption that it refutes.

@@ -288,7 +288,7 @@ impl<'a> Search<'a> {
         self.collection_count += 1;
         self.byte_limit = self
             .byte_limit
-            .max(2 * (engine.sets.estimate_bytes() + frontier.estimate_bytes()));
+            .max((engine.sets.estimate_bytes() + frontier.estimate_bytes()) * 3 / 2);
         self.garbage = Mutex::new(Some((
             replace(&mut self.engine, engine),
             replace(&mut self.frontier, frontier),

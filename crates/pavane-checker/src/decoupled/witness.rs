@@ -5,7 +5,7 @@
 
 use super::accumulators::GatherEnd;
 use super::configuration::{Antichain, Cause, Configuration, Item};
-use super::constraints::compute_mask;
+use super::constraints::{MAX_CONSTRAINT_COUNT, compute_mask};
 use super::initial::ConcreteState;
 use super::model::{LabelId, SessionId};
 use super::multicover::{retain_maximal_masks, solve_multicover};
@@ -66,6 +66,29 @@ fn extend_history(
     }))
 }
 
+/// Returns whether `constraint` holds for every choice from `candidates`, after filtering them if it
+/// is tight. The search drops such constraints, so a path can have more than a mask has bits.
+fn enforce_constraint(
+    Constraint { token, count }: Constraint,
+    candidates: &mut [Vec<Candidate>],
+) -> bool {
+    let has_token = |candidate: &Candidate| candidate.0.has_item(token);
+    let mut holders: Vec<_> = candidates
+        .iter_mut()
+        .filter(|member| member.iter().any(has_token))
+        .collect();
+    if holders.len() == usize::from(count) {
+        holders
+            .iter_mut()
+            .for_each(|member| member.retain(has_token));
+    }
+    holders
+        .iter()
+        .filter(|member| member.iter().all(has_token))
+        .count()
+        >= usize::from(count)
+}
+
 impl Engine<'_> {
     /// Returns a schedule from `initial` along `path`.
     pub fn build_schedule(
@@ -105,7 +128,7 @@ impl Engine<'_> {
             }
         }
         let schedule =
-            self.merge_histories(&steps, &self.choose_candidates(&steps, &candidates)?)?;
+            self.merge_histories(&steps, &self.choose_candidates(&steps, &mut candidates)?)?;
         match &model.groups {
             Some(groups) => groups.build_schedule(&schedule),
             None => Some(schedule),
@@ -281,7 +304,7 @@ impl Engine<'_> {
     fn choose_candidates<'c>(
         &self,
         steps: &[ConcreteStep],
-        candidates: &'c [Vec<Candidate>],
+        candidates: &'c mut [Vec<Candidate>],
     ) -> Option<Vec<&'c Candidate>> {
         let mut constraints = Vec::new();
         for step in steps {
@@ -294,6 +317,10 @@ impl Engine<'_> {
                         .list_constraints(count),
                 );
             }
+        }
+        constraints.retain(|&constraint| !enforce_constraint(constraint, candidates));
+        if constraints.len() > MAX_CONSTRAINT_COUNT {
+            return None;
         }
         let get_mask = |candidate: &Candidate| compute_mask(&candidate.0, &constraints);
         let mask_lists: Vec<_> = candidates

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
 pub struct LogProtocol {
-    layout: Layout,
+    pub layout: Layout,
     quorum_size: u8,
 }
 

@@ -6,13 +6,17 @@ mod quorum_machine;
 use self::log_machine::create_log_machine;
 use self::quorum_machine::create_quorum_machine;
 use super::differential::Reference;
+use super::search::Search;
 use super::settings::{Defect, Settings};
+use super::state::State;
+use super::witness::Ending;
 use crate::machine::Machine;
 use crate::search::{Exploration, Reductions, SearchOptions};
 use crate::testing::random_machine::create_random_machine;
 use crate::transitions::Transitions;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Protocols with more concrete states are skipped.
 const STATE_LIMIT: usize = 40_000;
@@ -168,4 +172,40 @@ fn half_of_fourteen_replicas_is_no_quorum() {
         .counterexample
         .expect("two halves commit different entries");
     assert_eq!(counterexample.violation.message, "committed entries agree");
+}
+
+#[test]
+fn required_progress_makes_the_result_incomplete() {
+    let mut machine = create_log_machine(3, 2, 1, 0);
+    machine.0.layout.requires_progress = true;
+    let result = super::explore(
+        &Transitions::new(Arc::new(machine)),
+        &SearchOptions::default(),
+    );
+    assert!(
+        result
+            .incomplete_reason
+            .is_some_and(|reason| reason.contains("progress"))
+    );
+}
+
+#[test]
+fn path_with_more_gathers_than_mask_bits_has_a_schedule() {
+    let transitions = Transitions::new(Arc::new(create_log_machine(3, 3, 0, 70)));
+    let has_long_schedule = AtomicBool::new(false);
+    let inspect = |search: &Search, _: &State, path| {
+        if search.paths.list_edges(path).len() == 140 {
+            has_long_schedule.store(
+                search.replay_path(path, &Ending::Traffic).is_some(),
+                Ordering::Relaxed,
+            );
+        }
+    };
+    super::run_passes(
+        &transitions,
+        &SearchOptions::default(),
+        create_settings(0),
+        &inspect,
+    );
+    assert!(has_long_schedule.into_inner());
 }

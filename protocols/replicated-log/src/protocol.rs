@@ -84,8 +84,9 @@ choreography! {
         replica.{ self.suspect_leader(context); }
     }
 
+    /// From here on `has_leader` is false, so the replica grants pre-votes.
     on timer suspect_leader at replica: Replica from self.leader_timer {
-        replica.{ self.suspect_leader(context); }
+        replica.{ self.report_status(context); }
     }
 
     /// Elects a leader with the votes of a majority. The pre-vote raises no term and fails while

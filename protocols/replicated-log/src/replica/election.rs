@@ -5,6 +5,8 @@ use crate::Replica;
 use crate::messages::{Ballot, Term};
 use pavane::prelude::*;
 
+const MAX_BACKOFF_EXPONENT: u64 = 3;
+
 impl Replica {
     /// Adopts `term` if it is higher, and drops the state that belongs to the previous one.
     pub(super) fn observe_term(&mut self, term: Term) {
@@ -16,6 +18,14 @@ impl Replica {
         }
     }
 
+    /// Doubles `duration` for each earlier term that has ended without an entry. If a sync takes
+    /// longer than the delays, it releases the pre-votes of all candidates at once, and they split
+    /// every vote.
+    fn apply_backoff(&self, duration: Duration) -> Duration {
+        let failed_term_count = self.term.saturating_sub(self.get_last().term + 1);
+        duration * (1 << failed_term_count.min(MAX_BACKOFF_EXPONENT))
+    }
+
     pub(crate) fn has_leader(&self) -> bool {
         self.leader_timer.is_set()
     }
@@ -23,6 +33,13 @@ impl Replica {
     /// Presumes that the current term has a live leader for the next `election_timeout`.
     pub(super) fn trust_leader(&mut self, context: &mut Context) {
         self.set_leader_timer(self.election_timeout, context);
+        self.schedule_election(self.election_timeout, context);
+    }
+
+    pub(crate) fn suspect_leader(&mut self, context: &mut Context) {
+        self.leader_timer.cancel();
+        self.schedule_election(Duration::ZERO, context);
+        self.report_status(context);
     }
 
     fn set_leader_timer(&mut self, timeout: Duration, context: &mut Context) {
@@ -35,14 +52,15 @@ impl Replica {
         }
     }
 
-    pub(crate) fn suspect_leader(&mut self, context: &mut Context) {
-        self.leader_timer.cancel();
-        let delay = context.draw_duration(Duration::ZERO, self.election_jitter);
+    fn schedule_election(&mut self, least_delay: Duration, context: &Context) {
+        let delay = context.draw_duration(
+            least_delay,
+            least_delay + self.apply_backoff(self.election_jitter),
+        );
         self.election_timer.set(delay, context);
         // A voting replica tries an ordinary election first.
         let extra_delay = self.election_timeout * u32::from(self.is_voting());
         self.recovery_timer.set(delay + extra_delay, context);
-        self.report_status(context);
     }
 
     pub(crate) fn draw_retry_delay(&self, context: &Context) -> Duration {
@@ -86,7 +104,9 @@ impl Replica {
     pub(crate) fn begin_campaign(&mut self, ballot: Ballot, context: &mut Context) -> Ballot {
         self.observe_term(ballot.term);
         // A split vote is retried early. Replicas that voted for this one refuse the retry.
-        self.set_leader_timer(self.heartbeat_interval, context);
+        let timeout = self.apply_backoff(self.heartbeat_interval);
+        self.set_leader_timer(timeout, context);
+        self.schedule_election(timeout, context);
         Ballot {
             last: self.get_last(),
             ..ballot
@@ -105,7 +125,10 @@ impl Replica {
         }
         self.can_vote(ballot).then(|| {
             self.observe_term(ballot.term);
-            self.trust_leader(context);
+            let timeout = self.apply_backoff(self.election_timeout);
+            self.set_leader_timer(timeout, context);
+            // The vote leaves only after a sync, and the candidate needs time to use it.
+            self.schedule_election(2 * timeout, context);
         })
     }
 

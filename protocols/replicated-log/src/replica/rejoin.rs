@@ -45,7 +45,7 @@ impl Replica {
     }
 
     /// Publishes the voting status, and the reason why this replica or its group is not serving.
-    pub(super) fn report_status(&self, context: &mut Context) {
+    pub(crate) fn report_status(&self, context: &mut Context) {
         let problem = match (self.has_leader(), self.is_voting()) {
             (true, true) => None,
             (true, false) => {

@@ -2,6 +2,7 @@
 
 use super::{bootstrap_log, configure_log, properties};
 use crate::register::{nodes, read, write};
+use crate::replica::VotingStatus;
 use crate::{Elected, Replica};
 use pavane::checker::prelude::*;
 
@@ -23,6 +24,9 @@ pub struct Bounds {
     pub heartbeats: usize,
     pub catch_ups: usize,
     pub restarts: usize,
+    /// Whether every replica may restart once, instead of `restarts` in all. Such a restart is a
+    /// local step, so it covers more and adds no search states.
+    pub can_all_restart: bool,
     pub rejoins: usize,
     pub disks: &'static [Disk],
 }
@@ -38,11 +42,12 @@ pub const NONE: Bounds = Bounds {
     heartbeats: 0,
     catch_ups: 0,
     restarts: 0,
+    can_all_restart: false,
     rejoins: 0,
     disks: &[Disk::Intact, Disk::Old, Disk::Empty],
 };
 
-pub fn create_write(key: u32, number: usize) -> write::Request {
+fn create_write(key: u32, number: usize) -> write::Request {
     write::Request {
         key,
         value: number.to_string(),
@@ -61,8 +66,12 @@ pub fn create_scenario(name: &str, size: usize, bounds: Bounds) -> Scenario {
     .limit_starts("send_heartbeat", bounds.heartbeats)
     .limit_starts("catch_up", bounds.catch_ups)
     .limit_starts("rejoin", bounds.rejoins)
-    .allow_restarts(KIND, bounds.restarts, bounds.disks)
     .set_engine(Engine::Decoupled);
+    if bounds.can_all_restart {
+        scenario = scenario.allow_restarts_per_node(KIND, 1, bounds.disks);
+    } else if bounds.restarts > 0 {
+        scenario = scenario.allow_restarts(KIND, bounds.restarts, bounds.disks);
+    }
     if bounds.has_leader {
         scenario = scenario.add_setup(bootstrap_log(Target::node(KIND, 0)));
     }
@@ -84,6 +93,30 @@ pub fn create_scenario(name: &str, size: usize, bounds: Bounds) -> Scenario {
     add_expectations(scenario, bounds)
 }
 
+/// Like [`create_scenario`], after a setup that has committed a checkpoint pass of several entries.
+/// Only that pass holds key 0.
+pub fn create_compacted_scenario(name: &str, size: usize, bounds: Bounds) -> Scenario {
+    let mut scenario = create_scenario(name, size, bounds)
+        .set_parameter("checkpoint_bytes", 1)
+        .set_parameter("checkpoint_chunk_bytes", 1);
+    for key in [0, 1, 1, 1, 1] {
+        scenario = scenario.add_setup(Setup::request(KIND, create_write(key, 9)));
+    }
+    scenario.expect_node("a replica drops the first write", |node| {
+        node.get_role::<Replica>()
+            .is_some_and(|replica| replica.get_base().index >= 2)
+    })
+}
+
+/// Turns on leader stickiness, stepping down and the timeouts of all gathers.
+pub fn enable_timers(scenario: Scenario) -> Scenario {
+    scenario
+        .set_parameter("always_suspect_leader", false)
+        .limit_starts("suspect_leader", UNLIMITED)
+        .limit_starts("step_down", UNLIMITED)
+        .limit_timeouts(UNLIMITED)
+}
+
 /// Requires that some execution puts each budget to use.
 fn add_expectations(mut scenario: Scenario, bounds: Bounds) -> Scenario {
     let last_term = (usize::from(bounds.has_leader) + bounds.elections + bounds.recoveries) as u64;
@@ -102,10 +135,16 @@ fn add_expectations(mut scenario: Scenario, bounds: Bounds) -> Scenario {
                 value.is_some()
             });
     }
-    if bounds.restarts > 0 && bounds.has_leader {
+    if bounds.has_leader && (bounds.can_all_restart || bounds.restarts > 0) {
         scenario = scenario.expect_node("a replica restarts", |node| {
             node.get_role::<Replica>()
                 .is_some_and(|replica| !replica.is_voting())
+        });
+    }
+    if bounds.rejoins > 0 {
+        scenario = scenario.expect_node("a replica is admitted", |node| {
+            node.get_role::<Replica>()
+                .is_some_and(|replica| matches!(replica.voting_status, VotingStatus::Admitted(_)))
         });
     }
     scenario

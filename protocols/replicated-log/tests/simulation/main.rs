@@ -255,17 +255,20 @@ fn one_slow_disk_delays_no_commit() {
 
 #[test]
 fn group_with_only_slow_disks_elects_and_commits() {
-    let mut cluster = Cluster::start(3, 0, &[]);
-    cluster
-        .machines
-        .iter_mut()
-        .for_each(|machine| machine.sync_latency = 400 * TICK);
-    wait_for_new_leader(&mut cluster, 0, 10 * SECOND);
-    assert_stable_leader(&mut cluster, 5 * SECOND);
-    let (term, leader) = cluster.find_leader().unwrap();
-    cluster.kill_node(leader);
-    wait_for_new_leader(&mut cluster, term, 10 * SECOND);
-    assert_stable_leader(&mut cluster, 5 * SECOND);
+    for seed in 0..20 {
+        let mut cluster = Cluster::start(3, seed, &[]);
+        cluster
+            .machines
+            .iter_mut()
+            .for_each(|machine| machine.sync_latency = 400 * TICK);
+        wait_for_new_leader(&mut cluster, 0, 10 * SECOND);
+        assert_stable_leader(&mut cluster, 5 * SECOND);
+        assert!(cluster.are_all_voting());
+        let (term, leader) = cluster.find_leader().unwrap();
+        cluster.kill_node(leader);
+        wait_for_new_leader(&mut cluster, term, 10 * SECOND);
+        assert_stable_leader(&mut cluster, 5 * SECOND);
+    }
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! `pavane build` and `pavane cluster`.
 
-use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpListener;
 
 use serde_json::json;
 
@@ -10,37 +9,8 @@ use crate::*;
 const UP_ARGUMENTS: &str = "cluster up --topology topologies/local.toml --data-dir data";
 
 impl Project {
-    fn get_node(&self, name: &str) -> Value {
-        let status = self
-            .run_pavane("cluster status --json --data-dir data", 0)
-            .parse_json();
-        status["nodes"]
-            .as_array()
-            .unwrap()
-            .iter()
-            .find(|node| node["name"] == name)
-            .unwrap()
-            .clone()
-    }
-
     fn call_primary(&self, procedure: &str, body: Value) -> Value {
-        let mut stream =
-            TcpStream::connect(self.get_node("primary-0")["http_address"].as_str().unwrap())
-                .unwrap();
-        let body = body.to_string();
-        let headers = format!(
-            "Host: localhost\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: {}",
-            body.len()
-        );
-        write!(
-            stream,
-            "POST /v1/{procedure} HTTP/1.1\r\n{headers}\r\n\r\n{body}"
-        )
-        .unwrap();
-        let mut response = String::new();
-        stream.read_to_string(&mut response).unwrap();
-        assert_contains(&response, "HTTP/1.1 200");
-        serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap()
+        self.call_node("primary-0", procedure, &body)
     }
 }
 

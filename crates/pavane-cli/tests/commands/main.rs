@@ -2,8 +2,12 @@
 
 mod check;
 mod cluster;
+mod examples;
+mod resumption;
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -55,6 +59,28 @@ fn create_command(directory: &Path, arguments: &str) -> Command {
     command
 }
 
+fn send_request(address: &str, procedure: &str, body: &Value) -> TcpStream {
+    let mut stream = TcpStream::connect(address).unwrap();
+    let body = body.to_string();
+    let headers = format!(
+        "Host: localhost\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: {}",
+        body.len()
+    );
+    write!(
+        stream,
+        "POST /v1/{procedure} HTTP/1.1\r\n{headers}\r\n\r\n{body}"
+    )
+    .unwrap();
+    stream
+}
+
+fn read_response(mut stream: TcpStream) -> Value {
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    assert_contains(&response, "HTTP/1.1 200");
+    serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap()
+}
+
 /// A crate from `pavane new`. Each test uses a name of its own.
 struct Project {
     directory: PathBuf,
@@ -83,6 +109,22 @@ impl Project {
             &mut create_command(&self.directory, arguments),
             expected_exit_code,
         )
+    }
+
+    fn get_node(&self, name: &str) -> Value {
+        let status = self
+            .run_pavane("cluster status --json --data-dir data", 0)
+            .parse_json();
+        let mut nodes = status["nodes"].as_array().unwrap().iter();
+        nodes.find(|node| node["name"] == name).unwrap().clone()
+    }
+
+    fn get_address(&self, node: &str) -> String {
+        self.get_node(node)["http_address"].as_str().unwrap().into()
+    }
+
+    fn call_node(&self, node: &str, procedure: &str, body: &Value) -> Value {
+        read_response(send_request(&self.get_address(node), procedure, body))
     }
 
     fn replace_text(&self, file: &str, old_text: &str, new_text: &str) {

@@ -3,6 +3,7 @@
 //! A [`machine::Machine`] is the system under test. [`transitions`] memoises its steps,
 //! [`semantics`] composes them into global steps, and the engines search the result.
 
+pub mod conformance;
 pub mod cycles;
 pub mod decoupled;
 pub mod dpor;

@@ -204,6 +204,8 @@ pub struct Outcome {
     pub sites: Vec<u64>,
     /// What a trace prints besides the messages and the state changes.
     pub notes: Vec<String>,
+    /// What each frame did, if the machine traces that.
+    pub activities: Vec<pavane_core::Activity>,
 }
 
 /// The result of showing one event to the observer.

@@ -90,6 +90,16 @@ fn run_schedule(transitions: &Transitions, options: &SearchOptions, index: u64) 
     schedule
 }
 
+/// Returns the steps of the schedule number `index`, or its violation.
+pub(crate) fn list_schedule_steps(
+    transitions: &Transitions,
+    options: &SearchOptions,
+    index: u64,
+) -> Result<Vec<Step>, Violation> {
+    let schedule = run_schedule(transitions, options, index);
+    schedule.violation.map_or(Ok(schedule.steps), Err)
+}
+
 fn run_steps(
     semantics: &Semantics<'_>,
     options: &SearchOptions,

@@ -1,5 +1,6 @@
 //! The node's services to local code and to generated code.
 
+use crate::activity::{ActivityKind, hash_address};
 use crate::environment::Environment;
 use crate::host::{Effect, Services};
 use crate::{
@@ -194,17 +195,20 @@ impl Context<'_> {
 
     /// Binds the name declared at `site`, which must differ from the site of every call.
     pub fn bind(&mut self, member: Member, site: u32, iteration: &[u64]) -> Name {
-        Name {
-            member,
-            frame: self.allocate_frame_id(site, iteration),
-        }
+        let frame = self.allocate_frame_id(site, iteration);
+        self.trace_activity(|_| ActivityKind::Child(Name { member, frame }));
+        Name { member, frame }
     }
 
     pub fn bind_group(&mut self, members: MemberSet, site: u32, iteration: &[u64]) -> GroupName {
-        GroupName {
-            members,
-            frame: self.allocate_frame_id(site, iteration).mark_shared(),
+        let frame = self.allocate_frame_id(site, iteration).mark_shared();
+        let group = GroupName { members, frame };
+        if self.environment.is_tracing {
+            for name in group.list_names() {
+                self.trace_activity(|_| ActivityKind::Child(name));
+            }
         }
+        group
     }
 
     fn allocate_frame_id(&mut self, site: u32, iteration: &[u64]) -> FrameId {
@@ -264,6 +268,9 @@ impl Context<'_> {
         iteration: &[u64],
         payload: Bytes,
     ) {
+        self.trace_activity(|sender| {
+            ActivityKind::Send(hash_address(sender, to, point, iteration))
+        });
         let header = Header {
             sender: self.services.member,
             receiver: to.member,
@@ -299,6 +306,7 @@ impl Context<'_> {
         branch: u8,
     ) {
         let id = self.frame.derive_child(site, iteration);
+        self.trace_child(id);
         self.services.effects.push(Effect::Call {
             part,
             frame,
@@ -339,6 +347,15 @@ impl Context<'_> {
     /// Refuses the request, in the step that returns `Wait::Done`.
     pub fn refuse(&mut self, refusal: Refusal) {
         self.services.result = Some(Err(refusal));
+    }
+
+    /// Like `mark_site`, where the frame begins an action of the global program other than a receive.
+    #[inline]
+    pub fn mark_action(&mut self, site: u32) {
+        if self.environment.is_checked() {
+            self.mark_site(site);
+            self.trace_activity(|_| ActivityKind::Action(site));
+        }
     }
 
     /// Records that the running step executes `site` of its procedure.

@@ -50,6 +50,8 @@ pub struct Observations {
     pub option_counts: Vec<usize>,
     /// The `Debug` text of each emitted event.
     pub event_texts: Vec<String>,
+    /// What each frame did, in order, if `Node::set_tracing` is on.
+    pub activities: Vec<crate::Activity>,
 }
 
 /// The arena from which payloads are split, so that a small message allocates nothing.
@@ -67,6 +69,7 @@ pub(crate) struct Environment {
     /// The options to take in checked mode; choices past its end take option 0.
     pub choices: Vec<usize>,
     pub observations: Observations,
+    pub is_tracing: bool,
     draw_count: Cell<u64>,
     arena: BytesMut,
     scratch: Vec<u8>,
@@ -83,6 +86,7 @@ impl Environment {
             problem: None,
             choices: Vec::new(),
             observations: Observations::default(),
+            is_tracing: false,
             draw_count: Cell::new(0),
             arena: BytesMut::new(),
             scratch: Vec::new(),

@@ -7,6 +7,7 @@
 
 #![warn(missing_docs)]
 
+mod activity;
 mod address;
 mod codec;
 mod context;
@@ -30,6 +31,7 @@ mod storage;
 mod system;
 mod timer;
 
+pub use activity::{Activity, ActivityKind};
 pub use address::{FrameId, GroupName, Name, PartId, RoleId};
 pub use codec::{Codec, Data, Value, decode, encode, encode_into, read_slice};
 pub use context::Context;

@@ -53,6 +53,9 @@ pub struct CheckArguments {
     /// Lists the statements, branches and crash points that were not reached
     #[arg(long)]
     pub coverage: bool,
+    /// Compares random schedules with the global program, instead of searching
+    #[arg(long)]
+    pub conformance: bool,
     /// Shows no progress
     #[arg(long)]
     pub quiet: bool,

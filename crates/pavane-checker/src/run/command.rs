@@ -32,6 +32,7 @@ pub fn run_main(package: &str, system: System, scenarios: Vec<Scenario>) -> Exit
     let checker = Checker::new(package, system, &scenarios);
     let result = match Command::parse() {
         Command::Check(arguments) if arguments.list => list_scenarios(&checker, &arguments),
+        Command::Check(arguments) if arguments.conformance => run_conformance(&checker, &arguments),
         Command::Check(arguments) => run_check(&checker, &arguments),
         Command::Replay(arguments) => run_replay(&checker, &arguments),
     };
@@ -91,6 +92,28 @@ fn run_check(checker: &Checker, arguments: &CheckArguments) -> Result<u8, String
         (0, _) => EXIT_INCOMPLETE,
         _ => EXIT_VIOLATION,
     })
+}
+
+fn run_conformance(checker: &Checker, arguments: &CheckArguments) -> Result<u8, String> {
+    let reports = checker.check_conformance(arguments)?;
+    if arguments.json {
+        print_text(&format!("{:#}\n", json!({"scenarios": reports})));
+    }
+    for report in reports.iter().filter(|_| !arguments.json) {
+        print_text(&match &report.violation {
+            Some(violation) => format!("{}: VIOLATION: {violation}\n", report.name),
+            None => format!(
+                "{}: {} instances with {} actions conform in {} schedules; {} undecided\n",
+                report.name,
+                report.instance_count,
+                report.action_count,
+                report.schedule_count,
+                report.undecided_count,
+            ),
+        });
+    }
+    let has_violation = reports.iter().any(|report| report.violation.is_some());
+    Ok(if has_violation { EXIT_VIOLATION } else { 0 })
 }
 
 fn run_replay(checker: &Checker, arguments: &ReplayArguments) -> Result<u8, String> {

@@ -19,6 +19,7 @@ pub use self::diagnosis::Diagnosis;
 pub use self::engines::check_machine;
 pub use self::report::{BoundReport, CoverageReport, ScenarioReport, Verdict};
 use self::supervisor::Supervision;
+use crate::conformance::{ConformanceReport, check_conformance};
 use crate::machine::Machine;
 use crate::scenario::Scenario;
 use crate::search::{CheckpointOptions, Engine, SearchOptions};
@@ -27,6 +28,7 @@ use crate::trace::{self, Replay, Trace, TraceStep};
 use crate::transitions::Transitions;
 use crate::violation::ViolationKind;
 
+const CONFORMANCE_SCHEDULE_COUNT: u64 = 200;
 const DEFAULT_STEP_TIMEOUT: Duration = Duration::from_secs(30);
 /// A replay repeats each step this often, so that a nondeterministic one almost surely differs.
 const REPLAY_REPEAT_COUNT: usize = 24;
@@ -143,6 +145,31 @@ impl Checker {
             .zip(machines)
             .map(|(s, m)| self.check_scenario(s, m, arguments));
         Ok(reports.inspect(|report| on_report(report)).collect())
+    }
+
+    /// Compares random schedules of each selected scenario with the global program.
+    ///
+    /// # Errors
+    /// If a scenario is invalid.
+    pub fn check_conformance(
+        &self,
+        arguments: &CheckArguments,
+    ) -> Result<Vec<ConformanceReport>, String> {
+        let check_scenario = |scenario: &Scenario| {
+            let machine = SystemMachine::new(&self.system, scenario, &arguments.volatile_field)
+                .map_err(|cause| format!("scenario `{}`: {cause}", scenario.name))?;
+            let mut options = self.create_options(scenario, Engine::Random, arguments, 0);
+            options.schedule_count = arguments.schedules.unwrap_or(CONFORMANCE_SCHEDULE_COUNT);
+            let report = check_conformance(&self.system, machine, &options);
+            Ok(ConformanceReport {
+                name: scenario.name.clone(),
+                ..report
+            })
+        };
+        self.select_scenarios(arguments)?
+            .into_iter()
+            .map(check_scenario)
+            .collect()
     }
 
     fn check_scenario(

@@ -34,6 +34,7 @@ pub struct SystemMachine {
     /// The requests of each client, then those of the setup.
     clients: Vec<Vec<EncodedRequest>>,
     initial_state: Mutex<Option<InitialState>>,
+    is_tracing: bool,
 }
 
 fn get_gather_key(frame: FrameId) -> u64 {
@@ -70,6 +71,7 @@ impl SystemMachine {
             volatile_fields: volatile_fields.to_vec(),
             clients,
             initial_state: Mutex::new(None),
+            is_tracing: false,
         };
         for field in volatile_fields {
             let first_nodes = machine
@@ -87,6 +89,22 @@ impl SystemMachine {
             }
         }
         Ok(machine)
+    }
+
+    /// Makes each step fill [`Outcome::activities`].
+    pub(crate) fn enable_tracing(self) -> Self {
+        Self {
+            is_tracing: true,
+            ..self
+        }
+    }
+
+    pub(crate) fn list_parts(&self) -> impl Iterator<Item = &'static PartInfo> {
+        self.plan.parts.values().copied()
+    }
+
+    pub(crate) fn has_disk_faults(&self) -> bool {
+        self.plan.has_disk_faults
     }
 
     /// Hashes the program points and types of the procedures that the scenario runs.

@@ -117,6 +117,7 @@ impl SystemMachine {
             has_output: false,
             is_retransmission: false,
         };
+        node.set_tracing(self.is_tracing);
         let result = catch_panic(|| {
             input(&mut step, node);
             while let Some(output) = node.poll_output() {
@@ -139,6 +140,7 @@ impl SystemMachine {
                 .map(|text| format!("emits {text}")),
         );
         outcome.violation = result.err();
+        outcome.activities = observations.activities;
         (outcome, observations.option_counts)
     }
 

@@ -4,16 +4,18 @@
 //! { protocol,
 //!   roles: [{ name, program }],
 //!   procedures: [{ name, fingerprint, message_count, label_count, activation_count,
-//!                  binding_count }],
+//!                  binding_count, outline }],
 //!   choices: [{ procedure, line, text, decider,
 //!               arms: [{ text, informed: [{ name, role, by: "label" | "message" | "start" }] }] }],
 //!   mermaid }
 //! ```
 
 mod diagram;
+mod outline;
 mod part;
 mod statement;
 
+pub(crate) use outline::describe_outline;
 pub(crate) use part::format_state_name;
 pub(crate) use statement::format_statement;
 
@@ -82,6 +84,7 @@ fn describe_procedure(projection: &Projection) -> Value {
         "label_count": label_count,
         "activation_count": activation_count,
         "binding_count": binding_count,
+        "outline": projection.outline,
     })
 }
 

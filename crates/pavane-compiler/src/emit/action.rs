@@ -122,6 +122,17 @@ impl PartEmitter<'_> {
         code!(#(#context.mark_site(#sites);)*)
     }
 
+    /// Like [`Self::emit_site_marks`], at the start of `action`. The node itself traces receives.
+    fn emit_action_marks(&self, id: ActionId) -> TokenStream {
+        let (action, context) = (&self.procedure[id], &self.context);
+        if matches!(action.kind, ActionKind::Receive { .. }) {
+            return self.emit_site_marks(id);
+        }
+        let site = action.site.0 as u32;
+        let merged_sites = action.merged_sites.iter().map(|site| site.0 as u32);
+        code!(#context.mark_action(#site); #(#context.mark_site(#merged_sites);)*)
+    }
+
     fn emit_declaration(&self, variable: Option<VariableId>, ty: Option<&Type>) -> TokenStream {
         let binding = variable.map_or(code!(_), |id| self.emit_binding(Local::Variable(id)));
         let ty = ty.into_iter();
@@ -166,7 +177,7 @@ impl PartEmitter<'_> {
             }
             _ => return self.emit_simple_action(action),
         };
-        let marks = self.emit_site_marks(action);
+        let marks = self.emit_action_marks(action);
         code!(#marks #statements)
     }
 
@@ -201,7 +212,7 @@ impl PartEmitter<'_> {
             }
             _ => TokenStream::new(),
         };
-        let marks = self.emit_site_marks(action);
+        let marks = self.emit_action_marks(action);
         code!(#marks #statements)
     }
 

@@ -222,7 +222,7 @@ impl PartEmitter<'_> {
                 step.wake = code!(pavane_core::Wake::Continue);
                 if action.is_none() && self.part.name == Procedure::INITIATOR {
                     let site = Procedure::HEADER_SITE.0 as u32;
-                    step.prologue = code!(#context.mark_site(#site););
+                    step.prologue = code!(#context.mark_action(#site););
                 }
             }
             Wake::Condition => {

@@ -50,6 +50,8 @@ pub(crate) struct Projection {
     /// The names that learn of each arm.
     pub informed_names: HashMap<ActionId, Vec<(NameId, Means)>>,
     pub fingerprint: u64,
+    /// The procedure before any pass changed it, for `pavane check --conformance`.
+    pub outline: serde_json::Value,
 }
 
 /// The projection of one body to one name.
@@ -131,6 +133,7 @@ pub(crate) fn project_procedure(
         error.set_hint("split it into several procedures");
         return None;
     }
+    let outline = crate::describe::describe_outline(&procedure);
     merge::merge_identical_statements(&mut procedure);
     let error_count = diagnostics.get_error_count();
     let mut projection = Projection {
@@ -140,6 +143,7 @@ pub(crate) fn project_procedure(
         points: Points::new(),
         informed_names: HashMap::new(),
         fingerprint: 0,
+        outline,
     };
     // A `par` needs the values that are live at the entry of its blocks, which have greater ids.
     for body in (0..projection.procedure.bodies.len()).rev().map(BodyId) {

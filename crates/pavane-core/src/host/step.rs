@@ -102,6 +102,7 @@ impl Host {
             Some(frame) => {
                 let mut context =
                     surroundings.create_context(&mut self.services, entry.part, entry.id);
+                context.trace_wake(wake);
                 frame.resume(self.role.get_role(entry.part), &mut context, wake)?
             }
             None => Wait::Done,

@@ -48,6 +48,11 @@ impl Node {
         self.take_observations();
     }
 
+    /// Sets whether the observations list the activities of frames.
+    pub fn set_tracing(&mut self, is_tracing: bool) {
+        self.environment.is_tracing = is_tracing;
+    }
+
     /// Returns what the inputs since the last call did.
     pub fn take_observations(&mut self) -> Observations {
         std::mem::take(&mut self.environment.observations)

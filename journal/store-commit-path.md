@@ -28,18 +28,19 @@ next own write. Only a slice with a decision, an abort or a trim is applied at o
 
 ## Identifying and aborting transactions
 
-The first draft had gateway-made attempt ids (member, boot nonce, counter) and an abort floor in cut
-numbers. Both were replaced by a **prepare id** from the shard's own version counter:
+The first version gave each transaction a *prepare id* at each shard, from the shard's version
+counter, and kept the abort floor in those ids. That is precise, but every vote then differs, and the
+checker could not finish at 12 shards (store-checking.md). Now:
 
-- It never repeats, so a delayed abort cannot hit a later transaction.
-- The abort floor is one prepare id for each shard. Raising it aborts only older prepares, which
-  have timed out as well; a floor in cuts would also abort newer ones.
-- The highest prepare id of a transaction exceeds every version of its keys, so it serves as the
-  version on all shards, as in a Lamport clock. A commit has one version, and the home shard can
-  return it to a retry without asking the others.
-- The gateway keeps no counter, which would multiply the checker's states.
+- The gateway gives each attempt one id. It never repeats, so a delayed abort cannot hit a later attempt.
+- The abort floor is a cut number for each shard, compared with the newest cut that the gateway knew
+  at the attempt. Raising it also aborts the shard's other attempts from that cut or before; they are
+  retried. A shard votes "busy" below its floor and returns the floor, so a gateway that has seen no
+  recent cut still gets through.
+- Each vote proposes a version above all of its shard's. The highest serves on all shards, as in a
+  Lamport clock, so a commit has one version and the home shard can return it to a retry alone.
 
-A gateway asks for a decision at most once for each set of votes. If it gets no verdict it must not
+A gateway asks for a decision at most once for each attempt. If it gets no verdict it must not
 abort. It prepares again; a shard that still holds the earlier attempt requests its abort and waits,
 and the home shard then either has the outcome or starts afresh.
 
@@ -57,8 +58,25 @@ run one at a time. Shared locks could starve an expiry or a put, so a holder cou
 commits that wait for it, and blocks new prepares until they have run. Waking them first is not
 enough: a new prepare can arrive in the same batch of messages as the decision.
 
+A condition that certainly fails is reported before any lock is waited for. A younger transaction
+sleeps for up to 3 ms times its number of attempts. Doubling the delay up to 256 ms was tried on
+unconditional Zipf 0.99 transactions, and about doubled their p99 in one run: the oldest
+transactions, which get the key next, slept longest.
+
 A single-key read waits for one writer only. A transaction prepared after the read arrived can be
 ordered after it.
+
+## Batched reads
+
+Three of four requests are single-key reads, and each had its own message pair, child frame and
+timeout. A gateway now queues them by shard, and a condition sends all queues once for each batch of
+inputs, so an idle gateway adds no delay. A locked key or a lost message falls back to the unbatched
+procedure. On the reference workload with 32 shards and two gateways, whose turns took about 10 ms,
+the gateways' messages for each commit fell from 3.1 and 4.1 to 1.4 and 1.5, in two alternating runs
+each. The machine was too busy to separate the gain in CPU time.
+
+The batch could also have waited for the cut on behalf of all its reads. Under Zipf 0.99 nearly every
+batch contains a key that was just written, so every read would have paid a sequencer round.
 
 ## Reads at a cut
 
@@ -67,5 +85,5 @@ shard's whole log to be covered would make every read wait for the sequencer, so
 versions of its uncovered entries and computes the exact count.
 
 Reads of several keys restore older versions from a volatile undo queue on the leader. Version chains
-in the table would cost memory on every replica and for every key; the queue costs one moved pointer
+in the table would cost memory on every replica and for every key; the queue costs one copy
 for each write. A new leader cannot serve an older cut, and the gateway then fetches a newer one.

@@ -99,8 +99,10 @@ choreography! {
         while holder.(attempt_count < self.coordinator_limit) {
             holder.{ attempt_count += 1; }
             let coordinator: Coordinator = holder.(self.select_coordinator(context));
-            holder.((shard, Attempt::new(commit.clone(), Action::Apply))) -> coordinator.request: (Member, Attempt);
-            let outcome: Outcome = call two_phase_commit::commit_on_shard(request.0, request.1) at coordinator;
+            holder.((shard, Attempt::new(commit.clone(), Action::Apply)))
+                -> coordinator.request: (Member, Attempt);
+            let outcome: Outcome =
+                call two_phase_commit::commit_on_shard(request.0, request.1) at coordinator;
             coordinator.(outcome) -> holder.outcome: Outcome timeout (self.coordinator_timeout) else {
                 holder.{ self.coordinator = None; }
                 continue;

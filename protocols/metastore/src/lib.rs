@@ -162,7 +162,8 @@ choreography! {
         if let Err(refusal) = gateway.(after.iter().chain([&prefix]).try_for_each(|key| validate_key(key))) {
             refuse gateway.(refusal);
         }
-        let answers: Result<Answers, Refusal> = call query_snapshot(Query::create_range(prefix, after, limit)) at gateway;
+        let answers: Result<Answers, Refusal> =
+            call query_snapshot(Query::create_range(prefix, after, limit)) at gateway;
         match gateway.(answers) {
             Ok(answers) => { return gateway.(answers.merge_range(limit)); }
             Err(refusal) => { refuse gateway.(refusal); }
@@ -197,7 +198,8 @@ choreography! {
             gateway.(|shard| parts[shard]) -> shards.part: ShardQuery;
 
             while shards.(!self.has_reached(&part).is_ready()) {
-                wait shards.(self.has_reached(&part)) timeout (self.grantor.participant.wait_timeout) else { break; }
+                wait shards.(self.has_reached(&part))
+                    timeout (self.grantor.participant.wait_timeout) else { break; }
             }
             shards.(self.answer_query(&part, context)) -> gateway.replies: Option<Answer>
                 until all or timeout (self.coordinator.reply_timeout);
@@ -221,9 +223,14 @@ choreography! {
     on request acquire_lease(client_id: ClientId, request_id: u64, name: Key, holder: ByteString, ttl_ms: u64)
         -> LeaseResponse at gateway: Gateway
     {
-        let terms: Option<Terms> = gateway.(Some(Terms { holder, ttl_ms }));
-        let result: Result<LeaseResponse, Refusal> =
-            call transfer_lease(Transfer { client_id, request_id, key: get_lease_key(&name), token: None, terms }) at gateway;
+        let transfer: Transfer = gateway.(Transfer {
+            client_id,
+            request_id,
+            key: get_lease_key(&name),
+            token: None,
+            terms: Some(Terms { holder, ttl_ms }),
+        });
+        let result: Result<LeaseResponse, Refusal> = call transfer_lease(transfer) at gateway;
         match gateway.(result) {
             Ok(response) => { return gateway.(response); }
             Err(refusal) => { refuse gateway.(refusal); }
@@ -231,12 +238,22 @@ choreography! {
     }
 
     /// Grants the lease `name` to `holder` under a new token, if `token` is current.
-    on request hand_off_lease(client_id: ClientId, request_id: u64, name: Key, token: u64, holder: ByteString, ttl_ms: u64)
-        -> LeaseResponse at gateway: Gateway
-    {
-        let terms: Option<Terms> = gateway.(Some(Terms { holder, ttl_ms }));
-        let result: Result<LeaseResponse, Refusal> =
-            call transfer_lease(Transfer { client_id, request_id, key: get_lease_key(&name), token: Some(token), terms }) at gateway;
+    on request hand_off_lease(
+        client_id: ClientId,
+        request_id: u64,
+        name: Key,
+        token: u64,
+        holder: ByteString,
+        ttl_ms: u64,
+    ) -> LeaseResponse at gateway: Gateway {
+        let transfer: Transfer = gateway.(Transfer {
+            client_id,
+            request_id,
+            key: get_lease_key(&name),
+            token: Some(token),
+            terms: Some(Terms { holder, ttl_ms }),
+        });
+        let result: Result<LeaseResponse, Refusal> = call transfer_lease(transfer) at gateway;
         match gateway.(result) {
             Ok(response) => { return gateway.(response); }
             Err(refusal) => { refuse gateway.(refusal); }
@@ -244,9 +261,17 @@ choreography! {
     }
 
     /// Frees the lease `name`, if `token` is current.
-    on request release_lease(client_id: ClientId, request_id: u64, name: Key, token: u64) -> LeaseResponse at gateway: Gateway {
-        let result: Result<LeaseResponse, Refusal> =
-            call transfer_lease(Transfer { client_id, request_id, key: get_lease_key(&name), token: Some(token), terms: None }) at gateway;
+    on request release_lease(client_id: ClientId, request_id: u64, name: Key, token: u64)
+        -> LeaseResponse at gateway: Gateway
+    {
+        let transfer: Transfer = gateway.(Transfer {
+            client_id,
+            request_id,
+            key: get_lease_key(&name),
+            token: Some(token),
+            terms: None,
+        });
+        let result: Result<LeaseResponse, Refusal> = call transfer_lease(transfer) at gateway;
         match gateway.(result) {
             Ok(response) => { return gateway.(response); }
             Err(refusal) => { refuse gateway.(refusal); }
@@ -259,7 +284,8 @@ choreography! {
             return gateway.(Err(refusal));
         }
         let attempt: Attempt = gateway.(Attempt::new(transfer.to_commit(), Action::Apply));
-        let outcome: Outcome = call two_phase_commit::commit_on_shard(find_shard(&transfer.key, context), attempt) at gateway;
+        let outcome: Outcome =
+            call two_phase_commit::commit_on_shard(find_shard(&transfer.key, context), attempt) at gateway;
         return gateway.(convert_lease_outcome(outcome, transfer.terms.is_none()));
     }
 
@@ -292,8 +318,8 @@ choreography! {
 
     /// Spreads the leases `names` over the storage nodes. Each acquires and renews its own, and hands
     /// each off to the next node about every `handoff_interval_ms`.
-    on request assign_leases(names: Vec<Key>, ttl_ms: u64, handoff_interval_ms: Option<u64>) -> HolderStatistics
-        at gateway: Gateway limit (self.page_limit)
+    on request assign_leases(names: Vec<Key>, ttl_ms: u64, handoff_interval_ms: Option<u64>)
+        -> HolderStatistics at gateway: Gateway limit (self.page_limit)
     {
         match gateway.(Instruction::create_assignment(&names, ttl_ms, handoff_interval_ms, context)) {
             Ok(instruction) => {
@@ -319,7 +345,8 @@ choreography! {
     /// Sends `instruction` to all storage nodes, and sums the statistics of those that answer.
     procedure instruct_storage(instruction: Instruction) -> HolderStatistics at gateway: Gateway {
         let nodes: [Storage] = gateway.(context.list_members::<Storage>());
-        let shares: MemberMap<Instruction> = gateway.(nodes.map_members(|node| instruction.select_share(node, context)));
+        let shares: MemberMap<Instruction> =
+            gateway.(nodes.map_members(|node| instruction.select_share(node, context)));
         gateway.(|node| shares[node]) -> nodes.share: Instruction;
         nodes.(self.apply_instruction(share, context)) -> gateway.replies: HolderStatistics
             until all or timeout (self.coordinator.reply_timeout * 3);
@@ -330,7 +357,8 @@ choreography! {
     /// and acquires the lease again if it expires.
     procedure pass_policy(key: Key) at storage: Storage {
         let successor: Storage = storage.(get_successor(context));
-        storage.(self.policies.get(&key).map(|&policy| (key.clone(), policy)))? -> successor.lease: (Key, Policy);
+        storage.(self.policies.get(&key).map(|&policy| (key.clone(), policy)))?
+            -> successor.lease: (Key, Policy);
         successor.{
             self.policies.insert(lease.0.clone(), lease.1);
             self.schedule_rotation(lease.0, context);
@@ -351,7 +379,8 @@ choreography! {
                 call lease::acquire(shard, transfer) at storage;
             }
             Rotation::HandOff(transfer) => {
-                let is_handed_off: bool = call lease::hand_off(shard, transfer, get_successor(context)) at storage;
+                let is_handed_off: bool =
+                    call lease::hand_off(shard, transfer, get_successor(context)) at storage;
                 if storage.(is_handed_off) {
                     call pass_policy(key.clone()) at storage;
                 }

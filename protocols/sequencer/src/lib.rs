@@ -82,7 +82,9 @@ choreography! {
     }
 
     /// Stores the next cut. Subscribers get all of it; a source gets its slice, if it has one.
-    on condition create_cut at sequencer: Sequencer when (self.batch.is_cut_needed()) interval (self.cut_interval) {
+    on condition create_cut at sequencer: Sequencer
+        when (self.batch.is_cut_needed()) interval (self.cut_interval)
+    {
         let batch: Batch = sequencer.(std::mem::take(&mut self.batch));
         let cut: Cut = sequencer.(batch.build_cut(&self.ledger, self.retained_bytes));
         sequencer.{ self.ledger.apply_change(cut.clone()); }
@@ -130,7 +132,9 @@ choreography! {
     procedure fetch_snapshot() -> Option<Snapshot> at subscriber: Subscriber {
         let sequencer: Sequencer = subscriber.(context.get_single_member::<Sequencer>());
         subscriber.(()) -> sequencer._: ();
-        sequencer.(self.ledger.get_snapshot()) -> subscriber.snapshot: Snapshot timeout (self.cut_timeout) else {
+        sequencer.(self.ledger.get_snapshot()) -> subscriber.snapshot: Snapshot
+            timeout (self.cut_timeout) else
+        {
             return subscriber.(None);
         }
         return subscriber.(Some(snapshot));

@@ -153,7 +153,8 @@ choreography! {
             // Phase 2: the cut decides, and the shards learn it from their slices.
             if coordinator.(tally == Tally::Prepared) {
                 let version: u64 = coordinator.(vote.version);
-                let verdict: Verdict = call sequencer::decide(plan.create_transaction(header, vote)) at coordinator;
+                let verdict: Verdict =
+                    call sequencer::decide(plan.create_transaction(header, vote)) at coordinator;
                 if let Verdict::Committed(position) = coordinator.(verdict) {
                     return coordinator.(Outcome::Committed { position, version });
                 }
@@ -174,7 +175,8 @@ choreography! {
             }
             if coordinator.(tally == Tally::Conflict) {
                 // Unless the home shard records it, a delayed attempt could still commit.
-                let outcome: Outcome = call commit_on_shard(plan.home, plan.create_conflict_attempt()) at coordinator;
+                let outcome: Outcome =
+                    call commit_on_shard(plan.home, plan.create_conflict_attempt()) at coordinator;
                 return coordinator.(outcome);
             }
             if coordinator.(tally == Tally::TimedOut) {
@@ -197,7 +199,9 @@ choreography! {
     }
 
     /// Frees the entries that reads at a cut no longer need.
-    on timer expire_versions at participant: Participant every (self.version_retention) when (!self.undo_queue.is_empty()) {
+    on timer expire_versions at participant: Participant every (self.version_retention)
+        when (!self.undo_queue.is_empty())
+    {
         participant.{ self.undo_queue.expire_elements(); }
     }
 

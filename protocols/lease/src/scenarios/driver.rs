@@ -44,19 +44,22 @@ choreography! {
 
     on request take_lease(request_id: u64) -> bool at user: User {
         let shard: Member = user.(context.get_single_member::<LeaseShard>());
-        let is_acquired: bool = call crate::acquire(shard, create_transfer("take", request_id, None, true)) at user;
+        let is_acquired: bool =
+            call crate::acquire(shard, create_transfer("take", request_id, None, true)) at user;
         return user.(is_acquired);
     }
 
     on timer pass_lease at user: User every (Duration::from_secs(1)) when (!self.holder.grants.is_empty()) {
         let grant: Grant = user.(self.get_grant());
         let recipient: Member = user.(context.choose_member(&context.list_members::<Holder>().exclude(user)));
-        call crate::hand_off(grant.shard, create_transfer("pass", grant.token, Some(grant.token), true), recipient) at user;
+        let transfer: Transfer = user.(create_transfer("pass", grant.token, Some(grant.token), true));
+        call crate::hand_off(grant.shard, transfer, recipient) at user;
     }
 
     on timer drop_lease at user: User every (Duration::from_secs(1)) when (!self.holder.grants.is_empty()) {
         let grant: Grant = user.(self.get_grant());
-        call crate::release(grant.shard, create_transfer("drop", grant.token, Some(grant.token), false)) at user;
+        let transfer: Transfer = user.(create_transfer("drop", grant.token, Some(grant.token), false));
+        call crate::release(grant.shard, transfer) at user;
     }
 
     on timer write_data at user: User every (Duration::from_secs(1)) when (!self.holder.grants.is_empty()) {
@@ -64,7 +67,8 @@ choreography! {
         let coordinator: Coordinator = user.(context.get_single_member::<Coordinator>());
         user.((self.get_grant().token, self.write_count)) -> coordinator.write: (u64, u64);
         let token: u64 = coordinator.(write.0);
-        let outcome: Outcome = call two_phase_commit::commit_across_shards(plan_write(token, write.1, context)) at coordinator;
+        let outcome: Outcome =
+            call two_phase_commit::commit_across_shards(plan_write(token, write.1, context)) at coordinator;
         coordinator.{
             match outcome {
                 Outcome::Committed { position, .. } => context.emit(&FencedWrite { token, position }),

@@ -51,7 +51,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .set_parameter("coordinator_limit", 2)
             .limit_starts("renew_grant", 1)
             .limit_starts("pass_lease", 1)
-            .limit_timeouts(1),
+            .limit_timeouts(2),
         create_race("fourteen-nodes", 10, 0),
         add_handoffs(create_wide_writes("wide-write", 1, 1)),
         add_handoffs(create_wide_writes("two-wide-writes", 2, 0)).set_suite(Suite::Nightly),

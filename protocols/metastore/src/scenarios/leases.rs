@@ -131,6 +131,15 @@ pub fn list_scenarios() -> Vec<Scenario> {
             )
             .limit_timeouts(1)
             .add_monitor("a token is given up once", count_token_uses),
+        create_plain_store("lease-contention", 1, 1)
+            .add_nodes(nodes::storage(), 1)
+            .add_request("gateway", create_acquisition(NAME.into()))
+            .add_request("gateway", create_assignment(1, None))
+            .limit_starts("rotate_lease", 1)
+            .expect_response(
+                "a storage node is first",
+                |_: &acquire_lease::Request, response| *response == LeaseResponse::Conflict,
+            ),
         create_plain_store("lease-refusals", 1, 1)
             .add_client(invalid_requests)
             .add_monitor(

@@ -40,7 +40,9 @@ choreography! {
         writer.(*self.count - 1) -> client.index: u64 timeout (self.subscriber.cut_timeout) else {
             refuse client.(Refusal::new(RefusalKind::Unknown, "the writer did not answer"));
         }
-        wait client.(self.subscriber.is_covered(writer, index + 1)) timeout (self.subscriber.cut_timeout) else {
+        wait client.(self.subscriber.is_covered(writer, index + 1))
+            timeout (self.subscriber.cut_timeout) else
+        {
             refuse client.(Refusal::new(RefusalKind::Unknown, "no cut arrived"));
         }
         match client.(self.subscriber.find_position(writer, index)) {

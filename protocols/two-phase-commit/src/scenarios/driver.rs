@@ -65,8 +65,8 @@ choreography! {
     on timer contend at driver: Driver every (Duration::from_secs(1)) limit (8) {
         driver.{ *self.transaction_count += 1; }
         let number: u64 = driver.(*self.transaction_count);
-        let outcome: Outcome =
-            call crate::commit_across_shards(self.plan_update(Update { number, is_conditional: false }, context)) at driver;
+        let plan: Plan = driver.(self.plan_update(Update { number, is_conditional: false }, context));
+        let outcome: Outcome = call crate::commit_across_shards(plan) at driver;
         if let Outcome::Committed { position, .. } = driver.(outcome) {
             driver.{ self.acknowledged.insert((position, number)); }
         }
@@ -75,7 +75,8 @@ choreography! {
     /// Commits on the only shard, without a prepare.
     on request put(update: Update) -> Outcome at driver: Driver {
         let shard: Member = driver.(context.get_single_member::<Participant>());
-        let outcome: Outcome = call crate::commit_on_shard(shard, Attempt::new(update.to_commit(), Action::Apply)) at driver;
+        let outcome: Outcome =
+            call crate::commit_on_shard(shard, Attempt::new(update.to_commit(), Action::Apply)) at driver;
         if driver.(outcome == Outcome::Unknown) {
             refuse driver.(Refusal::new(RefusalKind::Unknown, "the retries ran out"));
         }

@@ -41,11 +41,7 @@ pub fn run_continuation(
     let (mut mandatory_count, mut optional_count) = (0, 0);
     loop {
         let missing = find_missing_result(&semantics, &state)?;
-        let has_frames = state
-            .nodes
-            .iter()
-            .any(|&id| !transitions.get_details(id).frames.is_empty());
-        if missing.is_none() && !has_frames {
+        if missing.is_none() && list_frames(transitions, &state).next().is_none() {
             return Ok(());
         }
         list_fair_steps(&semantics, &state, &mut list);
@@ -70,6 +66,23 @@ pub fn run_continuation(
         steps.push(next.step);
         semantics.apply_step(&mut state, &next)?;
     }
+}
+
+/// Lists the frames that must not remain, and those that the waiting messages would leave behind:
+/// the search delays an early message, whereas a real node buffers it.
+fn list_frames<'a>(
+    transitions: &'a Transitions,
+    state: &'a GlobalState,
+) -> impl Iterator<Item = &'a str> {
+    let frames = state
+        .nodes
+        .iter()
+        .flat_map(|&id| &transitions.get_details(id).frames);
+    let leaks = state.network.iter().flat_map(move |&message| {
+        let destinations = transitions.get_message(message).info.destinations.iter();
+        destinations.filter_map(move |&node| transitions.find_leak(state.nodes[node], message))
+    });
+    frames.map(String::as_str).chain(leaks)
 }
 
 /// Describes the unanswered request or the progress goal that `state` lacks.
@@ -189,12 +202,9 @@ fn judge_end(
 ) -> Result<(), Violation> {
     let layout = transitions.get_layout();
     let details = state.nodes.iter().map(|&id| transitions.get_details(id));
-    let mut actions = details.clone().flat_map(|details| &details.actions);
+    let mut actions = details.flat_map(|details| &details.actions);
     let is_cut_off = actions.any(|action| matches!(action.kind, ActionKind::Start { .. }));
-    let mut frames: Vec<&str> = details
-        .flat_map(|d| &d.frames)
-        .map(String::as_str)
-        .collect();
+    let mut frames: Vec<&str> = list_frames(transitions, state).collect();
     frames.sort_unstable();
     frames.dedup();
     let frames = frames.join("; ");

@@ -304,6 +304,34 @@ impl Machine for SystemMachine {
         self.classify_envelope(node, state, message)
     }
 
+    fn find_leak(&self, index: usize, state: &[u8], message: &[u8]) -> Option<String> {
+        let Envelope::Message { message, .. } = Envelope::decode_message(message) else {
+            return None;
+        };
+        let ((part, point), id) = (self.find_point(&message)?, message.header.frame);
+        let remains = self.with_node(index, state, |_, node| {
+            node.handle_message(message).is_ok()
+                && node
+                    .list_frames()
+                    .any(|status| status.id == id && status.frame.is_none())
+                && node
+                    .list_actions()
+                    .iter()
+                    .all(|action| action.frame != Some(id))
+        });
+        let (procedure, location) = (
+            part.procedure.name,
+            describe::locate_site(part.procedure, point.site),
+        );
+        let may_wait = self.plan.procedures[&get_procedure_key(part)].may_wait;
+        (remains && !may_wait).then(|| {
+            format!(
+                "a buffered message for {procedure}.{} at {location}",
+                part.name
+            )
+        })
+    }
+
     fn run_input(&self, node: usize, state: &[u8], input: NodeInput<'_>) -> Vec<Outcome> {
         self.run_step(node, state, input)
     }

@@ -129,6 +129,20 @@ fn an_old_disk_resumes_a_finished_frame() {
 }
 
 #[test]
+fn a_durable_message_that_arrives_after_an_empty_restart_is_a_leak() {
+    let scenario = create_commit_scenario(1).allow_restarts("shard", 1, &[Disk::Empty]);
+    let text = assert_fails(
+        describe_system(),
+        scenario.limit_timeouts(1),
+        ViolationKind::LeakedFrame,
+    );
+    assert!(
+        text.contains("a buffered message for commit.shards"),
+        "{text}"
+    );
+}
+
+#[test]
 fn duplicates_and_losses_never_apply_a_durable_message_twice() {
     let plain = assert_passes(describe_system(), create_commit_scenario(2));
     let scenario = create_commit_scenario(2)

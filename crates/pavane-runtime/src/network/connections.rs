@@ -399,8 +399,14 @@ impl Connections {
         }
     }
 
-    /// Blocks from `now` until there is something to do, or until `deadline`.
-    pub fn wait_for_events(&mut self, now: Duration, deadline: Option<Duration>) -> io::Result<()> {
+    /// Blocks from `now` until there is something to do, or until `deadline`. Input on paced
+    /// connections does not end the wait within `input_delay`.
+    pub fn wait_for_events(
+        &mut self,
+        now: Duration,
+        deadline: Option<Duration>,
+        input_delay: Duration,
+    ) -> io::Result<()> {
         let has_work = !self.readable_peers.is_empty()
             || !self.readable_clients.is_empty()
             || !self.closures.is_empty();
@@ -419,7 +425,8 @@ impl Connections {
             .map(|deadline| deadline.saturating_sub(now));
         self.call_counts.waits += 1;
         if timeout != Some(Duration::ZERO) {
-            if let Some(hold) = self.next_paced_read.checked_sub(now) {
+            let hold = self.next_paced_read.saturating_sub(now).max(input_delay);
+            if !hold.is_zero() {
                 self.wait_for_urgent_input(timeout.map_or(hold, |timeout| timeout.min(hold)));
                 timeout = Some(Duration::ZERO);
             } else if let Some(precise) = timeout.filter(|&timeout| timeout < PRECISE_TIMEOUT) {

@@ -103,8 +103,11 @@ impl Server {
             if self.is_drained() {
                 break;
             }
-            self.connections
-                .wait_for_events(self.start_time.elapsed(), self.get_next_deadline())?;
+            self.connections.wait_for_events(
+                self.start_time.elapsed(),
+                self.get_next_deadline(),
+                self.get_input_delay(),
+            )?;
         }
         self.clients
             .refuse_pending_requests(&mut self.connections, self.now);
@@ -187,6 +190,15 @@ impl Server {
                     }
                 }
             }
+        }
+    }
+
+    /// While the log has yet to take the replicated role's batch, whatever a message causes waits
+    /// for that batch. The turn that takes it reads first, so waking earlier would gain nothing.
+    fn get_input_delay(&self) -> Duration {
+        match self.node.get_port() {
+            Some(port) if port.is_running() && port.has_batch() => self.settings.max_flush_interval,
+            _ => Duration::ZERO,
         }
     }
 

@@ -1,0 +1,50 @@
+# The user-space cost of a request
+
+## Problem
+
+Once socket calls were batched, a gateway spent three quarters of its time in user space, and it is
+the first node to saturate. `perf` showed no single cause: 19% in glibc's allocator, and the rest
+spread over the frame table, where most samples were on loads that miss the cache.
+
+## Method
+
+Timings on the shared machine varied by a factor of three between runs, so changes were judged by
+counts. One process ran a gateway, 8 unreplicated shards and the sequencer on a simulated clock:
+400 requests per 3 ms tick, one put to three reads, syncs of 2 ticks, messages encoded as on the
+wire. Callgrind counted the gateway's turns over 24,000 requests, with a last-level cache of 1 MiB,
+the size of one core's L2. The counts include the warm-up and the encoding, and no system calls.
+
+| Step (cumulative) | Instructions per request | L1 misses | Misses of 1 MiB |
+|---|---|---|---|
+| Start: glibc, `release` | 11,750 | 116 | 62 |
+| mimalloc | 9,960 | 91 | 63 |
+| Fat LTO, one codegen unit | 8,790 | 91 | 62 |
+| Frames linked by handle; an index of slots only | 7,890 | 76 | 50 |
+| Output buffers swapped; payloads encoded into a `Vec` | 7,740 | 69 | 45 |
+| The same without LTO | 8,970 | 69 | 46 |
+| Without LTO, with `#[inline]` on the codec of ids | 8,420 | 69 | 46 |
+
+## Decisions
+
+**Frames are linked by slot and generation.** A call allocated a links block and a vector for the
+caller and for the callee, and looked frames up by id to start the callee and to return. Now the
+links are inline, and a frame enters the id index only if it blocks and can receive a message. The
+index holds 4-byte slots instead of 40-byte entries. Saved states still hold ids, so the checker and
+the runtime run the same code.
+
+**mimalloc, with huge pages deferred.** mimalloc asks for transparent huge pages, which raised an
+idle node from 4 to 14 MiB. Disabling them at the top of `main` left 8 MiB, because the allocator has
+touched two by then. `pavane cluster` therefore disables them before it starts a node (4 MiB), and the
+node enables them once it exceeds 16 MiB. On shard replicas they cut page faults by a third to a half
+(278 and 276 per second to 177 and 137). Their effect on TLB misses could not be measured: the
+virtual machine has no hardware counters.
+
+**LTO is a separate profile, `production`.** It saved 14% of the instructions before the `#[inline]`
+attributes, and no cache miss. In `release` it would make every edit before `pavane check` pay for a
+full link.
+
+## What remains
+
+A request in flight holds two table entries of about 250 bytes and two frames, all cold by the time
+its reply arrives. Smaller entries, or prefetching them for all replies of one read, are the next
+steps. Neither was tried.

@@ -65,6 +65,9 @@ pub struct Options {
     /// Processes with different indices draw independent requests from the same rankings.
     #[arg(long, default_value_t = 0)]
     pub process_index: u32,
+    /// Follow the log at this gateway, so that its pages do not delay a gateway that serves the load.
+    #[arg(long, value_name = "HOST:PORT")]
+    pub log_endpoint: Option<String>,
     /// The count of load threads [default: from the rate and the connection count].
     #[arg(long)]
     pub threads: Option<NonZeroU32>,
@@ -103,6 +106,12 @@ pub async fn run_bench(
         .await?;
     let run = Arc::new(Run::new(workload, store.shard_count as usize));
     let create_client = || Arc::new(StoreClient::new(gateways.clone()).with_timeout(STORE_TIMEOUT));
+    let mut log_gateways = gateways.clone();
+    if let Some(address) = &options.log_endpoint {
+        log_gateways.addresses = vec![address.clone()];
+    }
+    let create_log_client =
+        || Arc::new(StoreClient::new(log_gateways.clone()).with_timeout(STORE_TIMEOUT));
     let clients: Vec<_> = (0..gateways.addresses.len() * 4)
         .map(|_| create_client())
         .collect();
@@ -117,7 +126,7 @@ pub async fn run_bench(
     let is_stopping = Arc::new(AtomicBool::new(false));
     let log_reader = tokio::spawn(feed_log(
         run.clone(),
-        create_client(),
+        create_log_client(),
         first_position,
         is_stopping.clone(),
         inputs.clone(),
@@ -136,7 +145,7 @@ pub async fn run_bench(
 
     let mut other_readers = tokio::task::JoinSet::new();
     for _ in 1..run.workload.log_reader_count.get() {
-        let (client, is_stopping) = (create_client(), is_stopping.clone());
+        let (client, is_stopping) = (create_log_client(), is_stopping.clone());
         other_readers.spawn(async move {
             log_reader::follow_log(&client, preload_end_position + 1, &is_stopping, drop).await
         });

@@ -70,7 +70,7 @@ fn create_certificate_files(hosts: &[&str]) -> Result<Vec<(String, String)>, rcg
         .push(DnType::CommonName, "Pavane cluster authority");
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let authority_key = KeyPair::generate()?;
+    let authority_key = generate_key()?;
     let mut files = vec![(
         "ca.pem".to_owned(),
         authority.self_signed(&authority_key)?.pem(),
@@ -95,7 +95,7 @@ fn create_certificate_files(hosts: &[&str]) -> Result<Vec<(String, String)>, rcg
                 .extended_key_usages
                 .push(ExtendedKeyUsagePurpose::ServerAuth);
         }
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         files.push((
             format!("{stem}.pem"),
             parameters.signed_by(&key, &issuer)?.pem(),
@@ -128,6 +128,12 @@ fn load_credentials(directory: &Path, identity: Identity) -> Result<Credentials,
         key: PrivateKeyDer::from_pem_file(&key_path)
             .map_err(|error| ConfigError::from_message(&key_path, error))?,
     })
+}
+
+/// Handshakes run on a node's event loop, and a new leader gets hundreds at once. With `rcgen`'s
+/// default, P-384, each takes milliseconds.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ED25519)
 }
 
 /// AES-128-GCM comes first because it is the cheapest suite on processors with AES instructions.

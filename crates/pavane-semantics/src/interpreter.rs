@@ -66,11 +66,12 @@ struct Scope {
 pub(crate) struct Interpreter<'a> {
     program: &'a Program,
     choices: &'a mut Choices,
-    /// The execution to reproduce. Without one, the run has no faults or interruptions.
+    /// The execution to reproduce. Without one, the run has no faults.
     observed: Option<(&'a Execution, Completion)>,
     frames: Vec<Frame>,
     histories: Vec<History>,
     missing_entry_count: usize,
+    has_interruption: bool,
 }
 
 impl<'a> Interpreter<'a> {
@@ -89,6 +90,7 @@ impl<'a> Interpreter<'a> {
             choices,
             observed,
             frames: Vec::new(),
+            has_interruption: false,
             histories: histories.collect(),
             missing_entry_count: expected.iter().map(|(_, indices)| indices.len()).sum(),
         }
@@ -111,9 +113,10 @@ impl<'a> Interpreter<'a> {
             && (response.is_none() || flow == Flow::Return(response))
     }
 
-    pub fn into_behaviour(mut self) -> Behaviour {
+    /// Returns `None` after an interruption, whose possible points depend on the projection.
+    pub fn into_behaviour(mut self) -> Option<Behaviour> {
         self.histories.sort();
-        self.histories
+        (!self.has_interruption).then_some(self.histories)
     }
 
     fn allows_prefix(&self) -> bool {
@@ -508,9 +511,10 @@ impl<'a> Interpreter<'a> {
         self.frames[owner].is_in_region = true;
         let flow = self.run_block(body, scope)?;
         self.frames[owner].is_in_region = is_in_region;
-        if !self.choices.choose_flag(self.observed.is_some()) {
+        if !self.choices.choose_flag(true) {
             return Ok(flow);
         }
+        self.has_interruption = true;
         self.frames[owner].status = status;
         for frame in &mut self.frames[first_inner_frame..] {
             frame.is_cancelled = true;

@@ -21,10 +21,10 @@ pub enum Completion {
     Prefix,
 }
 
-/// The behaviours of a program without faults and without interrupted blocks.
+/// The behaviours of a program without faults.
 #[derive(Clone, Debug, Default)]
 pub struct Behaviours {
-    /// Those in which every name runs to its end.
+    /// Those in which every name runs to its end, and no block is interrupted.
     pub complete: BTreeSet<Behaviour>,
     /// Whether a name can wait for a message that the program itself withholds or discards.
     pub can_block: bool,
@@ -93,7 +93,7 @@ pub fn list_behaviours(program: &Program, run_limit: usize) -> Result<Behaviours
     search_runs(run_limit, |choices| {
         let mut interpreter = Interpreter::new(program, choices, None);
         if interpreter.run_program() {
-            behaviours.complete.insert(interpreter.into_behaviour());
+            behaviours.complete.extend(interpreter.into_behaviour());
         } else {
             behaviours.can_block = true;
         }

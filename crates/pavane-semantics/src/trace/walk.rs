@@ -25,6 +25,8 @@ struct Scope<'a> {
     procedure: &'a Procedure,
     /// The frames of each name. A name whose binder is blocked has none.
     names: BTreeMap<usize, Vec<usize>>,
+    /// The innermost group of which one member is selected.
+    owner: Option<usize>,
     /// What the latest execution of each send produced.
     sent: BTreeMap<usize, Vec<u64>>,
 }
@@ -143,6 +145,7 @@ impl<'a> Walker<'a> {
             let mut scope = Scope {
                 procedure,
                 names,
+                owner: None,
                 sent: BTreeMap::new(),
             };
             self.walk_block(&procedure.outline.body, &mut scope)?;
@@ -241,6 +244,9 @@ impl<'a> Walker<'a> {
                 return Ok(flow);
             }
             Statement::Loop { label, body } => return self.walk_loop(*label, body, scope),
+            Statement::PerMember { owner, body } if scope.owner == Some(*owner) => {
+                return self.walk_block(body, scope);
+            }
             Statement::PerMember { owner, body } => self.walk_members(*owner, body, scope)?,
             Statement::Call(actions) => self.walk_call(actions, scope)?,
             Statement::Par { actions, blocks } => {
@@ -348,6 +354,7 @@ impl<'a> Walker<'a> {
     ) -> Result<(), Stop> {
         for frame in scope.list_frames(owner) {
             let mut inner = self.select_member(scope, frame);
+            inner.owner = Some(owner);
             if self.has_entries(&inner.names) && self.walk_block(body, &mut inner)? != Flow::Next {
                 // The member has returned, which a caller cannot tell from its normal end.
                 for &frame in inner.names.values().flatten() {

@@ -23,6 +23,8 @@ the size of one core's L2. The counts include the warm-up and the encoding, and 
 | Output buffers swapped; payloads encoded into a `Vec` | 7,740 | 69 | 45 |
 | The same without LTO | 8,970 | 69 | 46 |
 | Without LTO, with `#[inline]` on the codec of ids | 8,420 | 69 | 46 |
+| Gateways batch single-key reads (a change of the protocol) | 6,190 | 56 | 33 |
+| Indexed waits in a heap per signal | 5,400 | 51 | 31 |
 
 ## Decisions
 
@@ -32,6 +34,10 @@ links are inline, and a frame enters the id index only if it blocks and can rece
 index holds 4-byte slots instead of 40-byte entries. Saved states still hold ids, so the checker and
 the runtime run the same code.
 
+**Indexed waits are a hash map of heaps.** One B-tree of (signal, level, ticket) cost an insertion, a
+range extraction and a removal that found nothing, for every wait. Now a cancelled wait only clears
+its slot's ticket, and a sweep drops such waits once they are the majority. The wake order is the same.
+
 **mimalloc, with huge pages deferred.** mimalloc asks for transparent huge pages, which raised an
 idle node from 4 to 14 MiB. Disabling them at the top of `main` left 8 MiB, because the allocator has
 touched two by then. `pavane cluster` therefore disables them before it starts a node (4 MiB), and the
@@ -39,12 +45,12 @@ node enables them once it exceeds 16 MiB. On shard replicas they cut page faults
 (278 and 276 per second to 177 and 137). Their effect on TLB misses could not be measured: the
 virtual machine has no hardware counters.
 
-**LTO is a separate profile, `production`.** It saved 14% of the instructions before the `#[inline]`
+**LTO is a separate profile, `production`.** It saved 12 to 14% of the instructions before the `#[inline]`
 attributes, and no cache miss. In `release` it would make every edit before `pavane check` pay for a
 full link.
 
 ## What remains
 
-A request in flight holds two table entries of about 250 bytes and two frames, all cold by the time
+A request in flight holds one or two table entries of over 200 bytes, each with a frame, all cold by the time
 its reply arrives. Smaller entries, or prefetching them for all replies of one read, are the next
 steps. Neither was tried.

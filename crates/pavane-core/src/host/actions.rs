@@ -226,7 +226,7 @@ impl Host {
     /// Indexes the notified frames again, and panics if a frame was not notified although its
     /// condition now holds: the checker would wake it, but the runtime would not.
     pub fn verify_notifications(&mut self, surroundings: &mut Surroundings) {
-        for slot in Vec::from_iter(self.services.waiters.indexed.values().copied()) {
+        for slot in self.services.waiters.list_indexed_slots() {
             if self.evaluate_condition(surroundings, slot).is_ready() {
                 let entry = &self.entries.slots[slot];
                 let procedure = entry.part.procedure;

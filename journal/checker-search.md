@@ -67,3 +67,10 @@ nodes) completes in 1,279,197 states with a peak of 39 messages in flight.
   that is accepted silently and then spins is never in an explored state, so that pass runs without deferral.
 - **Wrong guess:** the first test for cycles let a step that keeps its state support the steps into and
   out of that state. It reported a possible cycle in the acyclic `read-3` and searched it twice.
+
+## Checking the reductions on real programs
+
+Random protocols test the engines, but not the claims that the node adapter makes to them (which
+replies are only stored, which messages are dead, how ids are renamed). So the oracle also ran on
+every shipped scenario of at most 7 nodes that it could finish in 150,000 states. On all 37, both
+engines gave its violations, `sometimes` results, quiescent states and reached sites.

@@ -22,12 +22,12 @@ commit has no such messages and runs a single pass.
 
 ## What the sound version needed
 
-- **Budgets in the question.** While a restart remains, an empty disk revives almost everything. The
+- **Budgets in the query.** While a restart remains, an empty disk revives almost everything. The
   future excludes transitions whose budgets are exhausted, and old disks once none can exist.
 - **Symmetry.** Only one state of each orbit has recorded transitions, so the future is a graph of
   shapes, and the message is tried under each alignment of its ids with the state's.
-- **Answers that do not depend on the order of questions**, because traces are rebuilt by expanding
-  states again, also after a checkpoint. Sharing a root's answer with its whole future would have
+- **Results that do not depend on the order of queries**, because traces are rebuilt by expanding
+  states again, also after a checkpoint. Sharing a root's result with its whole future would have
   been cheaper and broke that.
 
 Trusting the first pass is planted as a fault in the tests, and the random protocols catch it. The

@@ -227,7 +227,9 @@ fn judge_end(
         }
         None if !is_cut_off => Err(Violation::new(ViolationKind::LeakedFrame, frames)),
         _ => {
-            transitions.has_excused_state.store(true, Ordering::Relaxed);
+            transitions
+                .has_cut_off_waiters
+                .store(true, Ordering::Relaxed);
             Ok(())
         }
     }

@@ -48,7 +48,7 @@ pub fn check_machine(
             "the steps may form a cycle, so every state was checked for a livelock".to_owned(),
         );
     }
-    if transitions.has_excused_state.load(Ordering::Relaxed) && !layout.requires_progress {
+    if transitions.has_cut_off_waiters.load(Ordering::Relaxed) && !layout.requires_progress {
         let note = "some requests or frames still wait when the budgets end; `require_progress` judges those states";
         result.notes.push(note.to_owned());
     }

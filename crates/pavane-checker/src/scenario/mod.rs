@@ -134,6 +134,8 @@ pub(crate) struct Restarts {
 #[derive(Clone, Default)]
 pub(crate) struct Limits {
     pub starts: Vec<(String, usize)>,
+    /// Pairs of procedures of which the second does not start at a node while the first can.
+    pub timer_orders: Vec<(String, String)>,
     pub timeouts: Option<usize>,
     pub procedure_timeouts: Vec<(String, usize)>,
     pub abandonments: usize,
@@ -269,6 +271,17 @@ impl Scenario {
         self.limits.starts.retain(|entry| entry.0 != procedure);
         self.limits.starts.push((procedure.to_owned(), limit));
         self
+    }
+
+    /// Declares that, on each node, the deadline of the timer procedure `earlier` precedes that of
+    /// `later`: `later` does not start while `earlier` can. The result names this assumption.
+    pub fn order_timers(mut self, earlier: &str, later: &str) -> Self {
+        self.limits
+            .timer_orders
+            .push((earlier.to_owned(), later.to_owned()));
+        self.assume_contract(format!(
+            "on each node, the deadline of `{earlier}` precedes that of `{later}`"
+        ))
     }
 
     /// Bounds the timeouts of all procedures together.

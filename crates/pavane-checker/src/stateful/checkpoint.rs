@@ -132,7 +132,7 @@ pub(super) fn load_checkpoint(
     transitions.record_goals(goals);
     // The file lists one shard after the other, so the table must have its final size first.
     table.add_count(u64::deserialize_reader(input)? as usize);
-    if !table.make_room(1) {
+    if !table.grow_or_clear(1) {
         while let fingerprint @ 1.. =
             u128::deserialize_reader(input).expect("the checksum was verified")
         {

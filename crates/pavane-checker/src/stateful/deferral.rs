@@ -213,7 +213,7 @@ impl Expander<'_> {
         if has_replies {
             self.add_gather_moves(node, index);
         }
-        // Keeping a message allows everything that consuming it in vain allows, except quiescence.
+        // Keeping a message allows everything that consuming it without an effect allows, except quiescence.
         let (semantics, buffers) = (&self.semantics, &mut self.deferral);
         let move_count = buffers.moves.len();
         for enabled in buffers.no_ops.iter().filter(|_| self.needs_quiescence) {
@@ -222,8 +222,9 @@ impl Expander<'_> {
                 .input
                 .get_message()
                 .expect("a no-op is a delivery");
-            let revives = |next: &Successor| !can_discard(semantics, &next.state, node, message);
-            if buffers.moves[..move_count].iter().any(revives) {
+            let enables_effect =
+                |next: &Successor| !can_discard(semantics, &next.state, node, message);
+            if buffers.moves[..move_count].iter().any(enables_effect) {
                 let next = buffers.moves.push_slot();
                 next.copy_from(&buffers.runs[index]);
                 buffers
@@ -255,21 +256,21 @@ impl Expander<'_> {
         let end = buffers.ends.push_slot();
         end.copy_from(&buffers.runs[index]);
         loop {
-            let is_harmless = |enabled: &&EnabledStep<'_>| {
+            let is_no_op_or_partial = |enabled: &&EnabledStep<'_>| {
                 is_partial_step(enabled) || is_no_op_step(semantics, &end.state, enabled)
             };
             let steps = &buffers.list.steps;
             let mut inputs = steps.chunk_by(|a, b| a.step.input == b.step.input);
             let is_due = |outcomes: &[EnabledStep<'_>]| is_obligation(semantics, &outcomes[0]);
-            if inputs
-                .any(|outcomes| is_due(outcomes) && !outcomes.iter().any(|step| is_harmless(&step)))
-            {
+            if inputs.any(|outcomes| {
+                is_due(outcomes) && !outcomes.iter().any(|step| is_no_op_or_partial(&step))
+            }) {
                 return buffers.ends.truncate(buffers.end_nodes.len());
             }
             let Some(&next) = steps
                 .iter()
                 .filter(|enabled| enabled.is_mandatory)
-                .find(is_harmless)
+                .find(is_no_op_or_partial)
             else {
                 return buffers.end_nodes.push(node);
             };

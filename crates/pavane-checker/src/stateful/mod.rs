@@ -210,12 +210,12 @@ impl Pass<'_> {
                 deadline = get_deadline();
             }
             if let byte_count @ 1.. = options.progress.unavailable_bytes.load(Ordering::Relaxed)
-                && self.table.is_crowded()
+                && self.table.needs_growth()
             {
                 self.table.limit_growth(byte_count);
             }
             let snapshot = &mut self.snapshot;
-            snapshot.cache_reset_count += u64::from(self.table.make_room(options.thread_count));
+            snapshot.cache_reset_count += u64::from(self.table.grow_or_clear(options.thread_count));
             for worker in workers::run_round(
                 self.transitions,
                 options,

@@ -39,13 +39,13 @@ struct Exclusions {
 }
 
 /// The ids of a state and a message, and what is ruled out.
-type Question = (u32, u32, Exclusions);
+type Query = (u32, u32, Exclusions);
 
 /// What a checkpoint holds of an [`Analysis`].
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Assumptions {
     edges: Vec<Edge>,
-    used_questions: Vec<Question>,
+    used_queries: Vec<Query>,
 }
 
 impl Assumptions {
@@ -77,12 +77,12 @@ impl Assumptions {
             .filter(|edge| edge.source != edge.target || edge.is_backup);
         Self {
             edges: Vec::from_iter(BTreeSet::from_iter(edges)),
-            used_questions: Vec::new(),
+            used_queries: Vec::new(),
         }
     }
 }
 
-/// The decisions of one pass. They depend only on the assumptions, not on the order of the questions.
+/// The decisions of one pass. They depend only on the assumptions, not on the order of the queries.
 pub(super) struct Analysis<'a> {
     transitions: &'a Transitions,
     canonicalizer: Option<Canonicalizer<'a>>,
@@ -92,8 +92,8 @@ pub(super) struct Analysis<'a> {
     backup_budgets: BTreeSet<BudgetMask>,
     local_effects: DashMap<(u128, MessageId), Effects, FixedState>,
     future_effects: DashMap<(u128, MessageId, Exclusions), Effects, FixedState>,
-    /// Each answer, and whether a message was consumed because of it.
-    answers: Memo<Question, (Effects, AtomicBool)>,
+    /// Each result, and whether a message was consumed because of it.
+    results: Memo<Query, (Effects, AtomicBool)>,
 }
 
 fn is_without_effect(transitions: &Transitions, state: StateId, next: &Transition) -> bool {
@@ -123,7 +123,7 @@ impl<'a> Analysis<'a> {
                 .collect(),
             local_effects: DashMap::default(),
             future_effects: DashMap::default(),
-            answers: Memo::new((edges.len() + 1024).ilog2().min(18)),
+            results: Memo::new((edges.len() + 1024).ilog2().min(18)),
             edges: Vec::new(),
         };
         let mut seen = HashSet::<_, FixedState>::default();
@@ -139,9 +139,9 @@ impl<'a> Analysis<'a> {
             }
         }
         analysis.edges = edges;
-        for question in assumptions.used_questions {
+        for query in assumptions.used_queries {
             analysis
-                .answer_question(question)
+                .evaluate_query(query)
                 .1
                 .store(true, Ordering::Relaxed);
         }
@@ -151,16 +151,16 @@ impl<'a> Analysis<'a> {
     pub fn save_assumptions(&self) -> Assumptions {
         Assumptions {
             edges: self.edges.clone(),
-            used_questions: self.list_used().map(|used| used.0).collect(),
+            used_queries: self.list_used().map(|used| used.0).collect(),
         }
     }
 
-    fn list_used(&self) -> impl Iterator<Item = (Question, &Effects)> {
+    fn list_used(&self) -> impl Iterator<Item = (Query, &Effects)> {
         let used = self
-            .answers
+            .results
             .iterate()
-            .filter(|(_, _, answer)| answer.1.load(Ordering::Relaxed));
-        used.map(|(_, question, answer)| (*question, &answer.0))
+            .filter(|(_, _, result)| result.1.load(Ordering::Relaxed));
+        used.map(|(_, query, result)| (*query, &result.0))
     }
 
     pub fn has_consumed_messages(&self) -> bool {
@@ -171,13 +171,13 @@ impl<'a> Analysis<'a> {
     pub fn is_confirmed_by(&self, later: &Self, thread_count: usize) -> bool {
         let used = Vec::from_iter(self.list_used());
         let is_refuted = AtomicBool::new(self.backup_budgets != later.backup_budgets);
-        let check_share = |share: &[(Question, &Effects)]| {
-            for (question, assumed) in share
+        let check_share = |share: &[(Query, &Effects)]| {
+            for (query, assumed) in share
                 .iter()
                 .take_while(|_| !is_refuted.load(Ordering::Relaxed))
             {
                 let actual = later
-                    .answer_question(*question)
+                    .evaluate_query(*query)
                     .0
                     .as_ref()
                     .zip(assumed.as_ref());
@@ -242,7 +242,7 @@ impl<'a> Analysis<'a> {
             .iter()
             .all(|budgets| budgets & exhausted_budgets != 0)
             && !state.network.iter().any(is_old_disk);
-        let (effects, is_used) = self.answer_question((
+        let (effects, is_used) = self.evaluate_query((
             id.0,
             message.0,
             Exclusions {
@@ -274,10 +274,9 @@ impl<'a> Analysis<'a> {
         }
     }
 
-    fn answer_question(&self, question: Question) -> &(Effects, AtomicBool) {
-        let answer = || {
-            let (state, message, exclusions) =
-                (StateId(question.0), MessageId(question.1), question.2);
+    fn evaluate_query(&self, query: Query) -> &(Effects, AtomicBool) {
+        let compute = || {
+            let (state, message, exclusions) = (StateId(query.0), MessageId(query.1), query.2);
             let mut walk = Walk {
                 analysis: self,
                 message,
@@ -289,7 +288,7 @@ impl<'a> Analysis<'a> {
                 AtomicBool::new(false),
             )
         };
-        self.answers.get_or_insert(&question, answer).1
+        self.results.get_or_insert(&query, compute).1
     }
 
     /// Returns what `message` does in any state that is a renaming of `state`.

@@ -112,7 +112,7 @@ impl FingerprintTable {
         self.entry_count.load(Ordering::Relaxed)
     }
 
-    pub(super) fn is_crowded(&self) -> bool {
+    pub(super) fn needs_growth(&self) -> bool {
         self.entry_count.load(Ordering::Relaxed) * 10 > self.shards[0].len() * SHARD_COUNT * 7
     }
 
@@ -123,9 +123,9 @@ impl FingerprintTable {
         self.shard_length_limit = self.shard_length_limit.min(1 << affordable.ilog2());
     }
 
-    /// Grows the table if it is crowded. At its limit it is emptied, and the result is true.
-    pub(super) fn make_room(&mut self, thread_count: usize) -> bool {
-        if !self.is_crowded() {
+    /// Grows the table if it is 70% full. At its limit it is emptied, and the result is true.
+    pub(super) fn grow_or_clear(&mut self, thread_count: usize) -> bool {
+        if !self.needs_growth() {
             return false;
         }
         let (entry_count, old_length) = (self.entry_count.get_mut(), self.shards[0].len());

@@ -80,7 +80,7 @@ pub(super) fn run_round(
 impl Round<'_> {
     fn is_over(&self) -> bool {
         self.has_violation.load(Ordering::Relaxed)
-            || self.table.is_crowded()
+            || self.table.needs_growth()
             || self.options.progress.get_stop_reason().is_some()
             || self
                 .deadline

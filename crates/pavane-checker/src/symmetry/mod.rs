@@ -1,7 +1,7 @@
 //! Fingerprints that are equal exactly for states that differ by a permutation of nodes.
 //!
 //! A global state is a hypergraph: each node state, message and the observer is an edge with a
-//! [`Shape`]. Colour refinement and individualisation (McKay and Piperno, "Practical graph
+//! shape. Colour refinement and individualisation (McKay and Piperno, "Practical graph
 //! isomorphism, II") order the nodes, and the fingerprint hashes the edges under that order. Equal
 //! fingerprints always mean isomorphic states, whatever order was chosen. No state is ever renamed,
 //! so a search runs on concrete ids and its traces need no translation.
@@ -124,7 +124,7 @@ pub(crate) fn iterate_bits(mut mask: u64) -> impl Iterator<Item = usize> {
 
 /// The finalizer of SplitMix64, a bijection.
 #[inline]
-fn mix(mut value: u64) -> u64 {
+fn mix_bits(mut value: u64) -> u64 {
     value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     value ^ value >> 31
@@ -136,8 +136,8 @@ fn hash_edge(edge: Edge<'_>, ranks: &Ranks) -> u128 {
     let (mut low, mut high) = (edge.hash as u64, (edge.hash >> 64) as u64);
     for &slot in edge.slots {
         let renamed = iterate_bits(slot).fold(0u64, |mask, index| mask | 1 << ranks[index]);
-        low = mix(low ^ renamed);
-        high = mix(high.wrapping_add(low));
+        low = mix_bits(low ^ renamed);
+        high = mix_bits(high.wrapping_add(low));
     }
     u128::from(high) << 64 | u128::from(low)
 }
@@ -226,7 +226,9 @@ impl<'a> Canonicalizer<'a> {
             self.add_edges(self.get_message_shape(id));
         }
         let members = self.classes.members.iter();
-        let mut colours: Colours = members.map(|member| mix(member.1 as u64 + 1)).collect();
+        let mut colours: Colours = members
+            .map(|member| mix_bits(member.1 as u64 + 1))
+            .collect();
         let cells = self.refine_colours(&mut colours);
         (colours, cells)
     }
@@ -240,16 +242,16 @@ impl<'a> Canonicalizer<'a> {
                 let mut hash = edge.hash as u64;
                 for &slot in edge.slots {
                     let sum = iterate_bits(slot).fold(0u64, |sum, i| sum.wrapping_add(colours[i]));
-                    hash = mix(hash ^ sum);
+                    hash = mix_bits(hash ^ sum);
                 }
                 for &slot in edge.slots {
                     for index in iterate_bits(slot) {
                         next[index] = next[index].wrapping_add(hash);
                     }
-                    hash = mix(hash.wrapping_add(1));
+                    hash = mix_bits(hash.wrapping_add(1));
                 }
             }
-            *colours = next.into_iter().map(mix).collect();
+            *colours = next.into_iter().map(mix_bits).collect();
             let next_cells = list_cells(colours);
             if next_cells == cells || next_cells.iter().all(|cell| cell.is_power_of_two()) {
                 return next_cells;
@@ -262,11 +264,11 @@ impl<'a> Canonicalizer<'a> {
     ///
     /// A slot is open if it holds only a part of a cell. An edge whose only open slot is a single
     /// node has, in a stable colouring, a copy for every node of that cell, so it is harmless.
-    fn find_entangled(&self, cells: &[u64]) -> u64 {
+    fn find_non_twins(&self, cells: &[u64]) -> u64 {
         if cells.iter().all(|cell| cell.is_power_of_two()) {
             return 0;
         }
-        let mut entangled = 0;
+        let mut non_twins = 0;
         for edge in &self.edges {
             let (mut open_nodes, mut open_cells) = (0u64, 0);
             for &slot in edge.slots {
@@ -276,10 +278,10 @@ impl<'a> Canonicalizer<'a> {
                 }
             }
             if open_nodes.count_ones() > 1 {
-                entangled |= open_cells;
+                non_twins |= open_cells;
             }
         }
-        entangled
+        non_twins
     }
 
     /// Returns the smallest hash of the edges over the orders that refine `colours`.
@@ -289,7 +291,7 @@ impl<'a> Canonicalizer<'a> {
         cells: &[u64],
         leaves: &mut usize,
     ) -> (u128, Ranks) {
-        let Some(pivot) = iterate_bits(self.find_entangled(cells)).min_by_key(|&i| colours[i])
+        let Some(pivot) = iterate_bits(self.find_non_twins(cells)).min_by_key(|&i| colours[i])
         else {
             *leaves += 1;
             let members = &self.classes.members;
@@ -305,7 +307,7 @@ impl<'a> Canonicalizer<'a> {
         let mut best: Option<(u128, Ranks)> = None;
         for index in iterate_bits(cells[pivot]) {
             let mut colours = colours.clone();
-            colours[index] = mix(!colours[index]);
+            colours[index] = mix_bits(!colours[index]);
             let cells = self.refine_colours(&mut colours);
             let candidate = self.search_labelings(&colours, &cells, leaves);
             best = Some(best.map_or(candidate, |best| best.min(candidate)));
@@ -327,11 +329,11 @@ impl<'a> Canonicalizer<'a> {
     /// Replaces `twins` by the lowest node, for each node, whose exchange with it fixes `state`.
     pub fn find_twins(&mut self, state: &GlobalState, twins: &mut Vec<usize>) {
         let (_, cells) = self.load_state(state);
-        let entangled = self.find_entangled(&cells);
+        let non_twins = self.find_non_twins(&cells);
         twins.clear();
         twins.extend(0..state.nodes.len());
         for (index, &(node, _)) in self.classes.members.iter().enumerate() {
-            if entangled >> index & 1 == 0 {
+            if non_twins >> index & 1 == 0 {
                 twins[node] = self.classes.members[cells[index].trailing_zeros() as usize].0;
             }
         }

@@ -74,7 +74,7 @@ pub(super) fn compute_shape(machine: &dyn Machine, classes: &Classes, item: Item
     let orders = if order_count <= ORDER_LIMIT {
         list_orders(&slots, &runs)
     } else {
-        vec![builder.descend(slots.clone(), |a, b| get_key(a) == get_key(b))]
+        vec![builder.improve_order(slots.clone(), |a, b| get_key(a) == get_key(b))]
     };
     let encodings: Vec<Vec<u8>> = orders
         .iter()
@@ -180,7 +180,11 @@ impl ShapeBuilder<'_> {
 
     /// Exchanges slots while that makes the encoding smaller. This sorts a map by its values; where
     /// it ends in a local minimum, equivalent states stay distinct, which costs only time.
-    fn descend(&self, mut order: Vec<Slot>, can_swap: impl Fn(&Slot, &Slot) -> bool) -> Vec<Slot> {
+    fn improve_order(
+        &self,
+        mut order: Vec<Slot>,
+        can_swap: impl Fn(&Slot, &Slot) -> bool,
+    ) -> Vec<Slot> {
         let mut smallest = self.rename_slots(&order);
         loop {
             let mut has_improved = false;

@@ -97,7 +97,7 @@ thread_local! {
 
 impl SystemMachine {
     /// Lends this thread's node number `index` to `visit`. A panic drops the node.
-    fn with_cached_node<R>(&self, index: usize, visit: impl FnOnce(&mut CachedNode) -> R) -> R {
+    fn visit_cached_node<R>(&self, index: usize, visit: impl FnOnce(&mut CachedNode) -> R) -> R {
         let cached = NODES.with_borrow_mut(|(machine_id, nodes)| {
             if std::mem::replace(machine_id, self.id) != self.id {
                 nodes.clear();
@@ -125,25 +125,25 @@ impl SystemMachine {
     }
 
     /// Lends a node with an unspecified state to `visit`.
-    pub(super) fn with_scratch_node<R>(
+    pub(super) fn visit_scratch_node<R>(
         &self,
         index: usize,
         visit: impl FnOnce(&mut Node) -> R,
     ) -> R {
-        self.with_cached_node(index, |(node, loaded)| {
+        self.visit_cached_node(index, |(node, loaded)| {
             *loaded = None;
             visit(node)
         })
     }
 
     /// Lends the node in `state` to `visit`, which may change it.
-    pub(super) fn with_node<R>(
+    pub(super) fn modify_node<R>(
         &self,
         index: usize,
         state: &[u8],
         visit: impl FnOnce(StateHeader, &mut Node) -> R,
     ) -> R {
-        self.with_cached_node(index, |(node, loaded)| {
+        self.visit_cached_node(index, |(node, loaded)| {
             let (header, body) = StateHeader::split_state(state);
             if loaded.take().as_deref() != Some(body) {
                 node.decode_state(body)
@@ -153,14 +153,14 @@ impl SystemMachine {
         })
     }
 
-    /// Like [`Self::with_node`] for a `visit` that changes nothing, which saves the next decoding.
+    /// Like [`Self::modify_node`] for a `visit` that changes nothing, which saves the next decoding.
     pub(super) fn read_node<R>(
         &self,
         index: usize,
         state: &[u8],
         visit: impl FnOnce(StateHeader, &mut Node) -> R,
     ) -> R {
-        self.with_cached_node(index, |(node, loaded)| {
+        self.visit_cached_node(index, |(node, loaded)| {
             let (header, body) = StateHeader::split_state(state);
             if loaded.as_deref() != Some(body) {
                 node.decode_state(body)
@@ -179,7 +179,7 @@ impl SystemMachine {
             None => member,
         });
         match item {
-            Item::State(node, _) => self.with_node(permutation[node], &bytes, |header, node| {
+            Item::State(node, _) => self.modify_node(permutation[node], &bytes, |header, node| {
                 header.encode_state(node)
             }),
             Item::Message(_) => {
@@ -214,7 +214,7 @@ impl SystemMachine {
             Envelope::Request(_) => {}
             Envelope::Restore { node, disk } => {
                 let index = node.get_node_index().expect("a disk belongs to a node");
-                self.with_scratch_node(index, |node| {
+                self.visit_scratch_node(index, |node| {
                     node.decode_disk(Some(disk))
                         .expect("a node decodes its own disk");
                     disk.clear();

@@ -81,7 +81,7 @@ impl SystemMachine {
                 .iter()
                 .map(|group| group.nodes.start);
             let fields = first_nodes
-                .flat_map(|node| machine.with_scratch_node(node, |n| n.describe_state()));
+                .flat_map(|node| machine.visit_scratch_node(node, |n| n.describe_state()));
             let names = std::collections::BTreeSet::from_iter(fields.map(|(name, _)| name));
             if !names.contains(field) {
                 let names = Vec::from_iter(names).join(", ");
@@ -309,7 +309,7 @@ impl Machine for SystemMachine {
             return None;
         };
         let ((part, point), id) = (self.find_point(&message)?, message.header.frame);
-        let remains = self.with_node(index, state, |_, node| {
+        let remains = self.modify_node(index, state, |_, node| {
             node.handle_message(message).is_ok()
                 && node
                     .list_frames()

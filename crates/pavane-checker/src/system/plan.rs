@@ -17,6 +17,8 @@ pub(super) struct ProcedureRule {
     /// `None` for a condition procedure without a limit, whose start is mandatory.
     pub start_budgets: Option<BudgetMask>,
     pub timeout_budgets: BudgetMask,
+    /// The procedures whose enabled start prevents a start of this one on the same node.
+    pub earlier_timers: Vec<ProcedureKey>,
     pub is_fair: bool,
     pub may_wait: bool,
 }
@@ -314,6 +316,13 @@ impl Plan {
         for (name, limit) in &limits.procedure_timeouts {
             let own = budgets.add_budget(format!("timeouts in {name}"), *limit)?;
             self.get_rule(name)?.timeout_budgets = if has_own_limits { own } else { own | total };
+        }
+        for (earlier, later) in &limits.timer_orders {
+            let earlier_key = self.find_procedure(earlier)?;
+            if earlier_key == self.find_procedure(later)? {
+                return Err(format!("`order_timers` names `{earlier}` twice"));
+            }
+            self.get_rule(later)?.earlier_timers.push(earlier_key);
         }
         for name in scenario.fair_procedures.iter().flatten() {
             self.get_rule(name)?.is_fair = true;

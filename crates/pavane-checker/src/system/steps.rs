@@ -8,6 +8,7 @@ use pavane_core::{
 use super::SystemMachine;
 use super::describe::get_site_id;
 use super::encoding::{ClientRequest, Envelope, StateHeader};
+use super::plan::get_procedure_key;
 use crate::machine::{NodeInput, Outcome, Readiness};
 use crate::scenario::{Disk, EncodedRequest, Goal, Observation, Occurrence};
 use crate::transitions::catch_panic;
@@ -45,7 +46,22 @@ impl SystemMachine {
             .iter()
             .filter(|&&disk| (count_used(disk) as usize) < rule.per_node_limit);
         let restarts = disks.map(|&disk| NodeAction::Restart(disk));
-        node.list_actions()
+        let mut actions = node.list_actions();
+        let get_timer = |action: &Action| {
+            action
+                .part
+                .filter(|_| action.kind == ActionKind::StartOnTimer)
+                .map(get_procedure_key)
+        };
+        let timers: Vec<_> = actions.iter().filter_map(get_timer).collect();
+        let is_preceded = |key| {
+            self.plan.procedures[&key]
+                .earlier_timers
+                .iter()
+                .any(|earlier| timers.contains(earlier))
+        };
+        actions.retain(|action| !get_timer(action).is_some_and(is_preceded));
+        actions
             .into_iter()
             .map(NodeAction::Core)
             .chain(restarts)
@@ -59,7 +75,7 @@ impl SystemMachine {
     /// Returns the state of a node that starts with an empty disk, with the outputs of its start.
     pub(super) fn start_node(&self, index: usize) -> Vec<Outcome> {
         enumerate_choices(|choices| {
-            self.with_scratch_node(index, |node| {
+            self.visit_scratch_node(index, |node| {
                 node.set_choices(choices);
                 self.finish_step(index, StateHeader::default(), node, |step, node| {
                     step.boot_node(node, None)
@@ -75,7 +91,7 @@ impl SystemMachine {
         input: NodeInput<'_>,
     ) -> Vec<Outcome> {
         enumerate_choices(|choices| {
-            self.with_node(index, state, |header, node| {
+            self.modify_node(index, state, |header, node| {
                 node.set_choices(choices);
                 self.finish_step(index, header, node, |step, node| match input {
                     NodeInput::Action(action) => step.run_action(node, action),
@@ -89,7 +105,7 @@ impl SystemMachine {
 
     /// Delivers `replies` to one gather as one step.
     pub(super) fn deliver_replies(&self, index: usize, state: &[u8], replies: &[&[u8]]) -> Outcome {
-        self.with_node(index, state, |header, node| {
+        self.modify_node(index, state, |header, node| {
             node.set_choices(&[]);
             let deliver_all = |step: &mut StepBuilder<'_>, node: &mut Node| {
                 for reply in replies {
@@ -155,7 +171,7 @@ impl SystemMachine {
                 self.classify_core_message(node, &message)
             }),
             // A client retries until a node accepts its request.
-            Envelope::Request(request) => self.with_node(index, state, |_, node| {
+            Envelope::Request(request) => self.modify_node(index, state, |_, node| {
                 node.set_choices(&[]);
                 self.send_request(node, &request);
                 let is_refused = |output: Output| match output {

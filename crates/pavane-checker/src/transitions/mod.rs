@@ -49,7 +49,7 @@ pub struct Transitions {
     imported_sites: Mutex<HashSet<u64>>,
     state_bytes: AtomicUsize,
     /// Set when a budget explains why a request or frame remains at quiescence.
-    pub(crate) has_excused_state: AtomicBool,
+    pub(crate) has_cut_off_waiters: AtomicBool,
 }
 
 impl Transitions {
@@ -82,7 +82,7 @@ impl Transitions {
             reached_goals: AtomicU64::new(0),
             imported_sites: Mutex::default(),
             state_bytes: AtomicUsize::new(0),
-            has_excused_state: AtomicBool::new(false),
+            has_cut_off_waiters: AtomicBool::new(false),
         }
     }
 

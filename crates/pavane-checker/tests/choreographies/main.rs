@@ -4,5 +4,6 @@ mod faults;
 mod local_code;
 mod properties;
 mod support;
+mod timers;
 mod traces;
 mod usage;

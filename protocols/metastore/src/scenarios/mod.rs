@@ -86,6 +86,14 @@ fn list_plain_scenarios() -> Vec<Scenario> {
                     .send("gateway", create_commit(2, &[0], &[0]))
                     .send("gateway", create_read(&[0, 1])),
             ),
+        create_plain_store("slow-cut", 1, 2)
+            .add_request("gateway", create_commit(1, &[], &[0]))
+            .add_client(
+                Client::new()
+                    .send("gateway", create_read(&[0]))
+                    .send("gateway", create_read(&[0, 1])),
+            )
+            .limit_timeouts(1),
         create_plain_store("retention", 1, 1)
             .set_parameter("retained_bytes", 1)
             .add_client(

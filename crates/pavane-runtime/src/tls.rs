@@ -63,11 +63,6 @@ pub fn generate_certificates(directory: &Path, hosts: &[&str]) -> Result<(), Con
     std::fs::rename(&temporary_directory, directory).map_err(create_error)
 }
 
-/// The default curve, P-384, makes a handshake block the event loop for milliseconds.
-fn generate_key() -> Result<KeyPair, rcgen::Error> {
-    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
-}
-
 fn create_certificate_files(hosts: &[&str]) -> Result<Vec<(String, String)>, rcgen::Error> {
     let mut authority = CertificateParams::default();
     authority

@@ -129,6 +129,30 @@ pub async fn requests_past_the_limit_are_refused_as_overloaded() {
     );
 }
 
+pub async fn requests_that_queue_behind_other_connections_are_refused() {
+    let cluster = Cluster::start("[runtime]\nmax_queue_delay = '0s'", &[FRONT]).await;
+    let mut streams = Vec::new();
+    for _ in 0..64 {
+        streams.push(
+            cluster
+                .config
+                .connect_stream(cluster.get_address(FRONT))
+                .await
+                .unwrap(),
+        );
+    }
+    // The requests become readable together, and no machine copies 64 x 16 MiB within one turn.
+    let mut buffer = Vec::new();
+    codec::encode_request(&mut buffer, 0, &repeat::Request { length: 16 << 20 });
+    cluster.pause_node(FRONT);
+    for stream in &mut streams {
+        stream.write_all(&buffer).await.unwrap();
+    }
+    cluster.send_signal(FRONT, rustix::process::Signal::CONT);
+    let metric = r#"pavane_requests_total{procedure="repeat",outcome="overloaded"}"#;
+    wait_until(async || cluster.read_metric(FRONT, metric).await > 0.0).await;
+}
+
 pub async fn client_that_stops_reading_has_a_bounded_queue() {
     const REQUEST_COUNT: u64 = 200;
     let cluster = Cluster::start("[runtime]\nmax_queue_bytes = 1048576", &[FRONT]).await;

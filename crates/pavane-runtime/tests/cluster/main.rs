@@ -36,6 +36,7 @@ fn main() {
             malformed_bytes_are_rejected_with_their_cause,
             invalid_requests_are_refused_and_the_connection_survives,
             requests_past_the_limit_are_refused_as_overloaded,
+            requests_that_queue_behind_other_connections_are_refused,
             client_that_stops_reading_has_a_bounded_queue,
             other_cluster_is_refused_as_client_and_as_peer,
             tls_node_refuses_clients_without_its_certificate,

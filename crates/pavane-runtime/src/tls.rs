@@ -131,9 +131,10 @@ fn load_credentials(directory: &Path, identity: Identity) -> Result<Credentials,
 }
 
 /// Handshakes run on a node's event loop, and a new leader gets hundreds at once. With `rcgen`'s
-/// default, P-384, each takes milliseconds.
+/// default, P-384, each takes milliseconds. Ed25519 is faster still, but OpenSSL 3.0, and so `curl`,
+/// cannot load the PKCS #8 v2 keys that `ring` writes for it.
 fn generate_key() -> Result<KeyPair, rcgen::Error> {
-    KeyPair::generate_for(&rcgen::PKCS_ED25519)
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 /// AES-128-GCM comes first because it is the cheapest suite on processors with AES instructions.

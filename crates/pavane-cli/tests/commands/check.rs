@@ -143,3 +143,15 @@ fn workspace_root_checks_every_protocol_crate() {
         "select one protocol crate with -p: first, second",
     );
 }
+
+#[test]
+fn conformance_compares_the_instances_of_a_new_crate() {
+    let project = Project::create("conformance");
+    let report = project
+        .run_pavane("check --conformance --schedules 20 --json", 0)
+        .parse_json();
+    let scenario = &report["scenarios"][0];
+    assert_eq!(scenario["violation"], Value::Null);
+    assert_eq!(scenario["schedule_count"], 20);
+    assert!(scenario["instance_count"].as_u64().unwrap() >= 20);
+}

@@ -1,0 +1,29 @@
+//! Generates the programs of `tests/quick.rs`.
+
+#[allow(dead_code, reason = "only the full run uses the rest")]
+#[path = "src/source/mod.rs"]
+mod source;
+
+use source::PlantedBug;
+use std::path::PathBuf;
+
+const PROGRAM_COUNT: usize = 60;
+
+/// A search for programs with a site for each bug would slow down every build.
+const FAULTY_SEEDS: [&[u64]; 3] = [&[28, 75], &[824, 1068], &[1, 2, 3, 5, 16, 17]];
+
+fn main() -> std::io::Result<()> {
+    println!("cargo::rerun-if-changed=src/source");
+    let directory = PathBuf::from(std::env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
+    let seeds = source::list_seeds(0).take(PROGRAM_COUNT);
+    let programs = Vec::from_iter(seeds.map(|seed| (seed, source::emit_choreography(seed))));
+    std::fs::write(directory.join("Random.rs"), source::emit_batch(&programs))?;
+    for (bug, seeds) in PlantedBug::ALL.into_iter().zip(FAULTY_SEEDS) {
+        let programs = seeds
+            .iter()
+            .filter_map(|&seed| Some((seed, bug.emit_items(seed)?)));
+        let batch = source::emit_batch(&Vec::from_iter(programs));
+        std::fs::write(directory.join(format!("{bug:?}.rs")), batch)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,100 @@
+//! The role and the local code of the random programs.
+
+pub use pavane::prelude::*;
+use pavane_semantics::program::{NODE_COUNT, compute_digest, summarize_replies};
+
+/// Every duration. The checker fires timeouts in every order.
+pub const DELAY: Duration = Duration::from_secs(1);
+
+/// One evaluation of [`Peer::log`].
+#[pavane::data]
+pub struct Record {
+    /// The encoded id of the frame.
+    pub frame: Vec<u8>,
+    /// The tag of the expression.
+    pub tag: u32,
+    /// Its value.
+    pub value: u32,
+}
+
+choreography! {
+    protocol Peers;
+
+    /// The only role.
+    role Peer[ordered] {
+        /// What the frames of this node evaluated. It is written in the same step as they are.
+        durable records: Sequence<Record>,
+        /// Whether the condition of every `scope` has failed.
+        is_closed: bool,
+    }
+}
+
+impl Peer {
+    /// Evaluates an `Expression::Logged`.
+    pub fn log(
+        &mut self,
+        context: &mut Context,
+        tag: u32,
+        inputs: &[&dyn Input],
+        option_count: usize,
+    ) -> u32 {
+        let inputs = Vec::from_iter(inputs.iter().map(|input| input.to_number(context)));
+        let digest = compute_digest(tag, get_node(context.get_member(), context), &inputs);
+        let value = digest + context.choose(option_count) as u32;
+        let frame = pavane::encode(&context.get_name().frame);
+        self.records.push(Record { frame, tag, value });
+        value
+    }
+}
+
+/// The type of a variable.
+pub trait Input {
+    /// Returns the value that the variable has in the reference semantics.
+    fn to_number(&self, context: &Context) -> u32;
+}
+
+impl Input for u32 {
+    fn to_number(&self, _: &Context) -> u32 {
+        *self
+    }
+}
+
+impl Input for Replies<u32> {
+    fn to_number(&self, context: &Context) -> u32 {
+        let replies = self.iter_ordered::<Peer>();
+        summarize_replies(replies.map(|(member, value)| (get_node(member, context), *value)))
+    }
+}
+
+impl Input for Joined<Max<u32>> {
+    fn to_number(&self, _: &Context) -> u32 {
+        self.get_value().map_or(0, |maximum| maximum.0)
+    }
+}
+
+/// Evaluates an `Expression::Limited`.
+pub fn limit_value(value: u32, counter: &mut u32, limit: u32) -> u32 {
+    *counter += 1;
+    if *counter > limit { 0 } else { value }
+}
+
+/// Returns `value` if it is odd.
+pub fn keep_odd(value: u32) -> Option<u32> {
+    (value % 2 == 1).then_some(value)
+}
+
+/// Returns the node index of `member`.
+pub fn get_node(member: Member, context: &Context) -> u32 {
+    context.get_index::<Peer>(member) as u32
+}
+
+/// Returns the member at `value` modulo the number of nodes.
+pub fn get_peer(value: u32, context: &Context) -> Member {
+    context.get_member_at::<Peer>((value % NODE_COUNT) as usize)
+}
+
+/// Returns the members whose bits are set in `mask`.
+pub fn list_peers(mask: u32, context: &Context) -> MemberSet {
+    let nodes = (0..NODE_COUNT).filter(|node| mask >> node & 1 == 1);
+    nodes.map(|node| get_peer(node, context)).collect()
+}

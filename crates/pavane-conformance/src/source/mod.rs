@@ -1,0 +1,69 @@
+//! From a seed to Rust source. The build script includes this module too, for the quick tests.
+
+mod generate;
+mod planted_bug;
+mod print;
+
+pub use generate::generate_program;
+pub use planted_bug::PlantedBug;
+pub use print::print_program;
+
+use pavane_compiler::diagnostic::Severity;
+use pavane_compiler::{Compilation, Options, compile_choreography};
+use pavane_semantics::list_behaviours;
+
+/// The greatest number of fault-free paths through a tested program.
+pub const PATH_LIMIT: usize = 48;
+
+/// Returns the compiler's output for `source`, or its first error.
+fn compile_source(source: &str) -> Result<Compilation, String> {
+    let tokens = source
+        .parse()
+        .expect("a printed program consists of Rust tokens");
+    let compilation = compile_choreography(tokens, Options::default());
+    let mut diagnostics = compilation.diagnostics.iter();
+    match diagnostics.find(|diagnostic| diagnostic.severity == Severity::Error) {
+        Some(error) => Err(error.message.clone()),
+        None => Ok(compilation),
+    }
+}
+
+/// Lists the seeds from `first_seed` whose programs are small enough to explore exhaustively.
+pub fn list_seeds(first_seed: u64) -> impl Iterator<Item = u64> {
+    (first_seed..).filter(|&seed| list_behaviours(&generate_program(seed), PATH_LIMIT).is_ok())
+}
+
+/// Returns the error with which the compiler refuses the program of `seed`.
+pub fn find_refusal(seed: u64) -> Option<String> {
+    compile_source(&print_program(&generate_program(seed))).err()
+}
+
+/// Returns the `choreography!` block of `seed`.
+pub fn emit_choreography(seed: u64) -> String {
+    format!(
+        "choreography! {{\n{}}}",
+        print_program(&generate_program(seed))
+    )
+}
+
+/// Lists the first `count` seeds whose programs have a site for `bug`, with their faulty items.
+pub fn list_faulty_programs(bug: PlantedBug, count: usize) -> Vec<(u64, String)> {
+    let programs = list_seeds(0).filter_map(|seed| Some((seed, bug.emit_items(seed)?)));
+    programs.take(count).collect()
+}
+
+/// Returns one module for each seed and its items, and `fn list_subjects() -> Vec<Subject>`.
+pub fn emit_batch(programs: &[(u64, String)]) -> String {
+    let (mut modules, mut subjects) = (String::new(), String::new());
+    for (seed, items) in programs {
+        modules += &format!(
+            "#[allow(warnings, clippy::all)]\nmod seed_{seed} {{\nuse pavane_conformance::peer::*;\n{items}\n}}\n"
+        );
+        subjects += &format!(
+            "pavane_conformance::Subject::new({seed}, seed_{seed}::describe_system(), seed_{seed}::nodes::peer(), seed_{seed}::run::Request {{}}),\n"
+        );
+    }
+    format!(
+        "{modules}fn list_subjects() -> Vec<pavane_conformance::Subject> {{ vec![\n{subjects}] }}\n"
+    )
+}

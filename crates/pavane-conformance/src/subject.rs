@@ -1,0 +1,254 @@
+//! Compares the executions of one compiled program with its reference semantics.
+
+use crate::explore::{Exploration, Remainder, explore_scenario, observe_records};
+use crate::source::{PATH_LIMIT, generate_program, print_program};
+use pavane::checker::conformance::check_conformance;
+use pavane::checker::prelude::*;
+use pavane::checker::search::SearchOptions;
+use pavane::checker::system::SystemMachine;
+use pavane::{Call, NodeKind, System};
+use pavane_semantics::behaviour::Execution;
+use pavane_semantics::program::{NODE_COUNT, Program};
+use pavane_semantics::{Completion, allows_execution, list_behaviours};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeSet, HashSet};
+
+/// The greatest number of states of one exploration.
+const STATE_LIMIT: usize = 20_000;
+
+/// The greatest number of states of an exploration with two faults.
+const SAMPLED_STATE_LIMIT: usize = 1_000;
+
+const TRACED_SCHEDULE_COUNT: u64 = 20;
+
+/// A compiled random program.
+pub struct Subject {
+    seed: u64,
+    system: System,
+    scenario: Scenario,
+}
+
+/// The result of [`Subject::check_conformance`].
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// The seed of the program.
+    pub seed: u64,
+    /// How the projection differs from the global program.
+    pub failure: Option<String>,
+    /// What `pavane check --conformance` reports.
+    pub trace_failure: Option<String>,
+    /// What a durable instance leaves on a node for ever.
+    pub leak: Option<String>,
+    /// Whether the fault-free and every single-fault exploration were exhaustive, and every
+    /// execution of theirs was decided.
+    pub is_exhaustive: bool,
+    /// The states of all explorations.
+    pub state_count: usize,
+    /// The executions that were compared with the reference semantics.
+    pub execution_count: usize,
+    /// The fault-free behaviours of the global program.
+    pub behaviour_count: usize,
+}
+
+impl Report {
+    /// Returns the failure of either comparison.
+    pub fn get_failure(&self) -> Option<&String> {
+        self.failure.as_ref().or(self.trace_failure.as_ref())
+    }
+}
+
+/// Prints the report of each subject as one line of JSON. It is the `main` of a batch.
+pub fn print_reports(subjects: Vec<Subject>) {
+    for subject in subjects {
+        let report = serde_json::to_string(&subject.check_conformance());
+        println!("{}", report.expect("a report has a JSON form"));
+    }
+}
+
+impl Subject {
+    /// Describes the program of `seed` by the items that the compiler generated for it.
+    pub fn new<C: Call<Response = u32>>(
+        seed: u64,
+        system: System,
+        kind: NodeKind,
+        request: C,
+    ) -> Self {
+        let scenario = observe_records(Scenario::new("random"))
+            .add_nodes(kind, NODE_COUNT as usize)
+            .add_request(Target::node("peer", 0), request)
+            .limit_timeouts(UNLIMITED)
+            .add_monitor("response", |response: &mut Option<u32>, observation| {
+                *response = response.or(observation.get_response::<C>().map(|pair| pair.1));
+                Ok(())
+            });
+        Self {
+            seed,
+            system,
+            scenario,
+        }
+    }
+
+    /// Explores the program without faults and with each kind of fault.
+    pub fn check_conformance(&self) -> Report {
+        let program = generate_program(self.seed);
+        let mut comparison = Comparison {
+            subject: self,
+            source: print_program(&program),
+            program,
+            state_limit: STATE_LIMIT,
+            compared: HashSet::new(),
+            report: Report {
+                seed: self.seed,
+                is_exhaustive: true,
+                ..Report::default()
+            },
+        };
+        let failure = comparison.compare_scenarios().err();
+        let trace_failure = comparison.compare_traces().err();
+        Report {
+            failure,
+            trace_failure,
+            ..comparison.report
+        }
+    }
+}
+
+struct Comparison<'a> {
+    subject: &'a Subject,
+    program: Program,
+    source: String,
+    state_limit: usize,
+    compared: HashSet<(Execution, Completion)>,
+    report: Report,
+}
+
+impl Comparison<'_> {
+    fn compare_scenarios(&mut self) -> Result<(), String> {
+        let behaviours =
+            list_behaviours(&self.program, PATH_LIMIT).expect("`list_seeds` selected the program");
+        self.report.behaviour_count = behaviours.complete.len();
+        let completion = if behaviours.can_block {
+            Completion::Prefix
+        } else {
+            Completion::Whole
+        };
+        let base = &self.subject.scenario;
+        let exploration = self.compare_executions("no fault", base, completion)?;
+        let found = BTreeSet::from_iter(exploration.executions.keys().map(Execution::to_behaviour));
+        if exploration.is_complete
+            && let Some(missing) = behaviours.complete.difference(&found).next()
+        {
+            return Err(format!(
+                "no fault: a behaviour of the global program never occurs: {missing:?}"
+            ));
+        }
+        if self.source.contains("scope ") {
+            self.compare_executions(
+                "a failed scope",
+                &base.clone().limit_starts("close", 1),
+                completion,
+            )?;
+        }
+        if !exploration.is_complete {
+            return Ok(());
+        }
+        // A crash must not keep a durable instance from running to its end.
+        let completion = if self.program.is_durable {
+            completion
+        } else {
+            Completion::Prefix
+        };
+        let allow_crashes = |count| base.clone().allow_restarts("peer", count, &[Disk::Intact]);
+        self.compare_executions("one crash", &allow_crashes(1), completion)?;
+        if !self.program.is_durable {
+            self.compare_executions("one loss", &base.clone().allow_losses(1), completion)?;
+            self.compare_executions(
+                "one abandonment",
+                &base.clone().limit_abandonments(1),
+                completion,
+            )?;
+        }
+        // Pairs of faults are sampled, not exhausted. Their budget also bounds retransmissions, so an
+        // execution may end early.
+        let is_exhaustive = self.report.is_exhaustive;
+        self.state_limit = SAMPLED_STATE_LIMIT;
+        self.compare_executions("two crashes", &allow_crashes(2), completion)?;
+        let scenario = match self.program.is_durable {
+            true => allow_crashes(1).allow_duplicates(1),
+            false => allow_crashes(1).limit_abandonments(1),
+        };
+        self.compare_executions("a crash and another fault", &scenario, Completion::Prefix)?;
+        self.report.is_exhaustive = is_exhaustive;
+        Ok(())
+    }
+
+    /// Runs the check of `pavane check --conformance`, so that the random programs test it too.
+    fn compare_traces(&self) -> Result<(), String> {
+        let scenario = self.subject.scenario.clone().allow_deadlock();
+        let scenario = scenario
+            .allow_restarts("peer", 1, &[Disk::Intact])
+            .limit_abandonments(1)
+            .limit_starts("close", 1);
+        let machine = SystemMachine::new(&self.subject.system, &scenario, &[])?;
+        let options = SearchOptions {
+            schedule_count: TRACED_SCHEDULE_COUNT,
+            depth_limit: 500,
+            ..SearchOptions::default()
+        };
+        check_conformance(&self.subject.system, machine, &options)
+            .violation
+            .map_or(Ok(()), Err)
+    }
+
+    fn compare_executions(
+        &mut self,
+        faults: &str,
+        scenario: &Scenario,
+        completion: Completion,
+    ) -> Result<Exploration, String> {
+        let exploration = explore_scenario(&self.subject.system, scenario, self.state_limit)
+            .map_err(|violation| format!("{faults}: a step failed: {violation}"))?;
+        self.report.state_count += exploration.state_count;
+        self.report.is_exhaustive &= exploration.is_complete;
+        for (execution, remainder) in &exploration.executions {
+            if !self.compared.insert((execution.clone(), completion)) {
+                continue;
+            }
+            self.report.execution_count += 1;
+            let description = || format!("{execution:?}, which leaves {remainder:?}");
+            match allows_execution(&self.program, execution, completion) {
+                Ok(true) => {}
+                Ok(false) => {
+                    return Err(format!(
+                        "{faults}: the global program does not allow {}",
+                        description()
+                    ));
+                }
+                Err(_) => {
+                    self.report.is_exhaustive = false;
+                    break;
+                }
+            }
+        }
+        let has_regions = self.source.contains("within ") || self.source.contains("scope ");
+        let has_frames = |remainder: &&Remainder| !remainder.frames.is_empty();
+        if completion == Completion::Whole
+            && !has_regions
+            && let Some(remainder) = exploration.executions.values().find(has_frames)
+        {
+            return Err(format!("{faults}: an execution ends with {remainder:?}"));
+        }
+        // In a volatile instance, the node reclaims both after `abandon_timeout`.
+        let is_leak =
+            |remainder: &&Remainder| !remainder.frames.is_empty() || !remainder.messages.is_empty();
+        if self.program.is_durable
+            && completion == Completion::Whole
+            && let Some(remainder) = exploration.executions.values().find(is_leak)
+        {
+            self.report
+                .leak
+                .get_or_insert_with(|| format!("{faults}: {remainder:?}"));
+        }
+        Ok(exploration)
+    }
+}

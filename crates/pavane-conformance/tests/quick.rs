@@ -1,0 +1,63 @@
+//! The first programs of the full run, and each planted bug. `build.rs` generates them.
+
+use pavane_conformance::{Report, Subject};
+
+fn list_reports(subjects: Vec<Subject>) -> Vec<Report> {
+    assert!(
+        !subjects.is_empty(),
+        "the seeds in build.rs have no site for the bug"
+    );
+    subjects.iter().map(Subject::check_conformance).collect()
+}
+
+#[track_caller]
+fn assert_failures(subjects: Vec<Subject>) {
+    for report in list_reports(subjects) {
+        assert!(report.failure.is_some(), "seed {} passed", report.seed);
+    }
+}
+
+mod random {
+    include!(concat!(env!("OUT_DIR"), "/Random.rs"));
+
+    #[test]
+    fn programs_conform() {
+        for report in super::list_reports(list_subjects()) {
+            assert_eq!(report.get_failure(), None, "seed {}", report.seed);
+            assert!(report.execution_count > 0, "seed {}", report.seed);
+        }
+    }
+}
+
+mod dropped_label {
+    include!(concat!(env!("OUT_DIR"), "/DroppedLabel.rs"));
+
+    #[test]
+    fn bug_is_detected() {
+        super::assert_failures(list_subjects());
+    }
+}
+
+mod wrong_merge {
+    include!(concat!(env!("OUT_DIR"), "/WrongMerge.rs"));
+
+    #[test]
+    fn bug_is_detected() {
+        super::assert_failures(list_subjects());
+    }
+}
+
+mod wrong_resume_point {
+    include!(concat!(env!("OUT_DIR"), "/WrongResumePoint.rs"));
+
+    #[test]
+    fn bug_is_detected() {
+        super::assert_failures(list_subjects());
+    }
+
+    #[test]
+    fn bug_is_detected_without_values() {
+        let reports = super::list_reports(list_subjects());
+        assert!(reports.iter().any(|report| report.trace_failure.is_some()));
+    }
+}

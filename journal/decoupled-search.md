@@ -94,7 +94,7 @@ its own". The first run with a failover found a deposed leader that panicked on 
 A state cost 11 KB, nearly all in the 11 sets that it created. Dropping the sets of expanded states left
 the count of the hand-written log unchanged (320,420) at a third of the memory, because a state is
 nearly always subsumed within its own level. Node states remain, at some kilobytes each, and are the next
-limit: most differ only in the id of their node.
+limit.
 
 Without quorum constraints nearly all states share a center, and the scan of a trie node was quadratic:
 4 transactions stalled below 40,000 states. With an inverted index they finish, at 525,723.

@@ -90,6 +90,11 @@ fn random_protocols_match_the_reference() {
 }
 
 #[test]
+fn shared_message_without_an_effect_is_no_step() {
+    assert_eq!(compare_protocols([11_460, 15_500].into_iter()), 2);
+}
+
+#[test]
 #[ignore = "takes minutes; run with --release"]
 fn ten_thousand_random_protocols_match_the_reference() {
     const SEEDS: Range<u64> = 200..16_200;

@@ -16,10 +16,10 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_whole_store("transaction-with-failover", 3, 1),
         add_requests(create_whole_store("three-replicas", 3, 1)).set_suite(Suite::Nightly),
         create_whole_store("three-failovers", 3, 3).set_suite(Suite::Nightly),
-        add_requests(create_whole_store("two-failovers", 3, 2)).set_suite(Suite::Extended),
+        add_requests(create_whole_store("two-failovers", 3, 2)).set_suite(Suite::Nightly),
         add_requests(create_whole_store("two-transactions", 3, 0))
             .add_request("gateway", second_transaction)
-            .set_suite(Suite::Extended),
+            .set_suite(Suite::Nightly),
         create_random_scenario().set_suite(Suite::Extended),
     ]
 }

@@ -130,7 +130,7 @@ fn list_larger_scenarios() -> Vec<Scenario> {
             },
         )
         .set_suite(Suite::Extended),
-        create_contended_scenario("sixty-four-shards", 64, gate).set_suite(Suite::Extended),
+        create_contended_scenario("sixty-four-shards", 64, gate).set_suite(Suite::Nightly),
     ];
     scenarios.extend((1..=12).map(|shard_count| {
         create_contended_scenario(&format!("contention-{shard_count}"), shard_count, gate)

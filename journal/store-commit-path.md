@@ -66,6 +66,14 @@ transactions, which get the key next, slept longest.
 A single-key read waits for one writer only. A transaction prepared after the read arrived can be
 ordered after it.
 
+## Retries
+
+The first version waited 1 s for a shard, ten times. After a failover at 200,000 commits per second
+on separate machines, the replies of the hottest shard queued for longer than that. Every reply came
+too late, every request was sent ten times, and the shard served nothing until the load stopped. A
+first attempt now waits 2 s and a retry 4 s, and a silent shard gets four attempts. Longer timeouts
+do not slow a failover, since a change of leader ends the wait.
+
 ## Batched reads
 
 Three of four requests are single-key reads, and each had its own message pair, child frame and

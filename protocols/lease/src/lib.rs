@@ -15,7 +15,7 @@ pub use scenarios::{describe_system, list_scenarios, nodes};
 
 use pavane::prelude::*;
 use std::collections::BTreeMap;
-use two_phase_commit::{Action, Attempt, Commit, Key, Outcome, Status};
+use two_phase_commit::{Action, Attempt, Commit, Failures, Key, Outcome, Status};
 
 choreography! {
     protocol Leasing;
@@ -74,9 +74,8 @@ choreography! {
 
     /// Extends a lease. Returns whether `token` is current, or `None` if the retries run out.
     procedure renew(shard: Member, key: Key, token: u64) -> Option<bool> at coordinator: Coordinator {
-        let mut attempt_count: u32 = coordinator.(0);
-        while coordinator.(attempt_count < self.timeout_limit) {
-            coordinator.{ attempt_count += 1; }
+        let mut failures: Failures = coordinator.(Failures::default());
+        while coordinator.(self.can_attempt(failures)) {
             let grantor: Grantor = coordinator.(shard);
             coordinator.((key.clone(), token)) -> grantor.lease: (Key, u64);
 
@@ -87,7 +86,10 @@ choreography! {
                 grantor.{ status = status.confirm_coverage(); }
             }
             grantor.(status.into_result())? -> coordinator.is_current: bool
-                timeout (self.reply_timeout) else { continue; }
+                timeout (self.get_reply_timeout(failures)) else {
+                    coordinator.{ failures.count_missing_reply(); }
+                    continue;
+                }
             return coordinator.(Some(is_current));
         }
         return coordinator.(None);

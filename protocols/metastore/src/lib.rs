@@ -31,7 +31,7 @@ use routing::{Route, find_shard, route_commit};
 use sequencer::Snapshot;
 use std::collections::BTreeMap;
 use storage_node::{Instruction, Policy, Rotation, get_successor, sum_statistics};
-use two_phase_commit::{Action, Attempt, Commit, Outcome, Reading};
+use two_phase_commit::{Action, Attempt, Commit, Failures, Outcome, Reading};
 
 choreography! {
     protocol Metastore;
@@ -185,11 +185,11 @@ choreography! {
 
     /// Obtains the newest cut, and runs `query` on the shards as they were at that cut.
     procedure query_snapshot(query: Query) -> Result<Answers, Refusal> at gateway: Gateway {
-        let mut attempt_count: u32 = gateway.(0);
-        while gateway.(attempt_count < self.coordinator.timeout_limit) {
-            gateway.{ attempt_count += 1; }
+        let mut failures: Failures = gateway.(Failures::default());
+        while gateway.(self.coordinator.can_attempt(failures)) {
             let fetched: Option<Snapshot> = call sequencer::fetch_snapshot() at gateway;
             if gateway.(fetched.is_none()) {
+                gateway.{ failures.count_failure(); }
                 continue;
             }
             let snapshot: Snapshot = gateway.(fetched.expect("the sequencer answered"));
@@ -202,7 +202,10 @@ choreography! {
                     timeout (self.grantor.participant.wait_timeout) else { break; }
             }
             shards.(self.answer_query(&part, context)) -> gateway.replies: Option<Answer>
-                until all or timeout (self.coordinator.reply_timeout);
+                until all or timeout (self.coordinator.get_reply_timeout(failures));
+            gateway.{
+                if replies.is_complete() { failures.count_failure() } else { failures.count_missing_reply() }
+            }
             if let Some(answers) = gateway.(Answers::collect_replies(&snapshot, replies)) {
                 return gateway.(Ok(answers));
             }
@@ -349,7 +352,7 @@ choreography! {
             gateway.(nodes.map_members(|node| instruction.select_share(node, context)));
         gateway.(|node| shares[node]) -> nodes.share: Instruction;
         nodes.(self.apply_instruction(share, context)) -> gateway.replies: HolderStatistics
-            until all or timeout (self.coordinator.reply_timeout * 3);
+            until all or timeout (self.coordinator.reply_timeout);
         return gateway.(sum_statistics(&replies));
     }
 

@@ -5,6 +5,7 @@
 //! that anyone waits for. Either way it takes one round at the shards and one at the sequencer.
 
 mod attempt;
+mod backoff;
 mod byte_string;
 mod locks;
 mod participant;
@@ -16,6 +17,7 @@ mod types;
 mod undo;
 
 pub use attempt::{Action, Attempt, Header, Part, Reply};
+pub use backoff::Failures;
 pub use byte_string::ByteString;
 pub use locks::Locks;
 pub use participant::{Counters, Status};
@@ -41,9 +43,9 @@ choreography! {
     role Coordinator[] {
         /// Learns positions and verdicts.
         include subscriber: sequencer::Subscriber,
-        /// The longest wait for a participant's reply. A change of its leader ends the wait early.
-        parameter reply_timeout: Duration = Duration::from_secs(1),
-        /// The number of timeouts after which an operation fails.
+        /// The wait for a participant's reply, and half that of a retry. A change of its leader ends it early.
+        parameter reply_timeout: Duration = Duration::from_secs(2),
+        /// The weight of [`Failures`] at which an operation gives up.
         parameter timeout_limit: u32 = 10,
         /// The number of attempts with a busy lock after which a transaction fails.
         parameter busy_limit: u32 = 40,
@@ -91,12 +93,9 @@ choreography! {
     /// Runs an attempt whose keys are all on `shard`, until it has an outcome.
     procedure commit_on_shard(shard: Member, first_attempt: Attempt) -> Outcome at coordinator: Coordinator {
         let mut attempt: Attempt = coordinator.(first_attempt);
-        let mut attempt_count: u32 = coordinator.(0);
-        while coordinator.(attempt_count < self.timeout_limit) {
-            coordinator.{
-                attempt.is_retry = attempt_count > 0;
-                attempt_count += 1;
-            }
+        let mut failures: Failures = coordinator.(Failures::default());
+        while coordinator.(self.can_attempt(failures)) {
+            coordinator.{ attempt.is_retry = failures.is_retry(); }
             let participant: Participant = coordinator.(shard);
             coordinator.(attempt) -> participant.attempt: Attempt;
 
@@ -109,8 +108,13 @@ choreography! {
                 participant.{ status = self.continue_attempt(&attempt, status, context); }
             }
             participant.(status.into_result().unwrap_or(Reply::TimedOut)) -> coordinator.reply: Reply
-                timeout (self.reply_timeout) else { continue; }
+                timeout (self.get_reply_timeout(failures)) else {
+                    coordinator.{ failures.count_missing_reply(); }
+                    continue;
+                }
 
+            // Every path from here returns or fails.
+            coordinator.{ failures.count_failure(); }
             if let Reply::Finished(outcome) = coordinator.(reply) {
                 return coordinator.(outcome);
             }
@@ -145,7 +149,8 @@ choreography! {
                 participants.{ status = self.continue_attempt(&attempt, status, context); }
             }
             participants.(self.create_vote(&attempt, status, context)) -> coordinator.votes: join Vote
-                until all or timeout (self.reply_timeout);
+                until all or timeout (self.get_reply_timeout(retries.failures));
+            let is_answered: bool = coordinator.(votes.is_met());
             let vote: Vote = coordinator.(votes.into_value().unwrap_or(Vote::new(Tally::TimedOut)));
             let tally: Tally = coordinator.(vote.tally);
             coordinator.{ retries.min_base_cut = retries.min_base_cut.max(vote.abort_floor); }
@@ -160,7 +165,7 @@ choreography! {
                 }
                 if coordinator.(verdict == Verdict::Unknown) {
                     // It may have committed, so it must not be aborted. The home shard will know.
-                    coordinator.{ retries.timeout_count += 1; }
+                    coordinator.{ retries.failures.count_failure(); }
                     continue;
                 }
             }
@@ -179,10 +184,12 @@ choreography! {
                     call commit_on_shard(plan.home, plan.create_conflict_attempt()) at coordinator;
                 return coordinator.(outcome);
             }
-            if coordinator.(tally == Tally::TimedOut) {
-                coordinator.{ retries.timeout_count += 1; }
-            } else {
-                coordinator.{ retries.busy_count += 1; }
+            coordinator.{
+                match tally {
+                    Tally::TimedOut if is_answered => retries.failures.count_failure(),
+                    Tally::TimedOut => retries.failures.count_missing_reply(),
+                    _ => retries.busy_count += 1,
+                }
             }
         }
         return coordinator.(Outcome::Unknown);
@@ -208,12 +215,9 @@ choreography! {
     /// Returns the newest item of `key` once it has a position, or `None` if the retries run out.
     procedure read_key(shard: Member, key: Key) -> Option<Item> at coordinator: Coordinator {
         let mut query: KeyQuery = coordinator.(KeyQuery { key, is_retry: false });
-        let mut attempt_count: u32 = coordinator.(0);
-        while coordinator.(attempt_count < self.timeout_limit) {
-            coordinator.{
-                query.is_retry = attempt_count > 0;
-                attempt_count += 1;
-            }
+        let mut failures: Failures = coordinator.(Failures::default());
+        while coordinator.(self.can_attempt(failures)) {
+            coordinator.{ query.is_retry = failures.is_retry(); }
             let participant: Participant = coordinator.(shard);
             coordinator.(query) -> participant.query: KeyQuery;
 
@@ -223,8 +227,13 @@ choreography! {
                 participant.{ status = self.continue_read(&query, status); }
             }
             participant.(status.into_result())? -> coordinator.reading: Reading
-                timeout (self.reply_timeout) else { continue; }
+                timeout (self.get_reply_timeout(failures)) else {
+                    coordinator.{ failures.count_missing_reply(); }
+                    continue;
+                }
 
+            // Every path from here returns or fails.
+            coordinator.{ failures.count_failure(); }
             wait coordinator.(self.subscriber.is_covered(shard, reading.required_count))
                 timeout (self.subscriber.cut_timeout) else { continue; }
             return coordinator.(Some(reading.into_item(query.key)));

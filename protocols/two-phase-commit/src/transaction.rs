@@ -1,6 +1,6 @@
 //! How a coordinator splits a commit over several shards, and combines their votes.
 
-use crate::{Action, Attempt, Commit, Coordinator, Header, Outcome, Part};
+use crate::{Action, Attempt, Commit, Coordinator, Failures, Header, Outcome, Part};
 use pavane::prelude::*;
 use sequencer::{Progress, Transaction};
 
@@ -151,7 +151,7 @@ impl Plan {
 #[pavane::data]
 #[derive(Default)]
 pub(crate) struct Retries {
-    pub timeout_count: u32,
+    pub failures: Failures,
     pub busy_count: u32,
     pub min_base_cut: u64,
     start_cut: Option<u64>,
@@ -159,7 +159,7 @@ pub(crate) struct Retries {
 
 impl Coordinator {
     pub(crate) fn can_retry(&self, retries: &Retries) -> bool {
-        retries.timeout_count < self.timeout_limit && retries.busy_count < self.busy_limit
+        self.can_attempt(retries.failures) && retries.busy_count < self.busy_limit
     }
 
     pub(crate) fn create_header(

@@ -9,13 +9,18 @@ use std::path::PathBuf;
 
 const PROGRAM_COUNT: usize = 60;
 
+/// Nested scopes with one condition, whose cleanups have equal texts.
+const REGRESSION_SEEDS: [u64; 1] = [2080];
+
 /// A search for programs with a site for each bug would slow down every build.
 const FAULTY_SEEDS: [&[u64]; 3] = [&[28, 75], &[824, 1068], &[1, 2, 3, 5, 16, 17]];
 
 fn main() -> std::io::Result<()> {
     println!("cargo::rerun-if-changed=src/source");
     let directory = PathBuf::from(std::env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
-    let seeds = source::list_seeds(0).take(PROGRAM_COUNT);
+    let seeds = source::list_seeds(0)
+        .take(PROGRAM_COUNT)
+        .chain(REGRESSION_SEEDS);
     let programs = Vec::from_iter(seeds.map(|seed| (seed, source::emit_choreography(seed))));
     std::fs::write(directory.join("Random.rs"), source::emit_batch(&programs))?;
     for (bug, seeds) in PlantedBug::ALL.into_iter().zip(FAULTY_SEEDS) {

@@ -60,7 +60,7 @@ fn describe_block(procedure: &Procedure, block: &[Statement]) -> Vec<Value> {
                     "body": describe_block(procedure, body),
                     "interruption": interruption,
                     "handler": handler,
-                    "cleanup": cleanup.map(|cleanup| describe_action(procedure, cleanup)),
+                    "has_cleanup": cleanup.is_some(),
                 }}));
             }
             Statement::Loop { id, body } => {

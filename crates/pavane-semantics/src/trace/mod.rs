@@ -53,13 +53,13 @@ pub enum Statement {
     Gather { action: Action, message: usize },
     /// A name performs the action of one arm, and its statements follow.
     Choice(Vec<(Action, Vec<Statement>)>),
-    /// The name of `interruption` can leave `body` at any point: by that action and `handler`, or
-    /// for good by `cleanup`.
+    /// The name of `interruption` can leave `body` at any point: by that action and `handler`, or,
+    /// with `has_cleanup`, by the cleanup alone if it is abandoned or leaves an outer block.
     Region {
         body: Vec<Statement>,
         interruption: Action,
         handler: Vec<Statement>,
-        cleanup: Option<Action>,
+        has_cleanup: bool,
     },
     /// Repeats `body`.
     Loop { label: usize, body: Vec<Statement> },

@@ -215,7 +215,7 @@ impl<'a> Walker<'a> {
                 body,
                 interruption,
                 handler,
-                cleanup,
+                has_cleanup,
             } => {
                 let owner = scope.list_frames(interruption.name).first().copied();
                 let Some(owner) = owner.filter(|&owner| self.get_next_entry(owner).is_some())
@@ -227,20 +227,17 @@ impl<'a> Walker<'a> {
                 let flow = self.walk_block(body, scope)?;
                 self.frames[owner].is_in_region = was_in_region;
                 let is_unknown = self.frames[owner].entries.is_empty();
-                if self.is_next_action(owner, interruption, scope)
-                    || self.choices.choose_flag(is_unknown)
-                {
-                    self.frames[owner].is_blocked = false;
-                    self.perform_action(interruption, scope)?;
+                let is_interrupted = self.is_next_action(owner, interruption, scope);
+                if !is_interrupted && !self.choices.choose_flag(is_unknown) {
+                    return Ok(flow);
+                }
+                self.frames[owner].is_blocked = false;
+                self.perform_action(interruption, scope)?;
+                // A cleanup has the site of the interruption, so the entry may be the cleanup alone.
+                if !self.choices.choose_flag(is_interrupted && *has_cleanup) {
                     return self.walk_block(handler, scope);
                 }
-                if let Some(cleanup) = cleanup
-                    && self.is_next_action(owner, cleanup, scope)
-                {
-                    self.frames[owner].is_blocked = false;
-                    self.perform_action(cleanup, scope)?;
-                    self.block_frame(owner)?;
-                }
+                self.block_frame(owner)?;
                 return Ok(flow);
             }
             Statement::Loop { label, body } => return self.walk_loop(*label, body, scope),

@@ -32,7 +32,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 },
                 |views: &[bool]| views.iter().all(|&is_covered| is_covered),
             ),
-        create_scenario("restarts", 3, 3)
+        create_scenario("restarts", 2, 2)
             .set_suite(Suite::Nightly)
             .allow_restarts("writer", 1, &[Disk::Intact])
             .allow_restarts("sequencer", 1, &[Disk::Intact])

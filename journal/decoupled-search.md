@@ -23,6 +23,9 @@ The shipped log with pre-votes, 2 elections and 1 write, on one thread. Each row
 | 5, 1 election | nothing | 84 | 119 | 12 |
 | 5, 1 election | held replies | 11,368 | 38,348 | 1,153 |
 
+With 4 elections and no pre-votes, 0 writes take 56,567 states and 2 writes 1,997,658. The run with 3
+writes was stopped at 910,000 states to stay within 12 GiB; the factor at 3 elections suggests 5 million.
+
 ## Member ids
 
 An anonymous member's set is written under its family's last id, and a member is named when a step's
@@ -98,3 +101,9 @@ limit.
 
 Without quorum constraints nearly all states share a center, and the scan of a trie node was quadratic:
 4 transactions stalled below 40,000 states. With an inverted index they finish, at 525,723.
+
+## What the differential tests found
+
+Two of 13,000 random protocols had a state without a schedule. Moves that change nothing are dropped
+once their coverage is recorded, and the path had used one, on a shared message, before that. Such a
+delivery is now never a step. No run found a missing or an extra state that was the engine's fault.

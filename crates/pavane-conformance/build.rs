@@ -9,8 +9,8 @@ use std::path::PathBuf;
 
 const PROGRAM_COUNT: usize = 60;
 
-/// Nested scopes with one condition, whose cleanups have equal texts.
-const REGRESSION_SEEDS: [u64; 1] = [2080];
+/// Nested `scope` and `within` blocks with equal texts.
+const REGRESSION_SEEDS: [u64; 2] = [2080, 2972];
 
 /// A search for programs with a site for each bug would slow down every build.
 const FAULTY_SEEDS: [&[u64]; 3] = [&[28, 75], &[824, 1068], &[1, 2, 3, 5, 16, 17]];

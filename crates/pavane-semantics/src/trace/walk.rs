@@ -16,6 +16,8 @@ struct Frame<'a> {
     /// The member that the frame belongs to, in each enclosing group.
     members: Vec<usize>,
     is_blocked: bool,
+    /// Whether it stopped by a `return` of its group member, after which its caller continues.
+    has_returned: bool,
     /// Whether a `within` or `scope` of this frame is open.
     is_in_region: bool,
 }
@@ -227,7 +229,9 @@ impl<'a> Walker<'a> {
                 let flow = self.walk_block(body, scope)?;
                 self.frames[owner].is_in_region = was_in_region;
                 let is_unknown = self.frames[owner].entries.is_empty();
-                let is_interrupted = self.is_next_action(owner, interruption, scope);
+                // An enclosing block may have the same text, and the entry may be its interruption.
+                let is_interrupted = self.is_next_action(owner, interruption, scope)
+                    && !self.choices.choose_flag(was_in_region);
                 if !is_interrupted && !self.choices.choose_flag(is_unknown) {
                     return Ok(flow);
                 }
@@ -352,13 +356,12 @@ impl<'a> Walker<'a> {
         for frame in scope.list_frames(owner) {
             let mut inner = self.select_member(scope, frame);
             inner.owner = Some(owner);
-            if self.has_entries(&inner.names) && self.walk_block(body, &mut inner)? != Flow::Next {
-                // The member has returned, which a caller cannot tell from its normal end.
+            // A member without further entries may have returned too.
+            if !self.has_entries(&inner.names) || self.walk_block(body, &mut inner)? != Flow::Next {
                 for &frame in inner.names.values().flatten() {
-                    if !self.frames[frame].entries.is_empty() {
-                        self.block_frame(frame)?;
-                    }
+                    self.frames[frame].has_returned |= !self.frames[frame].is_blocked;
                 }
+                self.end_frames(&inner)?;
             }
         }
         Ok(())
@@ -408,7 +411,7 @@ impl<'a> Walker<'a> {
 
     fn await_children(&mut self, pairs: &[(usize, usize)]) -> Result<(), Stop> {
         for &(parent, child) in pairs {
-            if self.frames[child].is_blocked {
+            if self.frames[child].is_blocked && !self.frames[child].has_returned {
                 self.block_frame(parent)?;
             }
         }

@@ -73,3 +73,54 @@ trigger would give every follower an applied and an unapplied variant of each st
 **`always_suspect_leader`.** Leader stickiness only refuses pre-votes and delays elections, which
 the checker's network can do anyway. Scenarios switch it off, except one, and so drop one bit and
 one timer step from each replica.
+
+## Reshaping for the checker
+
+States of decoupled search, after a setup election. Each further election multiplies them by about
+20 (35 with the pre-vote), a rejoin by 24, a heartbeat or a catch-up by 7 to 8.
+
+| Change | Budgets | Before | After | Kept |
+|---|---|---|---|---|
+| The `Leader` role gathers the votes, which saves one global step | 3 replicas, 3 elections | 9,633 | 8,092 | No: a winner whose replica has moved on can no longer withdraw |
+| No pre-vote (`use_pre_vote`), on top of that | The same | 8,092 | 1,725 | In the largest scenarios |
+| A chunk carries no commit index | 3 replicas, 2 elections, 1 write, 1 catch-up | 6,853 | 6,458 | No |
+| Unlimited timeouts, so that they subsume the end of a stale gather | 3 replicas, 2 elections, 1 write | 3,160 | 2,923 | No: slower |
+| One client instead of one for each write | 3 writes | 91,512 (3 replicas, 2 elections) | 162,156 (13 replicas, 3 elections) | Yes: about one more election for the same cost |
+| **Every replica may restart once, instead of one restart in all** | 13 replicas, 2 elections, 1 write | 9,162 | 953 | Yes |
+
+The last row was the surprise. I had expected fewer restarts to be cheaper. A restarted replica is
+silent until it rejoins, so a restart without a shared budget is a local step, and the count is the
+same as without any restart. Only rejoins cost. Two of them at 13 replicas with 2 elections and a
+write passed 12 GiB with restarts per node, and 1.1 million states in 420 s with 2 shared restarts;
+neither finished.
+
+## Bugs found
+
+The checker found no safety bug in the protocol as first written. The simulation tests, which run
+production nodes on a simulated clock, found three liveness bugs that it cannot see.
+
+1. **Split votes without end.** Two replicas timed out in the same millisecond, term after term.
+   The node's generator hashed its seed plus a counter, so adjacent seeds drew the same numbers.
+2. **Split votes without end, when all syncs take 400 ms.** A candidate's next pre-vote waited behind
+   the sync of its term, and both syncs ended together, which removed the jitter. Delays now double
+   for each term that ended without an entry. That count is the term minus the last entry's term, so
+   it needs no state.
+3. **A voter deposed the leader that it had just elected,** with the same disks: its timer expired
+   before its vote had left. A voter now waits two election timeouts before it stands itself. It
+   still grants pre-votes after one, so a split vote is retried as early as before.
+
+Letting a candidate retry after one heartbeat interval cut the slowest of 200 simulated failovers at
+3 replicas from 946 ms to 696 ms.
+
+Two mutations survived at first, both because of the test and not the protocol.
+`compact-past-the-checkpoint` needs the rebuilt replica to lead, so its scenario gained a rejoin.
+`commit-earlier-term-by-count` needs a follower to pull an inherited entry, which the source refuses
+until it holds an entry of its own term; the mutation now removes that condition too.
+
+## On real processes
+
+Eight HTTP clients wrote and read back while nodes were killed, paused, given old and empty disks,
+and restarted by majorities and all at once. With 3 replicas: 38 faults, 33,368 writes of 100 bytes.
+With 5 replicas: 26 faults, 5,852 writes of 200 kB. No read missed an acknowledged write. The longest
+regular stall is a leader that has lost its majority but still sends heartbeats. A shorter
+`quorum_timeout` would cut it, at the price of elections when a shared disk stalls.

@@ -114,13 +114,14 @@ impl<'a> Holders<'a> {
     fn get_carrier(&self, source: usize, target: usize) -> Option<MessageId> {
         let message = match &self.procedure[self.graph.get_action(source)?].kind {
             ActionKind::Receive { message, .. } => *message,
-            // Only a reply from every member proves that each has started.
+            // Only a reply from every member proves that each has started. It proves nothing about
+            // a name outside the group, because the group may be empty.
             ActionKind::Gather {
                 message,
                 thresholds,
                 timeout: None,
                 ..
-            } if matches!(self.fact, Fact::Started(_))
+            } if matches!(self.fact, Fact::Started(name) if self.procedure.is_inside(name, self.procedure[*message].sender))
                 && thresholds
                     .iter()
                     .all(|threshold| matches!(threshold.quorum, Quorum::All)) =>

@@ -78,8 +78,8 @@ impl Merger<'_> {
     fn merge_block(&mut self, statements: &mut Vec<Statement>) {
         let outer_names = self.started_names.clone();
         for mut statement in std::mem::take(statements) {
-            self.mark_started(&statement);
             self.merge_statement(&mut statement, statements);
+            self.mark_started(&statement);
             statements.push(statement);
         }
         self.started_names = outer_names;
@@ -94,9 +94,13 @@ impl Merger<'_> {
 
     /// Appends the statements that move out of `statement` to `moved`.
     fn merge_statement(&mut self, statement: &mut Statement, moved: &mut Vec<Statement>) {
+        let outer_names = self.started_names.clone();
+        self.mark_started(statement);
         match statement {
             Statement::Choice { action, arms } => {
                 arms.iter_mut().for_each(|arm| self.merge_block(arm));
+                // What moves out of the arms precedes the decider's activation.
+                self.started_names = outer_names;
                 if matches!(self.procedure[*action].kind, ActionKind::Branch { .. }) {
                     self.merge_arms(self.procedure[*action].name, arms, moved);
                 }
@@ -172,7 +176,7 @@ impl Merger<'_> {
         let find_copy = |(arm, queues): (&Vec<Statement>, &Queues)| {
             let (index, mut signature) =
                 (get_front(queues, first_name)?, Signature::new(procedure));
-            self.can_move(arm, index, queues).then_some(())?;
+            self.can_move(decider, arm, index, queues).then_some(())?;
             signature.add_statement(&arm[index])?;
             let names = signature
                 .actions
@@ -188,13 +192,13 @@ impl Merger<'_> {
         arms.iter().zip(queues).map(find_copy).collect()
     }
 
-    fn can_move(&self, arm: &[Statement], index: usize, queues: &Queues) -> bool {
+    fn can_move(&self, decider: NameId, arm: &[Statement], index: usize, queues: &Queues) -> bool {
         // A name that blocks earlier than in the source could be the one that must activate another.
         let is_started = |name: &NameId| self.started_names.contains(name);
         let mut earlier = queues
             .iter()
             .filter(|(_, queue)| queue.front().is_some_and(|&front| front < index));
-        let can_block = earlier.all(|(name, _)| is_started(name));
+        let can_block = is_started(&decider) && earlier.all(|(name, _)| is_started(name));
         let Statement::Action(action) = arm[index] else {
             return can_block;
         };

@@ -9,8 +9,11 @@ use std::path::PathBuf;
 
 const PROGRAM_COUNT: usize = 60;
 
-/// Nested `scope` and `within` blocks with equal texts.
-const REGRESSION_SEEDS: [u64; 2] = [2080, 2972];
+/// Programs that once exposed a bug of the projection or of the conformance check.
+const REGRESSION_SEEDS: [u64; 17] = [
+    2080, 2972, 6340, 7101, 7133, 7491, 7904, 7977, 7995, 8025, 8454, 9735, 11130, 11852, 13309,
+    14048, 14206,
+];
 
 /// A search for programs with a site for each bug would slow down every build.
 const FAULTY_SEEDS: [&[u64]; 3] = [&[28, 75], &[824, 1068], &[1, 2, 3, 5, 16, 17]];

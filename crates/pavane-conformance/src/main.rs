@@ -15,7 +15,7 @@ use std::process::ExitCode;
 #[derive(Parser)]
 struct Arguments {
     /// The number of programs to compile and explore.
-    #[arg(long, default_value_t = 10_500)]
+    #[arg(long, default_value_t = 11_200)]
     count: usize,
     /// The seed of the first program.
     #[arg(long, default_value_t = 0)]

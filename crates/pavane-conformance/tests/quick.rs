@@ -22,10 +22,9 @@ mod random {
 
     #[test]
     fn programs_conform() {
-        for report in super::list_reports(list_subjects()) {
-            assert_eq!(report.get_failure(), None, "seed {}", report.seed);
-            assert!(report.execution_count > 0, "seed {}", report.seed);
-        }
+        let mut reports = super::list_reports(list_subjects());
+        reports.retain(|report| report.get_failure().is_some() || report.execution_count == 0);
+        assert!(reports.is_empty(), "{reports:#?}");
     }
 }
 

@@ -270,6 +270,20 @@ impl<'a> Walker<'a> {
                                 .insert(*name, self.add_children(parents, index, &mut pairs));
                         }
                     }
+                    // A group member that is not in the block still owns the names that it bound.
+                    for (&name, parents) in &scope.names {
+                        for &parent in parents
+                            .iter()
+                            .filter(|&&parent| pairs.iter().all(|pair| pair.0 != parent))
+                        {
+                            let members = self.frames[parent].members.clone();
+                            inner.names.entry(name).or_default().push(self.frames.len());
+                            self.frames.push(Frame {
+                                members,
+                                ..Frame::default()
+                            });
+                        }
+                    }
                     if self.has_entries(&inner.names) {
                         self.walk_block(block, &mut inner)?;
                     }

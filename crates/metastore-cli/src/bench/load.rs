@@ -24,6 +24,8 @@ use crate::workload::Workload;
 
 /// The threads run for this long before the load starts, so that their handshakes are complete.
 const HANDSHAKE_DELAY: Duration = Duration::from_millis(250);
+/// With TLS, each connection adds this, which covers the CPU time of its handshake.
+const TLS_DELAY_PER_CONNECTION: Duration = Duration::from_millis(3);
 
 /// Chooses enough threads to keep each at most half busy.
 pub fn compute_thread_count(workload: &Workload, options: &Options) -> u32 {
@@ -120,7 +122,11 @@ impl Load<'_> {
 
     fn compute_start_delay(&self) -> Result<Duration> {
         let Some(seconds) = self.options.start_at else {
-            return Ok(HANDSHAKE_DELAY);
+            let tls_connection_count = match self.gateways.config.tls {
+                Some(_) => self.run.workload.clients.connection_count,
+                None => 0,
+            };
+            return Ok(HANDSHAKE_DELAY + TLS_DELAY_PER_CONNECTION * tls_connection_count);
         };
         let start = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.into());
         start

@@ -115,7 +115,8 @@ impl<'a> StatusClient<'a> {
     pub fn new(cluster: &'a Cluster) -> Result<Self> {
         let mut config = ClientConfig::for_cluster(&cluster.directory, &cluster.manifest)?;
         config.connect_timeout = QUERY_TIMEOUT;
-        let runtime = tokio::runtime::Builder::new_current_thread()
+        // On one thread, the TLS handshakes with 1,000 nodes take most of `QUERY_TIMEOUT`.
+        let runtime = tokio::runtime::Builder::new_multi_thread()
             .enable_all()
             .build()?;
         Ok(Self {

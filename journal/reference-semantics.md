@@ -33,14 +33,22 @@ one name's frames in the node's log.
   execution can end early. These scenarios now require only a prefix.
 - **Deciding "can this program block by itself" without interruptions.** Seed 959 waits for one reply
   of an empty group, in the `else` of a `within` only, and was wrongly reported.
-- **`break` in a per-member loop** was first taken for the member's `return` in the trace check. The
-  store's two-phase commit showed it at once.
+- **False reports of the trace check.** A `break` in a per-member loop was taken for the member's
+  `return`; the store's two-phase commit showed it at once. Running that check on the random programs
+  found four more causes in 10 of 10,500 programs: a cleanup and nested blocks with equal texts, a
+  member that returns inside a call, and a member that is absent from a `par` block.
 
 ## What it found
 
 - **A wrong projection**, within the first 80 seeds. A name bound by a group member could `return`, and
   the member took a message from outside the group as proof that it had not, although that sender sends
   regardless. The member then ran statements that the global program skips. Fixed in the compiler.
+- **A deadlock by merging**, in 6 of 10,500 programs. A call that began every arm moved before the
+  branch, whose decider was not active yet; the name that had to activate it blocked in the call first.
+  A blocking statement now moves only past an active decider.
+- **A dropped label**, in 1 of 10,500. A gather of all members counted as proof that whoever had sent to
+  those members had started. With an empty group it completes at once, and a label that then overtook
+  that name's start was discarded as late. Such a gather now proves only the group's own start.
 - **Durable leftovers**, in 29 of the first 200 programs: see "Known limit" in `docs/semantics.md`.
   The checker missed the buffered messages, because it never delivers a message that is not ready; it
   now reports them. They are not fixed. Letting such entries expire would lose a durable message whose

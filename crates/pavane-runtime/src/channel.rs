@@ -36,6 +36,11 @@ impl Channel {
     /// Wraps `stream`, whose connect may still be in progress.
     pub fn new(stream: TcpStream, tls: Option<rustls::Connection>) -> io::Result<Self> {
         stream.set_nodelay(true)?;
+        // Loopback has no congestion, and the pacing timers of BBR would only delay each batch.
+        #[cfg(target_os = "linux")]
+        if stream.local_addr()?.ip().is_loopback() {
+            _ = socket2::SockRef::from(&stream).set_tcp_congestion(b"reno");
+        }
         Ok(Self {
             stream,
             tls: tls.map(Box::new),

@@ -58,6 +58,12 @@ declare_settings! {
     /// The longest record that a follower syncs on its event loop, which saves two thread wakeups.
     /// Zero leaves every sync to the log's thread.
     max_inline_sync_bytes: usize = 256 << 10,
+    /// The longest time for which a loaded node leaves input unread, if that is more than
+    /// `max_flush_interval`. It is off by default, because it delays requests. Set it to the batch
+    /// interval of a replicated kind: its requests wait for the next batch anyway, so the leader then
+    /// wakes once for each batch (journal/fleet-on-one-machine.md).
+    #[serde(with = "humantime_serde")]
+    max_read_interval: Duration = Duration::ZERO,
     /// The time for which a leader holds its output to the replicas beyond a majority, so that they
     /// sync once for several rounds. It is off by default, because a round then waits for the slowest
     /// of a fixed majority. Turn it on when many groups share a disk; it saves about 30% of the syncs

@@ -121,6 +121,8 @@ pub(crate) struct Connections {
     closures: Vec<Closure>,
     timeouts: VecDeque<(Duration, ConnectionId)>,
     pacer: Pacer,
+    /// The ratio of the interval between paced reads to that between paced flushes.
+    read_interval_factor: f64,
     pub thrift: Thrift,
     /// When the output that `thrift` holds is due.
     next_held_flush: Option<Duration>,
@@ -175,6 +177,10 @@ impl Connections {
                 settings.target_socket_call_rate,
                 settings.max_flush_interval,
             ),
+            read_interval_factor: settings
+                .max_read_interval
+                .div_duration_f64(settings.max_flush_interval.max(Duration::from_nanos(1)))
+                .max(1.0),
             thrift: Thrift::new(settings.surplus_replica_interval),
             next_held_flush: None,
             now: Duration::ZERO,
@@ -239,7 +245,8 @@ impl Connections {
             self.call_counts.reads += 1;
             if !connection.is_urgent {
                 self.pacer.record_call();
-                self.next_paced_read = self.now + self.pacer.get_interval();
+                self.next_paced_read =
+                    self.now + self.pacer.get_interval().mul_f64(self.read_interval_factor);
             } else if let Protocol::Peer(node_index) = connection.protocol {
                 self.thrift.record_input(node_index, self.now);
             }
@@ -427,7 +434,10 @@ impl Connections {
         if timeout != Some(Duration::ZERO) {
             let hold = self.next_paced_read.saturating_sub(now).max(input_delay);
             if !hold.is_zero() {
-                self.wait_for_urgent_input(timeout.map_or(hold, |timeout| timeout.min(hold)));
+                if self.wait_for_urgent_input(timeout.map_or(hold, |timeout| timeout.min(hold))) {
+                    self.events.clear();
+                    return Ok(());
+                }
                 timeout = Some(Duration::ZERO);
             } else if let Some(precise) = timeout.filter(|&timeout| timeout < PRECISE_TIMEOUT) {
                 wait_for_descriptors(
@@ -443,8 +453,9 @@ impl Connections {
         }
     }
 
-    /// No thread waits on the paced sockets meanwhile, so their senders pay for no wakeup.
-    fn wait_for_urgent_input(&self, timeout: Duration) {
+    /// No thread waits on the paced sockets meanwhile, so their senders pay for no wakeup. Returns
+    /// whether the wait ended for urgent input alone, which is then queued and the rest left unread.
+    fn wait_for_urgent_input(&mut self, timeout: Duration) -> bool {
         let mut descriptors: SmallVec<[_; 16]> = smallvec![PollFd::new(&self.waker, PollFlags::IN)];
         for id in &self.urgent {
             let connection = &self.slots[id.key as usize];
@@ -453,6 +464,26 @@ impl Connections {
             descriptors.push(PollFd::new(connection.channel.get_socket(), flags));
         }
         wait_for_descriptors(&mut descriptors, timeout);
+        let events: SmallVec<[_; 16]> = descriptors
+            .into_iter()
+            .map(|descriptor| descriptor.revents())
+            .collect();
+        if events
+            .iter()
+            .fold(PollFlags::empty(), |all, &flags| all | flags)
+            != PollFlags::IN
+        {
+            return false;
+        }
+        if !events[0].is_empty() {
+            self.waker.clear_wakeups();
+        }
+        for (index, flags) in events[1..].iter().enumerate() {
+            if !flags.is_empty() {
+                self.queue_read(self.urgent[index]);
+            }
+        }
+        true
     }
 
     /// Starts a turn at `now` with the events of the last wait.

@@ -30,7 +30,9 @@ recycling (16 logs, 30,000 bytes, 1 MB retained) both did about 18,000 syncs/s.
 
 Neither wins everywhere, so the default chooses for each segment by the mean batch size of the previous
 one. The first guess for the threshold was 16 blocks (64 KiB). It was wrong: at 30,000 bytes prewriting
-already lost a third of the throughput and had four times the p99. The threshold is now 3 blocks.
+already lost a third of the throughput and had four times the p99. The threshold became 3 blocks, and then 1:
+on the 1,000-node fleet, 320 logs that prewrote 16 MiB segments in step raised the mean sync from 12 ms to
+55 ms ([fleet-on-one-machine.md](fleet-on-one-machine.md)). Prewritten segments are now at most 2 MiB.
 
 ## Torn tail or corruption
 

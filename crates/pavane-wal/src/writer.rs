@@ -14,7 +14,9 @@ use crate::{Allocation, Error, MAX_RECORD_BYTES, Options, Reader, Result};
 const MAX_RETAINED_BUFFER_BYTES: usize = 4 << 20;
 /// Above this mean batch size, zeros cost more than the metadata update that they save
 /// (`journal/write-ahead-log.md`).
-const MAX_PREWRITE_BATCH_BLOCK_COUNT: u32 = 3;
+const MAX_PREWRITE_BATCH_BLOCK_COUNT: u32 = 1;
+/// Logs that grow in step prewrite at the same time, and their zeros delay every sync on the disk.
+const MAX_PREWRITE_BLOCK_COUNT: u32 = 512;
 /// Keeps block indices far from overflow.
 const MAX_SEGMENT_BYTES: u64 = 1 << 40;
 
@@ -89,8 +91,13 @@ fn create_request(options: &Options, block_count: u32, mean_batch_block_count: u
         Allocation::Prewrite => true,
         Allocation::Reserve => false,
     };
+    let max_block_count = if prewrite && options.allocation == Allocation::Adaptive {
+        MAX_PREWRITE_BLOCK_COUNT
+    } else {
+        block_count
+    };
     Command::PrepareSegment {
-        block_count,
+        block_count: block_count.min(max_block_count),
         prewrite,
     }
 }

@@ -105,7 +105,8 @@ def take_sample(classes: dict[int, str], probes: list[dict[str, Any]], directory
 
 def measure_rate(directory: Path, arguments: list[str], duration: float) -> dict[str, Any]:
     nodes = list_nodes(directory)
-    command = [PROGRAMS / "metastore", "bench", "--json", "--data-dir", directory, *arguments]
+    executable = str(PROGRAMS / "metastore")
+    command = [executable, "bench", "--json", "--data-dir", str(directory), *arguments]
     with tempfile.TemporaryFile() as output:
         process = subprocess.Popen(command, cwd=ROOT, stdout=output)
         classes = {node["pid"]: classify_node(node) for node in nodes} | {process.pid: "bench"}

@@ -90,6 +90,12 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(topology: &str) -> Self {
+        let topology =
+            std::fs::read_to_string(get_protocol_path(&format!("topologies/{topology}.toml")));
+        Self::start_topology(topology.unwrap().parse().unwrap())
+    }
+
+    pub fn start_topology(mut topology: toml::Table) -> Self {
         let lock = File::create(concat!(
             env!("CARGO_TARGET_TMPDIR"),
             "/metastore-cluster.lock"
@@ -100,9 +106,6 @@ impl Cluster {
             _lock: lock,
             directory: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
         };
-        let topology =
-            std::fs::read_to_string(get_protocol_path(&format!("topologies/{topology}.toml")));
-        let mut topology: toml::Table = topology.unwrap().parse().unwrap();
         let settings = topology
             .entry("runtime")
             .or_insert(toml::Table::new().into());

@@ -66,6 +66,14 @@ round (one read, one write, one sync) takes about 450 µs. The profile is flat, 
 1.1%; the largest items are wakeups, zeroing new pages and `memmove`. That points to cold caches and TLBs after
 each context switch rather than to any one function, but no hardware counters confirmed it.
 
+## One shard
+
+On `single.toml` the leader is the limit, and 35% of its time is `memmove`. These are single runs of 6 or 7 s
+with `bench/peers`, beside light load. With 4,096 puts outstanding it did 158,000 a second, and 218,000 with
+almost no checkpoint passes: the passes rewrite the 256 MiB of retained global log, not only the keys.
+Sizing the buffers of batches and payloads ahead, to avoid reallocation, gained nothing and was reverted.
+`checkpoint_ratio = 1` lowered the p99 at 1,024 outstanding from 30 to 15 ms, and is in the topology.
+
 ## Not tried
 
 - Flushing a gateway's requests once for each of the leader's batches, just before it, instead of every 4 ms.

@@ -7,6 +7,10 @@ separate machines: whether acknowledged commits survive a power loss, and which 
 fleet holds at a commit p99 of 50 ms on at most 200 cores. The target is 200,000 per second for 30
 minutes.
 
+No fault lost a commit. **The speed target is missed.** The fleet served 190,000 commits per second for
+30 minutes, at a p99 of about 270 ms, and no measured rate held a p99 of 50 ms. The closest was 40,000
+per second, at 50 to 68 ms.
+
 ## Hardware
 
 AMD EPYC virtual machines with 4 GiB per core, and ext4 on a loop device of 8 GiB. All connections use
@@ -59,9 +63,39 @@ rate, clients and connections, and `coalescing_threshold = 2000`. One assigned t
 Each process verifies its answers against the whole log, so the store served **eight log readers,
 where the workload has one**. Percentiles are per process, and are given as a range over the processes.
 
+### The run of 30 minutes
+
+It offered 208,000 commits per second on 10 million keys, with `max_coalescing_delay_us = 3000`. The
+nodes were build 4f035f7 with `--profile production`.
+
+| Measure | Result |
+|---|---|
+| Acknowledged commits | 341,982,392, or **189,975 per second**: 196,783 in the first minute, 184,586 in the last |
+| Commit p50; p99; p99.9 | 62–74 ms; **259–277 ms**; 426–442 ms |
+| p99 of transactions on all 64 shards | 465–500 ms |
+| Conflicts; refusals; timeouts | 32,398,889; 53,838; 0 |
+| Reads | 1,123,012,117 |
+| Leases | 5,880,590 renewals, 596,342 handoffs, no loss |
+| Violations | None. Five processes verified every answer, and one of them read all keys back |
+| Answers not checked against the log | 441,840,147, of the other three processes |
+| Elections without an injected fault | 2, at shards |
+| Disk of a machine with 13 replicas | 3.9 to 4.0 GiB after 5, 16 and 26 minutes |
+| Cold restart before the run, from SIGKILL of all nodes | All 1,000 serve after 9.6 s, and after 8.7 s in another trial. The page cache was kept |
+
+Three log readers fell behind the retention, after about 1, 3 and 12 minutes. Their processes no
+longer learned the versions that others wrote, so 14 to 23% of their commits conflicted, against 1.3
+to 2.8% in the other five. That accounts for most of the gap to the offered rate. It also lightened
+the load on the store.
+
+Latency rose at the end: the median of the per-second p99 was 130 to 148 ms over the run, and 205 to
+226 ms over its last five minutes. Right afterwards, 12,000 commits per second through local gateways
+took 52 to 58 ms at p50 and 105 to 111 ms at p99, and reads only 17 to 22 ms at p50. Before the run,
+commits had taken 9 to 12 ms longer than reads. That points to the sequencer. **Whether its host had
+become busy, or its cost grows with its uptime, is not known.**
+
 ### Where the time goes
 
-A 20 s sample at 208,000 offered commits per second, summed over the machines:
+A 20 s sample from the fifth minute of that run, summed over the machines:
 
 | Consumer | Cores |
 |---|---|
@@ -77,7 +111,7 @@ No node process exceeded 62% of a core. The bottleneck is the delay of the tunne
 round trips in sequence: client to gateway, the three legs from gateway to shard to sequencer to
 gateway, and two majority rounds. Under this load a ping from a gateway's machine took 3 to 7 ms at
 the median and 8 to 21 ms at p98. From a load machine, where it queues behind pages of the log, it
-took 16 to 53 ms at p98. Even at 1,000 commits per second the median commit took 20 to 23 ms.
+took 16 to 53 ms at p98.
 
 Pacing trades one delay for the other: a shorter interval sends more packets, which queue longer. The
 packet rate follows from the connection count and the intervals far more than from the commit rate, so

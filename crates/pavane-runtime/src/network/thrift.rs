@@ -1,15 +1,19 @@
 //! Thrifty replication: chooses the replicas that a leader can write to late. It performs no I/O.
 //!
 //! A round needs only a majority. If the other replicas get their messages once per interval, they
-//! wake and sync once for several rounds. They are the replicas that have been silent longest, so a
-//! failed or slow replica takes that role, and it delays rounds by at most two intervals.
+//! wake and sync once for several rounds. They are the replicas that answered last in the previous
+//! interval, so a failed or slow replica takes that role, and it delays rounds by at most two
+//! intervals. Only a replica's first input in an interval counts, because one that cannot receive
+//! keeps sending pre-votes, and so is never silent.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::time::Duration;
 
 pub(crate) struct Thrift {
     interval: Duration,
-    /// The other nodes of the group and the time of their last input. The surplus ones come first.
+    /// The other nodes of the group and the time of their first input in this interval, or
+    /// `Duration::MAX` without one. The surplus ones come first.
     peers: Vec<(usize, Duration)>,
     /// The replicas beyond a majority, or 0 while this node does not lead.
     surplus_count: usize,
@@ -28,7 +32,7 @@ impl Thrift {
 
     pub fn start_leading(&mut self, node_index: usize, group_nodes: Range<usize>) {
         let peers = group_nodes.filter(|&index| index != node_index);
-        self.peers = peers.map(|index| (index, Duration::ZERO)).collect();
+        self.peers = peers.map(|index| (index, Duration::MAX)).collect();
         self.surplus_count = self.peers.len() / 2;
     }
 
@@ -38,7 +42,7 @@ impl Thrift {
 
     pub fn record_input(&mut self, node_index: usize, now: Duration) {
         if let Some(peer) = self.peers.iter_mut().find(|peer| peer.0 == node_index) {
-            peer.1 = now;
+            peer.1 = peer.1.min(now);
         }
     }
 
@@ -54,7 +58,10 @@ impl Thrift {
     pub fn record_flush(&mut self, now: Duration) {
         if now >= self.next_flush {
             self.next_flush = now + self.interval;
-            self.peers.sort_by_key(|peer| peer.1);
+            self.peers.sort_by_key(|peer| Reverse(peer.1));
+            for peer in &mut self.peers {
+                peer.1 = Duration::MAX;
+            }
         }
     }
 }
@@ -108,6 +115,19 @@ mod tests {
             ),
             (20, 2)
         );
+    }
+
+    #[test]
+    fn replica_that_sends_but_never_answers_leaves_the_majority() {
+        let mut thrift = create_leader(50);
+        thrift.record_flush(Duration::ZERO);
+        for index in 1..4 {
+            thrift.record_input(index, Duration::from_millis(1));
+        }
+        thrift.record_input(4, Duration::from_millis(30));
+        let now = Duration::from_millis(50);
+        thrift.record_flush(now);
+        assert_eq!(thrift.get_flush_time(4, now), Some(2 * now));
     }
 
     #[test]

@@ -1,0 +1,70 @@
+# An independent check of the store's guarantees
+
+## Problem
+
+The only check of answers on real processes was the verifier of `metastore bench`, which was written
+together with the store and never gives a single replica an old, empty or corrupt disk. The test in
+`crates/metastore-cli/tests/independent` was written from the documented promises, by a model that
+wrote none of the store. [docs/testing.md](../docs/testing.md) describes it.
+
+| Promise | Checked by |
+|---|---|
+| An acknowledged commit survives a minority that crashes, pauses, is cut off or loses its disk | The final log and reads, after a cold restart |
+| One order without gaps, consistent with real time | Log replay |
+| Reads, scans and log reads may be refused, but are never stale | porcupine-rs and log replay; log reads by the latter only |
+| Commits are atomic; conflicts are real; versions increase | The same; versions by log replay only |
+| A retry returns the first outcome and applies once | Retries at the other gateway, during and after the first attempt |
+| A replica with an old, empty or corrupt disk catches up before it votes | Indirectly, by all of the above |
+| A connected majority serves | A transaction on all shards, during minority faults and after every fault |
+| A commit is on disk before its acknowledgement | Not checked: SIGKILL keeps the page cache |
+| Leases, fencing, retention, limits, refusals without effect | Not checked |
+| Projection, replay of traces, complete exploration | Not visible in a client's history |
+
+## Choices
+
+- Clients retry every commit until it has an outcome, so the log must equal the set of
+  acknowledgements exactly. The cost: a refused attempt that took effect goes unnoticed.
+- There are two checkers. porcupine-rs does not trust positions, but sees one key set at a time and
+  names no culprit. Log replay spans the sets and names the first wrong answer.
+- One gateway serves only reads. A write would block a deposed leader, and hide its stale reads.
+
+## Results
+
+Debug builds on a shared 32-core AMD EPYC machine under other load, so times are only indications.
+
+| Run | Pacing | Operations | Log entries | Faults | Result |
+|---|---|---|---|---|---|
+| Short form, seed 1, 7 runs (6 on two cores) | `short.toml` | 2,407 to 2,962 each | 614 to 718 | 11 each | Passed in 11 to 13 s |
+| 150 s, seed 2 | `short.toml` | 42,388 | 10,159 | 151 | Passed; longest failover 3.2 s |
+| One cycle, seed 1 | fleet | 3,648 | 296 | 11 | Passed, but one failover took 15 s |
+| The same on two cores | fleet | 7,903 | 698 | 11 | A failover took 11 s. Stopped before the checks ended |
+| 60 s, seed 3 | fleet | | | 5 | **Failed**: no commit of one client for 120 s |
+| The same after the fix below | fleet | 17,033 | 1,573 | 21 | Passed; longest failover 7.5 s |
+
+The 150 s run had 15 faults of each kind, and a final cold restart. Replicas received 109 empty, 53 old
+and 61 corrupt disks; 60 of the last were reported as corrupt. No run on unmodified code gave a wrong
+answer.
+
+With the mutation `read-without-a-majority-round` of `protocols/replicated-log`, both checkers reported
+a stale read in the short form with seeds 2 and 3. Seed 1, the default, missed it. A bug that
+acknowledges before the sync was not planted.
+
+## The failure: a replica that sends but cannot receive
+
+Under `PartitionInbound`, every group had a leader, but each gateway finished 15 commits in 57 s.
+
+The first guess was contention between the clients' own duplicate attempts, and the short form was
+given shorter intervals on that guess. But reads of uncontended keys took 130 to 190 ms on some shards
+and 10 ms on another. A leader chose its surplus replicas as those that had been silent longest. A
+replica that cannot receive sends pre-votes, so it was never silent, and stayed in the majority that is
+written to at once. Every round then waited for `surplus_replica_interval`, 100 ms. Presumably a
+transaction that waited for a lock then outlasted `prepare_timeout` at its other shards every time;
+that step was not measured.
+
+The leader now ranks replicas by their first input in each interval, which for a healthy replica is
+the answer to the flush that began it. The effect on the fleet's throughput has not been measured.
+
+With the fix, uncontended reads under the same fault took 4 to 21 ms. The first guess may still be
+part of the truth: with the fleet's pacing, a fault and its recovery took up to 15 s on these 12 hot
+keys, and a failover 7.5 s against 3.2 s with the shorter intervals. That cause is not established.
+Commits that stay pending so long also slow porcupine-rs: checking that history took about 30 s.

@@ -66,6 +66,16 @@ round (one read, one write, one sync) takes about 450 µs. The profile is flat, 
 1.1%; the largest items are wakeups, zeroing new pages and `memmove`. That points to cold caches and TLBs after
 each context switch rather than to any one function, but no hardware counters confirmed it.
 
+## Collapse at 10 million keys
+
+The tuning above used 2 million keys. On 10 million, two of three runs at 200,000 offered collapsed with about
+60 elections, and the median is no better than the baseline's. Follower CPU rose from 5 to over 14 cores in them.
+The suspected loop, not confirmed: a deposed leader with uncommitted changes rebuilds its role from the whole log,
+which takes CPU and disk from the other groups and causes more elections. If so, dropping the overlay
+([checkpoint-passes.md](checkpoint-passes.md)) was a mistake, and the fix is to keep the state when the
+uncommitted batch turns out to be committed. A follower's inline sync also stops its loop while the disk stalls.
+One run had syncs of 500 ms at 1,200 writes a second; discards after deleting segments are one candidate.
+
 ## One shard
 
 On `single.toml` the leader is the limit, and 35% of its time is `memmove`. These are single runs of 6 or 7 s

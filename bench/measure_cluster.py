@@ -21,6 +21,7 @@ from typing import Any
 ROOT = Path(__file__).resolve().parent.parent
 STORE = ROOT / "protocols/metastore"
 PROGRAMS = ROOT / "target/release"
+PACKAGE = ["-p", "metastore"]
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
 SECTOR_BYTES = 512
@@ -168,6 +169,7 @@ def main() -> None:
     parser.add_argument("--rates", type=int, nargs="+", default=[200_000], help="commits/s")
     parser.add_argument("--duration", type=float, default=60, help="seconds at each rate")
     parser.add_argument("--directory", type=Path, default=ROOT / "target", help="on a real disk")
+    parser.add_argument("--executables", type=Path, help="the output of `pavane build`")
     parser.add_argument("--bench-arguments", default="", help="passed to `metastore bench`")
     parser.add_argument("--output", type=Path, help="append each report as a line of JSON")
     options = parser.parse_args()
@@ -176,7 +178,8 @@ def main() -> None:
         directory = Path(name)
         try:
             topology = ["--topology", options.topology.resolve(), "--data-dir", directory]
-            print(run_pavane("cluster", "up", "-p", "metastore", *topology).strip(), flush=True)
+            source = ["--executables", options.executables] if options.executables else PACKAGE
+            print(run_pavane("cluster", "up", *source, *topology).strip(), flush=True)
             for index, rate in enumerate(options.rates):
                 arguments = [f"--workload={options.workload.resolve()}", f"--rate={rate}"]
                 arguments += [f"--duration={options.duration}", *["--reuse-keys"] * (index > 0)]

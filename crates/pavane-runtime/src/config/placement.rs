@@ -2,14 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, Ipv6Addr, TcpListener};
-use std::ops::Range;
+use std::ops::RangeInclusive;
 
 use super::{ConfigError, MachineSpec, NodeEntry, Topology};
 
 const DEFAULT_FIRST_PORT: u16 = 7000;
-/// Below Linux's default ephemeral range, so that no outgoing connection takes the port of a node
-/// that is down.
-const LOOPBACK_PORTS: Range<u16> = 10_000..32_768;
+const LOOPBACK_PORTS: RangeInclusive<u16> = 10_000..=u16::MAX;
+const DEFAULT_EPHEMERAL_PORTS: RangeInclusive<u16> = 32_768..=u16::MAX;
 
 /// Lists the nodes of `topology` in index order, with empty addresses.
 ///
@@ -53,6 +52,26 @@ pub(super) fn place_nodes(topology: &Topology) -> Vec<NodeEntry> {
     nodes
 }
 
+/// Returns the ports that the kernel gives to outgoing connections.
+fn read_ephemeral_ports() -> RangeInclusive<u16> {
+    let text = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
+    let range = text.ok().and_then(|text| {
+        let mut bounds = text.split_whitespace().map(str::parse);
+        Some(bounds.next()?.ok()?..=bounds.next()?.ok()?)
+    });
+    range.unwrap_or(DEFAULT_EPHEMERAL_PORTS)
+}
+
+/// Lists loopback ports from a random one on. `ephemeral_ports` come last, because an outgoing
+/// connection could take the port of a node that is down or has yet to start.
+fn list_candidate_ports(ephemeral_ports: RangeInclusive<u16>) -> impl Iterator<Item = u16> {
+    let (last, mut first): (Vec<_>, Vec<_>) =
+        LOOPBACK_PORTS.partition(|port| ephemeral_ports.contains(port));
+    let rotation = rand::random_range(0..=first.len());
+    first.rotate_left(rotation);
+    first.into_iter().chain(last)
+}
+
 /// Gives each of `nodes` an address. A node whose port the topology leaves open keeps its
 /// loopback port from `previous_nodes`, or gets one that is free now.
 pub(super) fn assign_addresses(
@@ -61,9 +80,7 @@ pub(super) fn assign_addresses(
     previous_nodes: &[NodeEntry],
 ) -> Result<(), ConfigError> {
     let create_error = |message: String| ConfigError::from_message(&topology.path, message);
-    let first_candidate = rand::random_range(LOOPBACK_PORTS);
-    let mut free_ports = (first_candidate..LOOPBACK_PORTS.end)
-        .chain(LOOPBACK_PORTS.start..first_candidate)
+    let mut free_ports = list_candidate_ports(read_ephemeral_ports())
         .filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
     let mut port_counts = vec![0_u16; topology.machines.len()];
     let mut addresses = BTreeSet::new();
@@ -107,4 +124,16 @@ pub(super) fn assign_addresses(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ephemeral_ports_are_the_last_candidates() {
+        let ports = Vec::from_iter(list_candidate_ports(16_384..=32_767));
+        assert_eq!(ports.len(), LOOPBACK_PORTS.len());
+        assert!(ports.ends_with(&Vec::from_iter(16_384..=32_767)));
+    }
 }

@@ -6,6 +6,7 @@ use std::io::{self, Read, Write};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::directory::LockedDirectory;
 use crate::error::IoContext;
@@ -97,14 +98,25 @@ impl Manifest {
     }
 
     /// Replaces the stored manifest atomically and durably.
+    ///
+    /// Two files trade names, so that no block is freed: where the file system discards freed
+    /// blocks, that delays every sync on the disk.
     pub fn store(&self, directory: &LockedDirectory) -> Result<()> {
         let mut bytes = borsh::to_vec(&(MAGIC, FORMAT_VERSION, self)).expect("encoding to memory");
         bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
         let path = directory.path.join(TEMPORARY_NAME);
-        let mut file = File::create(&path).add_context("create", &path)?;
-        file.write_all(&bytes).add_context("write", &path)?;
+        let mut options = File::options();
+        let mut file = (options.write(true).create(true).truncate(false).open(&path))
+            .add_context("create", &path)?;
+        file.write_all(&bytes)
+            .and_then(|()| file.set_len(bytes.len() as u64))
+            .add_context("write", &path)?;
         file.sync_data().add_context("sync", &path)?;
-        fs::rename(&path, directory.path.join(MANIFEST_NAME)).add_context("rename", &path)?;
+        let destination = directory.path.join(MANIFEST_NAME);
+        // The exchange fails for the first manifest, and on a file system that lacks it.
+        renameat_with(CWD, &path, CWD, &destination, RenameFlags::EXCHANGE)
+            .or_else(|_| fs::rename(&path, &destination))
+            .add_context("rename", &path)?;
         directory.sync_entries()
     }
 }

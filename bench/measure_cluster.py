@@ -8,6 +8,7 @@ and the disk's write rate, sampled from /proc while the load runs. Run `cargo bu
 import argparse
 import json
 import os
+import re
 import shlex
 import subprocess
 import tempfile
@@ -15,6 +16,8 @@ import time
 import urllib.request
 from collections import Counter
 from dataclasses import dataclass
+from datetime import datetime
+from itertools import groupby
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +29,13 @@ TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
 SECTOR_BYTES = 512
 SAMPLE_INTERVAL_SECONDS = 2.0
+PROBE_COUNT = 3
+BUCKET = re.compile(r'pavane_(wal_sync|turn)_seconds_bucket\{le="(.+)"\}')
+LOG_EVENTS = {
+    "slow_syncs": "a sync took",
+    "slow_leader_turns": "is_leader=true",
+    "lost_leaderships": "stopped leading",
+}
 METRIC_SCALES = {
     "pavane_loop_turns_total": 1,
     "pavane_socket_reads_total": 1,
@@ -71,13 +81,24 @@ def add_metrics(sample: Sample, node: dict[str, Any]) -> None:
             sample.counters[f"{classify_node(node)} {name}"] += round(
                 float(value) * METRIC_SCALES[name]
             )
+        elif match := BUCKET.fullmatch(name):
+            sample.counters[f"{classify_node(node)} {match[1]} {match[2]}"] += int(value)
 
 
-def describe_metrics(rates: dict[str, float], name: str) -> str:
-    """Describe one node of the class `name`: its turns, socket calls and syncs in a second."""
-    turns, reads, writes, sync_count, sync_us = (rates[f"{name} {key}"] for key in METRIC_SCALES)
+def find_p99_ms(rates: dict[str, float], prefix: str) -> float:
+    """Return the upper bound of the bucket that holds the p99 of the histogram `prefix`."""
+    buckets = {float(key.split()[2]): n for key, n in rates.items() if key.startswith(prefix)}
+    return 1000 * min(bound for bound, n in buckets.items() if n >= 0.99 * max(buckets.values()))
+
+
+def describe_metrics(rates: dict[str, float], name: str, node_count: int) -> str:
+    """Describe a mean node of the class `name`: its turns, socket calls and syncs in a second."""
+    means = (rates[f"{name} {key}"] / node_count for key in METRIC_SCALES)
+    turns, reads, writes, sync_count, sync_us = means
     sync_ms = sync_us / max(sync_count, 1) / 1000
-    return f"{turns:.0f}t,{reads:.0f}r,{writes:.0f}w,{sync_count:.0f}x{sync_ms:.1f}ms"
+    turn_p99, sync_p99 = (find_p99_ms(rates, f"{name} {key} ") for key in ("turn", "wal_sync"))
+    syncs = f",{sync_count:.0f}x{sync_ms:.1f}<{sync_p99:g}ms" if sync_count else ""
+    return f"{turns:.0f}t<{turn_p99:g}ms,{reads:.0f}r,{writes:.0f}w{syncs}"
 
 
 def take_sample(classes: dict[int, str], probes: list[dict[str, Any]], directory: Path) -> Sample:
@@ -104,6 +125,17 @@ def take_sample(classes: dict[int, str], probes: list[dict[str, Any]], directory
     return sample
 
 
+def count_log_events(directory: Path, start_time: float) -> dict[str, dict[int, int]]:
+    """Count the stalls and lost leaderships that nodes logged, by second since `start_time`."""
+    counts: dict[str, Counter[int]] = {name: Counter() for name in LOG_EVENTS}
+    for path in directory.glob("logs/*.log"):
+        for line in path.read_text().splitlines():
+            for name in (name for name, pattern in LOG_EVENTS.items() if pattern in line):
+                second = datetime.fromisoformat(line.split()[0]).timestamp() - start_time
+                counts[name][int(second)] += second >= 0
+    return {name: dict(sorted((+by_second).items())) for name, by_second in counts.items()}
+
+
 def measure_rate(directory: Path, arguments: list[str], duration: float) -> dict[str, Any]:
     nodes = list_nodes(directory)
     executable = str(PROGRAMS / "metastore")
@@ -111,7 +143,8 @@ def measure_rate(directory: Path, arguments: list[str], duration: float) -> dict
     with tempfile.TemporaryFile() as output:
         process = subprocess.Popen(command, cwd=ROOT, stdout=output)
         classes = {node["pid"]: classify_node(node) for node in nodes} | {process.pid: "bench"}
-        probes = list({classify_node(node): node for node in nodes}.values())
+        by_class = groupby(sorted(nodes, key=classify_node), classify_node)
+        probes = [node for _, members in by_class for node in list(members)[:PROBE_COUNT]]
         samples = []
         while process.poll() is None:
             samples.append(take_sample(classes, probes, directory))
@@ -130,13 +163,14 @@ def measure_rate(directory: Path, arguments: list[str], duration: float) -> dict
         if name.startswith("cores_")
     }
     report["node_activity"] = {
-        name: describe_metrics(rates, name)
-        for name in map(classify_node, probes)
+        name: describe_metrics(rates, name, node_count)
+        for name, node_count in Counter(map(classify_node, probes)).items()
         if f"{name} pavane_loop_turns_total" in rates
     }
     report["resident_mib"] = {name: size >> 20 for name, size in last.resident_bytes.items()}
     report["disk_writes_per_second"] = round(rates.get("disk_writes", 0))
     report["disk_mb_per_second"] = round(rates.get("disk_bytes", 0) / 1e6)
+    report["log_events"] = count_log_events(directory, time.time() - time.monotonic() + start)
     terms = {node["group"]: node["term"] for node in nodes if node["is_leader"]}
     leaders = [node for node in list_nodes(directory) if node["is_leader"]]
     report["election_count"] = sum(node["term"] != terms.get(node["group"]) for node in leaders)

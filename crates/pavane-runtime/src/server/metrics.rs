@@ -69,6 +69,7 @@ pub(super) struct Metrics {
     pub leadership_change_count: u64,
     pub log_bytes: u64,
     pub sync_durations: Histogram,
+    pub turn_durations: Histogram,
 }
 
 #[derive(Default)]
@@ -199,12 +200,21 @@ impl Server {
             output.add_family(name, "counter", help);
             output.add_sample(name, &[], value);
         }
-        output.add_family(
-            "wal_sync_seconds",
-            "histogram",
-            "Time to write and sync one record",
-        );
-        output.add_histogram("wal_sync_seconds", &[], &metrics.sync_durations);
+        for (name, help, histogram) in [
+            (
+                "wal_sync_seconds",
+                "Time to write and sync one record",
+                &metrics.sync_durations,
+            ),
+            (
+                "turn_seconds",
+                "Time from a wakeup of the event loop to its next wait",
+                &metrics.turn_durations,
+            ),
+        ] {
+            output.add_family(name, "histogram", help);
+            output.add_histogram(name, &[], histogram);
+        }
 
         let list_procedures = || {
             self.clients.procedures.iter().map(|procedure| {

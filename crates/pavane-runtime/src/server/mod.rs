@@ -37,6 +37,8 @@ const MAX_ROUND_COUNT: usize = 16;
 /// The time for which a graceful stop waits for client requests, which may depend on nodes that
 /// have already stopped.
 const REQUEST_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// A longer turn or sync is logged, because it can cause an election.
+const STALL_DURATION: Duration = Duration::from_millis(150);
 const MEMORY_CHECK_SECONDS: u64 = 2;
 const MAX_WARNINGS_PER_SECOND: u32 = 10;
 
@@ -100,6 +102,7 @@ impl Server {
     pub fn run_until_stopped(&mut self) -> Result<(), NodeError> {
         loop {
             self.run_turn()?;
+            self.record_turn();
             if self.is_drained() {
                 break;
             }
@@ -140,12 +143,27 @@ impl Server {
         Ok(())
     }
 
+    fn record_turn(&mut self) {
+        let duration = self.start_time.elapsed() - self.now;
+        self.metrics.turn_durations.record_duration(duration);
+        if duration > STALL_DURATION {
+            let (duration_ms, is_leader) = (duration.as_millis(), self.leadership.is_some());
+            self.log_warning(format_args!(
+                "a turn of the event loop took {duration_ms} ms; is_leader={is_leader}"
+            ));
+        }
+    }
+
     fn poll_storage(&mut self) -> Result<(), NodeError> {
         if let Some(completion) = self.storage.poll_completion(&mut self.node)? {
             self.metrics.log_bytes += completion.byte_count as u64;
             self.metrics
                 .sync_durations
                 .record_duration(completion.duration);
+            if completion.duration > STALL_DURATION {
+                let duration_ms = completion.duration.as_millis();
+                self.log_warning(format_args!("a sync took {duration_ms} ms"));
+            }
         }
         Ok(())
     }
@@ -235,7 +253,7 @@ impl Server {
             .is_some_and(|deadline| deadline <= self.now)
     }
 
-    /// Logs a warning about input, at a bounded rate so that a faulty sender cannot fill the disk.
+    /// Logs a warning, at a bounded rate so that a faulty sender cannot fill the disk.
     fn log_warning(&mut self, message: std::fmt::Arguments) {
         if self.warning_count.0 != self.now.as_secs() {
             self.warning_count = (self.now.as_secs(), 0);

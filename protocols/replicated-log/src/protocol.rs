@@ -42,6 +42,11 @@ choreography! {
         parameter election_timeout: Duration = Duration::from_millis(350),
         /// The longest random delay before an election.
         parameter election_jitter: Duration = Duration::from_millis(250),
+        /// Which of `election_rank_count` equal parts of the jitter this replica draws from. Distinct
+        /// ranks avoid split votes, and the replica of rank 0 usually leads.
+        parameter election_rank: u32 = 0,
+        /// The number of ranks in the group.
+        parameter election_rank_count: u32 = 1,
         /// The least time between two attempts at an election or a rejoin.
         parameter heartbeat_interval: Duration = HEARTBEAT_INTERVAL,
         /// The time for which a round waits for its replies.
@@ -216,7 +221,7 @@ choreography! {
     #[allow(partial_gather)]
     on timer recover at candidate: Replica from self.recovery_timer when (!self.has_leader()) limit (32) {
         let ballot: Ballot = candidate.(self.create_ballot());
-        candidate.{ self.recovery_timer.set(self.draw_retry_delay(context), context); }
+        candidate.{ self.recovery_timer.set(self.draw_recovery_delay(context), context); }
         let voters: [Replica] = candidate.(context.list_group());
         candidate.(ballot) -> voters.proposal: Ballot;
         voters.(self.grant_pre_vote(proposal, context))? -> candidate.pre_votes: join ()

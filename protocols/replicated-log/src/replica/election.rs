@@ -53,10 +53,7 @@ impl Replica {
     }
 
     fn schedule_election(&mut self, least_delay: Duration, context: &Context) {
-        let delay = context.draw_duration(
-            least_delay,
-            least_delay + self.apply_backoff(self.election_jitter),
-        );
+        let delay = least_delay + self.apply_backoff(self.draw_jitter(context));
         self.election_timer.set(delay, context);
         // A voting replica tries an ordinary election first.
         let extra_delay = self.election_timeout * u32::from(self.is_voting());
@@ -64,10 +61,18 @@ impl Replica {
     }
 
     pub(crate) fn draw_retry_delay(&self, context: &Context) -> Duration {
-        context.draw_duration(
-            self.heartbeat_interval,
-            self.heartbeat_interval + self.election_jitter,
-        )
+        self.heartbeat_interval + self.draw_jitter(context)
+    }
+
+    /// A recovery succeeds for the first candidate after the last replica has started, so the
+    /// replica of rank 0 must try far more often than the others.
+    pub(crate) fn draw_recovery_delay(&self, context: &Context) -> Duration {
+        self.draw_retry_delay(context) * if self.election_rank == 0 { 1 } else { 6 }
+    }
+
+    fn draw_jitter(&self, context: &Context) -> Duration {
+        let part = self.election_jitter / self.election_rank_count.max(1);
+        context.draw_duration(part * self.election_rank, part * (self.election_rank + 1))
     }
 
     pub(crate) fn create_ballot(&self) -> Ballot {

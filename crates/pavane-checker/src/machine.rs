@@ -248,10 +248,26 @@ pub struct Site {
     pub id: u64,
     /// The kind of site, such as `statement`.
     pub kind: &'static str,
+    /// The source file, as `file!()` gives it.
+    pub file: &'static str,
+    /// The line, from 1.
+    pub line: u32,
     /// The file and line.
     pub location: String,
     /// The procedure and name that it belongs to.
     pub description: String,
+}
+
+impl From<Site> for pavane_html::Site {
+    fn from(site: Site) -> Self {
+        Self {
+            kind: site.kind,
+            file: site.file,
+            line: site.line,
+            location: site.location,
+            description: site.description,
+        }
+    }
 }
 
 /// A system under test. Equal states must have equal encodings.

@@ -50,7 +50,8 @@ pub struct CheckArguments {
     /// Lists the selected scenarios without running them
     #[arg(long)]
     pub list: bool,
-    /// Lists the statements, branches and crash points that were not reached
+    /// Lists the statements, branches and crash points that were not reached, and writes
+    /// coverage.html, which marks them in the source, to the trace directory
     #[arg(long)]
     pub coverage: bool,
     /// Compares random schedules with the global program, instead of searching
@@ -110,10 +111,16 @@ pub struct CheckArguments {
 }
 
 /// The flags of `pavane replay`.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct ReplayArguments {
     /// The trace file
     pub trace: PathBuf,
+    /// Writes the HTML viewer to this file [default: beside the trace, unless the replay diverges]
+    #[arg(long, value_name = "FILE")]
+    pub html: Option<PathBuf>,
+    /// Writes no HTML viewer
+    #[arg(long, conflicts_with = "html")]
+    pub no_html: bool,
     /// Reports a step that runs longer than this as non-termination [default: 30]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     pub step_timeout: Option<Duration>,

@@ -7,7 +7,7 @@ use clap::Parser;
 use pavane_core::System;
 use serde_json::json;
 
-use super::{CheckArguments, Checker, ReplayArguments, Verdict};
+use super::{CheckArguments, Checker, ReplayArguments, Verdict, pages};
 use crate::scenario::Scenario;
 use crate::trace::ReplayEnd;
 
@@ -83,8 +83,21 @@ fn run_check(checker: &Checker, arguments: &CheckArguments) -> Result<u8, String
     };
     let [passed, violated, incomplete] =
         [Verdict::Passed, Verdict::Violation, Verdict::Incomplete].map(count);
+    let mut coverage_path = None;
+    if arguments.coverage {
+        match pages::write_coverage(&checker.package, &reports, arguments) {
+            Ok(path) => coverage_path = Some(path),
+            Err(message) => eprintln!("warning: {message}"),
+        }
+    }
+    if let Some(path) = coverage_path.as_ref().filter(|_| !arguments.json) {
+        print_text(&format!("coverage report: {}\n", path.display()));
+    }
     print_text(&match arguments.json {
-        true => format!("{:#}\n", json!({"scenarios": reports})),
+        true => format!(
+            "{:#}\n",
+            json!({"scenarios": reports, "coverage_path": coverage_path})
+        ),
         false => format!("{passed} passed, {violated} with a violation, {incomplete} incomplete\n"),
     });
     Ok(match (violated, incomplete) {
@@ -119,6 +132,13 @@ fn run_conformance(checker: &Checker, arguments: &CheckArguments) -> Result<u8, 
 fn run_replay(checker: &Checker, arguments: &ReplayArguments) -> Result<u8, String> {
     let replay = checker.replay_trace(arguments)?;
     print_text(&replay.text);
+    // Standard output does not depend on where the trace is.
+    match pages::write_viewer(&replay, arguments) {
+        Ok(Some(path)) => eprintln!("view it in a browser: {}", path.display()),
+        Ok(None) => {}
+        Err(message) if arguments.html.is_some() => return Err(message),
+        Err(message) => eprintln!("warning: {message}; choose another file with --html"),
+    }
     Ok(match replay.end {
         ReplayEnd::Passed => 0,
         ReplayEnd::Violation(_) => EXIT_VIOLATION,

@@ -4,6 +4,7 @@ mod arguments;
 mod command;
 mod diagnosis;
 mod engines;
+mod pages;
 mod report;
 mod supervisor;
 
@@ -12,11 +13,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pavane_core::System;
+use pavane_html::Execution;
 
 pub use self::arguments::{CheckArguments, Reduction, ReplayArguments};
 pub use self::command::run_main;
 pub use self::diagnosis::Diagnosis;
 pub use self::engines::check_machine;
+pub use self::pages::SOURCE_PATH_VARIABLE;
 pub use self::report::{BoundReport, CoverageReport, ScenarioReport, Verdict};
 use self::supervisor::Supervision;
 use crate::conformance::{ConformanceReport, check_conformance};
@@ -47,7 +50,8 @@ pub struct Checker {
 /// What a search leaves, without interned ids.
 struct Finding {
     report: ScenarioReport,
-    violation_steps: Option<Vec<TraceStep>>,
+    /// The schedule of the violation, and what its steps do.
+    counterexample: Option<(Vec<TraceStep>, Execution)>,
     peak_steps: Vec<TraceStep>,
     has_reached_state_limit: bool,
 }
@@ -180,6 +184,8 @@ impl Checker {
     ) -> ScenarioReport {
         let start = Instant::now();
         let protocol_fingerprint = format!("{:016x}", machine.compute_protocol_fingerprint());
+        // The user may edit the files during the search.
+        let sources = pages::load_sources(machine.list_sites().iter().map(|site| site.file));
         let finding = self.search_scenario(scenario, &(machine as Arc<dyn Machine>), arguments);
         let mut report = finding.report;
         report.name.clone_from(&scenario.name);
@@ -208,8 +214,16 @@ impl Checker {
                 .ok()
                 .map(|()| path)
         };
-        if let Some(steps) = finding.violation_steps {
+        if let Some((steps, mut execution)) = finding.counterexample {
             report.trace_path = save_trace("", report.violation.clone(), steps, &mut report.notes);
+            execution.title = format!("{}: {}", self.package, scenario.name);
+            execution.remarks = list_code_changes(&arguments.mutation, &arguments.volatile_field);
+            let path = report.trace_path.as_deref().map(pages::get_viewer_path);
+            report.viewer_path = path.filter(|path| {
+                pages::write_page(path, &execution.render_page(&sources))
+                    .map_err(|error| report.notes.push(error))
+                    .is_ok()
+            });
         } else if report.peak_in_flight > 0 && !finding.peak_steps.is_empty() {
             report.peak_trace_path =
                 save_trace(".peak", None, finding.peak_steps, &mut report.notes);
@@ -376,27 +390,19 @@ impl Checker {
             arguments.step_timeout,
             trace::replay_steps,
         )?;
+        let mut remarks = list_code_changes(&trace.mutation, &trace.volatile_fields);
+        if format!("{fingerprint:016x}") != trace.protocol_fingerprint {
+            remarks.push("The procedures have changed since the trace was recorded.".to_owned());
+        }
         let mut header = format!(
             "package {}, scenario {}, {} steps\n",
             trace.package,
             trace.scenario,
             trace.steps.len()
         );
-        header.extend(
-            trace
-                .mutation
-                .iter()
-                .map(|name| format!("mutation {name}\n")),
-        );
-        header.extend(
-            trace
-                .volatile_fields
-                .iter()
-                .map(|name| format!("volatile field {name}\n")),
-        );
-        if format!("{fingerprint:016x}") != trace.protocol_fingerprint {
-            header += "The procedures have changed since the trace was recorded.\n";
-        }
+        header.extend(remarks.iter().map(|remark| format!("{remark}\n")));
+        replay.execution.title = format!("{}: {}", trace.package, trace.scenario);
+        replay.execution.remarks = remarks;
         replay.text.insert_str(0, &header);
         Ok(replay)
     }
@@ -435,6 +441,14 @@ impl Checker {
     }
 }
 
+fn list_code_changes(mutation: &Option<String>, volatile_fields: &[String]) -> Vec<String> {
+    let mutation = mutation.iter().map(|name| format!("mutation {name}"));
+    let fields = volatile_fields
+        .iter()
+        .map(|name| format!("volatile field {name}"));
+    mutation.chain(fields).collect()
+}
+
 fn get_trace_directory(arguments: &CheckArguments) -> PathBuf {
     let from_environment = || std::env::var_os("PAVANE_TRACE_DIRECTORY").map(PathBuf::from);
     let directory = arguments.trace_directory.clone().or_else(from_environment);
@@ -460,14 +474,16 @@ fn get_file_stem(scenario: &Scenario, arguments: &CheckArguments) -> String {
 fn run_search(transitions: &Transitions, engine: Engine, options: &SearchOptions) -> Finding {
     let mut exploration = check_machine(transitions, engine, options);
     let has_trace = |kind| !matches!(kind, ViolationKind::Vacuous | ViolationKind::JoinLaw);
-    let mut violation_steps = None;
+    let mut counterexample = None;
     if let Some(found) = exploration
         .counterexample
         .as_mut()
         .filter(|found| has_trace(found.violation.kind))
     {
         *found = trace::minimize_counterexample(transitions, found);
-        violation_steps = Some(trace::record_steps(transitions, &found.steps));
+        let steps = trace::record_steps(transitions, &found.steps);
+        let execution = trace::replay_steps(transitions, &steps).execution;
+        counterexample = Some((steps, execution));
     }
     let mut report = ScenarioReport::new(transitions, engine, &exploration);
     match report.result {
@@ -481,7 +497,7 @@ fn run_search(transitions: &Transitions, engine: Engine, options: &SearchOptions
     }
     Finding {
         report,
-        violation_steps,
+        counterexample,
         has_reached_state_limit: options.progress.has_reached_state_limit(),
         peak_steps: trace::record_steps(transitions, &exploration.peak_steps),
     }

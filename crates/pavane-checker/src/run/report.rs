@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;
 
+use pavane_html::CoveredSite;
 use serde::Serialize;
 
 use super::diagnosis::Diagnosis;
+use crate::machine::Site;
 use crate::search::{Engine, Exploration};
 use crate::transitions::Transitions;
 use crate::violation::Violation;
@@ -68,6 +70,8 @@ pub struct ScenarioReport {
     pub elapsed_seconds: f64,
     /// The trace of the violation.
     pub trace_path: Option<PathBuf>,
+    /// The HTML viewer of that trace.
+    pub viewer_path: Option<PathBuf>,
     /// A trace that reaches `peak_in_flight`.
     pub peak_trace_path: Option<PathBuf>,
     /// The failed property.
@@ -88,6 +92,9 @@ pub struct ScenarioReport {
     pub sometimes: BTreeMap<String, bool>,
     /// The coverage of statements, branches and crash points.
     pub coverage: BTreeMap<&'static str, CoverageReport>,
+    /// Every site that `coverage` counts, for the HTML report.
+    #[serde(skip)]
+    pub sites: Vec<CoveredSite>,
     /// An estimate of the base-10 logarithm of the number of orderings within the budgets.
     pub estimated_orderings_log10: Option<f64>,
     /// An upper bound on the probability that a hash collision hid a state.
@@ -121,9 +128,19 @@ impl ScenarioReport {
             transitions.list_reached_sites(),
             BTreeMap::<_, CoverageReport>::new(),
         );
-        for site in transitions.get_machine().list_sites() {
+        let convert_site = |site: Site| CoveredSite {
+            key: format!("{:x}", site.id),
+            is_reached: reached_sites.contains(&site.id),
+            site: site.into(),
+        };
+        let sites = transitions.get_machine().list_sites();
+        let sites = Vec::from_iter(sites.into_iter().map(convert_site));
+        for CoveredSite {
+            site, is_reached, ..
+        } in &sites
+        {
             let entry = coverage.entry(site.kind).or_default();
-            match reached_sites.contains(&site.id) {
+            match is_reached {
                 true => entry.reached_count += 1,
                 false => entry
                     .unreached
@@ -157,6 +174,7 @@ impl ScenarioReport {
             depth: exploration.depth,
             elapsed_seconds: 0.0,
             trace_path: None,
+            viewer_path: None,
             peak_trace_path: None,
             incomplete_reason: exploration
                 .incomplete_reason
@@ -172,6 +190,7 @@ impl ScenarioReport {
                 .map(|(i, name)| (name.clone(), transitions.get_reached_goals() >> i & 1 == 1))
                 .collect(),
             coverage,
+            sites,
             estimated_orderings_log10: None,
             collision_probability: states * states / 2f64.powi(127) + colour_pairs / 2f64.powi(65),
             diagnosis: None,
@@ -207,6 +226,9 @@ impl ScenarioReport {
             .try_for_each(|reason| writeln!(formatter, "  {reason}"))?;
         self.trace_path.iter().try_for_each(|path| {
             writeln!(formatter, "  replay it: pavane replay {}", path.display())
+        })?;
+        self.viewer_path.iter().try_for_each(|path| {
+            writeln!(formatter, "  view it in a browser: {}", path.display())
         })?;
         write!(
             formatter,

@@ -182,6 +182,8 @@ impl SystemMachine {
                     Site {
                         id,
                         kind,
+                        file: procedure.file,
+                        line: site.line,
                         location,
                         description,
                     },

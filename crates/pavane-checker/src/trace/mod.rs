@@ -1,7 +1,9 @@
 //! Trace files: schedules that replay in any process.
 
 mod minimize;
+mod recorder;
 mod replay;
+mod text;
 
 use std::path::Path;
 

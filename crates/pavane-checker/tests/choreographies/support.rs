@@ -43,6 +43,7 @@ pub fn check_with(
         .replay_trace(&ReplayArguments {
             trace,
             step_timeout: arguments.step_timeout,
+            ..ReplayArguments::default()
         })
         .expect("the trace loads");
     assert_eq!(

@@ -39,7 +39,7 @@ fn find_trace(directory: &tempfile::TempDir) -> PathBuf {
 fn replay_file(path: &Path) -> Result<Replay, String> {
     create_checker().replay_trace(&ReplayArguments {
         trace: path.to_owned(),
-        step_timeout: None,
+        ..ReplayArguments::default()
     })
 }
 

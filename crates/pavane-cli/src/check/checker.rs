@@ -9,7 +9,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use super::flags::Flags;
-use crate::files::create_directory;
+use crate::files::{create_directory, update_file};
 use crate::harness::{Overlay, build_checker};
 use crate::workspace::ProtocolPackage;
 
@@ -69,6 +69,13 @@ impl<'a> Checker<'a> {
             });
         let path = directory.join("pavane-check");
         build_checker(package, overlay, &path)?;
+        // The HTML pages show the patched text, under the path that `file!()` gives.
+        for (source_path, text) in overlay {
+            let relative_path = source_path
+                .strip_prefix(&package.workspace_root)
+                .or_else(|_| source_path.strip_prefix("/"))?;
+            update_file(&directory.join("sources").join(relative_path), text)?;
+        }
         Ok(Self {
             package,
             path,
@@ -82,6 +89,15 @@ impl<'a> Checker<'a> {
             .arg(subcommand)
             .args(flags.format_arguments())
             .stderr(Stdio::inherit());
+        let patched_sources = self
+            .private_directory
+            .iter()
+            .map(|directory| directory.path().join("sources"));
+        let source_directories = patched_sources.chain([self.package.workspace_root.clone()]);
+        // A directory with a colon in its name cannot be listed; the checker then searches upwards.
+        if let Ok(source_path) = std::env::join_paths(source_directories) {
+            command.env(pavane_checker::run::SOURCE_PATH_VARIABLE, source_path);
+        }
         if std::env::var_os("PAVANE_TRACE_DIRECTORY").is_none() {
             command.env(
                 "PAVANE_TRACE_DIRECTORY",

@@ -127,6 +127,7 @@ fn test_mutation(candidate: &Candidate, flags: &Flags) -> Result<(Outcome, Optio
         return Ok((outcome, None));
     };
     let mut replay_flags = Flags::default();
+    replay_flags.set_flag("no-html", None);
     replay_flags.add_positional(trace_path);
     let replay = checker.capture_output("replay", &replay_flags)?;
     let is_reproduced = replay.0 == Verdict::Violation

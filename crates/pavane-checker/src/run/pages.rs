@@ -1,0 +1,88 @@
+//! Writes the HTML pages, with the source files that they show.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use pavane_html::{Coverage, ScenarioCoverage, Sources};
+
+use super::{CheckArguments, ReplayArguments, ScenarioReport, Verdict, get_trace_directory};
+use crate::trace::{Replay, ReplayEnd};
+
+/// The variable that lists, like `PATH`, the directories that `file!()` is relative to. The first
+/// that has a file provides it, so the patched files of a mutation can hide the originals.
+pub const SOURCE_PATH_VARIABLE: &str = "PAVANE_SOURCE_PATH";
+
+/// Reads those of `files` that exist.
+pub(super) fn load_sources<'a>(files: impl Iterator<Item = &'a str>) -> Sources {
+    let configured = std::env::var_os(SOURCE_PATH_VARIABLE);
+    let mut directories = Vec::from_iter(configured.iter().flat_map(std::env::split_paths));
+    // A test runs in its package, and its paths are relative to the workspace.
+    let current_directory = std::env::current_dir().unwrap_or_default();
+    directories.extend(current_directory.ancestors().map(Path::to_owned));
+    let load_file = |file: &str| {
+        // The last directory is the root, which finds an absolute path.
+        let read_file = |directory: &PathBuf| {
+            std::fs::read_to_string(directory.join(file.trim_start_matches('/'))).ok()
+        };
+        Some((file.to_owned(), directories.iter().find_map(read_file)?))
+    };
+    BTreeSet::from_iter(files)
+        .into_iter()
+        .filter_map(load_file)
+        .collect()
+}
+
+pub(super) fn get_viewer_path(trace_path: &Path) -> PathBuf {
+    match trace_path.extension() {
+        Some(extension) if extension == "json" => trace_path.with_extension("html"),
+        _ => trace_path.with_added_extension("html"),
+    }
+}
+
+pub(super) fn write_page(path: &Path, page: &str) -> Result<(), String> {
+    let result = path.parent().map_or(Ok(()), std::fs::create_dir_all);
+    let result = result.and_then(|()| std::fs::write(path, page));
+    result.map_err(|error| format!("cannot write {}: {error}", path.display()))
+}
+
+/// Returns the path of the viewer, if `arguments` ask for one.
+pub(super) fn write_viewer(
+    replay: &Replay,
+    arguments: &ReplayArguments,
+) -> Result<Option<PathBuf>, String> {
+    let path = match &arguments.html {
+        Some(path) => path.clone(),
+        // The viewer beside the trace still shows the violation, which changed code cannot.
+        None if arguments.no_html || matches!(replay.end, ReplayEnd::Diverged(_)) => {
+            return Ok(None);
+        }
+        None => get_viewer_path(&arguments.trace),
+    };
+    let steps = replay.execution.steps.iter();
+    let sites = steps.flat_map(|step| step.sites.iter().chain(&step.receive_site));
+    let sources = load_sources(sites.map(|site| site.file));
+    write_page(&path, &replay.execution.render_page(&sources))?;
+    Ok(Some(path))
+}
+
+/// Returns the path of the coverage report.
+pub(super) fn write_coverage(
+    package: &str,
+    reports: &[ScenarioReport],
+    arguments: &CheckArguments,
+) -> Result<PathBuf, String> {
+    let convert_report = |report: &ScenarioReport| ScenarioCoverage {
+        name: report.name.clone(),
+        is_complete: report.result == Verdict::Passed,
+        sites: report.sites.clone(),
+    };
+    let coverage = Coverage {
+        title: package.to_owned(),
+        scenarios: reports.iter().map(convert_report).collect(),
+    };
+    let sites = reports.iter().flat_map(|report| &report.sites);
+    let sources = load_sources(sites.map(|covered| covered.site.file));
+    let path = get_trace_directory(arguments).join("coverage.html");
+    write_page(&path, &coverage.render_page(&sources))?;
+    Ok(path)
+}

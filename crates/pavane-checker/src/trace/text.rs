@@ -1,0 +1,71 @@
+//! The text that `pavane replay` prints.
+
+use std::fmt::{Display, Formatter, Result};
+
+use pavane_html::{Change, Execution};
+
+/// An execution as text.
+pub(super) struct Transcript<'a>(pub &'a Execution);
+
+impl Display for Transcript<'_> {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
+        let execution = self.0;
+        for (index, step) in execution.steps.iter().enumerate() {
+            if execution.continuation_index == Some(index) {
+                writeln!(
+                    formatter,
+                    "\nFaults stop here, and the budgets no longer apply."
+                )?;
+            }
+            let name = &execution.nodes[step.node].name;
+            writeln!(formatter, "\n{:>3}. {name} {}", index + 1, step.description)?;
+            for site in &step.sites {
+                let prefix = match site.kind {
+                    "crash point" => "blocked at ",
+                    _ => "",
+                };
+                writeln!(
+                    formatter,
+                    "       {}  {prefix}{}",
+                    site.location, site.description
+                )?;
+            }
+            write_changes(formatter, &step.changes)?;
+            for &message_index in &step.sent_indices {
+                writeln!(
+                    formatter,
+                    "     sends {}",
+                    execution.messages[message_index].text
+                )?;
+            }
+            for note in &step.notes {
+                writeln!(formatter, "     {note}")?;
+            }
+            write_changes(formatter, &step.monitor_changes)?;
+        }
+        if execution.omitted_step_count > 0 {
+            writeln!(
+                formatter,
+                "\n({} further steps)",
+                execution.omitted_step_count
+            )?;
+        }
+        let prefix = if execution.is_violation {
+            "violation: "
+        } else {
+            ""
+        };
+        writeln!(formatter, "\n{prefix}{}", execution.result)
+    }
+}
+
+fn write_changes(formatter: &mut Formatter<'_>, changes: &[Change]) -> Result {
+    changes.iter().try_for_each(|change| {
+        let name = &change.name;
+        match (&change.before, &change.after) {
+            (None, Some(value)) => writeln!(formatter, "     + {name}: {value}"),
+            (Some(_), Some(value)) => writeln!(formatter, "     ~ {name}: {value}"),
+            (_, None) => writeln!(formatter, "     - {name}"),
+        }
+    })
+}

@@ -1,0 +1,167 @@
+
+// The selected step, its details and the controls.
+
+const view = { row: 0, node: null, panel: "source", site: null, diagram: null };
+
+/** Returns the sites of a step, beginning with the statement that receives its message. */
+function listSites(step) {
+  const { receive_site: receive, sites } = step;
+  const isListed = (site) => site.location === receive.location;
+  return receive && !sites.some(isListed) ? [receive, ...sites] : sites;
+}
+
+function createStepLink(prefix, index) {
+  return createLink(`${prefix} step ${index + 1}`, () => selectRow(index + 1));
+}
+
+function createMessage(message) {
+  const [index, cause] = message.end ?? [];
+  const end = cause ? createStepLink(`${cause} in`, index) : createElement("span", "muted", "never delivered");
+  return createElement("div", "entry code", message.text, "  ", end);
+}
+
+function createSection(heading, entries) {
+  return entries.length === 0 ? [] : [createElement("h2", "", heading), ...entries];
+}
+
+function createSite(site) {
+  const link = createLink(site.location.replace(/.*\//, ""), () => updateView({ site, panel: "source" }));
+  const prefix = site.kind === "crash point" ? "blocked at " : "";
+  return createElement("div", "code", link, ` ${prefix}${site.description}`);
+}
+
+function createDetails(step) {
+  if (!step) {
+    return [
+      createElement("div", "code", "The initial state, after the scenario's setup"),
+      ...createSection("Monitors", execution.monitors.map(([name, value]) => createEntry("", name, value))),
+      ...createSection("Requests and messages", execution.messages.filter((message) => message.send_index === null).map(createMessage)),
+    ];
+  }
+  const heading = createElement("div", "code", `${view.row}. ${execution.nodes[step.node].name} ${step.description}`);
+  const sendIndex = execution.messages[step.message_index]?.send_index ?? null;
+  const isFrame = (change) => change.name.includes("@");
+  return [
+    heading,
+    ...(sendIndex === null ? [] : [createStepLink("sent in", sendIndex)]),
+    ...createSection("State changes", step.changes.filter((change) => !isFrame(change)).map(createChange)),
+    ...createSection("Responses, events and choices", step.notes.map((note) => createElement("div", "entry code", note))),
+    ...createSection("Monitors", step.monitor_changes.map(createChange)),
+    ...createSection("Choreography", listSites(step).map(createSite)),
+    ...createSection("Sends", step.sent_indices.map((index) => createMessage(execution.messages[index]))),
+    ...createSection("Frames", step.changes.filter(isFrame).map(createChange)),
+  ];
+}
+
+function showSource(panel, sites) {
+  const focus = view.site ?? sites[0];
+  const sitesInFile = sites.filter((site) => site.file === focus.file);
+  const lines = createSourceLines(focus.file, sitesInFile);
+  for (const site of sitesInFile) {
+    lines.get(site.line)?.classList.add(site.kind === "crash point" ? "blocked" : "executed");
+  }
+  // The panel keeps its scroll position between steps in one procedure.
+  const { scrollTop } = panel;
+  panel.replaceChildren(...lines.values());
+  panel.scrollTop = scrollTop;
+  if (lines.has(focus.line)) revealElement(panel, lines.get(focus.line), 20);
+  return focus.location.replace(/.*\/src\//, "");
+}
+
+/** Fills the panel below the details, and returns its caption. */
+function showPanel(panel, step, node) {
+  const sites = step ? listSites(step) : [];
+  // The initial state and some crashes run no statement.
+  const name = view.panel === "source" && sites.length === 0 ? "node" : view.panel;
+  for (const tab of document.querySelectorAll("[role=tab]")) {
+    tab.setAttribute("aria-selected", tab.dataset.panel === name);
+  }
+  if (name === "source") return showSource(panel, sites);
+  if (name === "fields") {
+    panel.replaceChildren(...createComparison(view.row));
+    return `after step ${view.row}`;
+  }
+  if (name === "node") {
+    panel.replaceChildren(...(execution.nodes[node] ? createNodeState(node, view.row) : []));
+    return `${execution.nodes[node]?.name ?? ""} (node#${node})`;
+  }
+  const messages = execution.messages.filter((message) =>
+    (message.send_index ?? -1) < view.row && (message.end?.[0] ?? Infinity) >= view.row);
+  panel.replaceChildren(...messages.map(createMessage));
+  return `${formatCount(messages.length, "message")} after step ${view.row}`;
+}
+
+function updateView(changes = {}) {
+  if (changes.panel && changes.panel !== view.panel) getElement("panel").scrollTop = 0;
+  Object.assign(view, changes);
+  const step = execution.steps[view.row - 1];
+  const node = view.node ?? step?.node ?? 0;
+  getElement("position").textContent = `Step ${view.row} of ${execution.steps.length}`;
+  getElement("slider").value = view.row;
+  getElement("first").disabled = getElement("previous").disabled = view.row === 0;
+  getElement("last").disabled = getElement("next").disabled = view.row === execution.steps.length;
+  getElement("details").replaceChildren(...createDetails(step));
+  getElement("panel-caption").textContent = showPanel(getElement("panel"), step, node);
+  view.diagram.selectRow(view.row, node, getElement("show-causes").checked);
+}
+
+function selectRow(row) {
+  getElement("details").scrollTop = 0;
+  updateView({ row: Math.max(0, Math.min(execution.steps.length, row)), node: null, site: null });
+  // Browsers refuse this in some frames, and after many calls. The link is only a convenience.
+  try {
+    history.replaceState(null, "", `#step-${view.row}`);
+  } catch {}
+}
+
+function createDiagram() {
+  view.diagram = new Diagram(getElement("diagram"), {
+    hidesIdleNodes: getElement("hide-idle").checked,
+    onSelectRow: selectRow,
+    onSelectNode: (node) => updateView({ node, panel: "node" }),
+  });
+  updateView();
+}
+
+function selectLinkedRow() {
+  selectRow(Number(location.hash.match(/^#step-(\d+)$/)?.[1] ?? execution.steps.length));
+}
+
+function showHeader() {
+  document.title = getElement("title").textContent = execution.title;
+  const remarks = [formatCount(execution.nodes.length, "node"), ...execution.remarks];
+  if (execution.omitted_step_count > 0) remarks.push(`${execution.omitted_step_count} further steps are not shown`);
+  getElement("remarks").textContent = remarks.join(" \u00b7 ");
+  getElement("result").textContent = execution.result;
+  getElement("result").classList.toggle("violation", execution.is_violation);
+  getElement("slider").max = execution.steps.length;
+  const kinds = Object.keys(MARKER_PATHS).filter((kind) => execution.steps.some((step) => step.kind === kind));
+  getElement("legend").append(...kinds.map((kind) =>
+    createElement("span", "", createShape("svg", { width: 16, height: 18 }, createMarker(kind, 8, 9)), kind)));
+}
+
+function addListeners() {
+  const targets = { first: () => 0, previous: () => view.row - 1, next: () => view.row + 1, last: () => Infinity };
+  const keys = { Home: "first", ArrowLeft: "previous", ArrowUp: "previous", ArrowRight: "next", ArrowDown: "next", End: "last" };
+  for (const [id, getRow] of Object.entries(targets)) {
+    getElement(id).addEventListener("click", () => selectRow(getRow()));
+  }
+  addEventListener("keydown", (event) => {
+    if (!keys[event.key] || event.altKey || event.ctrlKey || event.metaKey || event.shiftKey) return;
+    event.preventDefault();
+    selectRow(targets[keys[event.key]]());
+  });
+  for (const tab of document.querySelectorAll("[role=tab]")) {
+    tab.addEventListener("click", () => updateView({ panel: tab.dataset.panel }));
+  }
+  getElement("slider").addEventListener("input", (event) => selectRow(Number(event.target.value)));
+  getElement("show-causes").addEventListener("change", () => updateView());
+  getElement("hide-idle").addEventListener("change", createDiagram);
+  addEventListener("resize", createDiagram);
+  addEventListener("hashchange", selectLinkedRow);
+}
+
+showHeader();
+addListeners();
+createDiagram();
+selectLinkedRow();

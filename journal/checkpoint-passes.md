@@ -35,3 +35,18 @@ a node that has just lost leadership, and costs nothing for each commit.
   an older pass, and would have ignored its changes for ever. The start of a pass now lists its fields.
 - The offset below which the write-ahead log may be deleted must come from the state that was synced, not
   from memory: otherwise a crash recovers a sequence whose spilled payloads are gone.
+
+## Queues in a pass
+
+On one shard, the retained global log (256 MiB) and the outcomes are nine tenths of the state, and
+passes rewrote them although the log held the same bytes as changes a few seconds earlier.
+
+| Option | Against |
+|---|---|
+| Keep the log from the oldest retained commit, and replay changes from before the pass | A new interface in the core, and a phase in which only some changes apply |
+| End the pass only when everything older than its start has been trimmed | Conflicts and prepares lengthen the log without trimming, so the pass might never end |
+| Write the queues at a sixteenth of the speed (chosen) | A pass lasts until the history turns over, or for 16 times its size at worst |
+
+A pass notes the ends of the queues when it starts, and writes backwards from there. A rebuild gets the
+newer elements from the changes, and trimming removes the older ones from the other side, so under load
+about a seventeenth is written. The long pass also spaces out the rewrites of the keys.

@@ -74,6 +74,7 @@ pub struct StoreClient {
     gateways: Gateways,
     client_id: ClientId,
     next_request_id: AtomicU64,
+    uses_timestamps: bool,
     timeout: Duration,
     connection: Mutex<Connection>,
 }
@@ -91,6 +92,7 @@ impl StoreClient {
             gateways,
             client_id: format!("{:016x}", rand::random::<u64>()).into(),
             next_request_id: AtomicU64::new(1),
+            uses_timestamps: true,
             timeout: DEFAULT_TIMEOUT,
             connection: Mutex::new(Connection {
                 gateway_index: rand::random::<u16>().into(),
@@ -109,12 +111,21 @@ impl StoreClient {
         Self {
             client_id,
             next_request_id: next_request_id.into(),
+            uses_timestamps: false,
             ..self
         }
     }
 
-    /// Returns the client id and an unused request id.
+    /// Returns the client id and an unused request id. Unless [`Self::with_identity`] has set the
+    /// request ids, it is at least the Unix time in microseconds, so that shards can forget the client.
     pub fn allocate_identity(&self) -> (ClientId, u64) {
+        if self.uses_timestamps {
+            let time = std::time::SystemTime::UNIX_EPOCH
+                .elapsed()
+                .unwrap_or_default();
+            self.next_request_id
+                .fetch_max(time.as_micros() as u64, Ordering::Relaxed);
+        }
         (
             self.client_id.clone(),
             self.next_request_id.fetch_add(1, Ordering::Relaxed),

@@ -123,7 +123,8 @@ pub(crate) fn convert_outcome(outcome: Outcome) -> Result<CommitResponse, Refusa
         Outcome::Conflict => Ok(CommitResponse::Conflict),
         Outcome::Expired => Err(Refusal::new(
             RefusalKind::Expired,
-            "request_id is below the window of recorded outcomes; an earlier attempt of it may have committed",
+            "request_id is below the window of recorded outcomes; an earlier attempt of it may have committed. \
+             For a new request, use the Unix time in microseconds as request_id",
         )),
         Outcome::Unknown => Err(Refusal::new(
             RefusalKind::Unknown,

@@ -83,6 +83,9 @@ choreography! {
         parameter version_retention: Duration = Duration::from_secs(1),
         /// The least number of this shard's latest outcomes that a retry finds.
         parameter outcome_window: u32 = 1 << 18,
+        /// The clients without such an outcome beyond which some are forgotten. It applies separately
+        /// to those whose request ids are timestamps and to the others.
+        parameter idle_client_limit: u32 = 1 << 18,
     }
 
     /// Rebuilds locks and timers.

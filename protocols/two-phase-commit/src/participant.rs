@@ -1,6 +1,6 @@
 //! The local code of a [`Participant`] for commits.
 
-use crate::storage::{Append, Entry, Location, RequestStatus};
+use crate::storage::{Append, Entry, Location, RequestStatus, RetryLimits};
 use crate::transaction::{Tally, Vote};
 use crate::{Action, Attempt, Commit, Header, Outcome, Participant, Reply, UndoQueue};
 use pavane::prelude::*;
@@ -129,8 +129,7 @@ impl Participant {
         }
         if let Some(required_count) = self.find_conflict(attempt) {
             if attempt.is_home() {
-                self.store.record_conflict(commit);
-                self.store.expire_outcomes(self.outcome_window.into());
+                self.store.record_conflict(commit, self.get_retry_limits());
             }
             return self.require_coverage(required_count, Reply::Finished(Outcome::Conflict));
         }
@@ -284,9 +283,16 @@ impl Participant {
         (index, version)
     }
 
+    fn get_retry_limits(&self) -> RetryLimits {
+        RetryLimits {
+            outcome_window: self.outcome_window,
+            idle_client_limit: self.idle_client_limit,
+        }
+    }
+
     fn store_commit(&mut self, append: Append) {
-        let location = append.location;
-        self.store.append_commit(append, |previous| {
+        let (location, limits) = (append.location, self.get_retry_limits());
+        self.store.append_commit(append, limits, |previous| {
             self.undo_queue.push(location, previous);
             if self
                 .watched_prefix
@@ -296,7 +302,6 @@ impl Participant {
                 self.changed_keys.insert(previous.key.into());
             }
         });
-        self.store.expire_outcomes(self.outcome_window.into());
     }
 
     fn prepare_part(&mut self, id: TransactionId, attempt: &Attempt, context: &mut Context) {

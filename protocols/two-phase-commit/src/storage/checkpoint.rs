@@ -1,22 +1,46 @@
 //! The encodings of a [`Store`]'s contents: in chunks for checkpoints, and whole for the checker.
 
+use super::clients::ClientRecord;
+use super::forgotten::{Block, Floors};
 use super::history::History;
-use super::outcomes::ClientRecord;
 use super::{Contents, Entry, Store};
 use crate::Key;
 use borsh::{BorshDeserialize, BorshSerialize};
 use pavane::{Durable, decode, encode, encode_into, read_slice};
 use std::{fmt, io};
 
-/// What the next chunk writes. Clients follow the outcomes, which change them when they expire. The
-/// histories come last, since they shrink while the pass runs.
+/// Queues are written at this fraction of the speed of the rest of a pass. A rebuild gets their newer
+/// elements from the changes, and under load most older ones are trimmed before their turn comes.
+/// See journal/checkpoint-passes.md.
+const QUEUE_SLOWDOWN: usize = 16;
+
+/// A chunk counts for at least this much of a delay, so that a tiny limit does not stall the pass.
+const MIN_DELAY_STEP_BYTES: usize = 1 << 10;
+
+/// The size of one element with outcomes or with blocks of the filter.
+const ELEMENT_BYTES: usize = 32 << 10;
+
+/// What the next chunk writes. Clients follow the outcomes, which change them when they expire.
 #[pavane::data]
-enum Cursor {
+enum Stage {
     Entries { start: Key },
-    Outcomes { cursor: Vec<u8> },
+    Transactions,
+    Singles,
+    Outcomes,
     Clients { number: u32 },
-    Transactions { end: u64 },
-    Singles { end: u64 },
+    Filter { index: u32 },
+}
+
+/// The progress of a pass.
+#[pavane::data]
+struct Cursor {
+    stage: Stage,
+    /// The rest of the pass writes the queues below these ends, from the newest element.
+    transaction_end: u64,
+    single_end: u64,
+    outcome_end: u64,
+    /// The sum of byte limits that must go unused before the next element of a queue.
+    delay_bytes: usize,
 }
 
 /// The header of one element of a chunk. New variants go last: the tags are the stored format.
@@ -26,8 +50,8 @@ enum Element {
     Entry,
     /// A chunk of the queue follows.
     Outcomes,
-    /// A record follows.
-    Client {
+    /// Written by version 0.1.0. A record without `has_counter_id` follows.
+    LegacyClient {
         number: u32,
     },
     /// The bytes of a segment follow.
@@ -38,6 +62,15 @@ enum Element {
         index: u64,
         position: u64,
     },
+    /// A record follows.
+    Client {
+        number: u32,
+    },
+    /// Blocks follow, from this index on.
+    Filter {
+        index: u32,
+    },
+    Floors(Floors),
 }
 
 impl Contents {
@@ -47,88 +80,140 @@ impl Contents {
         byte_limit: usize,
         output: &mut Vec<u8>,
     ) -> bool {
-        let end_length = output.len().saturating_add(byte_limit.max(1));
+        let byte_limit = byte_limit.max(1);
+        let mut end_length = output.len().saturating_add(byte_limit);
         let mut next = if cursor.is_empty() {
-            Cursor::Entries {
-                start: Key::default(),
+            Cursor {
+                stage: Stage::Entries {
+                    start: Key::default(),
+                },
+                transaction_end: self.transactions.get_end(),
+                single_end: self.singles.get_end(),
+                outcome_end: self.outcomes.queue.get_range().end,
+                delay_bytes: 0,
             }
         } else {
             decode(cursor).expect("write_chunk encoded the cursor")
         };
         while output.len() < end_length {
-            match self.write_elements(next, end_length, output) {
-                Some(following) => next = following,
-                None => {
-                    let (index, position) = (self.singles.start, self.transactions.start);
-                    encode_into(&Element::HistoryStart { index, position }, output);
-                    return true;
+            if self.has_queue_element(&next) {
+                let unused_bytes = (end_length - output.len()).max(MIN_DELAY_STEP_BYTES);
+                if next.delay_bytes >= unused_bytes {
+                    next.delay_bytes -= unused_bytes;
+                    break;
                 }
+                end_length = end_length.saturating_sub(next.delay_bytes);
+                let start_length = output.len();
+                self.write_queue_element(&mut next, output);
+                next.delay_bytes = (output.len() - start_length) * (QUEUE_SLOWDOWN - 1);
+            } else if let Some(stage) = self.write_elements(next.stage, end_length, output) {
+                next.stage = stage;
+            } else {
+                let (index, position) = (self.singles.start, self.transactions.start);
+                encode_into(&Element::HistoryStart { index, position }, output);
+                encode_into(
+                    &Element::Floors(self.outcomes.clients.forgotten.floors),
+                    output,
+                );
+                return true;
             }
         }
         *cursor = encode(&next);
         false
     }
 
-    /// Writes some elements at `cursor`, and returns the cursor after them.
+    /// Whether `cursor` is at a queue of which something remains to be written.
+    fn has_queue_element(&self, cursor: &Cursor) -> bool {
+        match cursor.stage {
+            Stage::Transactions => self.transactions.has_number_below(cursor.transaction_end),
+            Stage::Singles => self.singles.has_number_below(cursor.single_end),
+            Stage::Outcomes => self.outcomes.queue.get_range().start < cursor.outcome_end,
+            _ => false,
+        }
+    }
+
+    fn write_queue_element(&self, cursor: &mut Cursor, output: &mut Vec<u8>) {
+        let mut write_segment = |history: &History, element: Element, end: &mut u64| {
+            let (first_number, bytes) = history
+                .find_segment_below(*end)
+                .expect("has_queue_element found a number");
+            encode_into(&(element, bytes), output);
+            *end = first_number;
+        };
+        match cursor.stage {
+            Stage::Transactions => write_segment(
+                &self.transactions,
+                Element::Transactions,
+                &mut cursor.transaction_end,
+            ),
+            Stage::Singles => {
+                write_segment(&self.singles, Element::Singles, &mut cursor.single_end)
+            }
+            _ => cursor.outcome_end = self.write_outcomes(cursor.outcome_end, output),
+        }
+    }
+
+    /// Writes the newest outcomes below the index `end`, and returns the index of the oldest of them.
+    fn write_outcomes(&self, end: u64, output: &mut Vec<u8>) -> u64 {
+        let (mut cursor, mut chunk) = (encode(&end), Vec::new());
+        self.outcomes
+            .queue
+            .write_chunk(&mut cursor, ELEMENT_BYTES, &mut chunk);
+        encode_into(&(Element::Outcomes, chunk), output);
+        decode(&cursor).expect("the cursor of a sequence is an index")
+    }
+
+    /// Writes some elements that belong to no queue, and returns the stage after them.
     fn write_elements(
         &self,
-        cursor: Cursor,
+        stage: Stage,
         end_length: usize,
         output: &mut Vec<u8>,
-    ) -> Option<Cursor> {
-        let mut write_segment = |history: &History, element: Element, end: u64| {
-            let (first_number, bytes) = history.find_segment_below(end)?;
-            encode_into(&(element, bytes), output);
-            Some(first_number)
-        };
-        match cursor {
-            Cursor::Entries { start } => {
-                let mut next = Cursor::Outcomes { cursor: Vec::new() };
+    ) -> Option<Stage> {
+        let clients = &self.outcomes.clients;
+        Some(match stage {
+            Stage::Entries { start } => {
+                let mut next = Stage::Transactions;
                 self.table.visit_entries(&start, |entry| {
                     let has_room = output.len() < end_length;
                     if has_room {
                         encode_into(&(Element::Entry, entry), output);
                     } else {
-                        next = Cursor::Entries {
+                        next = Stage::Entries {
                             start: entry.key.into(),
                         };
                     }
                     has_room
                 });
-                Some(next)
+                next
             }
-            Cursor::Outcomes { mut cursor } => {
-                let mut chunk = Vec::new();
-                let is_last = self.outcomes.queue.write_chunk(
-                    &mut cursor,
-                    end_length - output.len(),
-                    &mut chunk,
-                );
-                encode_into(&(Element::Outcomes, chunk), output);
-                Some(if is_last {
-                    Cursor::Clients { number: 0 }
-                } else {
-                    Cursor::Outcomes { cursor }
-                })
+            Stage::Transactions => Stage::Singles,
+            Stage::Singles => Stage::Outcomes,
+            Stage::Outcomes => {
+                // An empty queue has no element that gives a rebuild its index.
+                if self.outcomes.queue.is_empty() {
+                    self.write_outcomes(u64::MAX, output);
+                }
+                Stage::Clients { number: 0 }
             }
-            Cursor::Clients { number } => {
-                Some(match self.outcomes.list_clients().get(number as usize) {
-                    Some(client) => {
-                        encode_into(&(Element::Client { number }, client), output);
-                        Cursor::Clients { number: number + 1 }
-                    }
-                    None => Cursor::Transactions { end: u64::MAX },
-                })
+            Stage::Clients { number } => match clients.list_records().get(number as usize) {
+                Some(record) => {
+                    encode_into(&(Element::Client { number }, record), output);
+                    Stage::Clients { number: number + 1 }
+                }
+                None => Stage::Filter { index: 0 },
+            },
+            Stage::Filter { index } => {
+                let remaining = &clients.forgotten.list_blocks()[index as usize..];
+                let blocks = remaining
+                    .chunks(ELEMENT_BYTES / size_of::<Block>())
+                    .next()?;
+                encode_into(&(Element::Filter { index }, blocks), output);
+                Stage::Filter {
+                    index: index + blocks.len() as u32,
+                }
             }
-            Cursor::Transactions { end } => Some(
-                match write_segment(&self.transactions, Element::Transactions, end) {
-                    Some(end) => Cursor::Transactions { end },
-                    None => Cursor::Singles { end: u64::MAX },
-                },
-            ),
-            Cursor::Singles { end } => write_segment(&self.singles, Element::Singles, end)
-                .map(|end| Cursor::Singles { end }),
-        }
+        })
     }
 
     pub(super) fn apply_chunk(&mut self, mut chunk: &[u8]) -> io::Result<()> {
@@ -137,9 +222,31 @@ impl Contents {
             match Element::deserialize(input)? {
                 Element::Entry => self.table.set_entry(Entry::read_entry(input)?, |_| ()),
                 Element::Outcomes => self.outcomes.queue.apply_chunk(read_slice(input)?)?,
+                Element::LegacyClient { number } => {
+                    let (client_id, end_index, highest_request_id, floor) =
+                        BorshDeserialize::deserialize(input)?;
+                    let record = ClientRecord {
+                        client_id,
+                        end_index,
+                        highest_request_id,
+                        floor,
+                        has_counter_id: true,
+                    };
+                    self.outcomes.clients.restore_record(number, record);
+                }
                 Element::Client { number } => self
                     .outcomes
-                    .set_client(number, ClientRecord::deserialize(input)?),
+                    .clients
+                    .restore_record(number, ClientRecord::deserialize(input)?),
+                Element::Filter { index } => {
+                    for (block, index) in Vec::<Block>::deserialize(input)?
+                        .into_iter()
+                        .zip(index as usize..)
+                    {
+                        self.outcomes.clients.forgotten.merge_block(index, block);
+                    }
+                }
+                Element::Floors(floors) => self.outcomes.clients.forgotten.floors = floors,
                 Element::Transactions => self.transactions.restore_segment(read_slice(input)?),
                 Element::Singles => self.singles.restore_segment(read_slice(input)?),
                 Element::HistoryStart { index, position } => {
@@ -168,7 +275,8 @@ impl BorshSerialize for Store {
         (
             contents.list_entries(),
             &contents.outcomes.queue,
-            contents.outcomes.list_clients(),
+            contents.outcomes.clients.list_records(),
+            &contents.outcomes.clients.forgotten,
         )
             .serialize(writer)?;
         (&contents.singles, &contents.transactions).serialize(writer)
@@ -190,8 +298,9 @@ impl BorshDeserialize for Store {
         }
         contents.outcomes.queue = BorshDeserialize::deserialize_reader(reader)?;
         for (record, number) in Vec::deserialize_reader(reader)?.into_iter().zip(0..) {
-            contents.outcomes.set_client(number, record);
+            contents.outcomes.clients.restore_record(number, record);
         }
+        contents.outcomes.clients.forgotten = BorshDeserialize::deserialize_reader(reader)?;
         (contents.singles, contents.transactions) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self {
             contents,
@@ -208,7 +317,7 @@ impl fmt::Debug for Store {
             .field("singles", &self.contents.singles)
             .field("transactions", &self.contents.transactions)
             .field("outcomes", &self.contents.outcomes.queue)
-            .field("clients", &self.contents.outcomes.list_clients())
+            .field("clients", &self.contents.outcomes.clients.list_records())
             .finish()
     }
 }

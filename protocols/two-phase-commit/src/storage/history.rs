@@ -22,6 +22,9 @@ pub struct History {
     /// The first segment may still hold older numbers.
     pub start: u64,
     segments: VecDeque<Segment>,
+    /// The buffers of dropped segments. The allocator would return their pages to the kernel, and each
+    /// new segment would fault them in again.
+    spare_buffers: Vec<Vec<u8>>,
 }
 
 fn iter_pairs(mut bytes: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
@@ -64,7 +67,9 @@ impl History {
             } else {
                 length.max(SEGMENT_BYTES)
             };
-            let bytes = Vec::with_capacity(capacity);
+            let spare = (capacity == SEGMENT_BYTES).then(|| self.spare_buffers.pop());
+            let mut bytes = spare.flatten().unwrap_or_default();
+            bytes.reserve_exact(capacity);
             self.segments.push_back(Segment {
                 first_number: number,
                 last_number: number,
@@ -80,11 +85,30 @@ impl History {
     /// Drops the payloads below `start`.
     pub fn drop_prefix(&mut self, start: u64) {
         self.start = self.start.max(start);
-        while self
+        while let Some(Segment { mut bytes, .. }) = self
             .segments
             .pop_front_if(|segment| segment.last_number < self.start)
-            .is_some()
-        {}
+        {
+            if bytes.capacity() == SEGMENT_BYTES {
+                bytes.clear();
+                self.spare_buffers.push(bytes);
+            }
+            self.spare_buffers.truncate(2 * self.segments.len());
+        }
+    }
+
+    /// Returns one more than the highest number that is held, or `start`.
+    pub fn get_end(&self) -> u64 {
+        self.segments
+            .back()
+            .map_or(self.start, |segment| segment.last_number + 1)
+    }
+
+    /// Whether a retained number may lie below `end`.
+    pub fn has_number_below(&self, end: u64) -> bool {
+        self.segments
+            .front()
+            .is_some_and(|segment| segment.first_number.max(self.start) < end)
     }
 
     /// Iterates over the retained numbers from `start` on, with their payloads.
@@ -147,7 +171,7 @@ impl BorshDeserialize for History {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut history = Self {
             start: u64::deserialize_reader(reader)?,
-            segments: VecDeque::new(),
+            ..Self::default()
         };
         for (number, payload) in Vec::<(u64, Vec<u8>)>::deserialize_reader(reader)? {
             history.push(number, &payload);

@@ -5,7 +5,9 @@
 
 mod arena;
 mod checkpoint;
+mod clients;
 mod entry;
+mod forgotten;
 mod history;
 mod key_index;
 mod key_table;
@@ -19,6 +21,7 @@ pub(crate) use outcomes::RequestStatus;
 
 use crate::{ClientId, Commit, LogEntry, LogFragment};
 use borsh::BorshDeserialize;
+use clients::Eviction;
 use key_table::KeyTable;
 use outcomes::{Link, Outcomes, RecordedOutcome};
 use pavane::{Durable, decode, encode_into, read_slice};
@@ -63,6 +66,14 @@ enum Record {
         index: u64,
         position: u64,
     },
+    ForgetClients(Box<Eviction>),
+}
+
+/// How much a shard keeps for retries.
+#[derive(Clone, Copy)]
+pub(crate) struct RetryLimits {
+    pub outcome_window: u32,
+    pub idle_client_limit: u32,
 }
 
 /// A commit that is about to be stored.
@@ -185,7 +196,10 @@ impl Contents {
                     },
                 );
             }
-            Record::AddClient { number, client_id } => self.outcomes.add_client(number, client_id),
+            Record::AddClient { number, client_id } => {
+                self.outcomes.clients.add_client(number, client_id)
+            }
+            Record::ForgetClients(eviction) => self.outcomes.clients.apply_eviction(*eviction),
             Record::TrimOutcomes { start } => self.outcomes.drop_prefix(start),
             Record::TrimHistory { index, position } => {
                 self.singles.drop_prefix(index);
@@ -246,7 +260,12 @@ impl Store {
     }
 
     /// Stores a commit, and passes each entry that it replaces to `observe`.
-    pub(crate) fn append_commit(&mut self, append: Append, observe: impl FnMut(Entry)) {
+    pub(crate) fn append_commit(
+        &mut self,
+        append: Append,
+        limits: RetryLimits,
+        observe: impl FnMut(Entry),
+    ) {
         let Append {
             commit,
             write_indices,
@@ -254,7 +273,7 @@ impl Store {
             location,
             is_recorded,
         } = append;
-        let link = is_recorded.then(|| self.create_link(commit));
+        let link = is_recorded.then(|| self.create_link(commit, limits));
         let start = self.changes.len();
         let payload = (
             &commit.client_id,
@@ -270,36 +289,47 @@ impl Store {
             &mut self.changes,
         );
         self.apply_last_record(start, observe);
+        self.expire_outcomes(limits.outcome_window.into());
     }
 
-    pub(crate) fn record_conflict(&mut self, commit: &Commit) {
-        let link = self.create_link(commit);
+    pub(crate) fn record_conflict(&mut self, commit: &Commit, limits: RetryLimits) {
+        let link = self.create_link(commit, limits);
         self.log_record(Record::AddConflict {
             link,
             request_id: commit.request_id,
         });
+        self.expire_outcomes(limits.outcome_window.into());
     }
 
-    fn create_link(&mut self, commit: &Commit) -> Link {
-        let number = self
+    fn create_link(&mut self, commit: &Commit, limits: RetryLimits) -> Link {
+        let known_number = self
             .contents
             .outcomes
-            .find_client_number(&commit.client_id)
-            .unwrap_or_else(|| {
-                let number = self.contents.outcomes.list_clients().len() as u32;
-                self.log_record(Record::AddClient {
-                    number,
-                    client_id: commit.client_id.clone(),
-                });
-                number
-            });
+            .clients
+            .find_number(&commit.client_id);
+        let number = known_number.unwrap_or_else(|| self.add_client(&commit.client_id, limits));
         self.contents
             .outcomes
             .create_link(number, commit.request_id)
     }
 
+    /// Returns the number of the new client.
+    fn add_client(&mut self, client_id: &ClientId, limits: RetryLimits) -> u32 {
+        let Outcomes { queue, clients } = &self.contents.outcomes;
+        let idle_limit = limits.idle_client_limit as usize;
+        if let Some(eviction) = clients.plan_eviction(queue.get_range().start, idle_limit) {
+            self.log_record(Record::ForgetClients(Box::new(eviction)));
+        }
+        let number = self.contents.outcomes.clients.get_next_number();
+        self.log_record(Record::AddClient {
+            number,
+            client_id: client_id.clone(),
+        });
+        number
+    }
+
     /// Forgets all but the latest `window` outcomes, once enough of them are due.
-    pub(crate) fn expire_outcomes(&mut self, window: u64) {
+    fn expire_outcomes(&mut self, window: u64) {
         let range = self.contents.outcomes.queue.get_range();
         if range.end - range.start > window + EXPIRY_STEP_COUNT.min(window / 8) {
             self.log_record(Record::TrimOutcomes {

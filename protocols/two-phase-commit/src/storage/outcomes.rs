@@ -4,10 +4,9 @@
 //! are chained from its newest. See journal/store-memory-layout.md.
 
 use super::Location;
-use crate::ClientId;
-use hashbrown::HashTable;
+use super::clients::Clients;
+use super::forgotten::MIN_TIMESTAMP_ID;
 use pavane::Sequence;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// What is known of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,7 +17,7 @@ pub enum RequestStatus {
         version: u64,
     },
     Conflict,
-    /// It is not recorded, and a later request of its client has been forgotten.
+    /// It is not recorded, and may be among the requests that were forgotten.
     Expired,
 }
 
@@ -65,43 +64,27 @@ pub struct Element {
     chain: u32,
 }
 
-/// What a shard knows of one client.
-#[pavane::data]
-#[derive(Default)]
-pub struct ClientRecord {
-    client_id: ClientId,
-    /// One more than the index of its newest outcome, or 0.
-    end_index: u64,
-    highest_request_id: u64,
-    /// The outcome with the highest request id of those that have left the queue.
-    floor: Option<RecordedOutcome>,
-}
-
-/// Clients are never removed: without its floor, a delayed duplicate would apply again.
+/// The latest outcomes, and what remains of earlier ones.
 #[derive(Clone, Default)]
 pub struct Outcomes {
     pub queue: Sequence<Element>,
-    /// By client number. During a rebuild, some are placeholders.
-    clients: Vec<ClientRecord>,
-    client_numbers: HashTable<u32>,
+    pub clients: Clients,
 }
 
 impl Outcomes {
-    pub fn list_clients(&self) -> &[ClientRecord] {
-        &self.clients
-    }
-
-    pub fn find_client_number(&self, client_id: &[u8]) -> Option<u32> {
-        let is_match = |&number: &u32| *self.clients[number as usize].client_id == *client_id;
-        self.client_numbers
-            .find(xxh3_64(client_id), is_match)
-            .copied()
-    }
-
     pub fn get_status(&self, client_id: &[u8], request_id: u64) -> RequestStatus {
-        let client = self
-            .find_client_number(client_id)
-            .map(|number| &self.clients[number as usize]);
+        match self.search_client(client_id, request_id) {
+            // A client that has a record may also have had an earlier one.
+            RequestStatus::New if self.clients.forgotten.may_contain(client_id, request_id) => {
+                RequestStatus::Expired
+            }
+            status => status,
+        }
+    }
+
+    fn search_client(&self, client_id: &[u8], request_id: u64) -> RequestStatus {
+        let number = self.clients.find_number(client_id);
+        let client = number.map(|number| &self.clients.list_records()[number as usize]);
         let Some(client) = client.filter(|client| request_id <= client.highest_request_id) else {
             return RequestStatus::New;
         };
@@ -125,7 +108,7 @@ impl Outcomes {
 
     pub fn create_link(&self, client_number: u32, request_id: u64) -> Link {
         let (client, range) = (
-            &self.clients[client_number as usize],
+            &self.clients.list_records()[client_number as usize],
             self.queue.get_range(),
         );
         let distance = if client.end_index > range.start {
@@ -141,36 +124,6 @@ impl Outcomes {
         }
     }
 
-    fn get_client_mut(clients: &mut Vec<ClientRecord>, number: u32) -> &mut ClientRecord {
-        if clients.len() <= number as usize {
-            clients.resize_with(number as usize + 1, ClientRecord::default);
-        }
-        &mut clients[number as usize]
-    }
-
-    pub fn add_client(&mut self, number: u32, client_id: ClientId) {
-        self.set_client(
-            number,
-            ClientRecord {
-                client_id,
-                ..ClientRecord::default()
-            },
-        );
-    }
-
-    pub fn set_client(&mut self, number: u32, record: ClientRecord) {
-        let (hash, is_indexed) = (
-            xxh3_64(&record.client_id),
-            self.find_client_number(&record.client_id).is_some(),
-        );
-        *Self::get_client_mut(&mut self.clients, number) = record;
-        if !is_indexed {
-            self.client_numbers.insert_unique(hash, number, |&number| {
-                xxh3_64(&self.clients[number as usize].client_id)
-            });
-        }
-    }
-
     pub fn add_outcome(&mut self, link: Link, outcome: RecordedOutcome) {
         if self.queue.get_range().end != link.index {
             // A rebuild begins in the middle of the queue.
@@ -182,8 +135,9 @@ impl Outcomes {
             client_number: link.client_number,
             chain,
         });
-        let client = Self::get_client_mut(&mut self.clients, link.client_number);
+        let client = self.clients.get_record_mut(link.client_number);
         client.end_index = link.index + 1;
+        client.has_counter_id |= outcome.request_id < MIN_TIMESTAMP_ID;
         if link.is_highest {
             client.highest_request_id = outcome.request_id;
         }
@@ -193,7 +147,7 @@ impl Outcomes {
     pub fn drop_prefix(&mut self, start: u64) {
         let count = start.saturating_sub(self.queue.get_range().start) as usize;
         for element in self.queue.iter_from(0).take(count) {
-            let floor = &mut Self::get_client_mut(&mut self.clients, element.client_number).floor;
+            let floor = &mut self.clients.get_record_mut(element.client_number).floor;
             if floor.is_none_or(|floor| floor.request_id < element.outcome.request_id) {
                 *floor = Some(element.outcome);
             }

@@ -1,7 +1,13 @@
+use super::forgotten::MIN_TIMESTAMP_ID;
 use super::*;
 use crate::Write;
 use pavane::encode;
 use proptest::{collection::vec, prelude::*};
+
+const LIMITS: RetryLimits = RetryLimits {
+    outcome_window: 9,
+    idle_client_limit: 2,
+};
 
 #[derive(Clone, Debug)]
 enum Operation {
@@ -19,13 +25,25 @@ enum Operation {
     },
 }
 
+/// Clients from this number on use timestamps. The others are too few to be forgotten, so that
+/// random tests need no filter of 32 MiB.
+const FIRST_TIMESTAMP_CLIENT: u8 = 10;
+
+fn generate_client() -> impl Strategy<Value = u8> {
+    prop_oneof![0..2u8, FIRST_TIMESTAMP_CLIENT..40]
+}
+
+fn create_request_id(client: u8, number: u64) -> u64 {
+    number + MIN_TIMESTAMP_ID * u64::from(client >= FIRST_TIMESTAMP_CLIENT)
+}
+
 fn generate_operation() -> impl Strategy<Value = Operation> {
     let value_length = proptest::option::of(prop_oneof![0..20usize, 5_000..40_000usize]);
     prop_oneof![
-        12 => (0..4u8, 0..24u8, value_length, any::<bool>()).prop_map(
+        12 => (generate_client(), 0..24u8, value_length, any::<bool>()).prop_map(
             |(client, key, value_length, is_transaction)| Operation::Commit { client, key, value_length, is_transaction }
         ),
-        2 => (0..4u8).prop_map(|client| Operation::Conflict { client }),
+        2 => generate_client().prop_map(|client| Operation::Conflict { client }),
         1 => (0..40u64).prop_map(|kept_count| Operation::Trim { kept_count }),
     ]
 }
@@ -56,7 +74,7 @@ fn apply_operation(store: &mut Store, operation: &Operation, number: u64) {
             } else {
                 Location::Index(number)
             };
-            let commit = &create_commit(client, number, vec![write]);
+            let commit = &create_commit(client, create_request_id(client, number), vec![write]);
             let append = Append {
                 commit,
                 write_indices: &[],
@@ -64,17 +82,17 @@ fn apply_operation(store: &mut Store, operation: &Operation, number: u64) {
                 location,
                 is_recorded: true,
             };
-            store.append_commit(append, |_| ());
+            store.append_commit(append, LIMITS, |_| ());
         }
-        Operation::Conflict { client } => {
-            store.record_conflict(&create_commit(client, number, Vec::new()))
-        }
+        Operation::Conflict { client } => store.record_conflict(
+            &create_commit(client, create_request_id(client, number), Vec::new()),
+            LIMITS,
+        ),
         Operation::Trim { kept_count } => {
             let start = number.saturating_sub(kept_count);
             store.trim_history(start, start);
         }
     }
-    store.expire_outcomes(9);
 }
 
 proptest! {
@@ -133,8 +151,7 @@ proptest! {
             match store.get_request_status(&commit) {
                 RequestStatus::New => {
                     prop_assert!(!recorded.contains(&(client, request_id)));
-                    store.record_conflict(&commit);
-                    store.expire_outcomes(window as u64);
+                    store.record_conflict(&commit, RetryLimits { outcome_window: window as u32, idle_client_limit: 3 });
                     recorded.push((client, request_id));
                 }
                 RequestStatus::Expired => prop_assert!(is_overtaken && !latest.contains(&(client, request_id))),
@@ -142,4 +159,143 @@ proptest! {
             }
         }
     }
+}
+
+/// Returns the store that a pass over `store` rebuilds, and the size of its chunks. `change` runs
+/// before each chunk.
+fn rebuild_store(
+    store: &mut Store,
+    byte_limit: usize,
+    mut change: impl FnMut(&mut Store),
+) -> (Store, usize) {
+    store.take_changes(&mut Vec::new(), None);
+    let (mut rebuilt, mut cursor, mut byte_count) = (Store::default(), Vec::new(), 0);
+    loop {
+        let (mut changes, mut chunk) = (Vec::new(), Vec::new());
+        change(store);
+        store.take_changes(&mut changes, None);
+        rebuilt.apply_changes(&changes, None).unwrap();
+        let is_last = store.write_chunk(&mut cursor, byte_limit, &mut chunk);
+        rebuilt.apply_chunk(&chunk).unwrap();
+        byte_count += chunk.len();
+        if is_last {
+            return (rebuilt, byte_count);
+        }
+    }
+}
+
+#[test]
+fn short_lived_clients_keep_a_bounded_number_of_records_and_never_apply_twice() {
+    let limits = RetryLimits {
+        outcome_window: 16,
+        idle_client_limit: 32,
+    };
+    // Counters, timestamps, both in one client, and one clock that is far ahead.
+    let list_commits = |number: u64| {
+        let request_ids = match number % 3 {
+            _ if number == 100 => vec![u64::MAX],
+            0 => vec![1, 2],
+            1 => vec![MIN_TIMESTAMP_ID + number],
+            _ if number < 1000 => vec![1, MIN_TIMESTAMP_ID + number],
+            _ => vec![0],
+        };
+        request_ids.into_iter().map(move |request_id| Commit {
+            client_id: number.to_string().into(),
+            ..create_commit(0, request_id, Vec::new())
+        })
+    };
+    let mut store = Store::default();
+    for commit in (0..3000).flat_map(list_commits) {
+        assert_eq!(
+            store.get_request_status(&commit),
+            RequestStatus::New,
+            "{commit:?}"
+        );
+        store.record_conflict(&commit, limits);
+        assert!(store.contents.outcomes.clients.list_records().len() <= 96);
+    }
+    let (rebuilt, _) = rebuild_store(&mut store, 1 << 20, |_| ());
+    for mut store in [store, rebuilt] {
+        // A forgotten client returns, and its earlier requests stay refused.
+        let returning = Commit {
+            request_id: MIN_TIMESTAMP_ID + 3000,
+            ..list_commits(0).next().unwrap()
+        };
+        assert_eq!(store.get_request_status(&returning), RequestStatus::New);
+        store.record_conflict(&returning, limits);
+        for commit in (0..3000).flat_map(list_commits) {
+            assert_ne!(
+                store.get_request_status(&commit),
+                RequestStatus::New,
+                "{commit:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_pass_under_load_writes_little_of_the_history() {
+    const KEPT_COUNT: u64 = 4000;
+    const VALUE_BYTES: usize = 1000;
+    let mut numbers = 1..;
+    let mut commit = |store: &mut Store| {
+        let number = numbers.next().unwrap();
+        let operation = Operation::Commit {
+            client: 0,
+            key: 0,
+            value_length: Some(VALUE_BYTES),
+            is_transaction: false,
+        };
+        apply_operation(store, &operation, number);
+        apply_operation(
+            store,
+            &Operation::Trim {
+                kept_count: KEPT_COUNT,
+            },
+            number,
+        );
+    };
+    let mut store = Store::default();
+    (0..KEPT_COUNT).for_each(|_| commit(&mut store));
+    let (rebuilt, byte_count) = rebuild_store(&mut store, VALUE_BYTES, commit);
+    assert!(encode(&rebuilt) == encode(&store));
+    assert!(
+        byte_count < KEPT_COUNT as usize * VALUE_BYTES / 10,
+        "{byte_count} bytes"
+    );
+}
+
+/// The file holds what version 0.1.0 logged for the last 15 of these operations: their changes,
+/// interleaved with the chunks of one pass.
+#[test]
+fn changes_and_chunks_of_version_0_1_0_rebuild_the_store() {
+    let sections: Vec<(bool, Vec<u8>)> =
+        decode(include_bytes!("fixtures/version-0.1.0.bin")).unwrap();
+    let mut rebuilt = Store::default();
+    for (is_chunk, bytes) in sections {
+        match is_chunk {
+            true => rebuilt.apply_chunk(&bytes).unwrap(),
+            false => rebuilt.apply_changes(&bytes, None).unwrap(),
+        }
+    }
+
+    let mut expected = Store::default();
+    for number in 1..=60u64 {
+        let (client, key) = (number as u8 % 5 + u8::from(number > 20), number as u8 % 11);
+        let operation = match number {
+            _ if number % 17 == 0 => Operation::Trim { kept_count: 25 },
+            _ if number % 7 == 0 => Operation::Conflict { client },
+            _ => Operation::Commit {
+                client,
+                key,
+                value_length: (number % 13 > 0).then_some(number as usize % 6),
+                is_transaction: number % 3 == 0,
+            },
+        };
+        apply_operation(&mut expected, &operation, number);
+    }
+    assert!(
+        encode(&rebuilt) == encode(&expected),
+        "{rebuilt:?} != {expected:?}"
+    );
 }

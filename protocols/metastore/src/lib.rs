@@ -4,9 +4,9 @@
 //! depends on the placement of keys: routing, reads at a cut, and the requests that clients send to
 //! any gateway.
 
+mod batch;
 pub mod limits;
 mod query;
-mod read_batch;
 mod responses;
 mod routing;
 mod scenarios;
@@ -21,17 +21,17 @@ pub use routing::compute_shard_index;
 pub use scenarios::list_scenarios;
 pub use two_phase_commit::{ByteString, ClientId, Condition, Item, Key, LogEntry, Value, Write};
 
+use batch::{BatchId, Batches, Ticket};
 use lease::{Terms, Transfer};
 use limits::{refuse_as_invalid, validate_commit, validate_key, validate_keys, validate_transfer};
 use pavane::prelude::*;
 use query::{Answer, Answers, Query, ShardQuery, clamp_length};
-use read_batch::{BatchedRead, ReadBatch, ReadBatches, Ticket};
 use responses::{convert_lease_outcome, convert_outcome, refuse_as_unavailable};
-use routing::{Route, find_shard, route_commit};
+use routing::{Route, find_shard, find_shard_index, route_commit};
 use sequencer::Snapshot;
 use std::collections::BTreeMap;
 use storage_node::{Instruction, Policy, Rotation, get_successor, sum_statistics};
-use two_phase_commit::{Action, Attempt, Commit, Failures, Outcome, Reading};
+use two_phase_commit::{Action, Attempt, Batch, BatchReply, Commit, Failures, Outcome};
 
 choreography! {
     protocol Metastore;
@@ -51,8 +51,8 @@ choreography! {
     role Gateway[] {
         /// Drives commits and reads.
         include coordinator: two_phase_commit::Coordinator,
-        /// The single-key reads in progress.
-        read_batches: ReadBatches,
+        /// The single-key reads and single-shard commits in progress.
+        batches: Batches,
         /// The number of commits, and of reads, in progress at which further ones are refused.
         parameter request_limit: usize = 16_384,
         /// The same for scans and for log reads, whose responses can be large.
@@ -91,9 +91,18 @@ choreography! {
         }
         let mut outcome: Outcome = gateway.(Outcome::Unknown);
         match gateway.(route_commit(commit, context)) {
-            Route::OneShard(shard, attempt) => {
-                let result: Outcome = call two_phase_commit::commit_on_shard(shard, attempt) at gateway;
-                gateway.{ outcome = result; }
+            Route::OneShard(shard_index, commit) => {
+                let ticket: Ticket = gateway.(self.batches.queue_commit(shard_index, commit));
+                wait gateway.(self.batches.is_commit_done(ticket));
+                let shard: Member = gateway.(ticket.id.get_shard(context));
+                match gateway.(self.batches.take_outcome(ticket, shard, &self.coordinator)) {
+                    Ok(result) => { gateway.{ outcome = result; } }
+                    // A key was locked, or a message was lost.
+                    Err(attempt) => {
+                        let result: Outcome = call two_phase_commit::commit_on_shard(shard, *attempt) at gateway;
+                        gateway.{ outcome = result; }
+                    }
+                }
             }
             Route::SeveralShards(plan) => {
                 let result: Outcome = call two_phase_commit::commit_across_shards(*plan) at gateway;
@@ -112,20 +121,20 @@ choreography! {
             refuse gateway.(refusal);
         }
         if gateway.(keys.len() == 1) {
-            let ticket: Ticket = gateway.(self.read_batches.queue_read({ keys }.remove(0), context));
-            wait gateway.(self.read_batches.has_ended(ticket));
-            let read: BatchedRead = gateway.(self.read_batches.take_read(ticket));
-            while gateway.(read.reading.is_some()) {
-                wait gateway.(read.is_covered(&self.coordinator))
-                    timeout (self.coordinator.subscriber.cut_timeout) else { break; }
-                return gateway.(read.into_response());
-            }
-
-            // The key was locked, or a message was lost.
-            let item: Option<Item> = call two_phase_commit::read_key(read.shard, read.key) at gateway;
-            match gateway.(item) {
-                Some(item) => { return gateway.(ReadResponse { items: vec![item] }); }
-                None => { refuse gateway.(refuse_as_unavailable()); }
+            let key: Key = gateway.({ keys }.remove(0));
+            let ticket: Ticket = gateway.(self.batches.queue_read(find_shard_index(&key, context), key));
+            wait gateway.(self.batches.is_read_done(ticket));
+            let shard: Member = gateway.(ticket.id.get_shard(context));
+            match gateway.(self.batches.take_item(ticket, shard, &self.coordinator)) {
+                Ok(item) => { return gateway.(ReadResponse { items: vec![item] }); }
+                // The key was locked, or a message was lost.
+                Err(unread_key) => {
+                    let result: Option<Item> = call two_phase_commit::read_key(shard, unread_key) at gateway;
+                    match gateway.(result) {
+                        Some(item) => { return gateway.(ReadResponse { items: vec![item] }); }
+                        None => { refuse gateway.(refuse_as_unavailable()); }
+                    }
+                }
             }
         }
         let answers: Result<Answers, Refusal> = call query_snapshot(Query::Keys(keys.clone())) at gateway;
@@ -135,24 +144,27 @@ choreography! {
         }
     }
 
-    /// Sends the single-key reads that have arrived since the last time.
-    on condition send_reads at gateway: Gateway when (self.read_batches.has_queued()) {
-        while gateway.(self.read_batches.has_queued()) {
-            let batch: ReadBatch = gateway.(self.read_batches.take_batch());
-            spawn run_read_batch(batch) at gateway;
+    /// Sends the reads and commits that have arrived since the last time.
+    on condition send_batches at gateway: Gateway when (self.batches.has_unsent()) {
+        while let Some(id) = gateway.(self.batches.take_unsent()) {
+            spawn run_batch(id) at gateway;
         }
     }
 
-    /// Reads the newest values of some keys of one shard.
-    procedure run_read_batch(batch: ReadBatch) at gateway: Gateway {
-        let shard: Shard = gateway.(batch.shard);
-        gateway.(batch.keys) -> shard.keys: Vec<Key>;
-        shard.(self.grantor.participant.read_unlocked_keys(&keys)) -> gateway.readings: Vec<Option<Reading>>
+    /// Runs one batch on its shard, and waits for the cut that covers the answers.
+    procedure run_batch(id: BatchId) at gateway: Gateway {
+        let shard: Shard = gateway.(id.get_shard(context));
+        gateway.(self.batches[id]) -> shard.batch: Batch;
+        shard.(self.grantor.participant.run_batch(batch, context)) -> gateway.reply: BatchReply
             timeout (self.coordinator.reply_timeout) else {
-                gateway.{ self.read_batches.end_batch(batch, Vec::new(), context); }
+                gateway.{ self.batches.end_batch(id, context); }
                 return;
             }
-        gateway.{ self.read_batches.end_batch(batch, readings, context); }
+        let required_count: u64 = gateway.(reply.get_required_count());
+        gateway.{ self.batches.set_reply(id, reply, context); }
+        wait gateway.(self.coordinator.subscriber.is_covered(shard, required_count))
+            timeout (self.coordinator.subscriber.cut_timeout) else {}
+        gateway.{ self.batches.end_batch(id, context); }
     }
 
     /// Returns at most `limit` items whose keys start with `prefix` and are above `after`.

@@ -86,15 +86,9 @@ pub(crate) fn validate_commit(commit: &Commit) -> Result<(), Refusal> {
             )));
         }
     }
-    let condition_bytes: usize = commit
-        .conditions
-        .iter()
-        .map(|condition| condition.key.len())
-        .sum();
-    let write_bytes: usize = commit.writes.iter().map(Write::count_bytes).sum();
     check_limit(
         "the total length of the keys and values in bytes",
-        condition_bytes + write_bytes,
+        commit.count_bytes(),
         MAX_COMMIT_BYTES,
     )
 }

@@ -2,7 +2,7 @@
 
 use crate::Shard;
 use pavane::prelude::*;
-use two_phase_commit::{Action, Attempt, Commit, Plan};
+use two_phase_commit::{Commit, Plan};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Part of the stored format. It differs from the seed of a shard's own hash table.
@@ -21,30 +21,36 @@ pub fn compute_shard_index(key: &[u8], shard_count: usize) -> usize {
     ((u128::from(hash) * shard_count as u128) >> 64) as usize
 }
 
+pub(crate) fn find_shard_index(key: &[u8], context: &Context) -> usize {
+    compute_shard_index(key, context.count_members::<Shard>())
+}
+
 pub(crate) fn find_shard(key: &[u8], context: &Context) -> Member {
-    context.get_member_at::<Shard>(compute_shard_index(key, context.count_members::<Shard>()))
+    context.get_member_at::<Shard>(find_shard_index(key, context))
 }
 
 /// The shards of a commit.
 pub(crate) enum Route {
-    OneShard(Member, Attempt),
+    /// With the index of the shard.
+    OneShard(usize, Commit),
     SeveralShards(Box<Plan>),
 }
 
 /// The shard of the first key is the commit's home, which records its outcome.
 pub(crate) fn route_commit(commit: Commit, context: &Context) -> Route {
-    let (home, is_local) = {
-        let mut shards = commit.iter_keys().map(|key| find_shard(key, context));
-        let home = shards.next().unwrap_or_else(|| find_shard(&[], context));
-        (home, shards.all(|shard| shard == home))
+    let (home_index, is_local) = {
+        let mut indices = commit.iter_keys().map(|key| find_shard_index(key, context));
+        let home_index = indices
+            .next()
+            .unwrap_or_else(|| find_shard_index(&[], context));
+        (home_index, indices.all(|index| index == home_index))
     };
     if is_local {
-        Route::OneShard(home, Attempt::new(commit, Action::Apply))
-    } else {
-        Route::SeveralShards(Box::new(Plan::new(commit, home, |key| {
-            find_shard(key, context)
-        })))
+        return Route::OneShard(home_index, commit);
     }
+    let home = context.get_member_at::<Shard>(home_index);
+    let plan = Plan::new(commit, home, |key| find_shard(key, context));
+    Route::SeveralShards(Box::new(plan))
 }
 
 #[cfg(test)]

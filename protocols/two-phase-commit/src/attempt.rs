@@ -59,6 +59,14 @@ impl Attempt {
         }
     }
 
+    /// Creates the second attempt of a commit on one shard, after its batch or its cut was lost.
+    pub fn create_retry(commit: Commit) -> Self {
+        Self {
+            is_retry: true,
+            ..Self::new(commit, Action::Apply)
+        }
+    }
+
     pub(crate) fn get_part(&self) -> Option<&Part> {
         match &self.action {
             Action::Prepare(part) => Some(part),

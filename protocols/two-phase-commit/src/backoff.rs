@@ -1,6 +1,6 @@
 //! When an operation stops retrying, and how long each attempt waits.
 
-use crate::Coordinator;
+use crate::{Attempt, Coordinator};
 use pavane::prelude::*;
 
 /// The failed attempts of one operation.
@@ -11,6 +11,13 @@ pub struct Failures {
 }
 
 impl Failures {
+    /// Returns the failures that precede `attempt`: one if it is a retry.
+    pub(crate) fn count_before(attempt: &Attempt) -> Self {
+        Self {
+            weight: attempt.is_retry.into(),
+        }
+    }
+
     /// Whether an attempt has failed.
     pub fn is_retry(self) -> bool {
         self.weight > 0

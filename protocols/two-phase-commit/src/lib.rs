@@ -6,6 +6,7 @@
 
 mod attempt;
 mod backoff;
+mod batch;
 mod byte_string;
 mod locks;
 mod participant;
@@ -18,6 +19,7 @@ mod undo;
 
 pub use attempt::{Action, Attempt, Header, Part, Reply};
 pub use backoff::Failures;
+pub use batch::{Batch, BatchReply, Receipt};
 pub use byte_string::ByteString;
 pub use locks::Locks;
 pub use participant::{Counters, Status};
@@ -96,7 +98,7 @@ choreography! {
     /// Runs an attempt whose keys are all on `shard`, until it has an outcome.
     procedure commit_on_shard(shard: Member, first_attempt: Attempt) -> Outcome at coordinator: Coordinator {
         let mut attempt: Attempt = coordinator.(first_attempt);
-        let mut failures: Failures = coordinator.(Failures::default());
+        let mut failures: Failures = coordinator.(Failures::count_before(&attempt));
         while coordinator.(self.can_attempt(failures)) {
             coordinator.{ attempt.is_retry = failures.is_retry(); }
             let participant: Participant = coordinator.(shard);

@@ -207,7 +207,7 @@ impl Participant {
         })
     }
 
-    fn resolve_position(&self, reply: Reply) -> Reply {
+    pub(crate) fn resolve_position(&self, reply: Reply) -> Reply {
         let Reply::Appended { index, version } = reply else {
             return reply;
         };

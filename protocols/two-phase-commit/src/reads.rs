@@ -159,8 +159,7 @@ impl Participant {
 
     /// Reads the newest value of each key without waiting. A key has no reading if a prepared
     /// transaction writes it, or if the values before it exceed 1 MiB.
-    pub fn read_unlocked_keys(&self, keys: &[Key]) -> Vec<Option<Reading>> {
-        self.store.prefetch_keys(keys.iter().map(|key| &**key));
+    pub(crate) fn read_unlocked_keys(&self, keys: &[Key]) -> Vec<Option<Reading>> {
         let mut byte_count = 0;
         let read_key = |key: &Key| {
             let is_readable = byte_count <= BATCH_BYTES && self.locks.find_writer(key).is_none();

@@ -36,6 +36,7 @@ pub struct Write {
 
 /// Writes that take effect together, and only if all conditions hold.
 #[pavane::data]
+#[derive(Default)]
 pub struct Commit {
     /// With `request_id`, identifies the commit across retries.
     pub client_id: ClientId,
@@ -63,6 +64,14 @@ impl Commit {
     pub fn iter_keys(&self) -> impl Iterator<Item = &Key> {
         let written = self.writes.iter().map(|write| &write.key);
         written.chain(self.conditions.iter().map(|condition| &condition.key))
+    }
+
+    /// Returns the total length of the keys and values.
+    pub fn count_bytes(&self) -> usize {
+        let conditions = self.conditions.iter().map(|condition| condition.key.len());
+        conditions
+            .chain(self.writes.iter().map(Write::count_bytes))
+            .sum()
     }
 
     /// Hashes the client id and the request id.

@@ -1,19 +1,40 @@
-//! The record of what clients sent and received.
+//! The record of what clients sent and received, and the sequential specification of a key set.
 
-use metastore::compute_shard_index;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::time::Instant;
+
 use serde::{Deserialize, Serialize};
 
-/// The shard count of `short.toml` and `long.toml`.
-const SHARD_COUNT: usize = 3;
-/// An operation accesses one key set, so linearizability can be checked for each set separately.
-pub const KEY_SET_COUNT: usize = 3;
-pub const KEYS_PER_SET: usize = 4;
+use crate::keys::{DATA_KEY_COUNT, LEASE_KEY};
 
 /// The value and version of a key, or `None` if it is absent.
 pub type Item = Option<(String, u64)>;
-pub type KeySetState = [Item; KEYS_PER_SET];
+pub type KeySetState = [Item; DATA_KEY_COUNT + 1];
+pub type Counts = BTreeMap<String, u64>;
 
-/// Keys are indices into the key set.
+pub fn add_count(counts: &mut Counts, name: &str, amount: usize) {
+    *counts.entry(name.into()).or_default() += amount as u64;
+}
+
+pub fn get_version(item: &Item) -> Option<u64> {
+    item.as_ref().map(|(_, version)| *version)
+}
+
+/// The value of a lease's key.
+pub fn format_lease_terms(holder: &str, ttl_ms: u64) -> String {
+    format!("{ttl_ms} {holder}")
+}
+
+/// Returns the holder and `ttl_ms`.
+pub fn parse_lease_terms(value: &str) -> (&str, u64) {
+    let (ttl_ms, holder) = value.split_once(' ').unwrap();
+    (holder, ttl_ms.parse().unwrap())
+}
+
+/// Keys are indices into the key set. A commit that writes [`LEASE_KEY`] stands for an acquisition,
+/// a handoff, a release or an expiry.
 #[derive(Clone, Debug, Serialize)]
 pub struct Commit {
     pub key_set: usize,
@@ -25,10 +46,8 @@ pub struct Commit {
 
 impl Commit {
     pub fn are_conditions_met(&self, state: &KeySetState) -> bool {
-        let get_version = |key: usize| state[key].as_ref().map(|(_, version)| *version);
-        self.conditions
-            .iter()
-            .all(|&(key, version)| get_version(key) == version)
+        let mut conditions = self.conditions.iter();
+        conditions.all(|&(key, version)| get_version(&state[key]) == version)
     }
 
     pub fn apply_writes(&self, state: &mut KeySetState, version: u64) {
@@ -37,40 +56,73 @@ impl Commit {
         }
     }
 
-    pub fn list_log_writes(&self) -> Vec<LogWrite> {
-        let writes = self.writes.iter().map(|(key, value)| LogWrite {
-            key: format_key(self.key_set, *key),
-            value: value.clone(),
-        });
-        writes.collect()
+    pub fn has_lease_condition(&self) -> bool {
+        self.conditions.iter().any(|(key, _)| *key == LEASE_KEY)
+    }
+
+    pub fn is_lease_transfer(&self) -> bool {
+        self.writes.iter().any(|(key, _)| *key == LEASE_KEY)
+    }
+
+    pub fn create_log_entry(&self, position: u64, version: u64) -> LogEntry {
+        let writes = self.writes.iter().cloned();
+        LogEntry {
+            position,
+            client_id: self.client_id.clone(),
+            request_id: self.request_id,
+            version,
+            writes: Vec::from_iter(writes.map(|(key, value)| (self.key_set, key, value))),
+        }
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "status", rename_all = "snake_case")]
 pub enum Outcome {
-    Committed { position: u64, version: u64 },
+    Committed {
+        position: u64,
+        version: u64,
+    },
+    Granted {
+        token: u64,
+    },
+    Released,
     Conflict,
+    /// The only attempt was refused as `overloaded` or `unavailable`.
+    #[serde(skip_deserializing)]
+    Refused,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct LogWrite {
-    pub key: String,
-    pub value: Option<String>,
+impl Outcome {
+    pub fn is_success(self) -> bool {
+        !matches!(self, Self::Conflict | Self::Refused)
+    }
+
+    pub fn get_version(self) -> Option<u64> {
+        match self {
+            Self::Committed { version, .. } | Self::Granted { token: version } => Some(version),
+            Self::Released | Self::Conflict | Self::Refused => None,
+        }
+    }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct LogEntry {
     pub position: u64,
     pub client_id: String,
     pub request_id: u64,
     pub version: u64,
-    pub writes: Vec<LogWrite>,
+    /// The key set, the key and the value.
+    pub writes: Vec<(usize, usize, Option<String>)>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct LogPage {
+    /// The positions of all returned entries.
+    pub positions: Range<u64>,
+    /// The returned entries, without those of the background load.
     pub entries: Vec<LogEntry>,
+    pub first_position: u64,
     pub next_position: u64,
 }
 
@@ -80,15 +132,52 @@ pub enum Operation {
     Commit(Commit, Outcome),
     /// A commit that was sent again after its outcome was known.
     Retry(Commit, Outcome),
-    /// A read or a complete scan.
+    /// A read, a page of a scan, or `get_lease`.
     Read {
         key_set: usize,
         items: Vec<(usize, Item)>,
     },
-    ReadLog {
-        from: u64,
-        page: LogPage,
+    Renew {
+        key_set: usize,
+        token: u64,
+        is_granted: bool,
     },
+    ReadLog(LogPage),
+}
+
+impl Operation {
+    /// Returns the key set whose state determines the answer.
+    pub fn get_key_set(&self) -> Option<usize> {
+        match self {
+            Self::Commit(_, Outcome::Refused) | Self::Retry(..) | Self::ReadLog(_) => None,
+            Self::Commit(Commit { key_set, .. }, _)
+            | Self::Read { key_set, .. }
+            | Self::Renew { key_set, .. } => Some(*key_set),
+        }
+    }
+
+    pub fn depends_on_lease(&self) -> bool {
+        match self {
+            Self::Commit(commit, _) => commit.has_lease_condition(),
+            Self::Read { items, .. } => items.iter().any(|(key, _)| *key == LEASE_KEY),
+            Self::Renew { .. } => true,
+            Self::Retry(..) | Self::ReadLog(_) => false,
+        }
+    }
+
+    /// Returns whether the answer is right if the operation takes effect in `state`.
+    pub fn is_legal_in(&self, state: &KeySetState) -> bool {
+        match self {
+            Self::Commit(_, Outcome::Refused) | Self::Retry(..) | Self::ReadLog(_) => true,
+            Self::Commit(commit, outcome) => {
+                commit.are_conditions_met(state) == outcome.is_success()
+            }
+            Self::Read { items, .. } => items.iter().all(|(key, item)| state[*key] == *item),
+            Self::Renew {
+                token, is_granted, ..
+            } => (get_version(&state[LEASE_KEY]) == Some(*token)) == *is_granted,
+        }
+    }
 }
 
 /// Times are nanoseconds on the monotonic clock of the test process.
@@ -99,14 +188,37 @@ pub struct Record {
     pub operation: Operation,
 }
 
-pub fn format_prefix(key_set: usize) -> String {
-    format!("set{key_set}/")
+/// The history and the counters that all threads share.
+pub struct Recorder {
+    start_time: Instant,
+    pub records: Mutex<Vec<Record>>,
+    pub counts: Mutex<Counts>,
 }
 
-/// Key `key` is on shard `key % SHARD_COUNT`, so a set spans all shards and has two keys on shard 0.
-pub fn format_key(key_set: usize, key: usize) -> String {
-    (0..)
-        .map(|suffix| format!("{}{key}-{suffix}", format_prefix(key_set)))
-        .find(|name| compute_shard_index(name.as_bytes(), SHARD_COUNT) == key % SHARD_COUNT)
-        .unwrap()
+impl Recorder {
+    pub fn new() -> Self {
+        Self {
+            start_time: Instant::now(),
+            records: Mutex::default(),
+            counts: Mutex::default(),
+        }
+    }
+
+    pub fn get_time(&self) -> i64 {
+        self.start_time.elapsed().as_nanos() as i64
+    }
+
+    pub fn add_count(&self, name: &str, amount: usize) {
+        add_count(&mut self.counts.lock().unwrap(), name, amount);
+    }
+
+    pub fn record_operation(&self, name: &str, call_time: i64, operation: Operation) {
+        let record = Record {
+            call_time,
+            return_time: self.get_time(),
+            operation,
+        };
+        self.records.lock().unwrap().push(record);
+        self.add_count(&format!("operation: {name}"), 1);
+    }
 }

@@ -2,22 +2,71 @@
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use serde_json::Value;
+
+trait Stream: Read + Write + Send {
+    fn get_socket(&self) -> &TcpStream;
+}
+
+impl Stream for TcpStream {
+    fn get_socket(&self) -> &TcpStream {
+        self
+    }
+}
+
+impl Stream for StreamOwned<ClientConnection, TcpStream> {
+    fn get_socket(&self) -> &TcpStream {
+        &self.sock
+    }
+}
+
+/// Loads the authority and the client's certificate from a cluster's `tls_directory`.
+pub fn load_tls_config(tls_directory: &Path) -> Arc<ClientConfig> {
+    let load_certificate = |name| CertificateDer::from_pem_file(tls_directory.join(name)).unwrap();
+    let mut roots = RootCertStore::empty();
+    roots.add(load_certificate("ca.pem")).unwrap();
+    let key = PrivateKeyDer::from_pem_file(tls_directory.join("client.key")).unwrap();
+    #[allow(deprecated, reason = "the nodes use the same provider")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let config = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_client_auth_cert(vec![load_certificate("client.pem")], key);
+    Arc::new(config.unwrap())
+}
 
 /// A persistent connection. After an error it reconnects, so a late response is never misattributed.
 pub struct Connection {
     address: SocketAddr,
-    stream: Option<BufReader<TcpStream>>,
+    tls_config: Option<Arc<ClientConfig>>,
+    stream: Option<BufReader<Box<dyn Stream>>>,
 }
 
 impl Connection {
-    pub fn new(address: SocketAddr) -> Self {
+    pub fn new(address: SocketAddr, tls_config: Option<Arc<ClientConfig>>) -> Self {
         Self {
             address,
+            tls_config,
             stream: None,
         }
+    }
+
+    fn open_stream(&self, timeout: Duration) -> io::Result<Box<dyn Stream>> {
+        let socket = TcpStream::connect_timeout(&self.address, timeout)?;
+        socket.set_nodelay(true)?;
+        let Some(config) = self.tls_config.clone() else {
+            return Ok(Box::new(socket));
+        };
+        let connection = ClientConnection::new(config, self.address.ip().into()).unwrap();
+        Ok(Box::new(StreamOwned::new(connection, socket)))
     }
 
     /// Returns the status code and the body. `timeout` applies to each socket call.
@@ -29,9 +78,12 @@ impl Connection {
     ) -> io::Result<(u16, Vec<u8>)> {
         let mut stream = match self.stream.take() {
             Some(stream) => stream,
-            None => BufReader::new(TcpStream::connect_timeout(&self.address, timeout)?),
+            None => BufReader::new(self.open_stream(timeout)?),
         };
-        stream.get_ref().set_read_timeout(Some(timeout))?;
+        stream
+            .get_ref()
+            .get_socket()
+            .set_read_timeout(Some(timeout))?;
         let body = body.to_string();
         let request = format!(
             "POST {path} HTTP/1.1\r\nHost: {}\r\nContent-Length: {}\r\n\r\n{body}",

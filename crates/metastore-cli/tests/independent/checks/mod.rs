@@ -1,0 +1,33 @@
+//! Checks a history against `docs/guarantees.md`.
+
+mod durability;
+mod leases;
+mod linearizability;
+mod log_order;
+mod observed_log;
+mod replay;
+mod tests;
+
+use crate::history::{Counts, Record};
+
+pub use durability::check_durability;
+
+/// Returns the violations in a history in which every commit has an outcome, and after which the
+/// log was read to its end. The entries before `start_position` belong to the background load.
+pub fn check_history(records: &[Record], start_position: u64, counts: &mut Counts) -> Vec<String> {
+    let results = [
+        ("durability", check_durability(records, counts)),
+        (
+            "log order",
+            log_order::check_log_order(records, start_position, counts),
+        ),
+        (
+            "porcupine",
+            linearizability::check_linearizability(records, counts),
+        ),
+    ];
+    let violations = results
+        .into_iter()
+        .filter_map(|(name, result)| Some(format!("{name}: {}", result.err()?)));
+    violations.collect()
+}

@@ -1,0 +1,189 @@
+//! Runs a cluster through `pavane cluster`, with `disk_shim.c` loaded into every node.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::{Arc, LazyLock};
+
+use serde::Deserialize;
+use tempfile::TempDir;
+
+use crate::http::{Connection, load_tls_config};
+use crate::nemesis::DiskFault;
+use crate::settings::{Settings, get_test_directory};
+
+pub const METASTORE_PATH: &str = env!("CARGO_BIN_EXE_metastore");
+const PROFILE: &str = if cfg!(debug_assertions) {
+    "dev"
+} else {
+    "release"
+};
+
+/// Cargo builds only this package's executables for its tests.
+static PAVANE_PATH: LazyLock<PathBuf> = LazyLock::new(|| {
+    let mut command = Command::new(env!("CARGO"));
+    command.args(["build", "--quiet", "--package", "pavane-cli"]);
+    // Build scripts watch the package variables of a test, and would rebuild their dependents.
+    for (name, _) in std::env::vars() {
+        if name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_") {
+            command.env_remove(name);
+        }
+    }
+    run_command(command.args(["--profile", PROFILE]));
+    Path::new(METASTORE_PATH).with_file_name("pavane")
+});
+
+/// Requires success, and returns the standard output.
+#[track_caller]
+pub fn run_command(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    let stdout = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        output.status.success(),
+        "{:?} ended with {}\n{stdout}\n{}",
+        command.get_program(),
+        output.status,
+        String::from_utf8_lossy(&output.stderr)
+    );
+    stdout.into_owned()
+}
+
+/// Returns a command that builds the store's nodes in the workspace of its current directory.
+pub fn create_build_command(output_directory: &Path) -> Command {
+    let mut command = Command::new(&*PAVANE_PATH);
+    command
+        .args(["build", "-p", "metastore", "--profile", PROFILE])
+        .arg("--output-dir")
+        .arg(output_directory);
+    command
+}
+
+/// A node in `pavane cluster status`.
+#[derive(Clone, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub kind: String,
+    pub group: Option<String>,
+    pub is_leader: Option<bool>,
+    pub state: String,
+    pub http_address: SocketAddr,
+    pub data_directory: PathBuf,
+}
+
+/// A running cluster. Dropping it kills the nodes, and deletes their data unless the thread panics.
+pub struct Cluster {
+    directory: TempDir,
+    tls_config: Option<Arc<rustls::ClientConfig>>,
+    /// The nodes as they were before their first start.
+    pub nodes: Vec<Node>,
+}
+
+impl Cluster {
+    pub fn start(settings: &Settings) -> Self {
+        // The shim compares the resolved paths of open files with this one.
+        let parent_directory = fs::canonicalize(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let mut cluster = Self {
+            directory: tempfile::tempdir_in(parent_directory).unwrap(),
+            tls_config: None,
+            nodes: Vec::new(),
+        };
+        let directory = cluster.get_directory().to_owned();
+        run_command(
+            Command::new("cc")
+                .args(["-shared", "-fPIC", "-O1", "-pthread", "-o"])
+                .arg(directory.join("disk_shim.so"))
+                .arg(get_test_directory().join("disk_shim.c")),
+        );
+
+        let topology = fs::read_to_string(&settings.topology_path)
+            .unwrap_or_else(|error| panic!("cannot read {:?}: {error}", settings.topology_path));
+        let mut topology: toml::Table = topology.parse().unwrap();
+        let runtime = topology
+            .entry("runtime")
+            .or_insert(toml::Table::new().into());
+        (runtime.as_table_mut().unwrap()).insert("allow_fault_injection".into(), true.into());
+        let topology_path = directory.join("topology.toml");
+        fs::write(&topology_path, topology.to_string()).unwrap();
+        let mut command = cluster.create_command("init");
+        command.arg("--topology").arg(topology_path);
+        match &settings.executable_directory {
+            Some(executable_directory) => command.arg("--executables").arg(executable_directory),
+            None => command.args(["-p", "metastore", "--profile", PROFILE]),
+        };
+        run_command(&mut command);
+
+        let tls_directory = directory.join("tls");
+        cluster.tls_config = tls_directory
+            .exists()
+            .then(|| load_tls_config(&tls_directory));
+        cluster.nodes = cluster.query_status(&[]);
+        for node in &cluster.nodes {
+            cluster.set_disk_fault(node, DiskFault::None);
+        }
+        cluster.apply_action("up", []);
+        cluster
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    pub fn keep_directory(&mut self) {
+        self.directory.disable_cleanup(true);
+    }
+
+    pub fn has_tls(&self) -> bool {
+        self.tls_config.is_some()
+    }
+
+    pub fn create_connection(&self, node: &Node) -> Connection {
+        Connection::new(node.http_address, self.tls_config.clone())
+    }
+
+    pub fn list_gateways(&self) -> Vec<&Node> {
+        Vec::from_iter(self.nodes.iter().filter(|node| node.kind == "gateway"))
+    }
+
+    pub fn count_shards(&self) -> usize {
+        let groups = self.nodes.chunk_by(|left, right| left.group == right.group);
+        groups.filter(|nodes| nodes[0].kind == "shard").count()
+    }
+
+    fn create_command(&self, action: &str) -> Command {
+        let mut command = Command::new(&*PAVANE_PATH);
+        command
+            .args(["cluster", action, "--data-dir"])
+            .arg(self.get_directory());
+        command
+    }
+
+    /// Runs `pavane cluster ACTION NODE...`.
+    #[track_caller]
+    pub fn apply_action<'a>(&self, action: &str, nodes: impl IntoIterator<Item = &'a Node>) {
+        run_command(
+            self.create_command(action)
+                .args(nodes.into_iter().map(|node| &node.name))
+                .env("LD_PRELOAD", self.get_directory().join("disk_shim.so"))
+                .env("DISK_SHIM_ROOT", self.get_directory()),
+        );
+    }
+
+    #[track_caller]
+    pub fn query_status(&self, arguments: &[&str]) -> Vec<Node> {
+        let output = run_command(self.create_command("status").arg("--json").args(arguments));
+        let mut status: serde_json::Value = serde_json::from_str(&output).unwrap();
+        serde_json::from_value(status["nodes"].take()).unwrap()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.keep_directory();
+            eprintln!("the nodes' logs are in {:?}", self.get_directory());
+        }
+        let names = self.nodes.iter().map(|node| &node.name);
+        _ = self.create_command("kill").args(names).output();
+    }
+}

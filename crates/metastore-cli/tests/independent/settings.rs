@@ -1,0 +1,76 @@
+//! The parameters of one run. `docs/testing.md` lists their environment variables.
+
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::time::Duration;
+
+/// Bounds every wait for progress. It is long, since it only delays a failing run.
+pub const TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub seed: u64,
+    /// Faults continue for this long, and at least until each kind was injected once.
+    pub min_duration: Duration,
+    pub topology_path: PathBuf,
+    /// The output of `pavane build`. By default the workspace's nodes are built.
+    pub executable_directory: Option<PathBuf>,
+    pub background_load: Option<LoadSettings>,
+}
+
+/// The arguments of `metastore bench`.
+#[derive(Clone, Debug)]
+pub struct LoadSettings {
+    pub workload_path: PathBuf,
+    pub rate: u64,
+    pub key_count: Option<u64>,
+}
+
+impl Settings {
+    pub fn read_environment() -> Self {
+        let seconds = read_variable("PAVANE_FAULT_SECONDS").unwrap_or(0);
+        let default_topology = if seconds == 0 { "short" } else { "long" };
+        let background_load = read_variable("PAVANE_FAULT_RATE").map(|rate| LoadSettings {
+            workload_path: read_path_variable("PAVANE_FAULT_WORKLOAD").unwrap_or_else(|| {
+                get_workspace_directory().join("protocols/metastore/workloads/reference.toml")
+            }),
+            rate,
+            key_count: read_variable("PAVANE_FAULT_KEY_COUNT"),
+        });
+        assert!(
+            background_load.is_none() || seconds > 0,
+            "PAVANE_FAULT_RATE needs a positive PAVANE_FAULT_SECONDS"
+        );
+        Self {
+            seed: read_variable("PAVANE_FAULT_SEED").unwrap_or(1),
+            min_duration: Duration::from_secs(seconds),
+            topology_path: read_path_variable("PAVANE_FAULT_TOPOLOGY").unwrap_or_else(|| {
+                get_test_directory().join(format!("topologies/{default_topology}.toml"))
+            }),
+            executable_directory: read_path_variable("PAVANE_FAULT_EXECUTABLES"),
+            background_load,
+        }
+    }
+}
+
+pub fn get_workspace_directory() -> &'static Path {
+    Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
+}
+
+pub fn get_test_directory() -> &'static Path {
+    Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/independent"))
+}
+
+pub fn read_variable<T: FromStr<Err: std::fmt::Display>>(name: &str) -> Option<T> {
+    let value = std::env::var(name).ok()?;
+    Some(
+        value
+            .parse()
+            .unwrap_or_else(|error| panic!("{name} has the invalid value {value:?}: {error}")),
+    )
+}
+
+/// Cargo runs a test in its package's directory, so a relative path is resolved in the workspace.
+fn read_path_variable(name: &str) -> Option<PathBuf> {
+    read_variable::<PathBuf>(name).map(|path| get_workspace_directory().join(path))
+}

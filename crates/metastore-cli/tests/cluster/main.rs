@@ -5,3 +5,4 @@ mod commands;
 mod durability;
 mod http;
 mod support;
+mod upgrade;

@@ -95,17 +95,28 @@ impl Cluster {
         Self::start_topology(topology.unwrap().parse().unwrap())
     }
 
-    pub fn start_topology(mut topology: toml::Table) -> Self {
+    pub fn start_topology(topology: toml::Table) -> Self {
+        let cluster = Self::create_empty();
+        cluster.apply_topology(topology);
+        cluster
+    }
+
+    /// Returns a cluster whose directory is empty.
+    pub fn create_empty() -> Self {
         let lock = File::create(concat!(
             env!("CARGO_TARGET_TMPDIR"),
             "/metastore-cluster.lock"
         ))
         .unwrap();
         lock.lock().unwrap();
-        let cluster = Self {
+        Self {
             _lock: lock,
             directory: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
-        };
+        }
+    }
+
+    /// Runs `pavane cluster up` with `topology`, and with fault injection allowed.
+    pub fn apply_topology(&self, mut topology: toml::Table) {
         let settings = topology
             .entry("runtime")
             .or_insert(toml::Table::new().into());
@@ -115,7 +126,7 @@ impl Cluster {
             .insert("allow_fault_injection".into(), true.into());
         let topology_file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&topology_file, topology.to_string()).unwrap();
-        cluster.run_pavane(&[
+        self.run_pavane(&[
             "up",
             "-p",
             "metastore",
@@ -124,7 +135,6 @@ impl Cluster {
             "--profile",
             PROFILE,
         ]);
-        cluster
     }
 
     pub fn get_directory(&self) -> &Path {

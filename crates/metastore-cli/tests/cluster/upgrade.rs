@@ -1,0 +1,107 @@
+//! The data that a release stored opens whole. `../fixtures/create_stored_cluster.py` describes it.
+
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::support::{Cluster, expect_success, post_json};
+
+const ARCHIVE_PATH: &str = concat!(
+    env!("CARGO_MANIFEST_DIR"),
+    "/tests/fixtures/stored-cluster-0.1.0.tar.xz"
+);
+
+fn read_text(cluster: &Cluster, file_name: &str) -> String {
+    std::fs::read_to_string(cluster.get_directory().join(file_name)).unwrap()
+}
+
+fn start_stored_cluster() -> Cluster {
+    let cluster = Cluster::create_empty();
+    let mut command = Command::new("tar");
+    command.args(["-xJf", ARCHIVE_PATH, "-C"]);
+    expect_success(command.arg(cluster.get_directory()).output().unwrap());
+
+    // The stored ports may be in use. An address without a port gets a free one.
+    let mut manifest: Value = serde_json::from_str(&read_text(&cluster, "cluster.json")).unwrap();
+    for node in manifest["nodes"].as_array_mut().unwrap() {
+        node["address"] = "127.0.0.1".into();
+    }
+    let manifest_path = cluster.get_directory().join("cluster.json");
+    std::fs::write(manifest_path, manifest.to_string()).unwrap();
+
+    // The recorded log entries must outlast this test's own writes.
+    let mut topology: toml::Table = read_text(&cluster, "topology.toml").parse().unwrap();
+    topology["parameters"]["retained_bytes"] = (1 << 30).into();
+    cluster.apply_topology(topology);
+    cluster
+}
+
+#[track_caller]
+fn call_gateway(gateway: &str, procedure: &str, request: &Value) -> Value {
+    let (status, response) = post_json(gateway, procedure, request);
+    assert_eq!(status, 200, "{procedure} {request}: {response}");
+    response
+}
+
+/// Repeats each request, and expects the recorded fields of its response.
+fn verify_exchanges(gateway: &str, exchanges: &[Value]) {
+    for exchange in exchanges {
+        let (procedure, request) = (
+            exchange["procedure"].as_str().unwrap(),
+            &exchange["request"],
+        );
+        let response = call_gateway(gateway, procedure, request);
+        for (field, expected) in exchange["response"].as_object().unwrap() {
+            if !["first_position", "next_position"].contains(&field.as_str()) {
+                assert_eq!(&response[field], expected, "{procedure} {request}: {field}");
+            }
+        }
+    }
+}
+
+#[test]
+fn released_data_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
+    let cluster = start_stored_cluster();
+    let gateway = &cluster.list_nodes("http_address", |node| node["kind"] == "gateway")[0];
+    let read_array = |file_name| -> Vec<Value> {
+        serde_json::from_str(&read_text(&cluster, file_name)).unwrap()
+    };
+    let mut exchanges = read_array("exchanges.json");
+    verify_exchanges(gateway, &exchanges);
+
+    // The retry of each unfinished commit applies it once, at the end of the stored log.
+    let last_position = exchanges
+        .iter()
+        .filter_map(|exchange| exchange["response"]["position"].as_u64())
+        .max()
+        .unwrap();
+    let unfinished_commits = read_array("unfinished.json");
+    let responses: Vec<_> = unfinished_commits
+        .iter()
+        .map(|request| call_gateway(gateway, "commit", request))
+        .collect();
+    let log_request = json!({"from": last_position + 1, "limit": 100});
+    let log = call_gateway(gateway, "read_log", &log_request);
+    assert_eq!(log["entries"].as_array().unwrap().len(), responses.len());
+    for (request, response) in unfinished_commits.into_iter().zip(responses) {
+        let index = response["position"].as_u64().unwrap() - last_position - 1;
+        assert_eq!(log["entries"][index as usize]["writes"], request["writes"]);
+        exchanges.push(json!({"procedure": "commit", "request": request, "response": response}));
+    }
+
+    // These writes cause checkpoint passes, which store the old state in the current format.
+    for index in 0..48 {
+        let write = json!({"key": format!("new/{}", index % 8), "value": "x".repeat(40_000)});
+        let request = json!({"client_id": "new", "request_id": index + 1, "writes": [write]});
+        call_gateway(gateway, "commit", &request);
+    }
+    let nodes = cluster.list_nodes("name", |_| true);
+    cluster.apply_action("kill", &nodes);
+    cluster.apply_action("start", &nodes);
+    cluster.run_pavane(&["status", "--wait"]);
+    verify_exchanges(gateway, &exchanges);
+    for directory in cluster.list_nodes("data_directory", |node| node["group"].is_string()) {
+        let set_aside_path = std::path::Path::new(&directory).join("corrupt-1");
+        assert!(!set_aside_path.exists(), "{directory} was taken as corrupt");
+    }
+}

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use clap::{Args, Parser, Subcommand};
 use metastore::{Condition, Write};
 use metastore_cli::bench;
+use metastore_cli::workload::Fault;
 
 /// The client and the load generator of the metadata store.
 ///
@@ -176,6 +177,13 @@ pub struct BenchArguments {
     /// [default: the workload's]
     #[arg(long)]
     pub seed: Option<u64>,
+    /// A step of the fault schedule, such as `20:kill:leader:shard-0`. Repeat it for several
+    /// [default: the workload's].
+    #[arg(long, value_name = "SECONDS:ACTION:NODES")]
+    pub fault: Vec<Fault>,
+    /// The longest time for which a request waits to share a socket write [default: the workload's].
+    #[arg(long, value_name = "MICROSECONDS")]
+    pub max_coalescing_delay: Option<u32>,
     #[command(flatten)]
     pub options: bench::Options,
 }

@@ -130,6 +130,12 @@ fn load_workload(arguments: &BenchArguments) -> Result<Workload> {
     workload.duration_seconds = arguments.duration.unwrap_or(workload.duration_seconds);
     workload.keys.count = arguments.key_count.unwrap_or(workload.keys.count);
     workload.seed = arguments.seed.unwrap_or(workload.seed);
+    if let Some(delay_us) = arguments.max_coalescing_delay {
+        workload.clients.max_coalescing_delay_us = delay_us;
+    }
+    if !arguments.fault.is_empty() {
+        workload.faults.clone_from(&arguments.fault);
+    }
     Ok(workload)
 }
 

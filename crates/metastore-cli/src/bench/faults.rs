@@ -1,136 +1,207 @@
 //! Runs a workload's fault schedule through `pavane cluster` and the nodes' fault injection.
 
-use std::path::{Path, PathBuf};
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use pavane::runtime::client::{Client, ClientConfig, Partition, query_status};
 use pavane::runtime::config::{ClusterDirectory, NodeEntry};
 use serde::Serialize;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use wildmatch::WildMatch;
 
+use super::recovery::Recovery;
 use super::run::Run;
 use crate::workload::{Fault, FaultAction};
+
+const REJOIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A fault as it happened.
 #[derive(Serialize)]
 pub struct FaultRecord {
     /// When the command started, since the start of the load.
     pub at_seconds: f64,
+    /// When it was due. Faults that are due together share their recovery.
+    #[serde(skip)]
+    pub scheduled_seconds: f64,
     pub action: FaultAction,
     pub nodes: Vec<String>,
+    #[serde(flatten)]
+    pub recovery: Recovery,
+    /// After `start` and `wipe`, the time until all of `nodes` serve, if that is during the load.
+    pub rejoin_ms: Option<u64>,
+}
+
+/// The nodes that one pattern matches.
+struct Selection {
+    /// Whether to take only each group's leader, or only one of its followers.
+    is_leader: Option<bool>,
+    candidates: Vec<NodeEntry>,
+}
+
+impl Selection {
+    fn new(pattern: &str, nodes: &[NodeEntry]) -> Result<Self> {
+        let (prefix, name) = pattern.split_once(':').unwrap_or(("", pattern));
+        let get_field: fn(&NodeEntry) -> Option<&String> = match prefix {
+            "" => |node| Some(&node.name),
+            "leader" | "follower" => |node| node.group.as_ref(),
+            "machine" => |node| node.machine.as_ref(),
+            "domain" => |node| node.domain.as_ref(),
+            _ => bail!("{prefix:?} is not `leader`, `follower`, `machine` or `domain`"),
+        };
+        let matcher = WildMatch::new(name);
+        let is_match =
+            |node: &&NodeEntry| get_field(node).is_some_and(|text| matcher.matches(text));
+        let candidates: Vec<_> = nodes.iter().filter(is_match).cloned().collect();
+        ensure!(!candidates.is_empty(), "{pattern:?} matches no node");
+        Ok(Self {
+            is_leader: matches!(prefix, "leader" | "follower").then_some(prefix == "leader"),
+            candidates,
+        })
+    }
 }
 
 pub struct FaultSchedule {
-    data_directory: PathBuf,
+    directory: ClusterDirectory,
     config: ClientConfig,
-    node_names: Vec<String>,
-    /// Each fault, with the nodes that match its pattern.
-    faults: Vec<(Fault, Vec<NodeEntry>)>,
+    nodes: Vec<NodeEntry>,
+    faults: Vec<(Fault, Vec<Selection>)>,
 }
 
 impl FaultSchedule {
-    /// Fails if a fault matches no node of the cluster in `data_directory`.
-    pub fn new(faults: &[Fault], data_directory: &Path, config: &ClientConfig) -> Result<Self> {
-        let manifest = ClusterDirectory::new(data_directory).load_manifest()?;
-        let faults = faults.iter().map(|fault| {
-            let is_match = |node: &&NodeEntry| match fault.nodes.strip_prefix("leader:") {
-                Some(pattern) => node
-                    .group
-                    .as_ref()
-                    .is_some_and(|group| WildMatch::new(pattern).matches(group)),
-                None => WildMatch::new(&fault.nodes).matches(&node.name),
-            };
-            let nodes: Vec<_> = manifest.nodes.iter().filter(is_match).cloned().collect();
+    /// Fails if a pattern matches no node of the cluster in `data_directory`.
+    pub fn new(
+        faults: &[Fault],
+        data_directory: Option<&Path>,
+        config: &ClientConfig,
+    ) -> Result<Self> {
+        let directory = ClusterDirectory::new(data_directory.unwrap_or(Path::new("")));
+        let mut nodes = Vec::new();
+        if faults.iter().any(|fault| fault.action != FaultAction::Mark) {
             ensure!(
-                !nodes.is_empty(),
-                "the fault at {} s names {:?}, which matches no node",
-                fault.at_seconds,
-                fault.nodes
+                data_directory.is_some(),
+                "the workload has faults, which need --data-dir"
             );
-            Ok((fault.clone(), nodes))
+            nodes = directory.load_manifest()?.nodes;
+        }
+        let faults = faults.iter().map(|fault| {
+            let patterns = fault.nodes.split(',');
+            let selections = patterns
+                .filter(|_| fault.action != FaultAction::Mark)
+                .map(|pattern| Selection::new(pattern.trim(), &nodes))
+                .collect::<Result<_>>()
+                .with_context(|| format!("the fault at {} s is invalid", fault.at_seconds))?;
+            Ok((fault.clone(), selections))
         });
         Ok(Self {
-            data_directory: data_directory.to_owned(),
-            config: config.clone(),
-            node_names: manifest
-                .nodes
-                .iter()
-                .map(|node| node.name.clone())
-                .collect(),
             faults: faults.collect::<Result<_>>()?,
+            directory,
+            config: config.clone(),
+            nodes,
         })
     }
 
     /// Applies the faults that lie within the duration of the load, which starts at `start_us`.
     pub async fn apply_faults(&self, run: &Run, start_us: u64) -> Result<Vec<FaultRecord>> {
+        let start_time = Instant::from_std(run.get_instant(start_us));
+        let duration_seconds = run.workload.duration_seconds;
+        let end_time = start_time + Duration::from_secs_f64(duration_seconds);
         let mut records: Vec<FaultRecord> = Vec::new();
-        for (fault, candidates) in self
-            .faults
-            .iter()
-            .filter(|(fault, _)| fault.at_seconds <= run.workload.duration_seconds)
-        {
-            let time_us = start_us + (fault.at_seconds * 1e6) as u64;
-            tokio::time::sleep(Duration::from_micros(
-                time_us.saturating_sub(run.get_time_us()),
-            ))
-            .await;
-            let mut nodes: Vec<_> = candidates
-                .iter()
-                .filter(|node| is_applicable(fault.action, &node.name, &records))
-                .collect();
-            if fault.nodes.starts_with("leader:") {
-                let mut statuses = join_all(
-                    nodes
-                        .iter()
-                        .map(|node| query_status(&self.config, &node.address)),
-                )
-                .await
-                .into_iter();
-                nodes.retain(|_| matches!(statuses.next(), Some(Ok(status)) if status.is_leader == Some(true)));
+        let mut rejoins = Vec::new();
+        let is_due = |(fault, _): &&(Fault, _)| fault.at_seconds <= duration_seconds;
+        for (fault, selections) in self.faults.iter().filter(is_due) {
+            sleep_until(start_time + Duration::from_secs_f64(fault.at_seconds)).await;
+            let mut nodes = Vec::new();
+            for selection in selections {
+                for node in self.select_nodes(selection, fault.action, &records).await {
+                    if !nodes.contains(&node) {
+                        nodes.push(node);
+                    }
+                }
             }
-            let names: Vec<_> = nodes.iter().map(|node| node.name.clone()).collect();
-            let at_seconds = run.get_time_us().saturating_sub(start_us) as f64 / 1e6;
-            if let Some(partition) = self.create_partition(fault.action, &names) {
-                try_join_all(
-                    nodes
-                        .iter()
-                        .map(|node| self.set_partition(node, &partition)),
-                )
-                .await?;
-            } else if !names.is_empty() {
-                tokio::task::block_in_place(|| self.run_command(fault.action, &names))?;
+            let fault_time = Instant::now();
+            self.apply_action(fault.action, &nodes).await?;
+            if matches!(fault.action, FaultAction::Start | FaultAction::Wipe) {
+                let addresses = nodes.iter().map(|node| node.address.clone()).collect();
+                let rejoin = timeout_at(end_time, wait_for_nodes(self.config.clone(), addresses));
+                let task = async move { rejoin.await.ok().map(|()| fault_time.elapsed()) };
+                rejoins.push((records.len(), tokio::spawn(task)));
             }
             records.push(FaultRecord {
-                at_seconds,
+                at_seconds: (fault_time - start_time).as_secs_f64(),
+                scheduled_seconds: fault.at_seconds,
                 action: fault.action,
-                nodes: names,
+                nodes: nodes.iter().map(|node| node.name.clone()).collect(),
+                recovery: Recovery::default(),
+                rejoin_ms: None,
             });
+        }
+        for (index, task) in rejoins {
+            records[index].rejoin_ms = task.await?.map(|duration| duration.as_millis() as u64);
         }
         Ok(records)
     }
 
-    /// Returns `None` for an action on processes.
-    fn create_partition(&self, action: FaultAction, nodes: &[String]) -> Option<Partition> {
-        let list_others = || {
-            self.node_names
+    async fn select_nodes<'a>(
+        &self,
+        selection: &'a Selection,
+        action: FaultAction,
+        records: &[FaultRecord],
+    ) -> Vec<&'a NodeEntry> {
+        let candidates = selection.candidates.iter();
+        let mut nodes: Vec<_> = candidates
+            .filter(|node| is_applicable(action, &node.name, records))
+            .collect();
+        if selection.is_leader.is_some() {
+            let queries = nodes
                 .iter()
-                .filter(|name| !nodes.contains(name))
-                .cloned()
-                .collect()
+                .map(|node| query_status(&self.config, &node.address));
+            let mut statuses = join_all(queries).await.into_iter();
+            nodes.retain(|_| {
+                matches!(statuses.next(), Some(Ok(status)) if status.is_leader == selection.is_leader)
+            });
+            nodes.dedup_by_key(|node| &node.group);
+        }
+        nodes
+    }
+
+    async fn apply_action(&self, action: FaultAction, nodes: &[&NodeEntry]) -> Result<()> {
+        let list_others = || {
+            let others = self.nodes.iter().filter(|node| !nodes.contains(node));
+            others.map(|node| node.name.clone()).collect()
         };
         let (drop_to, drop_from) = match action {
+            _ if nodes.is_empty() => return Ok(()),
             FaultAction::Partition => (list_others(), list_others()),
             FaultAction::PartitionOutbound => (list_others(), Vec::new()),
             FaultAction::PartitionInbound => (Vec::new(), list_others()),
             FaultAction::Heal => (Vec::new(), Vec::new()),
-            FaultAction::Kill | FaultAction::Start | FaultAction::Pause | FaultAction::Resume => {
-                return None;
-            }
+            FaultAction::Wipe => return self.wipe_replicas(nodes),
+            _ => return self.run_command(action, nodes),
         };
-        Some(Partition { drop_to, drop_from })
+        let partition = Partition { drop_to, drop_from };
+        let calls = nodes
+            .iter()
+            .map(|node| self.set_partition(node, &partition));
+        try_join_all(calls).await.map(drop)
+    }
+
+    fn wipe_replicas(&self, nodes: &[&NodeEntry]) -> Result<()> {
+        ensure_minority(nodes, &self.nodes)?;
+        self.run_command(FaultAction::Kill, nodes)?;
+        for node in nodes {
+            let path = self.directory.get_node_directory(&node.name);
+            if let Err(error) = std::fs::remove_dir_all(&path)
+                && error.kind() != ErrorKind::NotFound
+            {
+                bail!("cannot delete {}: {error}", path.display());
+            }
+        }
+        self.run_command(FaultAction::Start, nodes)
     }
 
     async fn set_partition(&self, node: &NodeEntry, partition: &Partition) -> Result<()> {
@@ -144,7 +215,7 @@ impl FaultSchedule {
             .with_context(|| format!("cannot set the partition of {}", node.name))
     }
 
-    fn run_command(&self, action: FaultAction, nodes: &[String]) -> Result<()> {
+    fn run_command(&self, action: FaultAction, nodes: &[&NodeEntry]) -> Result<()> {
         let sibling = std::env::current_exe()?.with_file_name("pavane");
         let mut command = Command::new(if sibling.exists() {
             sibling
@@ -153,11 +224,10 @@ impl FaultSchedule {
         });
         command
             .args(["cluster", action.get_name()])
-            .args(nodes)
+            .args(nodes.iter().map(|node| &node.name))
             .arg("--data-dir")
-            .arg(&self.data_directory);
-        let output = command
-            .output()
+            .arg(self.directory.get_root());
+        let output = tokio::task::block_in_place(|| command.output())
             .with_context(|| format!("cannot run {command:?}"))?;
         ensure!(
             output.status.success(),
@@ -168,13 +238,40 @@ impl FaultSchedule {
     }
 }
 
-/// `start`, `resume` and `heal` undo only this schedule's own faults. Only `kill` applies to a node
-/// that already has a fault.
+/// Waits until each node of `addresses` has served once.
+async fn wait_for_nodes(config: ClientConfig, addresses: Vec<String>) {
+    for address in addresses {
+        while !(query_status(&config, &address).await).is_ok_and(|status| status.is_serving) {
+            sleep(REJOIN_POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// Wiping half or more of a group's replicas could destroy acknowledged commits.
+fn ensure_minority(selected: &[&NodeEntry], nodes: &[NodeEntry]) -> Result<()> {
+    let mut selected_counts = BTreeMap::new();
+    for group in selected.iter().filter_map(|node| node.group.as_ref()) {
+        *selected_counts.entry(group).or_insert(0) += 1;
+    }
+    for (group, selected_count) in selected_counts {
+        let is_member = |node: &&NodeEntry| node.group.as_ref() == Some(group);
+        let replica_count = nodes.iter().filter(is_member).count();
+        ensure!(
+            2 * selected_count < replica_count,
+            "`wipe` names {selected_count} of the {replica_count} replicas of {group}, which is not a minority"
+        );
+    }
+    Ok(())
+}
+
+/// `start`, `resume` and `heal` undo only this schedule's own faults. Only `kill` and `wipe` apply to
+/// a node that already has a fault.
 fn is_applicable(action: FaultAction, node: &String, records: &[FaultRecord]) -> bool {
     use FaultAction::*;
     let last_record = records.iter().rfind(|record| record.nodes.contains(node));
     let last_action = last_record.map_or(Start, |record| record.action);
     match action {
+        Wipe | Mark => true,
         Kill => last_action != Kill,
         Start => last_action == Kill,
         Resume => last_action == Pause,
@@ -183,7 +280,52 @@ fn is_applicable(action: FaultAction, node: &String, records: &[FaultRecord]) ->
             Partition | PartitionOutbound | PartitionInbound
         ),
         Pause | Partition | PartitionOutbound | PartitionInbound => {
-            matches!(last_action, Start | Resume | Heal)
+            matches!(last_action, Start | Wipe | Resume | Heal)
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pavane::runtime::config::{Manifest, Topology};
+
+    use super::*;
+
+    fn list_nodes() -> Vec<NodeEntry> {
+        let text = "
+            group = [{ kind = 'shard', count = 2, replicas = 3 }, { kind = 'gateway' }]
+            machine = [
+                { name = 'a1', host = '127.0.0.1', domain = 'a' },
+                { name = 'b1', host = '127.0.0.1', domain = 'b' },
+                { name = 'c1', host = '127.0.0.1', domain = 'c' },
+            ]";
+        let topology = Topology::parse(text, "test.toml".as_ref()).unwrap();
+        Manifest::resolve_topology(&topology, None).unwrap().nodes
+    }
+
+    #[test]
+    fn patterns_select_by_name_group_machine_and_domain() {
+        let nodes = list_nodes();
+        for (pattern, expected) in [
+            ("*-*-0", "shard-0-0 shard-1-0"),
+            ("leader:shard-1", "shard-1-0 shard-1-1 shard-1-2"),
+            ("machine:b*", "shard-0-1 shard-1-1"),
+            ("domain:a", "shard-0-0 shard-1-0 gateway-0"),
+        ] {
+            let candidates = Selection::new(pattern, &nodes).unwrap().candidates;
+            let names: Vec<_> = candidates.into_iter().map(|node| node.name).collect();
+            assert_eq!(names.join(" "), expected);
+        }
+        for pattern in ["", "domain:d", "zone:a"] {
+            assert!(Selection::new(pattern, &nodes).is_err(), "{pattern:?}");
+        }
+    }
+
+    #[test]
+    fn wipe_of_a_majority_is_refused() {
+        let nodes = list_nodes();
+        ensure_minority(&[&nodes[0], &nodes[3], &nodes[6]], &nodes).unwrap();
+        let error = ensure_minority(&[&nodes[0], &nodes[1]], &nodes).unwrap_err();
+        assert!(error.to_string().contains("2 of the 3 replicas of shard-0"));
     }
 }

@@ -56,7 +56,7 @@ pub struct Load<'a> {
     pub gateways: &'a Gateways,
     pub options: &'a Options,
     pub history: Option<&'a History>,
-    pub faults: Option<&'a FaultSchedule>,
+    pub faults: &'a FaultSchedule,
     pub inputs: &'a Sender<Input>,
 }
 
@@ -107,10 +107,8 @@ impl Load<'_> {
                 );
                 threads.push(scope.spawn(move || worker.run_load(start_us)));
             }
-            if let Some(faults) = self.faults {
-                environment.faults = tokio::runtime::Handle::current()
-                    .block_on(faults.apply_faults(run, start_us))?;
-            }
+            environment.faults = tokio::runtime::Handle::current()
+                .block_on(self.faults.apply_faults(run, start_us))?;
             for thread in threads {
                 statistics.merge(thread.join().expect("a load thread does not panic")?);
             }

@@ -1,19 +1,25 @@
-//! Follows the global log.
+//! Follows the global log, at the store or at another process, and feeds the verifier.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use metastore::{LogEntry, read_log};
 
+use super::log_relay::{LogRelay, LogSubscription};
 use super::run::Run;
+use super::verification::Input;
 use super::verifier::{LogSegment, Write};
 use crate::StoreClient;
 use crate::workload::Nonce;
 
-const PAGE_LENGTH: u64 = 4096;
+const MAX_PAGE_LENGTH: u64 = 4096;
+/// Pages of large values are shorter, so that the pipeline holds no more than the log retains.
+const PAGE_BYTES: f64 = (2 << 20) as f64;
 const PIPELINED_PAGE_COUNT: usize = 16;
 /// The least time between two polls of the log's end.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -24,30 +30,36 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub struct LostEntry(pub u64);
 
 /// Passes the entries from `first_position` on to `handle_entries`, in order. Once `is_stopping`
-/// is set, it reads the log to its current end and returns.
+/// returns true, it reads the log to its current end and returns.
 pub async fn follow_log(
-    client: &StoreClient,
+    run: &Run,
+    client: &Arc<StoreClient>,
     first_position: u64,
-    is_stopping: &AtomicBool,
+    is_stopping: impl Fn() -> bool,
     mut handle_entries: impl FnMut(Vec<LogEntry>),
 ) -> Result<()> {
+    let page_length =
+        ((PAGE_BYTES / run.workload.values.get_mean_bytes()) as u64).clamp(1, MAX_PAGE_LENGTH);
     let mut from = first_position;
     loop {
         let next_poll = tokio::time::sleep(POLL_INTERVAL);
-        let is_last_poll = is_stopping.load(Ordering::Acquire);
+        let is_last_poll = is_stopping();
         let response = client
             .call(&read_log::Request {
                 from,
-                limit: PAGE_LENGTH as u32,
+                limit: page_length as u32,
             })
             .await?;
         let end = response.next_position;
         ensure!(end >= from, LostEntry(from - 1));
         from += response.entries.len() as u64;
         handle_entries(response.entries);
-        let pages = (from..end)
-            .step_by(PAGE_LENGTH as usize)
-            .map(|start| read_range(client, start..end.min(start + PAGE_LENGTH)));
+        // Each page is a task, so that pages are decoded in parallel.
+        let pages = (from..end).step_by(page_length as usize).map(|start| {
+            let positions = start..end.min(start + page_length);
+            let task = tokio::spawn(read_range(client.clone(), positions));
+            async { task.await? }
+        });
         let mut pages = stream::iter(pages).buffered(PIPELINED_PAGE_COUNT);
         while let Some(entries) = pages.try_next().await? {
             handle_entries(entries);
@@ -61,7 +73,7 @@ pub async fn follow_log(
 }
 
 /// Reads `positions`, which lie below a known end of the log.
-async fn read_range(client: &StoreClient, positions: Range<u64>) -> Result<Vec<LogEntry>> {
+async fn read_range(client: Arc<StoreClient>, positions: Range<u64>) -> Result<Vec<LogEntry>> {
     let mut entries = Vec::new();
     let mut from = positions.start;
     while from < positions.end {
@@ -78,35 +90,121 @@ async fn read_range(client: &StoreClient, positions: Range<u64>) -> Result<Vec<L
     Ok(entries)
 }
 
-/// Reduces `entries` to a segment that starts at `first_position`, and shares what they show.
-pub fn digest_entries(run: &Run, first_position: u64, entries: &[LogEntry]) -> LogSegment {
-    let mut segment = LogSegment::new(first_position);
-    let mut writes = Vec::new();
-    let mut versions = Vec::new();
-    for entry in entries {
-        let start = writes.len();
-        for write in &entry.writes {
-            let value = write.value.as_deref();
-            if let Some(key) = run.keys.parse_key(&write.key) {
-                writes.push(Write {
-                    key,
-                    nonce: value.map(|value| segment.verify_value(key, value, entry.version)),
-                });
-            } else if let Some(key) = run.parse_lease_key(&write.key) {
-                writes.push(Write {
-                    key,
-                    nonce: value.map(|_| Nonce::MIN),
-                });
+/// Supplies the log to this process's verifier, and to the subscribers of its relay.
+pub struct LogFeed {
+    pub run: Arc<Run>,
+    pub client: Arc<StoreClient>,
+    pub next_position: u64,
+    pub relay: Option<Arc<LogRelay>>,
+    pub subscription: Option<LogSubscription>,
+    /// Set after the last answer.
+    pub is_stopping: Arc<AtomicBool>,
+}
+
+impl LogFeed {
+    /// Sends the log to `inputs`, then `Input::LogEnd`. Returns once the relay has no subscriber.
+    pub async fn feed_log(mut self, inputs: Sender<Input>) {
+        let result = self.feed_verifier(&inputs).await;
+        let is_complete = result.is_ok();
+        // A send fails only after the run has failed for another reason.
+        _ = inputs.send(Input::LogEnd(result));
+        if let Some(relay) = self.relay.clone()
+            && is_complete
+        {
+            // After a failure the subscribers follow the log themselves, and report their own error.
+            _ = self.follow_store(|| !relay.has_subscribers(), drop).await;
+        }
+    }
+
+    async fn feed_verifier(&mut self, inputs: &Sender<Input>) -> Result<()> {
+        let flag = self.is_stopping.clone();
+        let is_stopping = || flag.load(Ordering::Acquire);
+        let send_segment = |segment| _ = inputs.send(Input::Log(segment));
+        if let Some(mut subscription) = self.subscription.take() {
+            let mut end = None;
+            loop {
+                if end.is_none() && is_stopping() {
+                    let next_position = self.client.get_log_bounds().await?.end;
+                    ensure!(
+                        next_position >= self.next_position,
+                        LostEntry(next_position)
+                    );
+                    end = Some(next_position);
+                }
+                if end.is_some_and(|end| self.next_position >= end) {
+                    return Ok(());
+                }
+                match subscription.receive_segment(self.next_position).await {
+                    Ok(segment) => send_segment(self.record_segment(segment)),
+                    Err(error) => {
+                        eprintln!(
+                            "warning: --log-source failed, so this process reads the log itself: {error:#}"
+                        );
+                        break;
+                    }
+                }
             }
         }
-        versions.resize(writes.len(), entry.version);
-        let identity = run.parse_identity(&entry.client_id, entry.request_id);
-        segment.add_entry(entry.position, entry.version, identity, &writes[start..]);
+        self.follow_store(is_stopping, send_segment).await
     }
-    // This is how the commits of other processes and the current lease tokens become known.
-    for (write, version) in writes.iter().zip(versions) {
-        run.record_write(write.key, version, write.nonce.is_some());
+
+    async fn follow_store(
+        &mut self,
+        is_stopping: impl Fn() -> bool,
+        handle_segment: impl Fn(LogSegment),
+    ) -> Result<()> {
+        let (run, client) = (self.run.clone(), self.client.clone());
+        follow_log(&run, &client, self.next_position, is_stopping, |entries| {
+            let segment = self.digest_entries(&entries);
+            handle_segment(self.record_segment(segment));
+        })
+        .await
     }
-    run.record_position(segment.get_next_position() - 1);
-    segment
+
+    /// Verifies the values of `entries`, reduces them to a segment, and relays it.
+    fn digest_entries(&self, entries: &[LogEntry]) -> LogSegment {
+        let run = &self.run;
+        let mut segment = LogSegment::new(self.next_position);
+        let mut writes = Vec::with_capacity(2 * entries.len());
+        let mut write_ranges = Vec::with_capacity(entries.len());
+        for entry in entries {
+            let start = writes.len();
+            for write in &entry.writes {
+                let value = write.value.as_deref();
+                if let Some(key) = run.keys.parse_key(&write.key) {
+                    writes.push(Write {
+                        key,
+                        nonce: value.map(|value| segment.verify_value(key, value, entry.version)),
+                    });
+                } else if let Some(key) = run.parse_lease_key(&write.key) {
+                    writes.push(Write {
+                        key,
+                        nonce: value.map(|_| Nonce::MIN),
+                    });
+                }
+            }
+            write_ranges.push(start..writes.len());
+            let identity = run.id.parse_identity(&entry.client_id, entry.request_id);
+            segment.add_entry(entry.position, entry.version, identity, &writes[start..]);
+        }
+        if let Some(relay) = &self.relay {
+            let entry_writes = write_ranges.iter().map(|range| &writes[range.clone()]);
+            relay.publish_entries(
+                entries.iter().zip(entry_writes),
+                segment.get_next_position(),
+            );
+        }
+        segment
+    }
+
+    /// This is how the commits of other processes and the current lease tokens become known.
+    fn record_segment(&mut self, segment: LogSegment) -> LogSegment {
+        for (write, version) in segment.iter_writes() {
+            self.run
+                .record_write(write.key, version, write.nonce.is_some());
+        }
+        self.next_position = segment.get_next_position();
+        self.run.record_position(self.next_position - 1);
+        segment
+    }
 }

@@ -10,8 +10,10 @@ mod history;
 mod leases;
 mod load;
 mod log_reader;
+mod log_relay;
 mod preload;
 mod recorder;
+mod recovery;
 mod report;
 mod request_table;
 mod run;
@@ -25,19 +27,22 @@ use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{Sender, channel};
+use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures_util::TryStreamExt;
 use metastore::describe_store;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpListener;
 
 use crate::workload::Workload;
 use crate::{Gateways, StoreClient};
 use faults::FaultSchedule;
 use history::History;
 use load::{Load, compute_thread_count};
+use log_reader::{LogFeed, follow_log};
+use log_relay::{LogRelay, LogSubscription};
 use report::Environment;
 pub use report::Report;
 use run::Run;
@@ -65,6 +70,15 @@ pub struct Options {
     /// Processes with different indices draw independent requests from the same rankings.
     #[arg(long, default_value_t = 0)]
     pub process_index: u32,
+    /// Offer this process's share of the rate, clients and connections.
+    #[arg(long, default_value = "1")]
+    pub process_count: NonZeroU32,
+    /// Listen here, and forward a digest of the log to the processes that name it as --log-source.
+    #[arg(long, value_name = "HOST:PORT")]
+    pub serve_log: Option<String>,
+    /// Take the log from the process with this --serve-log. Implies --reuse-keys and --without-leases.
+    #[arg(long, value_name = "HOST:PORT", conflicts_with = "serve_log")]
+    pub log_source: Option<String>,
     /// Follow the log at this gateway, so that its pages do not delay a gateway that serves the load.
     #[arg(long, value_name = "HOST:PORT")]
     pub log_endpoint: Option<String>,
@@ -82,19 +96,25 @@ pub struct Options {
 /// Preloads the keys, offers the load and verifies the answers. A fault schedule needs the cluster's
 /// `data_directory`. This must run on a multi-threaded tokio runtime.
 pub async fn run_bench(
-    workload: Workload,
+    mut workload: Workload,
     gateways: Gateways,
     data_directory: Option<PathBuf>,
     options: Options,
 ) -> Result<Report> {
     workload.validate()?;
-    ensure!(
-        workload.faults.is_empty() || data_directory.is_some(),
-        "the workload has faults, which need --data-dir"
-    );
-    let faults = data_directory
-        .map(|directory| FaultSchedule::new(&workload.faults, &directory, &gateways.config))
-        .transpose()?;
+    workload.divide_load(options.process_count);
+    let faults = FaultSchedule::new(
+        &workload.faults,
+        data_directory.as_deref(),
+        &gateways.config,
+    )?;
+    let listener = match &options.serve_log {
+        Some(address) => Some(
+            (TcpListener::bind(address).await)
+                .with_context(|| format!("cannot listen on --serve-log {address}"))?,
+        ),
+        None => None,
+    };
     let history = options
         .history
         .as_deref()
@@ -121,16 +141,28 @@ pub async fn run_bench(
     };
 
     let preload_start = Instant::now();
-    let (written_states, first_position) = write_keys(&run, &clients, &options).await?;
+    let (subscription, written_states, first_position) = match &options.log_source {
+        Some(address) => {
+            let (subscription, first_position) = (LogSubscription::connect(address, &run).await)
+                .with_context(|| format!("cannot use --log-source {address}"))?;
+            (Some(subscription), None, first_position)
+        }
+        None => {
+            let (states, first_position) = write_keys(&run, &clients, &options).await?;
+            (None, states, first_position)
+        }
+    };
     let (inputs, receiver) = channel();
     let is_stopping = Arc::new(AtomicBool::new(false));
-    let log_reader = tokio::spawn(feed_log(
-        run.clone(),
-        create_log_client(),
-        first_position,
-        is_stopping.clone(),
-        inputs.clone(),
-    ));
+    let log_feed = LogFeed {
+        run: run.clone(),
+        client: create_log_client(),
+        next_position: first_position,
+        relay: listener.map(|listener| LogRelay::start(listener, &run, first_position)),
+        subscription,
+        is_stopping: is_stopping.clone(),
+    };
+    let log_reader = tokio::spawn(log_feed.feed_log(inputs.clone()));
     let states = match written_states {
         Some(states) => states,
         None => preload::read_all_keys(&run, &clients).await?,
@@ -144,19 +176,17 @@ pub async fn run_bench(
     environment.preload_seconds = preload_start.elapsed().as_secs_f64();
 
     let mut other_readers = tokio::task::JoinSet::new();
-    for _ in 1..run.workload.log_reader_count.get() {
-        let (client, is_stopping) = (create_log_client(), is_stopping.clone());
+    // Of several processes, the one that reads the log runs the other readers and the leases.
+    let is_subscriber = options.log_source.is_some();
+    for _ in (1..run.workload.log_reader_count.get()).filter(|_| !is_subscriber) {
+        let (run, client, flag) = (run.clone(), create_log_client(), is_stopping.clone());
         other_readers.spawn(async move {
-            log_reader::follow_log(&client, preload_end_position + 1, &is_stopping, drop).await
+            let is_stopping = || flag.load(Ordering::Acquire);
+            follow_log(&run, &client, preload_end_position + 1, is_stopping, drop).await
         });
     }
-    let lease_totals = match run
-        .workload
-        .leases
-        .as_ref()
-        .filter(|_| !options.without_leases)
-    {
-        Some(leases) if store.storage_count > 0 => {
+    let lease_totals = match &run.workload.leases {
+        Some(leases) if store.storage_count > 0 && !options.without_leases && !is_subscriber => {
             Some(leases::start_leases(&run, leases, &clients[0]).await?)
         }
         _ => None,
@@ -167,7 +197,7 @@ pub async fn run_bench(
         gateways: &gateways,
         options: &options,
         history: history.as_ref(),
-        faults: faults.as_ref(),
+        faults: &faults,
         inputs: &inputs,
     };
     let statistics = tokio::task::block_in_place(|| load.run_threads(&mut environment))?;
@@ -225,24 +255,6 @@ async fn write_keys(
         (end_position == start_position + commit_count).then_some(states),
         end_position,
     ))
-}
-
-async fn feed_log(
-    run: Arc<Run>,
-    client: Arc<StoreClient>,
-    first_position: u64,
-    is_stopping: Arc<AtomicBool>,
-    inputs: Sender<Input>,
-) {
-    let mut next_position = first_position;
-    // A send fails only after the run has failed for another reason.
-    let result = log_reader::follow_log(&client, first_position, &is_stopping, |entries| {
-        let segment = log_reader::digest_entries(&run, next_position, &entries);
-        next_position = segment.get_next_position();
-        _ = inputs.send(Input::Log(segment));
-    });
-    let result = result.await;
-    _ = inputs.send(Input::LogEnd(result));
 }
 
 /// A failure shows as a clear error when the connections are opened.

@@ -7,7 +7,8 @@ use pavane::Refusal;
 use serde::Serialize;
 
 use super::faults::FaultRecord;
-use super::statistics::{Counts, Latencies, SHARD_INTERVAL_US, Statistics};
+use super::recovery::{DegradedPeriod, list_degraded_periods, measure_recovery};
+use super::statistics::{Counts, Latencies, Statistics};
 use super::verification::Verification;
 use crate::workload::Workload;
 
@@ -86,38 +87,18 @@ pub struct IntervalReport {
     pub commit_latency: Percentiles,
 }
 
-/// A time in which more than a tenth of the commits scheduled on some shard were slow.
-#[derive(Debug, PartialEq, Serialize)]
-pub struct DegradedPeriod {
-    pub start_ms: u64,
-    pub duration_ms: u64,
-    /// The most shards that were affected at once.
-    pub shard_count: usize,
-}
-
-fn list_degraded_periods(statistics: &Statistics) -> Vec<DegradedPeriod> {
-    const INTERVAL_MS: u64 = SHARD_INTERVAL_US / 1_000;
-    let mut periods: Vec<DegradedPeriod> = Vec::new();
-    for (index, shards) in (0..).zip(statistics.shard_intervals.chunks(statistics.shard_count)) {
-        let shard_count = shards
-            .iter()
-            .filter(|shard| shard.slow_count * 10 > shard.commit_count)
-            .count();
-        let start_ms = index * INTERVAL_MS;
-        match periods.last_mut() {
-            _ if shard_count == 0 => {}
-            Some(period) if period.start_ms + period.duration_ms == start_ms => {
-                period.duration_ms += INTERVAL_MS;
-                period.shard_count = period.shard_count.max(shard_count);
-            }
-            _ => periods.push(DegradedPeriod {
-                start_ms,
-                duration_ms: INTERVAL_MS,
-                shard_count,
-            }),
+/// Faults that were due at the same time share one period, which ends at the next fault.
+fn measure_recoveries(faults: &mut [FaultRecord], statistics: &Statistics, duration_seconds: f64) {
+    let mut end_seconds = duration_seconds;
+    let groups =
+        faults.chunk_by_mut(|left, right| left.scheduled_seconds == right.scheduled_seconds);
+    for group in groups.rev() {
+        let period = group[0].at_seconds..end_seconds;
+        end_seconds = end_seconds.min(period.start);
+        for fault in group {
+            fault.recovery = measure_recovery(statistics, period.clone());
         }
     }
-    periods
 }
 
 impl Report {
@@ -125,8 +106,13 @@ impl Report {
         workload: &Workload,
         statistics: Statistics,
         verification: Verification,
-        environment: Environment,
+        mut environment: Environment,
     ) -> Self {
+        measure_recoveries(
+            &mut environment.faults,
+            &statistics,
+            workload.duration_seconds,
+        );
         let (mut commits, mut commit_latencies) = (Counts::default(), Latencies::new(3));
         for operation in statistics
             .operations
@@ -229,6 +215,33 @@ fn write_row(
     writeln!(formatter)
 }
 
+fn write_fault(formatter: &mut fmt::Formatter, fault: &FaultRecord) -> fmt::Result {
+    const MAX_LISTED_NODE_COUNT: usize = 4;
+    let nodes = match fault.nodes.len() {
+        ..=MAX_LISTED_NODE_COUNT => fault.nodes.join(" "),
+        node_count => format!("{node_count} nodes"),
+    };
+    let (action, recovery) = (fault.action.get_name(), &fault.recovery);
+    write!(
+        formatter,
+        "fault at {:.3} s: {action} {nodes}: ",
+        fault.at_seconds
+    )?;
+    match recovery.recovery_ms {
+        Some(time_ms) => write!(formatter, "all shards at 90% after {time_ms} ms")?,
+        None => write!(formatter, "a shard stayed below 90%")?,
+    }
+    write!(
+        formatter,
+        ", commit latency up to {:.1} ms, {} commits failed",
+        recovery.max_commit_latency_ms, recovery.failed_commit_count
+    )?;
+    if let Some(time_ms) = fault.rejoin_ms {
+        write!(formatter, ", serving after {time_ms} ms")?;
+    }
+    writeln!(formatter)
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         const MAX_LISTED_PERIOD_COUNT: usize = 10;
@@ -260,13 +273,7 @@ impl fmt::Display for Report {
             faults,
         } = &self.environment;
         for fault in faults {
-            writeln!(
-                formatter,
-                "fault at {:.3} s: {} {}",
-                fault.at_seconds,
-                fault.action.get_name(),
-                fault.nodes.join(" ")
-            )?;
+            write_fault(formatter, fault)?;
         }
         let mut periods: Vec<_> = self.degraded_periods.iter().collect();
         periods.sort_by_key(|period| !period.duration_ms);
@@ -423,23 +430,5 @@ mod tests {
             };
             assert_eq!((compute_p99(10), compute_p99(11)), (Some(1.0), None));
         }
-    }
-
-    #[test]
-    fn adjacent_slow_intervals_form_one_degraded_period() {
-        let report = build_report(&[
-            (9, PUT, Outcome::Succeeded, 0, 1),
-            (1, PUT, Outcome::Succeeded, 0, 60),
-            (1, PUT, Outcome::Succeeded, 110, 60),
-            (1, PUT, Outcome::Refused, 160, 0),
-        ]);
-        assert_eq!(
-            report.degraded_periods,
-            [DegradedPeriod {
-                start_ms: 100,
-                duration_ms: 100,
-                shard_count: 1
-            }]
-        );
     }
 }

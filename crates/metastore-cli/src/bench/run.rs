@@ -1,7 +1,7 @@
 //! The state that all threads of one run share.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crossbeam_utils::CachePadded;
 use metastore::{LEASE_PREFIX, compute_shard_index};
@@ -10,6 +10,33 @@ use super::verifier::{KeyState, RequestIdentity, SendPoint};
 use crate::workload::{KeyShape, KeySpace, LengthTable, Workload, parse_digits, write_digits};
 
 const CLIENT_DIGIT_COUNT: usize = 6;
+
+/// The random prefix of a run's client ids and leases, which keeps those of all runs disjoint.
+#[derive(Clone, Copy, Default)]
+pub struct RunId(pub [u8; 13]);
+
+impl RunId {
+    pub fn generate() -> Self {
+        let text = format!("{:012x}-", rand::random::<u64>() >> 16);
+        Self(text.as_bytes().try_into().expect("48 bits are 12 digits"))
+    }
+
+    pub fn append_client_id(&self, output: &mut Vec<u8>, client_index: u32) {
+        let mut digits = [0; CLIENT_DIGIT_COUNT];
+        write_digits(&mut digits, client_index);
+        output.extend_from_slice(&self.0);
+        output.extend_from_slice(&digits);
+    }
+
+    /// Returns `None` for a client of another run.
+    pub fn parse_identity(&self, client_id: &[u8], request_id: u64) -> Option<RequestIdentity> {
+        let client_index = parse_digits(client_id.strip_prefix(&self.0)?)?;
+        Some(RequestIdentity {
+            client_index,
+            request_id,
+        })
+    }
+}
 
 /// Names the clients, keys and leases of a run, and holds what it has observed.
 ///
@@ -20,8 +47,7 @@ pub struct Run {
     pub keys: KeySpace,
     pub lease_keys: KeySpace,
     pub lengths: LengthTable,
-    /// Random, so that the client ids and leases of all processes and runs are disjoint.
-    run_id: String,
+    pub id: RunId,
     origin: Instant,
     /// The highest position in any response so far.
     observed_position: CachePadded<AtomicU64>,
@@ -31,13 +57,13 @@ pub struct Run {
 
 impl Run {
     pub fn new(workload: Workload, shard_count: usize) -> Self {
-        let run_id = format!("{:012x}-", rand::random::<u64>() >> 16);
+        let id = RunId::generate();
         let keys = KeySpace::new(&workload.keys);
         let lease_count = workload
             .leases
             .as_ref()
             .map_or(0, |leases| leases.count.get());
-        let prefix = format!("{LEASE_PREFIX}{run_id}");
+        let prefix = format!("{LEASE_PREFIX}{}", id.0.escape_ascii());
         Self {
             shard_count,
             lease_keys: KeySpace::new(&KeyShape {
@@ -51,7 +77,7 @@ impl Run {
                 .collect(),
             keys,
             workload,
-            run_id,
+            id,
             origin: Instant::now(),
             observed_position: CachePadded::default(),
         }
@@ -64,6 +90,11 @@ impl Run {
 
     pub fn get_time_us(&self) -> u64 {
         self.origin.elapsed().as_micros() as u64
+    }
+
+    /// The inverse of [`Self::get_time_us`].
+    pub fn get_instant(&self, time_us: u64) -> Instant {
+        self.origin + Duration::from_micros(time_us)
     }
 
     pub fn get_send_point(&self) -> SendPoint {
@@ -118,21 +149,5 @@ impl Run {
         buffer.clear();
         self.keys.append_key(buffer, key);
         compute_shard_index(buffer, self.shard_count)
-    }
-
-    pub fn append_client_id(&self, output: &mut Vec<u8>, client_index: u32) {
-        let mut digits = [0; CLIENT_DIGIT_COUNT];
-        write_digits(&mut digits, client_index);
-        output.extend_from_slice(self.run_id.as_bytes());
-        output.extend_from_slice(&digits);
-    }
-
-    /// Returns `None` for a client of another run.
-    pub fn parse_identity(&self, client_id: &[u8], request_id: u64) -> Option<RequestIdentity> {
-        let client_index = parse_digits(client_id.strip_prefix(self.run_id.as_bytes())?)?;
-        Some(RequestIdentity {
-            client_index,
-            request_id,
-        })
     }
 }

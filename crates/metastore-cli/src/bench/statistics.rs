@@ -8,7 +8,7 @@ use super::generator::Arrival;
 use super::run::Run;
 
 /// The resolution of [`Statistics::shard_intervals`].
-pub const SHARD_INTERVAL_US: u64 = 50_000;
+pub const SHARD_INTERVAL_US: u64 = 25_000;
 /// A commit that takes longer counts as slow.
 const LATENCY_TARGET_US: u64 = 50_000;
 
@@ -120,16 +120,27 @@ impl Default for Interval {
     }
 }
 
-/// The ordinary commits that were scheduled on one shard in one interval.
+/// The ordinary commits of one shard in one interval.
 #[derive(Clone, Copy, Default)]
 pub struct ShardInterval {
+    /// Those that were scheduled in it.
     pub commit_count: u32,
+    /// Those of `commit_count` that missed the latency target.
     pub slow_count: u32,
+    /// Those that succeeded or conflicted in it.
+    pub answer_count: u32,
+}
+
+/// The ordinary commits that ended in one interval, on all shards.
+#[derive(Clone, Copy, Default)]
+pub struct Ending {
+    pub max_latency_us: u64,
+    pub failure_count: u64,
 }
 
 #[derive(Clone)]
 pub struct Statistics {
-    duration_us: u64,
+    pub duration_us: u64,
     pub interval_us: u64,
     pub shard_count: usize,
     pub operations: Vec<OperationStatistics>,
@@ -138,6 +149,8 @@ pub struct Statistics {
     pub timeline: Vec<Interval>,
     /// Indexed by interval times `shard_count`, plus the shard.
     pub shard_intervals: Vec<ShardInterval>,
+    /// By the same intervals.
+    pub endings: Vec<Ending>,
     /// The first refusal of each kind.
     pub refusals: Vec<Refusal>,
     pub retry_count: u64,
@@ -173,6 +186,7 @@ impl Statistics {
             timely_commit_count: 0,
             timeline: Vec::new(),
             shard_intervals: Vec::new(),
+            endings: Vec::new(),
             refusals: Vec::new(),
             retry_count: 0,
             reconnect_count: 0,
@@ -199,13 +213,26 @@ impl Statistics {
             self.timeline[(arrival.scheduled_us / self.interval_us) as usize]
                 .commit_latencies
                 .add_latency(latency_us);
-            let index = (arrival.scheduled_us / SHARD_INTERVAL_US) as usize * self.shard_count
-                + arrival.shard as usize;
-            let shard_interval = get_or_extend(&mut self.shard_intervals, index);
-            shard_interval.commit_count += 1;
-            shard_interval.slow_count +=
+            let scheduled = self.get_interval_at(arrival.scheduled_us, arrival.shard);
+            scheduled.commit_count += 1;
+            scheduled.slow_count +=
                 u32::from(latency_us.is_none_or(|latency_us| latency_us > LATENCY_TARGET_US));
+            self.get_interval_at(end_us, arrival.shard).answer_count +=
+                u32::from(latency_us.is_some());
+            let ending = get_or_extend(&mut self.endings, (end_us / SHARD_INTERVAL_US) as usize);
+            ending.max_latency_us = ending.max_latency_us.max(latency_us.unwrap_or(0));
+            ending.failure_count += u64::from(latency_us.is_none());
         }
+    }
+
+    fn get_interval_at(&mut self, time_us: u64, shard: u32) -> &mut ShardInterval {
+        let index = (time_us / SHARD_INTERVAL_US) as usize * self.shard_count + shard as usize;
+        get_or_extend(&mut self.shard_intervals, index)
+    }
+
+    pub fn get_shard_interval(&self, index: usize, shard: usize) -> ShardInterval {
+        let interval = self.shard_intervals.get(index * self.shard_count + shard);
+        interval.copied().unwrap_or_default()
     }
 
     pub fn record_refusal(&mut self, refusal: Refusal) {
@@ -229,6 +256,12 @@ impl Statistics {
             let interval = get_or_extend(&mut self.shard_intervals, index);
             interval.commit_count += other.commit_count;
             interval.slow_count += other.slow_count;
+            interval.answer_count += other.answer_count;
+        }
+        for (index, other) in other.endings.iter().enumerate() {
+            let ending = get_or_extend(&mut self.endings, index);
+            ending.max_latency_us = ending.max_latency_us.max(other.max_latency_us);
+            ending.failure_count += other.failure_count;
         }
         other
             .refusals

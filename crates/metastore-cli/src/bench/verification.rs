@@ -10,6 +10,8 @@ use super::verifier::{Answers, LogSegment, Verifier, ViolationKind, Violations};
 
 /// Larger batches make fewer wakeups.
 const REPLAY_INTERVAL: Duration = Duration::from_millis(10);
+/// The entries and answers that may wait for the replay, about 6 GB. Past it, verification fails.
+const MAX_BACKLOG_COUNT: usize = 100_000_000;
 
 pub enum Input {
     /// No outstanding or later request of the worker has a floor below `min_floor`.
@@ -56,6 +58,11 @@ pub fn verify_inputs(
                 Input::Log(segment) => verifier.add_log_segment(segment),
                 Input::LogEnd(result) => break 'replay result,
             }
+        }
+        if verifier.count_backlog() > MAX_BACKLOG_COUNT {
+            break Err(anyhow::anyhow!(
+                "more than {MAX_BACKLOG_COUNT} entries and answers waited for the verifier; raise --process-count"
+            ));
         }
         verifier.replay_log(min_floors.iter().copied().min().unwrap_or(0));
         std::thread::sleep(REPLAY_INTERVAL);

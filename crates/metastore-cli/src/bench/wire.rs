@@ -33,7 +33,7 @@ pub fn encode_request(output: &mut Vec<u8>, run: &Run, id: u64, body: &Body) {
             writes,
         } => encode_request_with::<commit::Request>(output, id, |output| {
             append_string(output, |output| {
-                run.append_client_id(output, identity.client_index)
+                run.id.append_client_id(output, identity.client_index)
             });
             output.extend_from_slice(&identity.request_id.to_le_bytes());
             append_count(output, conditions.len());
@@ -171,7 +171,7 @@ mod tests {
         };
         let value = Some(build_bytes(|output| append_value(output, 1, Nonce::MIN, 256)).into());
         let typed = commit::Request {
-            client_id: build_bytes(|output| run.append_client_id(output, 3)).into(),
+            client_id: build_bytes(|output| run.id.append_client_id(output, 3)).into(),
             request_id: 4,
             conditions: vec![
                 metastore::Condition {

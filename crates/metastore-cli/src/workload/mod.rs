@@ -2,6 +2,7 @@
 //!
 //! `docs/metastore.md` is the reference for the file's fields.
 
+mod fault;
 mod keys;
 mod validation;
 mod value;
@@ -11,9 +12,10 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow};
-use serde::{Deserialize, Serialize};
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::Deserialize;
 
+pub use fault::{Fault, FaultAction};
 pub use keys::KeySpace;
 pub(crate) use keys::{parse_digits, write_digits};
 pub(crate) use value::mix_bits;
@@ -206,63 +208,70 @@ pub struct Leases {
     pub handoff_interval_ms: Option<u64>,
 }
 
-/// A subcommand of `pavane cluster`, or a partition between some nodes and all others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum FaultAction {
-    Kill,
-    Start,
-    Pause,
-    Resume,
-    Partition,
-    /// Loses only what the nodes send.
-    PartitionOutbound,
-    /// Loses only what the nodes receive.
-    PartitionInbound,
-    Heal,
+fn read_text(path: &Path) -> Result<String> {
+    let text = std::fs::read_to_string(path)
+        .with_context(|| format!("cannot read the workload {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
-impl FaultAction {
-    pub fn get_name(self) -> &'static str {
-        match self {
-            Self::Kill => "kill",
-            Self::Start => "start",
-            Self::Pause => "pause",
-            Self::Resume => "resume",
-            Self::Partition => "partition",
-            Self::PartitionOutbound => "partition_outbound",
-            Self::PartitionInbound => "partition_inbound",
-            Self::Heal => "heal",
+/// Replaces the fields of `base` that `overrides` has. Tables are merged, and arrays replaced.
+fn merge_tables(base: &mut toml::Table, overrides: toml::Table) {
+    for (name, value) in overrides {
+        match (base.get_mut(&name), value) {
+            (Some(toml::Value::Table(base)), toml::Value::Table(table)) => {
+                merge_tables(base, table)
+            }
+            (_, value) => drop(base.insert(name, value)),
         }
     }
 }
 
-/// One step of the fault schedule.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Fault {
-    pub at_seconds: f64,
-    pub action: FaultAction,
-    /// Node names with `*` wildcards, or `leader:GROUP`.
-    pub nodes: String,
-}
-
 impl Workload {
-    /// Reads and validates a workload file.
+    /// Reads and validates a workload file. It takes omitted fields from the file that `base` names.
     pub fn load(path: &Path) -> Result<Self> {
-        let text = std::fs::read_to_string(path)
-            .with_context(|| format!("cannot read the workload {}", path.display()))?;
-        Self::parse(&text).map_err(|error| anyhow!("{}: {error}", path.display()))
+        let text = read_text(path)?;
+        let parse_text = || {
+            let mut overrides: toml::Table = text.parse()?;
+            let Some(base_name) = overrides.remove("base") else {
+                return Self::parse(&text);
+            };
+            let base_name = base_name.as_str().context("`base` must be a file name")?;
+            let mut table: toml::Table = read_text(&path.with_file_name(base_name))?
+                .parse()
+                .with_context(|| format!("the base {base_name} is invalid"))?;
+            ensure!(
+                !table.contains_key("base"),
+                "the base {base_name} must not have a `base` itself"
+            );
+            merge_tables(&mut table, overrides);
+            table.try_into::<Self>()?.validate_with_lines(&text)
+        };
+        parse_text().map_err(|error| anyhow!("{}: {error:#}", path.display()))
     }
 
-    /// Parses and validates the text of a workload file. An error names its line.
+    /// Parses and validates the text of a workload file without `base`. An error names its line.
     pub fn parse(text: &str) -> Result<Self> {
         let text = text.strip_prefix('\u{feff}').unwrap_or(text);
-        let workload: Self = toml::from_str(text)?;
-        workload
-            .validate()
+        toml::from_str::<Self>(text)?.validate_with_lines(text)
+    }
+
+    fn validate_with_lines(self, text: &str) -> Result<Self> {
+        self.validate()
             .map_err(|error| anyhow!("line {}: {error}", error.find_line(text)))?;
-        Ok(workload)
+        Ok(self)
+    }
+
+    /// Keeps the share of one of `process_count` processes: of the rate, clients and connections.
+    pub fn divide_load(&mut self, process_count: NonZeroU32) {
+        self.rate /= f64::from(process_count.get());
+        let clients = &mut self.clients;
+        for count in [
+            &mut clients.count,
+            &mut clients.connection_count,
+            &mut clients.coalescing_threshold,
+        ] {
+            *count = count.div_ceil(process_count.get());
+        }
     }
 
     /// The count of all requests per commit attempt.

@@ -266,6 +266,26 @@ mod tests {
     }
 
     #[test]
+    fn derived_workload_replaces_only_its_own_fields() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join("put.toml"), PUT_WORKLOAD).unwrap();
+        let load_derived = |fields: &str| {
+            let path = directory.path().join("derived.toml");
+            std::fs::write(&path, format!("base = 'put.toml'\n{fields}")).unwrap();
+            Workload::load(&path)
+        };
+        let values = load_derived("values.max_bytes = 300").unwrap().values;
+        assert_eq!((values.min_bytes, values.max_bytes), (256, 300));
+        for (fields, cause) in [
+            ("values.max_bytes = 3", "line 2: `values.max_bytes` is 3"),
+            ("raet = 3", "unknown field `raet`"),
+        ] {
+            let message = load_derived(fields).unwrap_err().to_string();
+            assert!(message.contains(cause), "{message}");
+        }
+    }
+
+    #[test]
     fn byte_order_mark_and_crlf_are_accepted() {
         Workload::parse(&format!("\u{feff}{}", PUT_WORKLOAD.replace('\n', "\r\n"))).unwrap();
     }

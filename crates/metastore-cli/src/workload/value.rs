@@ -1,18 +1,15 @@
-//! Values that are random text and that verify themselves.
+//! Values that are incompressible and that verify themselves.
 //!
-//! A value is a function of its key index, a nonce and its length, and its first characters spell
+//! A value is a function of its key index, a nonce and its length, and its first bytes are
 //! the nonce. A reader regenerates the value, so the nonce alone identifies it afterwards.
 
 use std::num::NonZeroU32;
 
 use super::ValueSizes;
 
-/// The nonce and enough derived characters to detect a value of another key.
+/// The nonce and enough derived bytes to detect a value of another key.
 pub const MIN_VALUE_BYTES: usize = 16;
 
-/// Each character carries 6 random bits, as an offset from this one.
-const FIRST_CHARACTER: u8 = b'0';
-const NONCE_CHARACTER_COUNT: usize = 6;
 const QUANTILE_COUNT: usize = 4096;
 
 /// Identifies one value of a key.
@@ -24,25 +21,20 @@ pub fn mix_bits(state: u64) -> u64 {
     (product >> 64) as u64 ^ product as u64
 }
 
-/// Yields the characters that follow the nonce, 8 at a time.
+/// Yields the bytes that follow the nonce, 8 at a time.
 fn generate_words(key: u32, nonce: Nonce, length: usize) -> impl Iterator<Item = [u8; 8]> {
     let identity = u64::from(key) << 32 | u64::from(nonce.get());
     let mut state = mix_bits(identity) ^ identity.rotate_left(17) ^ length as u64;
     std::iter::repeat_with(move || {
         state = state.wrapping_add(0x2d35_8dcc_aa6c_78a5);
-        let offsets = mix_bits(state) & u64::from_le_bytes([0x3f; 8]);
-        (offsets + u64::from_le_bytes([FIRST_CHARACTER; 8])).to_le_bytes()
+        mix_bits(state).to_le_bytes()
     })
 }
 
-fn encode_nonce(nonce: Nonce) -> [u8; NONCE_CHARACTER_COUNT] {
-    std::array::from_fn(|index| FIRST_CHARACTER + (nonce.get() >> (6 * index) & 0x3f) as u8)
-}
-
-/// Appends the `length` ASCII characters of the value to `output`.
+/// Appends the `length` bytes of the value to `output`.
 pub fn append_value(output: &mut Vec<u8>, key: u32, nonce: Nonce, length: usize) {
     let end = output.len() + length;
-    output.extend_from_slice(&encode_nonce(nonce));
+    output.extend_from_slice(&nonce.get().to_le_bytes());
     let start = output.len();
     output.resize(end + 8, 0);
     let (chunks, _) = output[start..].as_chunks_mut::<8>();
@@ -57,14 +49,11 @@ pub fn verify_value(key: u32, value: &[u8]) -> Option<Nonce> {
     if value.len() < MIN_VALUE_BYTES {
         return None;
     }
-    let (header, body) = value.split_at(NONCE_CHARACTER_COUNT);
-    let nonce = Nonce::new(header.iter().rev().fold(0, |nonce: u32, character| {
-        nonce << 6 | u32::from(character.wrapping_sub(FIRST_CHARACTER))
-    }))?;
+    let (header, body) = value.split_first_chunk()?;
+    let nonce = Nonce::new(u32::from_le_bytes(*header))?;
     let (chunks, remainder) = body.as_chunks::<8>();
     let mut words = generate_words(key, nonce, value.len());
-    let is_valid = header == encode_nonce(nonce)
-        && chunks.iter().all(|chunk| Some(*chunk) == words.next())
+    let is_valid = chunks.iter().all(|chunk| Some(*chunk) == words.next())
         && words.next()?.starts_with(remainder);
     is_valid.then_some(nonce)
 }
@@ -115,13 +104,21 @@ mod tests {
     }
 
     #[test]
-    fn generated_value_is_ascii_and_verifies() {
+    fn generated_value_verifies() {
         for length in MIN_VALUE_BYTES..50 {
             let value = build_value(3, length);
             assert_eq!(value.len(), length);
-            assert!(value.iter().all(u8::is_ascii_graphic));
             assert_eq!(verify_value(3, &value), Some(NONCE));
         }
+    }
+
+    #[test]
+    fn all_byte_values_are_about_equally_frequent() {
+        let mut counts = [0; 256];
+        for byte in build_value(3, 256_000) {
+            counts[usize::from(byte)] += 1;
+        }
+        assert!(counts.iter().all(|count| (850..1150).contains(count)));
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! `metastore bench` on the shipped workloads, at sizes that fit a debug build on two cores.
 
+use std::net::TcpListener;
 use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
@@ -29,8 +30,9 @@ fn spawn_bench(cluster: &Cluster, workload_path: &str, arguments: &str) -> Child
 /// Returns the report of a run that acknowledged commits and verified all of its answers.
 #[track_caller]
 fn wait_for_report(bench: Child) -> Value {
-    let report: Value =
-        serde_json::from_str(&expect_success(bench.wait_with_output().unwrap())).unwrap();
+    let output = bench.wait_with_output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stderr), "");
+    let report: Value = serde_json::from_str(&expect_success(output)).unwrap();
     assert!(
         report["violation_count"] == 0 && report["unverified_count"] == 0,
         "{report:#}"
@@ -70,24 +72,26 @@ fn put_workload_verifies_and_saves_its_history() {
 }
 
 #[test]
-fn two_processes_share_the_reference_mix() {
+fn several_processes_share_the_reference_mix_and_one_log_reader() {
     let cluster = Cluster::start("small");
     let workload_path = get_protocol_path("workloads/small.toml");
-    let benches = [0, 1].map(|index| {
-        spawn_bench(
-            &cluster,
-            &workload_path,
-            &format!("--rate 200 --duration 2 --process-index {index}"),
-        )
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    drop(listener);
+    // Process 1 outlasts its source, and process 2 overwrites the keys and reads the log itself.
+    let benches = [
+        format!("--process-index 0 --duration 2 --serve-log {address}"),
+        format!("--process-index 1 --duration 2.5 --log-source {address}"),
+        "--process-index 2 --duration 2".to_owned(),
+    ]
+    .map(|arguments| {
+        let arguments = format!("--rate 450 --process-count 3 {arguments}");
+        spawn_bench(&cluster, &workload_path, &arguments)
     });
     for report in benches.map(wait_for_report) {
         assert!(report["commit_p99_ms"].is_f64(), "{report:#}");
+        assert_eq!(report["rate"], 150.0);
     }
-    wait_for_report(spawn_bench(
-        &cluster,
-        &workload_path,
-        "--rate 200 --duration 0.5 --reuse-keys",
-    ));
 }
 
 #[test]
@@ -101,8 +105,8 @@ fn every_operation_verifies_while_nodes_fail() {
         .unwrap()
         .replace("spare_count = 16_000", "spare_count = 500");
     let faults = [
-        (0.5, "kill", "leader:shard-1"),
-        (0.5, "kill", "gateway-0"),
+        (0.5, "kill", "leader:shard-1,gateway-0"),
+        (1.0, "wipe", "follower:shard-0"),
         (2.0, "start", "*"),
         (3.0, "pause", "sequencer-0-0"),
         (4.5, "resume", "*"),
@@ -128,6 +132,7 @@ fn every_operation_verifies_while_nodes_fail() {
         report["faults"][8]["nodes"].as_array().unwrap().len(),
         cluster.list_nodes("name", |_| true).len()
     );
+    assert_eq!(report["faults"][1]["nodes"].as_array().unwrap().len(), 1);
     assert!(
         report["reconnect_count"].as_u64() > Some(0) && report["leases"].is_object(),
         "{report:#}"

@@ -34,6 +34,13 @@ impl LogSegment {
         self.next_position
     }
 
+    /// Iterates over the writes, each with its version.
+    pub fn iter_writes(&self) -> impl Iterator<Item = (Write, u64)> {
+        let versions = (self.entries.iter())
+            .flat_map(|entry| std::iter::repeat_n(entry.version, entry.write_count as usize));
+        self.writes.iter().copied().zip(versions)
+    }
+
     /// Verifies a value of the log. A corrupt one is a violation, and gets an arbitrary nonce.
     pub fn verify_value(&mut self, key: u32, value: &[u8], version: u64) -> Nonce {
         self.violations

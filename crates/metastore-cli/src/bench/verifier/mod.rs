@@ -135,6 +135,16 @@ impl Verifier {
         self.writes.extend(segment.writes);
     }
 
+    /// Returns the count of the entries and answers that wait for the replay.
+    pub fn count_backlog(&self) -> usize {
+        self.entries.len() + self.count_pending_claims()
+    }
+
+    fn count_pending_claims(&self) -> usize {
+        let batches = self.pending.iter();
+        batches.map(|(_, answers)| answers.count_claims()).sum()
+    }
+
     /// Replays the received log up to `limit`. Every request whose floor is below `limit` must have
     /// been passed to [`Self::add_answers`].
     pub fn replay_log(&mut self, limit: u64) {
@@ -206,11 +216,7 @@ impl Verifier {
     /// undecided. With `is_log_complete`, the log was read to its end after the last answer.
     pub fn finish(mut self, is_log_complete: bool) -> (Violations, u64) {
         if !is_log_complete {
-            let claim_count: usize = self
-                .pending
-                .iter()
-                .map(|(_, answers)| answers.count_claims())
-                .sum();
+            let claim_count = self.count_pending_claims();
             let read_count: usize = self.waiting_reads.values().map(SmallVec::len).sum();
             return (
                 self.violations,

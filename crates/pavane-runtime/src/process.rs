@@ -1,6 +1,6 @@
 //! The `main` function of a node's executable.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use clap::Parser;
 use pavane_core::{NodeKind, System};
@@ -9,7 +9,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use tracing::level_filters::LevelFilter;
 
 use crate::NodeError;
-use crate::config::ClusterDirectory;
+use crate::config::{ClusterDirectory, Topology};
 use crate::server::{Control, Server};
 
 /// Runs one node of a Pavane cluster until it receives SIGTERM or SIGINT.
@@ -26,10 +26,28 @@ struct Arguments {
     log_level: LevelFilter,
 }
 
+/// The other command line of a node's executable, which `pavane cluster` runs before it installs a topology.
+#[derive(Parser)]
+struct TopologyArguments {
+    #[arg(long)]
+    check_topology: PathBuf,
+}
+
+/// Exits with 0 if the topology at `path` fits `system`. Otherwise prints why not, and exits with 1.
+fn check_topology_and_exit(system: &System, path: &Path) -> ! {
+    let result = Topology::load(path).and_then(|topology| topology.validate_protocol(system));
+    std::process::exit(i32::from(
+        result.inspect_err(|error| eprintln!("{error}")).is_err(),
+    ))
+}
+
 /// Runs the node that the command line names (`--data-dir DIR --node NAME`), and exits the process:
 /// with 0 after SIGTERM or SIGINT, with 1 after a failure, and with 2 after a usage error.
 pub fn run_main(system: System, kind: NodeKind) -> ! {
     crate::defer_huge_pages();
+    if let Ok(TopologyArguments { check_topology }) = TopologyArguments::try_parse() {
+        check_topology_and_exit(&system, &check_topology);
+    }
     let arguments = Arguments::parse();
     // A program that has set its own subscriber keeps it.
     _ = tracing_subscriber::fmt()

@@ -4,7 +4,6 @@ use std::fmt::Display;
 use std::ops::RangeInclusive;
 
 use metastore::limits::{MAX_COMMIT_BYTES, MAX_KEY_BYTES, MAX_KEY_COUNT, MAX_VALUE_BYTES};
-use toml::de::{DeTable, DeValue};
 
 use super::value::MIN_VALUE_BYTES;
 use super::{KeySpace, Operation, OperationKind, Placement, Workload};
@@ -25,20 +24,7 @@ pub struct FieldError {
 impl FieldError {
     /// Returns the line of the field in `text`, or of its closest enclosing table if it is omitted.
     pub(super) fn find_line(&self, text: &str) -> usize {
-        let root = DeValue::Table(
-            DeTable::parse(text)
-                .map(toml::Spanned::into_inner)
-                .unwrap_or_default(),
-        );
-        let (mut value, mut offset) = (&root, 0);
-        for segment in self.path.split('.') {
-            let child = value
-                .get(segment)
-                .or_else(|| value.get(segment.parse::<usize>().ok()?));
-            let Some(child) = child else { break };
-            (value, offset) = (child.get_ref(), child.span().start);
-        }
-        text[..offset].matches('\n').count() + 1
+        pavane::runtime::config::find_toml_line(text, &self.path)
     }
 }
 

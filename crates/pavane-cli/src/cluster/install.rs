@@ -1,9 +1,10 @@
 //! Puts the manifest, certificates and executables into a cluster directory.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use pavane_runtime::config::{ClusterDirectory, Topology};
 
 use super::{Cluster, get_executable_path};
@@ -24,9 +25,27 @@ pub struct InstallArguments {
 }
 
 impl InstallArguments {
+    /// Lets a node's executable compare the topology with its protocol, before anything is installed.
+    /// One for another platform or from an older version cannot; its nodes report a mistake at their start.
+    fn validate_topology(&self, executable_path: &Path) -> Result<()> {
+        let Some(topology_path) = &self.topology else {
+            return Ok(());
+        };
+        let mut command = Command::new(executable_path);
+        match command.arg("--check-topology").arg(topology_path).output() {
+            Ok(output) if output.status.code() == Some(1) => {
+                bail!("{}", String::from_utf8_lossy(&output.stderr).trim_end())
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the directory of the executables to install, after building them if necessary.
     fn prepare_executables(&self, kinds: &BTreeSet<String>) -> Result<Option<PathBuf>> {
         if let Some(directory) = &self.executables {
+            if let Some(kind) = kinds.iter().find(|kind| directory.join(kind).is_file()) {
+                self.validate_topology(&directory.join(kind))?;
+            }
             for kind in kinds {
                 ensure!(
                     directory.join(kind).is_file(),
@@ -45,10 +64,13 @@ impl InstallArguments {
         let package = self.package.select_package()?;
         let directory = package.get_output_directory().join("bin");
         let paths = build_nodes(&package, &directory)?;
+        if let Some(path) = paths.values().next() {
+            self.validate_topology(path)?;
+        }
         for kind in kinds {
             ensure!(
                 paths.contains_key(kind),
-                "the topology has node kind `{kind}`, but package `{}` declares only: {}",
+                "the cluster has node kind `{kind}`, but package `{}` declares only: {}",
                 package.name,
                 paths.into_keys().collect::<Vec<_>>().join(", ")
             );

@@ -82,12 +82,33 @@ fn cluster_keeps_its_data_through_kill_pause_and_down() {
 #[test]
 fn failed_start_names_its_cause() {
     let project = create_project("failures");
-    project.replace_text("topologies/local.toml", "\"backup\"", "\"spare\"");
-    assert_contains(
-        &project.run_pavane(UP_ARGUMENTS, 2).stderr,
-        "node kind `spare`, but package `failures` declares only: backup, primary",
-    );
-    project.replace_text("topologies/local.toml", "\"spare\"", "\"backup\"");
+    for (valid, invalid, expected) in [
+        (
+            "\"backup\"",
+            "\"spare\"",
+            "local.toml:7: unknown node kind `spare`",
+        ),
+        (
+            "\"primary\"",
+            "\"primary\"\ncount = 3",
+            "local.toml:4: role `Primary` has one member",
+        ),
+        (
+            "write_timeout",
+            "write_timout",
+            "local.toml:11: unknown parameter `write_timout`",
+        ),
+        (
+            "\"120s\"",
+            "true",
+            "local.toml:11: parameter `write_timeout` has another type",
+        ),
+    ] {
+        project.replace_text("topologies/local.toml", valid, invalid);
+        assert_contains(&project.run_pavane(UP_ARGUMENTS, 2).stderr, expected);
+        project.replace_text("topologies/local.toml", invalid, valid);
+    }
+    assert!(!project.directory.join("data").exists());
     project.run_pavane(UP_ARGUMENTS, 0);
     assert_contains(
         &project

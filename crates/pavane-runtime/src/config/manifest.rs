@@ -139,16 +139,11 @@ impl Manifest {
 
     /// Returns the parameter overrides of the nodes of `kind`.
     pub fn get_parameters(&self, kind: &str) -> pavane_core::Parameters {
-        let convert_value = |value| match value {
-            ParameterValue::Bool(value) => pavane_core::ParameterValue::Boolean(value),
-            ParameterValue::Integer(value) => pavane_core::ParameterValue::Integer(value),
-            ParameterValue::Duration(value) => pavane_core::ParameterValue::Duration(value),
-        };
         pavane_core::Parameters(
             self.parameters
                 .iter()
                 .chain(self.parameters_by_kind.get(kind).into_iter().flatten())
-                .map(|(name, &value)| (name.clone(), convert_value(value)))
+                .map(|(name, &value)| (name.clone(), value.into()))
                 .collect(),
         )
     }

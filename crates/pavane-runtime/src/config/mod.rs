@@ -5,6 +5,7 @@ mod manifest;
 mod placement;
 mod settings;
 mod topology;
+mod validation;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -15,6 +16,7 @@ pub use manifest::{ClusterId, MANIFEST_VERSION, Manifest, NodeEntry};
 pub use settings::{Settings, SettingsOverrides};
 pub(crate) use topology::is_loopback_host;
 pub use topology::{GroupSpec, MAX_NODE_COUNT, MachineSpec, ParameterValue, Topology};
+pub use validation::find_toml_line;
 
 /// A topology, manifest or certificate that cannot be used.
 #[derive(Debug, thiserror::Error)]

@@ -79,6 +79,16 @@ pub enum ParameterValue {
     Duration(#[serde(with = "humantime_serde")] Duration),
 }
 
+impl From<ParameterValue> for pavane_core::ParameterValue {
+    fn from(value: ParameterValue) -> Self {
+        match value {
+            ParameterValue::Bool(value) => Self::Boolean(value),
+            ParameterValue::Integer(value) => Self::Integer(value),
+            ParameterValue::Duration(value) => Self::Duration(value),
+        }
+    }
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct TopologyFile {

@@ -1,0 +1,82 @@
+"""Tests the client against a real cluster with mutual TLS. `pavane` must be on the PATH."""
+
+import subprocess
+import sys
+import tempfile
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+import metastore_client
+from metastore_client import Item, MetastoreClient, RequestRefusedError, increment_counter
+
+PROTOCOL_DIRECTORY = Path(__file__).resolve().parents[2] / "protocols" / "metastore"
+# Generous, since it only bounds a failing test.
+TIMEOUT_SECONDS = 120
+
+
+class ClientTest(unittest.TestCase):
+    data_directory: Path
+
+    @classmethod
+    def run_cluster_command(cls, *arguments: str | Path) -> None:
+        command = ("pavane", "cluster", *arguments, "--data-dir", cls.data_directory)
+        subprocess.run(command, cwd=PROTOCOL_DIRECTORY, check=True)
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        cls.data_directory = directory / "data"
+        topology = (PROTOCOL_DIRECTORY / "topologies" / "single.toml").read_text()
+        (directory / "topology.toml").write_text(f"tls = true\n{topology}")
+        cls.run_cluster_command("init", "--topology", directory / "topology.toml")
+        cls.addClassCleanup(cls.run_cluster_command, "down")
+
+    def setUp(self) -> None:
+        self.run_cluster_command("up")
+        self.client = self.create_client()
+
+    def create_client(self, timeout_seconds: float = TIMEOUT_SECONDS) -> MetastoreClient:
+        client = MetastoreClient.open_directory(self.data_directory, timeout_seconds)
+        return self.enterContext(closing(client))
+
+    def test_commit_applies_only_if_its_conditions_hold(self) -> None:
+        position = self.client.commit_writes({"a": "é", "b": "2"}, {"a": None})
+        self.assertIsNotNone(position)
+        self.assertIsNone(self.client.commit_writes({"a": "3"}, {"a": None}))
+        [first] = self.client.read_keys(["a"])
+        self.assertEqual(first.value, "é")
+        self.assertIsNotNone(self.client.commit_writes({"b": None}, {"a": first.version}))
+        self.assertEqual(self.client.read_keys(["b", "a"]), [Item("b", None, None), first])
+
+    def test_invalid_request_is_not_retried(self) -> None:
+        with self.assertRaisesRegex(RequestRefusedError, "status 400"):
+            self.client.commit_writes({"k" * 2000: "value"})
+
+    def test_increments_apply_once_while_a_gateway_is_killed(self) -> None:
+        def increment_repeatedly(client: MetastoreClient) -> list[int]:
+            counts = []
+            for _ in range(10):
+                counts.append(increment_counter(client, "counter"))
+                if counts[-1] == 5:
+                    self.run_cluster_command("kill", "gateway-0")
+            return counts
+
+        with ThreadPoolExecutor(3) as executor:
+            results = executor.map(increment_repeatedly, [self.create_client() for _ in range(3)])
+        self.assertEqual(sorted(count for counts in results for count in counts), [*range(1, 31)])
+
+    def test_request_times_out_without_a_gateway(self) -> None:
+        self.run_cluster_command("kill", "gateway-0", "gateway-1")
+        with self.assertRaisesRegex(TimeoutError, "`read` failed for 0.1 s"):
+            self.create_client(timeout_seconds=0.1).read_keys(["a"])
+
+    def test_program_prints_the_counter(self) -> None:
+        command = (sys.executable, metastore_client.__file__, self.data_directory, "visits")
+        outputs = [subprocess.check_output(command, text=True) for _ in range(2)]
+        self.assertEqual(outputs, ["1\n", "2\n"])
+
+
+if __name__ == "__main__":
+    unittest.main()

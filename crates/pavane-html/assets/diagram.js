@@ -106,7 +106,6 @@ class Diagram {
       }, names[index]);
       if (lane !== CLIENT_LANE) {
         label.classList.add("node");
-        label.append(createShape("title", {}, `node#${lane} in values and frame addresses`));
         label.classList.toggle("idle", !this.activeNodes.has(lane));
         label.addEventListener("click", () => onSelectNode(lane));
       }

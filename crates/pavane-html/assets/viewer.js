@@ -83,7 +83,7 @@ function showPanel(panel, step, node) {
   }
   if (name === "node") {
     panel.replaceChildren(...(execution.nodes[node] ? createNodeState(node, view.row) : []));
-    return `${execution.nodes[node]?.name ?? ""} (node#${node})`;
+    return `${execution.nodes[node]?.name ?? ""} after step ${view.row}`;
   }
   const messages = execution.messages.filter((message) =>
     (message.send_index ?? -1) < view.row && (message.end?.[0] ?? Infinity) >= view.row);

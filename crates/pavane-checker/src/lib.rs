@@ -3,6 +3,8 @@
 //! A [`machine::Machine`] is the system under test. [`transitions`] memoises its steps,
 //! [`semantics`] composes them into global steps, and the engines search the result.
 
+#![warn(missing_docs)]
+
 pub mod conformance;
 pub mod cycles;
 pub mod decoupled;

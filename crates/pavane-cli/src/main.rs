@@ -20,9 +20,16 @@ use clap::{CommandFactory, Parser};
 /// The exit code of a usage, configuration or compile error.
 const ERROR_EXIT_CODE: u8 = 2;
 
+const EXAMPLES: &str = "\
+Examples:
+  pavane new register && cd register
+  pavane check
+  pavane cluster up --topology topologies/local.toml --data-dir data
+  pavane cluster down --data-dir data";
+
 /// Writes a protocol once, checks every ordering of it, and runs it as a cluster.
 #[derive(Parser, Debug)]
-#[command(name = "pavane", version)]
+#[command(name = "pavane", version, after_help = EXAMPLES)]
 enum Command {
     /// Creates a protocol crate with a scenario and a topology
     New(new::NewArguments),
@@ -34,7 +41,7 @@ enum Command {
     ///
     /// Exit codes: 0 complete and passed, 1 violation, 2 usage or compile error, 3 incomplete.
     Check(Box<check::CheckArguments>),
-    /// Replays a trace to standard output
+    /// Prints the steps of a trace, and writes its HTML viewer
     ///
     /// Exit codes: 0 no violation, 1 the violation was reproduced, 2 error or divergence.
     Replay(check::ReplayArguments),
@@ -42,7 +49,12 @@ enum Command {
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
     /// Prints a completion script for a shell
-    Completions { shell: clap_complete::Shell },
+    ///
+    /// For example: source <(pavane completions bash)
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
 }
 
 fn run_command(command: Command) -> Result<ExitCode> {

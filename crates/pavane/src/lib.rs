@@ -1,6 +1,39 @@
 //! Choreographic programming with quorums, durable restart, a model checker and a cluster runtime.
 //!
-//! A protocol crate depends on this crate only, and imports [`prelude`].
+//! A protocol crate depends on this crate only, and imports [`prelude`]. The `pavane` command, from
+//! the package `pavane-cli`, creates, checks and runs such a crate.
+//!
+//! ```
+//! use pavane::prelude::*;
+//!
+//! choreography! {
+//!     protocol Tickets;
+//!
+//!     role Office[] {}
+//!     role Venue { durable sold_count: Cell<u32> }
+//!
+//!     node office { Office }
+//!     node venue { Venue }
+//!
+//!     on request buy() -> u32 at office: Office {
+//!         let venue: Venue = office.(context.get_single_member::<Venue>());
+//!         venue.{ *self.sold_count += 1; }
+//!         venue.(*self.sold_count) -> office.seat: u32;
+//!         return office.(seat);
+//!     }
+//! }
+//! # fn main() {}
+//! ```
+//!
+//! | For | See |
+//! |---|---|
+//! | The syntax of [`choreography!`] | `docs/language.md` in the repository |
+//! | What `context` offers to local code | [`Context`] |
+//! | Durable fields | [`Cell`], [`Table`], [`Sequence`], [`SpillSequence`], [`Logged`] |
+//! | Groups and gathers | [`MemberSet`], [`Replies`], [`Joined`] |
+//! | What the checker explores, and what must hold | [`checker::Scenario`] |
+//! | Calling a running cluster | [`runtime::client`] |
+//! | Hosting a node in your own program | [`runtime::EmbeddedNode`] |
 
 #![warn(missing_docs)]
 

@@ -83,6 +83,13 @@ pub enum ClusterCommand {
         #[command(flatten)]
         timeout: TimeoutArgument,
     },
+    /// Prints a node's host:port, as in: curl -d '{}' "$(pavane cluster address NODE)/v1/PROCEDURE"
+    Address {
+        /// A node name, as `pavane cluster status` lists it
+        node: String,
+        #[command(flatten)]
+        directory: DirectoryArgument,
+    },
     /// Stops every local node gracefully, and keeps the stored data
     Down(DirectoryArgument),
     /// Ends a node with SIGKILL, and waits for its exit
@@ -263,6 +270,9 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
                 )?;
             }
             status::print_status(&cluster, json)
+        }
+        ClusterCommand::Address { node, directory } => {
+            print_line(&directory.open_cluster()?.find_nodes(&[node])?[0].address)
         }
         ClusterCommand::Down(directory) => signal::stop_cluster(&directory.open_cluster()?),
         ClusterCommand::Kill(nodes) => nodes.apply_action(signal::kill_nodes),

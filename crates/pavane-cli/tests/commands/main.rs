@@ -4,6 +4,7 @@ mod check;
 mod cluster;
 mod examples;
 mod resumption;
+mod tutorial;
 
 use std::fs;
 use std::io::{Read, Write};

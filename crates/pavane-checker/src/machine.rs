@@ -287,12 +287,6 @@ pub trait Machine: Send + Sync {
     /// Returns whether `node`, a destination of `message`, can receive it in `state`.
     fn classify_message(&self, node: usize, state: &[u8], message: &[u8]) -> Readiness;
 
-    /// Describes what `node` would keep for ever if `message`, which is [`Readiness::Later`], arrived
-    /// in `state` and nothing else followed.
-    fn find_leak(&self, _node: usize, _state: &[u8], _message: &[u8]) -> Option<String> {
-        None
-    }
-
     /// Runs one step and returns one outcome for each sequence of choices, at least one.
     fn run_input(&self, node: usize, state: &[u8], input: NodeInput<'_>) -> Vec<Outcome>;
 

@@ -68,8 +68,7 @@ pub fn run_continuation(
     }
 }
 
-/// Lists the frames that must not remain, and those that the waiting messages would leave behind:
-/// the search delays an early message, whereas a real node buffers it.
+/// Lists the frames that must not remain.
 fn list_frames<'a>(
     transitions: &'a Transitions,
     state: &'a GlobalState,
@@ -78,11 +77,7 @@ fn list_frames<'a>(
         .nodes
         .iter()
         .flat_map(|&id| &transitions.get_details(id).frames);
-    let leaks = state.network.iter().flat_map(move |&message| {
-        let destinations = transitions.get_message(message).info.destinations.iter();
-        destinations.filter_map(move |&node| transitions.find_leak(state.nodes[node], message))
-    });
-    frames.map(String::as_str).chain(leaks)
+    frames.map(String::as_str)
 }
 
 /// Describes the unanswered request or the progress goal that `state` lacks.

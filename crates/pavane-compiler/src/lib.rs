@@ -23,6 +23,7 @@ mod program;
 mod project;
 mod source_text;
 
+pub use emit::derive_schema;
 pub use program::MAX_PART_COUNT;
 
 use diagnostic::{Diagnostic, Diagnostics};

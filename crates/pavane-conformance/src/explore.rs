@@ -2,7 +2,7 @@
 
 use crate::peer::{Peer, Record};
 use pavane::checker::Scenario;
-use pavane::checker::machine::{ActionKind, Item};
+use pavane::checker::machine::ActionKind;
 use pavane::checker::semantics::{EnabledStep, GlobalState, Input, Semantics, StepList};
 use pavane::checker::system::SystemMachine;
 use pavane::checker::transitions::Transitions;
@@ -11,23 +11,14 @@ use pavane_semantics::behaviour::{Entry, Execution, History};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
-/// What is left at the end of an execution, although it should not be.
-#[derive(Debug, Default)]
-pub struct Remainder {
-    /// The frames that wait for ever, and those of unanswered requests.
-    pub frames: BTreeSet<String>,
-    /// The messages that their receiver would buffer for a frame that never takes them.
-    pub messages: BTreeSet<String>,
-}
-
 /// The result of [`explore_scenario`].
 #[derive(Default)]
 pub struct Exploration {
     pub state_count: usize,
     /// Whether every state was visited.
     pub is_complete: bool,
-    /// The executions that cannot continue without a fault.
-    pub executions: HashMap<Execution, Remainder>,
+    /// The executions that cannot continue without a fault, each with the frames that it leaves.
+    pub executions: HashMap<Execution, BTreeSet<String>>,
 }
 
 /// Adds the view from which [`explore_scenario`] reads the logs. It must be the only one.
@@ -78,7 +69,9 @@ pub fn explore_scenario(
                 .executions
                 .entry(read_execution(&semantics, &state))
                 .or_default();
-            add_remainder(&transitions, &state, remainder);
+            for &node in &state.nodes {
+                remainder.extend(transitions.get_details(node).frames.iter().cloned());
+            }
         }
         for step in &list.steps {
             let mut next = state.clone();
@@ -110,25 +103,23 @@ fn is_fault(transitions: &Transitions, state: &GlobalState, step: &EnabledStep) 
     }
 }
 
-fn add_remainder(transitions: &Transitions, state: &GlobalState, remainder: &mut Remainder) {
-    for &node in &state.nodes {
-        remainder
-            .frames
-            .extend(transitions.get_details(node).frames.iter().cloned());
-    }
-    for &message in &state.network {
-        let item = Item::Message(&transitions.get_message(message).bytes);
-        remainder
-            .messages
-            .insert(transitions.get_machine().describe_item(item));
-    }
-}
-
 fn read_execution(semantics: &Semantics, state: &GlobalState) -> Execution {
     let read_value = |id| &semantics.transitions.get_value(id).bytes;
+    let views = semantics.list_views(state, 0).into_iter();
+    let logs = views.map(|view| decode(read_value(view.0)).expect("the view holds records"));
+    let monitors: Vec<Vec<u8>> =
+        decode(read_value(state.observer.0)).expect("the observer lists monitors");
+    let response = decode(&monitors[0]).expect("the monitor holds the response");
+    create_execution(logs, response)
+}
+
+/// Splits the records of each node by frame.
+pub fn create_execution(
+    logs: impl Iterator<Item = Vec<Record>>,
+    response: Option<u32>,
+) -> Execution {
     let mut frames = BTreeMap::new();
-    for (view, node) in semantics.list_views(state, 0).into_iter().zip(0..) {
-        let records: Vec<Record> = decode(read_value(view.0)).expect("the view holds records");
+    for (records, node) in logs.zip(0..) {
         for (index, Record { frame, tag, value }) in records.into_iter().enumerate() {
             let create_history = || {
                 (
@@ -146,10 +137,8 @@ fn read_execution(semantics: &Semantics, state: &GlobalState) -> Execution {
     }
     let mut histories = Vec::from_iter(frames.into_values());
     histories.sort();
-    let monitors: Vec<Vec<u8>> =
-        decode(read_value(state.observer.0)).expect("the observer lists monitors");
     Execution {
         histories,
-        response: decode(&monitors[0]).expect("the monitor holds the response"),
+        response,
     }
 }

@@ -7,6 +7,7 @@
 
 mod explore;
 pub mod peer;
+mod simulate;
 pub mod source;
 mod subject;
 

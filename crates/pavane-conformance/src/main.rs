@@ -103,8 +103,11 @@ fn check_random_programs(package: &Package, arguments: &Arguments) -> Result<boo
         sum_reports(|report| (report.is_exhaustive && report.failure.is_none()).into())
     );
     println!("  with a failure: {failure_count}");
-    let leak_count = sum_reports(|report| report.leak.is_some().into());
-    println!("  durable, with a frame or message that is never reclaimed: {leak_count}");
+    println!(
+        "  with entries for the collector: {} ({} entries)",
+        sum_reports(|report| (report.collected_count > 0).into()),
+        sum_reports(|report| report.collected_count)
+    );
     println!("states: {}", sum_reports(|report| report.state_count));
     println!(
         "executions compared: {}",

@@ -1,6 +1,7 @@
 //! Compares the executions of one compiled program with its reference semantics.
 
-use crate::explore::{Exploration, Remainder, explore_scenario, observe_records};
+use crate::explore::{Exploration, explore_scenario, observe_records};
+use crate::simulate::simulate_program;
 use crate::source::{PATH_LIMIT, generate_program, print_program};
 use pavane::checker::conformance::check_conformance;
 use pavane::checker::prelude::*;
@@ -21,10 +22,13 @@ const SAMPLED_STATE_LIMIT: usize = 1_000;
 
 const TRACED_SCHEDULE_COUNT: u64 = 20;
 
+const SIMULATED_SCHEDULE_COUNT: u64 = 32;
+
 /// A compiled random program.
 pub struct Subject {
     seed: u64,
     system: System,
+    kind: NodeKind,
     scenario: Scenario,
 }
 
@@ -37,8 +41,8 @@ pub struct Report {
     pub failure: Option<String>,
     /// What `pavane check --conformance` reports.
     pub trace_failure: Option<String>,
-    /// What a durable instance leaves on a node for ever.
-    pub leak: Option<String>,
+    /// The entries that the collector of durable frames removed, in all simulated runs.
+    pub collected_count: usize,
     /// Whether the fault-free and every single-fault exploration were exhaustive, and every
     /// execution of theirs was decided.
     pub is_exhaustive: bool,
@@ -74,7 +78,7 @@ impl Subject {
         request: C,
     ) -> Self {
         let scenario = observe_records(Scenario::new("random"))
-            .add_nodes(kind, NODE_COUNT as usize)
+            .add_nodes(kind.clone(), NODE_COUNT as usize)
             .add_request(Target::node("peer", 0), request)
             .limit_timeouts(UNLIMITED)
             .add_monitor("response", |response: &mut Option<u32>, observation| {
@@ -84,6 +88,7 @@ impl Subject {
         Self {
             seed,
             system,
+            kind,
             scenario,
         }
     }
@@ -134,6 +139,7 @@ impl Comparison<'_> {
         };
         let base = &self.subject.scenario;
         let exploration = self.compare_executions("no fault", base, completion)?;
+        self.compare_simulations(completion)?;
         let found = BTreeSet::from_iter(exploration.executions.keys().map(Execution::to_behaviour));
         if exploration.is_complete
             && let Some(missing) = behaviours.complete.difference(&found).next()
@@ -179,6 +185,29 @@ impl Comparison<'_> {
         };
         self.compare_executions("a crash and another fault", &scenario, Completion::Prefix)?;
         self.report.is_exhaustive = is_exhaustive;
+        Ok(())
+    }
+
+    /// Requires production nodes to reclaim every entry, and no frame that could still run.
+    fn compare_simulations(&mut self, completion: Completion) -> Result<(), String> {
+        let (Subject { system, kind, .. }, is_durable) = (self.subject, self.program.is_durable);
+        let completion = if is_durable {
+            completion
+        } else {
+            Completion::Prefix
+        };
+        for schedule in 0..SIMULATED_SCHEDULE_COUNT {
+            let seed = self.subject.seed * SIMULATED_SCHEDULE_COUNT + schedule;
+            let run = simulate_program(system, kind, is_durable, seed)
+                .map_err(|leak| format!("simulation {schedule}: {leak}"))?;
+            self.report.collected_count += run.collected_count;
+            if let Ok(false) = allows_execution(&self.program, &run.execution, completion) {
+                return Err(format!(
+                    "simulation {schedule}: the global program does not allow {:?}",
+                    run.execution
+                ));
+            }
+        }
         Ok(())
     }
 
@@ -230,24 +259,16 @@ impl Comparison<'_> {
                 }
             }
         }
-        let has_regions = self.source.contains("within ") || self.source.contains("scope ");
-        let has_frames = |remainder: &&Remainder| !remainder.frames.is_empty();
+        // A frame inside a `scope` still waits for its condition, and a volatile one that an
+        // interruption left waiting needs an abandonment. The simulations include both.
+        let may_wait = self.source.contains("scope ")
+            || self.source.contains("within ") && !self.program.is_durable;
+        let mut remainders = exploration.executions.values();
         if completion == Completion::Whole
-            && !has_regions
-            && let Some(remainder) = exploration.executions.values().find(has_frames)
+            && !may_wait
+            && let Some(frames) = remainders.find(|frames| !frames.is_empty())
         {
-            return Err(format!("{faults}: an execution ends with {remainder:?}"));
-        }
-        // In a volatile instance, the node reclaims both after `abandon_timeout`.
-        let is_leak =
-            |remainder: &&Remainder| !remainder.frames.is_empty() || !remainder.messages.is_empty();
-        if self.program.is_durable
-            && completion == Completion::Whole
-            && let Some(remainder) = exploration.executions.values().find(is_leak)
-        {
-            self.report
-                .leak
-                .get_or_insert_with(|| format!("{faults}: {remainder:?}"));
+            return Err(format!("{faults}: an execution ends with {frames:?}"));
         }
         Ok(exploration)
     }

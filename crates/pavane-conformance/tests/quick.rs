@@ -23,6 +23,7 @@ mod random {
     #[test]
     fn programs_conform() {
         let mut reports = super::list_reports(list_subjects());
+        assert!(reports.iter().any(|report| report.collected_count > 0));
         reports.retain(|report| report.get_failure().is_some() || report.execution_count == 0);
         assert!(reports.is_empty(), "{reports:#?}");
     }

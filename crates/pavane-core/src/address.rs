@@ -32,10 +32,19 @@ impl PartId {
     /// Addresses no part. The broadcast projection sends its surplus labels here.
     pub const NONE: Self = Self(0);
 
+    /// Addresses the garbage collector of durable frames, which every role has.
+    pub const COLLECTOR: Self = Self(u64::MAX);
+
     /// `procedure` is `Protocol::procedure`; `fingerprint` covers its program points and types.
     pub const fn new(procedure: &str, fingerprint: u64, part_index: u8) -> Self {
         let procedure_bits = (hash_name(procedure) as u64) << 40;
         Self(procedure_bits | (fingerprint as u32 as u64) << 8 | part_index as u64)
+    }
+
+    /// Mixes `schema` into the bits of the fingerprint.
+    #[inline]
+    pub(crate) fn add_schema(self, schema: u64) -> Self {
+        Self(self.0 ^ (schema & 0xFF_FFFF_FF00))
     }
 
     /// Whether both ids belong to procedures of one name, in any version.

@@ -230,6 +230,7 @@ impl Context<'_> {
         iteration: &[u64],
         value: &T,
     ) {
+        let part = part.add_schema(self.part.procedure.schema.get());
         let payload = self.environment.encode_payload(value);
         self.send_payload(to, part, point, iteration, payload);
     }
@@ -242,6 +243,7 @@ impl Context<'_> {
         iteration: &[u64],
         value: &T,
     ) {
+        let part = part.add_schema(self.part.procedure.schema.get());
         let payload = self.environment.encode_payload(value);
         for name in to.list_names() {
             self.send_payload(name, part, point, iteration, payload.clone());

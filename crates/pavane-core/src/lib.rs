@@ -25,6 +25,7 @@ mod port;
 mod program;
 mod request;
 mod role;
+mod schema;
 mod settings;
 mod signal;
 mod storage;
@@ -53,6 +54,7 @@ pub use program::{
 };
 pub use request::{Call, Refusal, RefusalKind, RequestInfo};
 pub use role::{Family, Field, Ordered, Protocol, ProtocolInfo, Role, RoleInfo, RoleState};
+pub use schema::{OpaqueType, Schema, SchemaHash, SchemaHasher, TypeProbe};
 pub use signal::{Condition, Signal};
 pub use system::{HostedRole, KindInfo, NodeKind, RoleProgram, System};
 pub use timer::{Timer, TimerSource, Timers};

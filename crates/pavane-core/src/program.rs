@@ -3,7 +3,8 @@
 //! A *part* is the projection of one procedure to one name. A *frame* is a running part.
 
 use crate::{
-    Codec, Condition, Context, JoinFunction, Member, PartId, RequestInfo, RoleId, TimerSource,
+    Codec, Condition, Context, JoinFunction, Member, PartId, RequestInfo, RoleId, SchemaHash,
+    TimerSource,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{any::Any, fmt::Debug, io, time::Duration};
@@ -43,7 +44,7 @@ pub enum Wake<'a> {
 /// What a frame waits for after a step. Armed timeouts and its condition apply in every case.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Wait {
-    /// A message. A volatile frame without an armed timeout is abandoned eventually.
+    /// A message. A frame without an armed timeout is abandoned eventually if none comes.
     Message,
     /// Its condition.
     Condition,
@@ -144,10 +145,14 @@ pub struct ProcedureInfo {
     pub name: &'static str,
     /// The source file, as `file!()` gives it.
     pub file: &'static str,
-    /// A hash of the program points and types.
+    /// A hash of the program points, and of the spelling of the types.
     pub fingerprint: u64,
+    /// A hash of the structure of the types that its messages and frames hold.
+    pub schema: SchemaHash,
     /// Whether instances that a trigger or `spawn` starts are durable.
     pub is_durable: bool,
+    /// Whether it has a `within` or `scope`, whose interruption may leave other names waiting.
+    pub has_regions: bool,
     /// The statements and branches. [`Context::mark_site`] indexes this slice.
     pub sites: &'static [SiteInfo],
 }
@@ -217,7 +222,7 @@ pub struct TriggerInfo {
 /// The projection of one procedure to one name.
 #[derive(Debug)]
 pub struct PartInfo {
-    /// The address of the part.
+    /// The id of the part, without the schema of its procedure.
     pub id: PartId,
     /// The procedure.
     pub procedure: &'static ProcedureInfo,
@@ -233,4 +238,16 @@ pub struct PartInfo {
     pub create: Option<fn() -> Box<dyn Frame>>,
     /// The inverse of [`Frame::encode`].
     pub decode: FrameDecoder,
+}
+
+impl PartInfo {
+    /// Returns the id by which messages and stored frames refer to the part.
+    pub fn get_wire_id(&self) -> PartId {
+        self.id.add_schema(self.procedure.schema.get())
+    }
+
+    /// Lists the ids that the part accepts. Version 0.1.0 stored and sent [`Self::id`].
+    pub fn list_accepted_ids(&self) -> [PartId; 2] {
+        [self.get_wire_id(), self.id]
+    }
 }

@@ -11,8 +11,9 @@ pub trait Call: Data + Serialize + DeserializeOwned {
     type Response: Data + Serialize;
     /// The name of the procedure, without its protocol.
     const NAME: &'static str;
-    /// A hash of the parameter and result types. A client and a node must agree on it.
-    const FINGERPRINT: u64;
+
+    /// Returns a hash of the parameter and result types. A client and a node must agree on it.
+    fn get_fingerprint() -> u64;
 }
 
 /// A type-erased [`Call`].
@@ -20,8 +21,8 @@ pub trait Call: Data + Serialize + DeserializeOwned {
 pub struct RequestInfo {
     /// [`Call::NAME`].
     pub name: &'static str,
-    /// [`Call::FINGERPRINT`].
-    pub fingerprint: u64,
+    /// [`Call::get_fingerprint`].
+    pub get_fingerprint: fn() -> u64,
     /// The codec of the parameters.
     pub request_codec: Codec,
     /// The codec of the result.
@@ -37,7 +38,7 @@ impl RequestInfo {
     pub const fn of<C: Call>() -> Self {
         Self {
             name: C::NAME,
-            fingerprint: C::FINGERPRINT,
+            get_fingerprint: C::get_fingerprint,
             request_codec: Codec::of::<C>(),
             response_codec: Codec::of::<C::Response>(),
             parse_json_request: |json| Ok(encode(&serde_json::from_slice::<C>(json)?)),

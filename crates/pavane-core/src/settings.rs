@@ -29,7 +29,8 @@ macro_rules! define_settings {
 
 // Each line gives the default in production, then in the checker.
 define_settings! {
-    /// The time after which a volatile frame stops waiting for a message.
+    /// The time after which a volatile frame stops waiting for a message, and after which the
+    /// collector tests whether one can still reach a durable frame.
     abandon_timeout: Duration = Duration::from_secs(30), Duration::ZERO;
     /// The time between retransmissions of unacknowledged durable messages.
     retransmit_interval: Duration = Duration::from_millis(200), Duration::ZERO;

@@ -81,9 +81,9 @@ impl NodeKind {
             .flat_map(|program| program.parts.iter().copied())
     }
 
-    /// Returns the part `id`.
+    /// Returns the part to which a message with `id` is addressed.
     pub fn find_part(&self, id: PartId) -> Option<&'static PartInfo> {
-        self.list_parts().find(|part| part.id == id)
+        self.list_parts().find(|part| part.get_wire_id() == id)
     }
 }
 

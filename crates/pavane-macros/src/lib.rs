@@ -17,8 +17,8 @@ pub fn choreography(input: TokenStream) -> TokenStream {
         .into()
 }
 
-/// Derives what a field, variable or message needs: `Clone`, `Debug`, `PartialEq`, `Eq` and the
-/// traits of Borsh. `#[pavane::data(json)]` adds those of serde, for requests and their results.
+/// Derives what a field, variable or message needs: `Clone`, `Debug`, `PartialEq`, `Eq`, `Schema` and
+/// the traits of Borsh. `#[pavane::data(json)]` adds those of serde, for requests and their results.
 #[proc_macro_attribute]
 pub fn data(arguments: TokenStream, item: TokenStream) -> TokenStream {
     let arguments = proc_macro2::TokenStream::from(arguments);
@@ -36,10 +36,16 @@ pub fn data(arguments: TokenStream, item: TokenStream) -> TokenStream {
     }
     quote! {
         #error
-        #[derive(Clone, Debug, PartialEq, Eq, ::pavane::borsh::BorshSerialize, ::pavane::borsh::BorshDeserialize)]
+        #[derive(Clone, Debug, PartialEq, Eq, ::pavane::borsh::BorshSerialize, ::pavane::borsh::BorshDeserialize, ::pavane::Schema)]
         #[borsh(crate = "::pavane::borsh")]
         #serde
         #item
     }
     .into()
+}
+
+/// Derives `pavane::Schema`, for a type that derives the traits of Borsh without `#[pavane::data]`.
+#[proc_macro_derive(Schema, attributes(borsh))]
+pub fn derive_schema(item: TokenStream) -> TokenStream {
+    pavane_compiler::derive_schema(item.into()).into()
 }

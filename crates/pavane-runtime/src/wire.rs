@@ -39,7 +39,10 @@ impl ProcedureId {
     }
 
     pub fn of<C: Call>() -> Self {
-        const { Self::new(C::NAME, C::FINGERPRINT) }
+        Self {
+            fingerprint: C::get_fingerprint(),
+            ..const { Self::new(C::NAME, 0) }
+        }
     }
 }
 

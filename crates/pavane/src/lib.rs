@@ -41,8 +41,8 @@ pub use pavane_checker as checker;
 pub use pavane_core::{
     Call, Cell, Changeable, Condition, Context, Data, Durable, Event, Join, Joined, Logged, Max,
     Member, MemberMap, MemberSet, Min, NodeKind, Ordered, Port, Refusal, RefusalKind, Replies,
-    Role, Sequence, Signal, SpillSequence, System, Table, Timer, Timers, borsh, bytes, decode,
-    encode, encode_into, read_slice, serde,
+    Role, Schema, SchemaHasher, Sequence, Signal, SpillSequence, System, Table, Timer, Timers,
+    borsh, bytes, decode, encode, encode_into, read_slice, serde,
 };
 pub use pavane_macros::*;
 pub use pavane_runtime as runtime;

@@ -111,7 +111,7 @@ impl SystemMachine {
     pub fn compute_protocol_fingerprint(&self) -> u64 {
         let mut hasher = Xxh3::new();
         for part in self.plan.parts.values() {
-            hasher.update(&encode(&(part.id, part.procedure.fingerprint)));
+            hasher.update(&encode(&(part.get_wire_id(), part.procedure.fingerprint)));
         }
         hasher.digest()
     }
@@ -216,9 +216,7 @@ impl Machine for SystemMachine {
                 .node_invariants
                 .iter()
                 .find(|invariant| !(invariant.holds)(&view));
-            let frames = node
-                .list_frames()
-                .filter(|frame| !self.plan.procedures[&get_procedure_key(frame.part)].may_wait);
+            let frames = node.list_frames().filter(|frame| self.plan.must_end(frame));
             let describe_frame = |status: pavane_core::FrameStatus<'_>| {
                 let (part, site) = (
                     status.part,
@@ -302,34 +300,6 @@ impl Machine for SystemMachine {
 
     fn classify_message(&self, node: usize, state: &[u8], message: &[u8]) -> Readiness {
         self.classify_envelope(node, state, message)
-    }
-
-    fn find_leak(&self, index: usize, state: &[u8], message: &[u8]) -> Option<String> {
-        let Envelope::Message { message, .. } = Envelope::decode_message(message) else {
-            return None;
-        };
-        let ((part, point), id) = (self.find_point(&message)?, message.header.frame);
-        let remains = self.modify_node(index, state, |_, node| {
-            node.handle_message(message).is_ok()
-                && node
-                    .list_frames()
-                    .any(|status| status.id == id && status.frame.is_none())
-                && node
-                    .list_actions()
-                    .iter()
-                    .all(|action| action.frame != Some(id))
-        });
-        let (procedure, location) = (
-            part.procedure.name,
-            describe::locate_site(part.procedure, point.site),
-        );
-        let may_wait = self.plan.procedures[&get_procedure_key(part)].may_wait;
-        (remains && !may_wait).then(|| {
-            format!(
-                "a buffered message for {procedure}.{} at {location}",
-                part.name
-            )
-        })
     }
 
     fn run_input(&self, node: usize, state: &[u8], input: NodeInput<'_>) -> Vec<Outcome> {

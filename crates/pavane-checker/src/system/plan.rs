@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use pavane_core::{Family, Membership, NodeKind, PartId, PartInfo, System, TriggerKind};
+use pavane_core::{
+    Family, FrameStatus, Membership, NodeKind, PartId, PartInfo, System, TriggerKind,
+};
 
 use crate::machine::{Budget, BudgetMask, COUNTED_BUDGET_LIMIT, Layout, NodeLayout, ViewProperty};
 use crate::scenario::{Disk, EncodedRequest, Scenario, SetupStep, Target};
@@ -21,6 +23,8 @@ pub(super) struct ProcedureRule {
     pub earlier_timers: Vec<ProcedureKey>,
     pub is_fair: bool,
     pub may_wait: bool,
+    /// Whether an interrupted `within` or `scope`, here or in a caller, can leave its names waiting.
+    pub is_interruptible: bool,
 }
 
 /// How the nodes of one kind restart.
@@ -121,7 +125,7 @@ impl Plan {
         let mut plan = Self {
             layout: Layout::default(),
             membership: membership.into(),
-            parts: parts.map(|part| (part.id, part)).collect(),
+            parts: parts.map(|part| (part.get_wire_id(), part)).collect(),
             groups: groups
                 .iter()
                 .map(|group| (group.0.clone(), RestartRule::default()))
@@ -135,6 +139,7 @@ impl Plan {
         };
         let keys = plan.parts.values().map(|part| get_procedure_key(part));
         plan.procedures = keys.map(|key| (key, ProcedureRule::default())).collect();
+        plan.mark_interruptible_procedures();
         plan.validate_names(scenario)?;
         let mut budgets = BudgetTable::default();
         plan.resolve_procedures(scenario, &mut budgets)?;
@@ -217,6 +222,26 @@ impl Plan {
             "nodes of kind `{}` do not serve the request `{}`",
             kind.name, request.name
         ))
+    }
+
+    fn mark_interruptible_procedures(&mut self) {
+        let has_regions = self.parts.values().any(|part| part.procedure.has_regions);
+        for (key, rule) in &mut self.procedures {
+            let parts = self.parts.values();
+            let mut parts = parts.filter(|part| get_procedure_key(part) == *key);
+            let is_callable = parts.clone().all(|part| part.trigger.is_none());
+            rule.is_interruptible =
+                is_callable && has_regions || parts.any(|part| part.procedure.has_regions);
+        }
+    }
+
+    /// Whether `status` is a leak if it remains at quiescence. The node collects every passive
+    /// frame then, but one that no interruption explains is a durable instance that did not finish.
+    pub fn must_end(&self, status: &FrameStatus<'_>) -> bool {
+        let rule = &self.procedures[&get_procedure_key(status.part)];
+        let is_interruptible = rule.is_interruptible && status.part.trigger.is_none();
+        let is_garbage = status.is_passive && (status.frame.is_none() || is_interruptible);
+        !rule.may_wait && !is_garbage
     }
 
     fn validate_names(&self, scenario: &Scenario) -> Result<(), String> {

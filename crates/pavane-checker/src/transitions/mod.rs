@@ -43,7 +43,6 @@ pub struct Transitions {
     observations: Memo<(ObserverId, EventId), ObserverTransition>,
     view_results: Memo<ViewKey, Result<bool, Violation>>,
     pair_results: Memo<(u32, ViewId, ViewId), bool>,
-    leaks: Memo<(StateId, MessageId), Option<String>>,
     reached_goals: AtomicU64,
     /// The sites that other layers over the same machine reached.
     imported_sites: Mutex<HashSet<u64>>,
@@ -78,7 +77,6 @@ impl Transitions {
             observations: Memo::new(cache_bits - 2),
             view_results: Memo::new(cache_bits - 2),
             pair_results: Memo::new(cache_bits - 2),
-            leaks: Memo::new(cache_bits - 4),
             reached_goals: AtomicU64::new(0),
             imported_sites: Mutex::default(),
             state_bytes: AtomicUsize::new(0),
@@ -238,25 +236,6 @@ impl Transitions {
             Cause::Message(message) => &self.get_delivery(state, message).transitions,
         };
         cell.get_or_init(|| self.compute_transitions(state, cause))
-    }
-
-    /// See [`Machine::find_leak`].
-    pub fn find_leak(&self, state: StateId, message: MessageId) -> Option<&str> {
-        if self.classify_message(state, message) != Readiness::Later {
-            return None;
-        }
-        let find = || {
-            let (record, message) = (self.get_state(state), self.get_message(message));
-            let leak = catch_panic(|| {
-                self.machine
-                    .find_leak(record.node, &record.bytes, &message.bytes)
-            });
-            leak.unwrap_or_else(|violation| Some(violation.message))
-        };
-        self.leaks
-            .get_or_insert(&(state, message), find)
-            .1
-            .as_deref()
     }
 
     /// Returns the outcomes of `message`, or none if it is not ready.

@@ -129,17 +129,9 @@ fn an_old_disk_resumes_a_finished_frame() {
 }
 
 #[test]
-fn a_durable_message_that_arrives_after_an_empty_restart_is_a_leak() {
+fn a_durable_message_that_arrives_after_an_empty_restart_is_not_a_leak() {
     let scenario = create_commit_scenario(1).allow_restarts("shard", 1, &[Disk::Empty]);
-    let text = assert_fails(
-        describe_system(),
-        scenario.limit_timeouts(1),
-        ViolationKind::LeakedFrame,
-    );
-    assert!(
-        text.contains("a buffered message for commit.shards"),
-        "{text}"
-    );
+    assert_passes(describe_system(), scenario.limit_timeouts(1));
 }
 
 #[test]

@@ -20,7 +20,10 @@ mod frame;
 mod naming;
 mod procedure;
 mod role;
+mod schema;
 mod step;
+
+pub use schema::derive_schema;
 
 use crate::ast::Choreography;
 use crate::check::Roles;

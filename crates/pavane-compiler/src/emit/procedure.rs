@@ -1,16 +1,17 @@
 //! The static description of a procedure, its trigger, and its interface to clients and callers.
 
 use super::naming::{PartEmitter, PartItems, create_ident, emit_tuple, name_parts};
+use super::schema::emit_schema_hash;
 use super::{emit_documented, emit_in_child_module};
 use crate::ast::{self, Trigger};
 use crate::program::{NameId, Procedure};
-use crate::project::{Fact, Local, Projection};
+use crate::project::{Fact, Local, Projection, list_results};
 use crate::source_text::format_tokens;
 use proc_macro2::TokenStream;
 use quote::ToTokens;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use syn::ext::IdentExt;
-use syn::{Expr, Ident};
+use syn::{Expr, Ident, Type};
 
 /// The default `limit` of a request procedure.
 const DEFAULT_REQUEST_LIMIT: usize = 65_536;
@@ -74,9 +75,11 @@ fn emit_request_module(
     let result = emit_result_type(source);
     let types = parameters
         .iter()
-        .map(|parameter| format_tokens(&parameter.variable.ty));
-    let signature = format!("{:?} {}", types.collect::<Vec<_>>(), format_tokens(&result));
+        .flat_map(|parameter| &parameter.variable.ty);
+    let spellings = Vec::from_iter(types.clone().map(format_tokens));
+    let signature = format!("{spellings:?} {}", format_tokens(&result));
     let fingerprint = xxhash_rust::xxh3::xxh3_64(signature.as_bytes());
+    let schema = emit_schema_hash(types.chain(&source.result));
     let request_text = format!("The parameters of `{name}`.");
     code! {@name =>
         #documentation
@@ -102,7 +105,11 @@ fn emit_request_module(
         impl ::pavane::Call for #name::Request {
             type Response = #result;
             const NAME: &'static str = #name_text;
-            const FINGERPRINT: u64 = #fingerprint;
+
+            fn get_fingerprint() -> u64 {
+                static SCHEMA: ::pavane::__private::SchemaHash = #schema;
+                #fingerprint ^ SCHEMA.get()
+            }
         }
     }
 }
@@ -148,6 +155,8 @@ impl<'a> ProcedureEmitter<'a> {
             let (line, text) = (site.span.start().line as u32, &site.text);
             code!(pavane_core::SiteInfo { kind: pavane_core::SiteKind::#kind, line: #line, text: #text })
         });
+        let has_regions = !procedure.regions.is_empty();
+        let schema = emit_schema_hash(self.list_encoded_types());
         let qualified_name = format!("{protocol}::{name}");
         let ids = self.parts.iter().zip(0..=u8::MAX).map(|(items, index)| {
             let id = &items.id_constant;
@@ -162,13 +171,34 @@ impl<'a> ProcedureEmitter<'a> {
                 name: #name,
                 file: ::core::file!(),
                 fingerprint: #fingerprint,
+                schema: #schema,
                 is_durable: #is_durable,
+                has_regions: #has_regions,
                 sites: &[#(#sites),*],
             };
             #(#ids)*
             #(#parts)*
             #callee
         }
+    }
+
+    /// Lists the types in messages and frames, once each. The fingerprint has their positions.
+    fn list_encoded_types(&self) -> impl Iterator<Item = &'a Type> {
+        let procedure = &self.projection.procedure;
+        let (mut types, mut variables) = (Vec::new(), BTreeSet::new());
+        for part in &self.projection.parts {
+            types.extend(part.messages.iter().map(|&id| &procedure[id].ty));
+            variables.extend(list_results(procedure, part.body, part.name));
+            let states = part.states.iter().map(|&state| &part.vertices[state]);
+            for local in states.flat_map(|state| &state.live) {
+                if let Local::Variable(id) = local {
+                    variables.insert(*id);
+                }
+            }
+        }
+        types.extend(variables.into_iter().flat_map(|id| &procedure[id].ty));
+        let by_spelling = types.into_iter().map(|ty| (format_tokens(ty), ty));
+        BTreeMap::from_iter(by_spelling).into_values()
     }
 
     /// Returns the statements that register the parts of `HostedRole`.

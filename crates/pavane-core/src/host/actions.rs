@@ -57,6 +57,8 @@ pub struct FrameStatus<'a> {
     pub part: &'static PartInfo,
     /// What the frame waits for.
     pub wait: Wait,
+    /// Whether the frame is durable, and is collected once no message can reach it.
+    pub is_passive: bool,
     /// The state; `None` if only messages that overtook its start are here.
     pub frame: Option<&'a dyn Frame>,
 }
@@ -95,6 +97,7 @@ impl Host {
             id: entry.id,
             part: entry.part,
             wait: entry.wait,
+            is_passive: entry.is_passive(),
             frame: entry.frame.as_deref(),
         }
     }
@@ -160,7 +163,7 @@ impl Host {
                     },
                 );
             }
-            if entry.is_abandonable() {
+            if entry.is_abandonable() && !entry.id.is_durable() {
                 add_action(
                     ActionKind::Abandon,
                     Target::Frame {

@@ -44,6 +44,10 @@ impl Channels {
         !self.unacknowledged.is_empty()
     }
 
+    pub fn list_unacknowledged(&self) -> impl Iterator<Item = &Message> {
+        self.unacknowledged.values()
+    }
+
     /// Numbers `message`, and keeps it until it is acknowledged.
     pub fn add_message(&mut self, message: &mut Message, role: RoleId, nonce: u64) {
         let channel = encode(&(message.header.receiver, message.header.part, nonce));

@@ -76,6 +76,7 @@ impl Host {
         };
         let (header, number) = (message.header.clone(), **number);
         if !self.services.channels.is_duplicate(&header, &number) {
+            self.collector.note_message(&message);
             let mut message = message;
             message.header.delivery = Delivery::Once;
             self.deliver_message(surroundings, part, message)?;

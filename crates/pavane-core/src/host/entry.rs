@@ -108,9 +108,20 @@ impl Entry {
         })
     }
 
-    /// Whether only abandonment ends the wait if the message is lost.
+    /// Whether only abandonment ends the wait if the message never comes. The collector decides
+    /// that for a durable frame.
     pub fn is_abandonable(&self) -> bool {
-        self.wait == Wait::Message && self.timeouts.is_empty() && !self.id.is_durable()
+        self.wait == Wait::Message && self.timeouts.is_empty()
+    }
+
+    /// Whether the entry is durable, and only a further message or a child can wake it.
+    pub fn is_passive(&self) -> bool {
+        let is_ready = |message| self.classify(message) == Readiness::Ready;
+        self.id.is_durable()
+            && matches!(self.wait, Wait::Message | Wait::Children)
+            && self.timeouts.is_empty()
+            && matches!(self.registration, Registration::None)
+            && !self.list_mailbox().iter().any(is_ready)
     }
 
     pub fn get_deadline(&self) -> Duration {

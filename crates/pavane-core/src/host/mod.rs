@@ -2,6 +2,7 @@
 
 mod actions;
 mod channels;
+mod collector;
 mod delivery;
 mod entry;
 mod outputs;
@@ -13,6 +14,7 @@ mod triggers;
 mod waiters;
 
 pub use actions::{Action, ActionKind, FrameStatus};
+pub(crate) use collector::read_receiving_role;
 pub use delivery::Rejection;
 pub(crate) use services::{Effect, Services};
 
@@ -88,6 +90,7 @@ pub(crate) struct Host {
     entries: Entries,
     /// The encoded durable frames, which `start` loads.
     stored_frames: Table<FrameId, Vec<u8>>,
+    collector: collector::Collector,
     triggers: Vec<triggers::Trigger>,
     tasks: VecDeque<step::Task>,
     held: outputs::HeldOutputs,
@@ -142,6 +145,7 @@ impl Host {
             settings: environment.settings,
             entries: Entries::default(),
             stored_frames: Table::default(),
+            collector: Default::default(),
             tasks: VecDeque::new(),
             held: Default::default(),
             next_timeout: Duration::MAX,
@@ -219,6 +223,7 @@ impl Host {
 
     fn clear_volatile_state(&mut self) {
         self.entries.clear();
+        self.collector.clear_volatile_state();
         self.services.clear_volatile_state();
         self.triggers.iter_mut().for_each(triggers::Trigger::reset);
         self.tasks.clear();

@@ -56,6 +56,7 @@ impl Host {
             self.fire_expired_timeouts(surroundings),
             self.fire_due_triggers(surroundings),
             self.retransmit_if_due(surroundings),
+            self.run_collector(surroundings),
         ];
         self.run_woken_frames(surroundings);
         if self.has_stepped {
@@ -89,6 +90,7 @@ impl Host {
                 };
                 match entry.timeouts.iter().min_by_key(|timeout| timeout.deadline) {
                     Some(timeout) => self.fire_timeout(surroundings, slot, timeout.slot),
+                    None if entry.id.is_durable() => self.add_suspect(slot, now),
                     None => self.wake_frame(surroundings, slot, Wake::Abandon),
                 }
             }

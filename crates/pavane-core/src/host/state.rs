@@ -79,7 +79,7 @@ impl SavedEntry {
         let is_triggered = entry.trigger_index.is_some();
         Self {
             id: entry.id,
-            part: entry.part.id,
+            part: entry.part.get_wire_id(),
             frame,
             wait: entry.wait,
             timeouts,
@@ -166,7 +166,7 @@ impl Host {
             .get_program()
             .parts
             .iter()
-            .find(|part| part.id == saved.part);
+            .find(|part| part.list_accepted_ids().contains(&saved.part));
         let part = *part.ok_or_else(|| {
             create_error("this build lacks the procedure or has another version of it")
         })?;

@@ -6,7 +6,7 @@ mod production;
 pub use production::Write;
 
 use crate::environment::Environment;
-use crate::host::{Host, Surroundings};
+use crate::host::{Host, Surroundings, read_receiving_role};
 use crate::{
     Delivery, FrameStatus, Member, Message, NodeConfig, NodeKind, Output, PartId, PartInfo, Port,
     Rejection, RequestInfo, Role,
@@ -66,7 +66,8 @@ impl Node {
             .enumerate()
         {
             for &part in &host.get_program().parts {
-                let is_new = parts.insert(part.id, (host_index, part)).is_none();
+                let is_new = !parts.contains_key(&part.id);
+                parts.extend(part.list_accepted_ids().map(|id| (id, (host_index, part))));
                 assert!(
                     is_new,
                     "node kind `{}` hosts `{}` of `{}` twice",
@@ -166,16 +167,22 @@ impl Node {
         result
     }
 
-    /// Returns the host and the part to which `message` is addressed; acknowledgements have no part.
+    /// Returns the host and the part to which `message` is addressed. Acknowledgements and the
+    /// messages of the collector have no part.
     fn find_target(
         &self,
         message: &Message,
     ) -> Result<(usize, Option<&'static PartInfo>), Rejection> {
         let header = &message.header;
-        let (host_index, part) = if let Delivery::Acknowledgement(number) = &header.delivery {
+        let role = match &header.delivery {
+            Delivery::Acknowledgement(number) => Some(number.role),
+            _ if header.part == PartId::COLLECTOR => read_receiving_role(message).ok(),
+            _ => None,
+        };
+        let (host_index, part) = if let Some(role) = role {
             let host_index = self
                 .list_hosts()
-                .position(|host| host.get_program().role.info.id == number.role);
+                .position(|host| host.get_program().role.info.id == role);
             (
                 host_index.ok_or(Rejection::UnknownPart(header.part.0))?,
                 None,
@@ -201,8 +208,9 @@ impl Node {
     }
 
     fn describe_unknown_part(&self, id: PartId) -> Rejection {
-        let is_other_version =
-            |part: &&PartInfo| part.id.has_same_procedure(id) && part.id.0 >> 8 != id.0 >> 8;
+        let is_other_version = |part: &&PartInfo| {
+            part.id.has_same_procedure(id) && part.get_wire_id().0 >> 8 != id.0 >> 8
+        };
         match self
             .parts
             .values()
@@ -233,7 +241,12 @@ impl Node {
                     host.handle_acknowledgement(&message, number);
                     Ok(())
                 }
-                (None, _) => unreachable!("only an acknowledgement has no part"),
+                (None, _) => host
+                    .handle_collector_message(surroundings, &message)
+                    .map_err(|cause| Rejection::Malformed {
+                        procedure: "(collector)",
+                        cause,
+                    }),
             }
         })
     }

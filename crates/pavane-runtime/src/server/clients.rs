@@ -60,7 +60,7 @@ impl Clients {
         let create_procedure = |&info: &RequestInfo| Procedure {
             info,
             metrics: Default::default(),
-            id: ProcedureId::new(info.name, info.fingerprint),
+            id: ProcedureId::new(info.name, (info.get_fingerprint)()),
         };
         Self {
             procedures: requests.iter().map(create_procedure).collect(),

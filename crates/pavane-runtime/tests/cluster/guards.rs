@@ -66,7 +66,10 @@ struct OtherEcho;
 impl Call for OtherEcho {
     type Response = String;
     const NAME: &'static str = "echo";
-    const FINGERPRINT: u64 = 0;
+
+    fn get_fingerprint() -> u64 {
+        0
+    }
 }
 
 #[pavane::data(json)]
@@ -75,7 +78,10 @@ struct TruncatedEcho(u8);
 impl Call for TruncatedEcho {
     type Response = String;
     const NAME: &'static str = "echo";
-    const FINGERPRINT: u64 = echo::Request::FINGERPRINT;
+
+    fn get_fingerprint() -> u64 {
+        echo::Request::get_fingerprint()
+    }
 }
 
 pub async fn invalid_requests_are_refused_and_the_connection_survives() {

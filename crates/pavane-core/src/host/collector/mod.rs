@@ -1,0 +1,293 @@
+//! The garbage collector of durable frames.
+//!
+//! A durable frame cannot be abandoned after a timeout, because its message may only be late. It is
+//! reclaimed when no message can reach it any more. Only a frame or a message that *references* its
+//! address can cause one, so this is a reachability problem across all roles:
+//!
+//! - An entry is *passive* if only a message or a child can wake it.
+//! - The roots are the other durable frames, and the unacknowledged messages.
+//! - A passive entry that is not reachable from a root never takes another step.
+//!
+//! An entry that has been passive for `abandon_timeout` starts a [`Sweep`], which asks every role
+//! for its references. Until then the collector sends and stores nothing. Its state is volatile,
+//! and its messages may be lost, which only delays the collection. See `journal/durable-collection.md`.
+
+mod references;
+mod sweep;
+
+use super::{Host, Surroundings};
+use crate::{
+    Delivery, FrameId, Header, Member, Membership, Message, Output, PartId, RoleId, Wait, Wake,
+    decode, encode,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use references::{Watches, get_target, list_message_references, list_references};
+use std::collections::BTreeSet;
+use std::{io, time::Duration};
+use sweep::{Progress, Sweep};
+
+/// The greatest number of suspects with which a sweep starts.
+const BATCH_SIZE: usize = 4096;
+
+/// Sweeps with fewer than [`BATCH_SIZE`] suspects start at most this often per `abandon_timeout`.
+const SWEEPS_PER_TIMEOUT: u32 = 4;
+
+/// One hosted role of one member.
+#[derive(Clone, Copy)]
+struct HostAddress {
+    member: Member,
+    role: RoleId,
+}
+
+/// A value of one host's counter. The values of one host never repeat.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Version {
+    nonce: u64,
+    counter: u64,
+}
+
+/// The question of one round to one host.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Probe {
+    round: Version,
+    /// The position of the receiver in [`list_hosts`].
+    host_index: u32,
+    reply_role: RoleId,
+    /// The version of the receiver's report in the previous round.
+    previous: Option<Version>,
+    targets: BTreeSet<FrameId>,
+}
+
+/// The answer to a [`Probe`].
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Report {
+    round: Version,
+    host_index: u32,
+    version: Version,
+    /// The targets that a root references.
+    rooted: BTreeSet<FrameId>,
+    /// The targets that a message referenced since `previous`, or that were not watched all that time.
+    changed: BTreeSet<FrameId>,
+    /// The target of a passive entry, and a probed target that the entry references.
+    edges: BTreeSet<(FrameId, FrameId)>,
+}
+
+/// The payload of a message to [`PartId::COLLECTOR`], after the id of the receiving role.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Body {
+    Probe(Probe),
+    Report(Report),
+}
+
+#[derive(Default)]
+pub(super) struct Collector {
+    /// The entries that have been passive for `abandon_timeout`, and await a sweep.
+    suspects: BTreeSet<FrameId>,
+    sweep: Option<Sweep>,
+    /// The time at which the last round started.
+    round_time: Option<Duration>,
+    watches: Watches,
+    counter: u64,
+}
+
+impl Collector {
+    pub fn clear_volatile_state(&mut self) {
+        *self = Self {
+            counter: self.counter,
+            ..Self::default()
+        };
+    }
+
+    /// Records that a durable message arrived, which may wake a passive entry or pass a reference on.
+    #[inline]
+    pub fn note_message(&mut self, message: &Message) {
+        if !self.watches.is_empty() {
+            self.counter += 1;
+            self.watches
+                .mark_changed(list_message_references(message), self.counter);
+        }
+    }
+}
+
+/// Returns the role to which a message of the collector is addressed.
+pub(crate) fn read_receiving_role(message: &Message) -> io::Result<RoleId> {
+    RoleId::deserialize(&mut &message.payload[..])
+}
+
+/// Lists every role of the cluster that has a table of frames.
+fn list_hosts(membership: &Membership) -> Vec<HostAddress> {
+    let (mut hosts, has_logs) = (Vec::new(), membership.is_replication_enabled());
+    for (group_index, group) in membership.list_groups().iter().enumerate() {
+        for hosted in group.kind.roles {
+            let role = hosted.info.id;
+            if hosted.is_replicated && has_logs {
+                let member = Member::from_group(group_index);
+                hosts.push(HostAddress { member, role });
+            } else if hosted.is_replicated || has_logs || !group.kind.is_replicated() {
+                let members = group.nodes.clone().map(Member::from_node);
+                hosts.extend(members.map(|member| HostAddress { member, role }));
+            }
+        }
+    }
+    hosts
+}
+
+impl Host {
+    /// Queues the durable entry at `slot` for a sweep, now and after each further `abandon_timeout`.
+    pub(super) fn add_suspect(&mut self, slot: usize, now: Duration) {
+        let entry = &mut self.entries.slots[slot];
+        entry.abandon_deadline = now.saturating_add(self.settings.abandon_timeout);
+        self.next_timeout = self.next_timeout.min(entry.abandon_deadline);
+        self.collector.suspects.insert(entry.id);
+    }
+
+    /// Starts a sweep if one is due. Returns when to call again.
+    pub(super) fn run_collector(&mut self, surroundings: &mut Surroundings) -> Duration {
+        let (now, timeout) = (surroundings.environment.now, self.settings.abandon_timeout);
+        let collector = &mut self.collector;
+        let watch_deadline = collector.watches.remove_expired(now);
+        if collector.suspects.is_empty() {
+            return watch_deadline;
+        }
+        let delay = match collector.sweep {
+            // A round that lacks a report for this long has lost a message.
+            Some(_) => timeout,
+            None if collector.suspects.len() < BATCH_SIZE => timeout / SWEEPS_PER_TIMEOUT,
+            None => Duration::ZERO,
+        };
+        let start_time = (collector.round_time).map_or(now, |time| time.saturating_add(delay));
+        if now < start_time {
+            return start_time.min(watch_deadline);
+        }
+        let suspects = std::iter::from_fn(|| collector.suspects.pop_first());
+        let entries = suspects.filter_map(|id| self.entries.find_slot(id));
+        let targets: BTreeSet<_> = entries
+            .map(|slot| &self.entries.slots[slot])
+            .filter(|entry| entry.is_passive())
+            .map(get_target)
+            .take(BATCH_SIZE)
+            .collect();
+        let hosts = list_hosts(&surroundings.environment.config.membership);
+        collector.sweep = (!targets.is_empty()).then(|| Sweep::new(targets, hosts));
+        self.start_round(now);
+        now
+    }
+
+    fn allocate_version(&mut self) -> Version {
+        self.collector.counter += 1;
+        Version {
+            nonce: self.services.nonce,
+            counter: self.collector.counter,
+        }
+    }
+
+    fn start_round(&mut self, now: Duration) {
+        let (round, reply_role) = (self.allocate_version(), self.services.role);
+        let Some(sweep) = &mut self.collector.sweep else {
+            return;
+        };
+        self.collector.round_time = Some(now);
+        for (host, probe) in sweep.start_round(round, reply_role) {
+            self.send_collector_message(host, &Body::Probe(probe));
+        }
+    }
+
+    /// Like every output, the message leaves once the state that it describes is stored.
+    fn send_collector_message(&mut self, receiver: HostAddress, body: &Body) {
+        let (sender, part) = (self.services.member, PartId::COLLECTOR);
+        let header = Header {
+            sender,
+            receiver: receiver.member,
+            part,
+            frame: FrameId::create_root(sender, 0, 0, part, false),
+            point: 0,
+            iteration: Default::default(),
+            delivery: Delivery::Once,
+        };
+        let payload = encode(&(receiver.role, body)).into();
+        let message = Message { header, payload };
+        self.services.outputs.push(Output::Message(message));
+    }
+
+    /// Handles a message to [`PartId::COLLECTOR`].
+    pub fn handle_collector_message(
+        &mut self,
+        surroundings: &mut Surroundings,
+        message: &Message,
+    ) -> io::Result<()> {
+        // A frame that is queued to run would look passive.
+        self.run_woken_frames(surroundings);
+        let now = surroundings.environment.now;
+        match decode::<(RoleId, Body)>(&message.payload)?.1 {
+            Body::Probe(probe) => {
+                let (member, role) = (message.header.sender, probe.reply_role);
+                let report = Body::Report(self.create_report(&probe, now));
+                self.send_collector_message(HostAddress { member, role }, &report);
+            }
+            Body::Report(report) => {
+                let sweep = self.collector.sweep.as_mut();
+                match sweep.map_or(Progress::Waiting, |sweep| sweep.add_report(report)) {
+                    Progress::Waiting => {}
+                    Progress::RoundEnded => self.start_round(now),
+                    Progress::Finished(garbage) => {
+                        self.collector.sweep = None;
+                        self.abandon_garbage(surroundings, &garbage);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn create_report(&mut self, probe: &Probe, now: Duration) -> Report {
+        let version = self.allocate_version();
+        let previous = probe.previous.filter(|last| last.nonce == version.nonce);
+        let changed = self.collector.watches.watch_targets(
+            &probe.targets,
+            previous.map_or(0, |last| last.counter),
+            version.counter,
+            now.saturating_add(self.settings.abandon_timeout),
+        );
+        let is_probed = |target: &FrameId| probe.targets.contains(target);
+        let messages = self.services.channels.list_unacknowledged();
+        let in_flight = messages.flat_map(list_message_references);
+        let mut rooted: BTreeSet<_> = in_flight.filter(is_probed).collect();
+        let mut edges = BTreeSet::new();
+        for (_, entry) in &self.entries.slots {
+            // A stored frame contains its own id, its links, its variables and its mailbox.
+            let Some(bytes) = self.stored_frames.get(&entry.id) else {
+                continue;
+            };
+            let referenced = list_references(bytes).filter(is_probed);
+            if entry.is_passive() {
+                edges.extend(referenced.map(|target| (get_target(entry), target)));
+            } else {
+                rooted.extend(referenced);
+            }
+        }
+        Report {
+            round: probe.round,
+            host_index: probe.host_index,
+            version,
+            rooted,
+            changed,
+            edges,
+        }
+    }
+
+    /// Ends the entries whose target is in `garbage`. Their callers end with them. No user code
+    /// runs, because a frame inside a `scope` is never passive.
+    fn abandon_garbage(&mut self, surroundings: &mut Surroundings, garbage: &BTreeSet<FrameId>) {
+        let entries = self.entries.slots.iter();
+        let handles: Vec<_> = entries
+            .filter(|(_, entry)| entry.wait == Wait::Message && entry.is_passive())
+            .filter(|(_, entry)| garbage.contains(&get_target(entry)))
+            .map(|(slot, _)| self.entries.get_handle(slot))
+            .collect();
+        for handle in handles {
+            if let Some(slot) = self.entries.resolve_handle(handle) {
+                self.wake_frame(surroundings, slot, Wake::Abandon);
+            }
+        }
+    }
+}

@@ -37,6 +37,16 @@ choreography! {
         }
         return coordinator.(false);
     }
+
+    /// The interruption leaves `shards` waiting for the second message.
+    durable on request interrupt() at coordinator: Coordinator {
+        within coordinator.(Duration::from_secs(1)) {
+            let shards: [Shard] = coordinator.(context.list_members::<Shard>());
+            coordinator.(()) -> shards._: ();
+            yield coordinator;
+            coordinator.(()) -> shards._: ();
+        }
+    }
 }
 
 impl Shard {
@@ -126,6 +136,12 @@ fn an_old_disk_resumes_a_finished_frame() {
         )
         .contains("an old disk of shard#")
     );
+}
+
+#[test]
+fn a_durable_frame_that_an_interruption_leaves_waiting_is_not_a_leak() {
+    let scenario = create_nodes(2).add_request("coordinator", interrupt::Request {});
+    assert_passes(describe_system(), scenario.limit_timeouts(1));
 }
 
 #[test]

@@ -3,11 +3,14 @@
 
 #[macro_use]
 mod case;
+mod cluster;
 mod explorer;
 
 mod calls;
 mod cases;
+mod collection;
 mod gathers;
 mod items;
 mod labels;
 mod statements;
+mod versions;

@@ -1,0 +1,118 @@
+//! Production nodes with a clock, disks and a network that a test controls.
+
+use pavane::__private::{Membership, Message, Mode, Node, NodeConfig, Output};
+use pavane::bytes::Bytes;
+use pavane::{Call, NodeKind, Refusal, System};
+use std::{collections::VecDeque, io, time::Duration};
+
+/// The default `abandon_timeout`.
+pub const ABANDON_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The records of one write-ahead log, with their offsets.
+pub type Log = Vec<(u64, Vec<u8>)>;
+
+/// One group of nodes. The first leads its replicated role.
+pub struct Cluster {
+    pub nodes: Vec<Node>,
+    pub logs: Vec<Log>,
+    pub in_flight: VecDeque<Message>,
+    pub responses: Vec<Result<Bytes, Refusal>>,
+    now: Duration,
+}
+
+impl Cluster {
+    pub fn start(system: System, kind: NodeKind, node_count: usize) -> Self {
+        Self::recover(system, kind, vec![Log::new(); node_count]).unwrap()
+    }
+
+    /// Starts one node on each of `logs`.
+    pub fn recover(system: System, kind: NodeKind, logs: Vec<Log>) -> io::Result<Self> {
+        let membership = Membership::new(&system, &[(kind.name, logs.len())]).unwrap();
+        let start_node = |(node_index, log): (usize, &Log)| {
+            let config = NodeConfig {
+                membership: membership.clone().into(),
+                node_index,
+                parameters: Default::default(),
+                seed: 0,
+                mode: Mode::Production,
+                volatile_fields: Vec::new(),
+            };
+            let mut node = Node::new(&kind, config);
+            for (offset, record) in log {
+                node.recover(*offset, record)?;
+            }
+            node.start(log.len() as u64 + 1)?;
+            Ok(node)
+        };
+        let nodes = logs.iter().enumerate().map(start_node);
+        let mut cluster = Self {
+            nodes: nodes.collect::<io::Result<_>>()?,
+            logs,
+            in_flight: VecDeque::new(),
+            responses: Vec::new(),
+            now: Duration::ZERO,
+        };
+        cluster.flush_nodes();
+        Ok(cluster)
+    }
+
+    fn flush_nodes(&mut self) {
+        for (node, log) in self.nodes.iter_mut().zip(&mut self.logs) {
+            node.set_time(self.now);
+            node.run_ready();
+            if let Some(write) = node.take_write() {
+                node.handle_synced(write.offset + write.bytes.len() as u64);
+                log.push((write.offset, write.bytes));
+            }
+            while let Some(output) = node.poll_output() {
+                match output {
+                    Output::Message(message) => self.in_flight.push_back(message),
+                    Output::Response { result, .. } => self.responses.push(result),
+                    Output::Event(_) => {}
+                }
+            }
+        }
+    }
+
+    pub fn send_request<C: Call>(&mut self, node_index: usize, request: C) {
+        let node = &mut self.nodes[node_index];
+        let mut requests = node.list_requests().iter();
+        let index = requests.position(|info| info.name == C::NAME).unwrap();
+        node.handle_request(0, index, &pavane::encode(&request));
+        self.flush_nodes();
+    }
+
+    /// Delivers messages in order, until none that satisfies `is_selected` is in flight.
+    pub fn deliver_messages(&mut self, is_selected: impl Fn(&Message) -> bool) {
+        while let Some(index) = self.in_flight.iter().position(&is_selected) {
+            let message = self.in_flight.remove(index).unwrap();
+            let node = &mut self.nodes[get_receiver(&message)];
+            node.handle_message(message).unwrap();
+            self.flush_nodes();
+        }
+    }
+
+    pub fn advance_time(&mut self, duration: Duration) {
+        self.now += duration;
+        self.flush_nodes();
+    }
+
+    /// Delivers every message at once, for `duration`.
+    pub fn run_for(&mut self, duration: Duration) {
+        for _ in 0..duration.as_secs() {
+            self.deliver_messages(|_| true);
+            self.advance_time(Duration::from_secs(1));
+        }
+        self.deliver_messages(|_| true);
+    }
+
+    /// Returns the number of frames on each node.
+    pub fn count_frames(&self) -> Vec<usize> {
+        self.nodes.iter().map(Node::count_frames).collect()
+    }
+}
+
+/// Returns the index of the node that receives `message`.
+pub fn get_receiver(message: &Message) -> usize {
+    message.header.receiver.get_node_index().unwrap_or(0)
+}

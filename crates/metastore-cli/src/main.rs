@@ -8,6 +8,10 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+/// Decoding the log allocates for every entry, and the key tables gain from huge pages.
+#[global_allocator]
+static ALLOCATOR: pavane::runtime::Allocator = pavane::runtime::Allocator;
+
 /// The exit code of a usage error or a failed request.
 const ERROR_EXIT_CODE: u8 = 2;
 

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use mio::{Events, Interest, Poll, Token};
@@ -20,8 +20,9 @@ use crate::workload::Clients;
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(20);
-/// While writes are coalesced, the thread sleeps for this long instead of waking for each event.
-const COALESCING_TICK: Duration = Duration::from_micros(250);
+/// While writes are coalesced, the thread wakes this often within the longest delay, instead of for
+/// each event. A wakeup costs as much as a socket write, and finds the caches cold.
+const TICKS_PER_DELAY: u64 = 4;
 /// The writes that may follow each other without delay.
 const WRITE_BURST_COUNT: f64 = 16.0;
 
@@ -33,7 +34,9 @@ struct Connection {
     /// `None` while it is being reopened.
     channel: Option<Channel>,
     gateway_index: usize,
-    is_queued_for_flush: bool,
+    /// The time of its entry in `flush_queue`.
+    queued_time_us: Option<u64>,
+    is_read_since_write: bool,
     /// The peer has closed its side, which the poller reports only once.
     is_read_closed: bool,
     unanswered_count: u32,
@@ -51,9 +54,11 @@ pub struct Connections {
     events: Events,
     readable: Vec<usize>,
     read_buffer: Vec<u8>,
-    /// The connections with unwritten requests, and the time of their first one.
+    /// The connections with unwritten requests, and the time of their first one. An entry is stale
+    /// if the connection has another `queued_time_us`.
     flush_queue: VecDeque<(usize, u64)>,
     max_delay_us: u64,
+    tick_time: Instant,
     silence_timeout_us: u64,
     writes_per_us: f64,
     write_credit: f64,
@@ -79,6 +84,7 @@ impl Connections {
             read_buffer: Vec::new(),
             flush_queue: VecDeque::new(),
             max_delay_us: clients.max_coalescing_delay_us.into(),
+            tick_time: Instant::now(),
             silence_timeout_us: u64::from(clients.silence_timeout_ms) * 1_000,
             writes_per_us: f64::from(clients.coalescing_threshold) * fraction / 1e6,
             write_credit: 0.0,
@@ -170,7 +176,8 @@ impl Connections {
             connection.progress_time_us = now_us;
         }
         connection.unanswered_count += 1;
-        if !std::mem::replace(&mut connection.is_queued_for_flush, true) {
+        if connection.queued_time_us.is_none() {
+            connection.queued_time_us = Some(now_us);
             self.flush_queue.push_back((index, now_us));
         }
     }
@@ -181,22 +188,26 @@ impl Connections {
         let elapsed_us = now_us - std::mem::replace(&mut self.credit_time_us, now_us);
         self.write_credit = WRITE_BURST_COUNT.min(self.write_credit)
             + elapsed_us.min(10_000) as f64 * self.writes_per_us;
-        while let Some((index, _)) = self.flush_queue.pop_front_if(|(_, time_us)| {
+        while let Some((index, time_us)) = self.flush_queue.pop_front_if(|(_, time_us)| {
             self.write_credit >= 1.0 || now_us >= *time_us + self.max_delay_us
         }) {
-            self.write_credit = (self.write_credit - 1.0).max(0.0);
-            self.connections[index].is_queued_for_flush = false;
-            self.flush_connection(index);
+            if self.connections[index].queued_time_us == Some(time_us) {
+                self.flush_connection(index);
+            }
         }
     }
 
     fn flush_connection(&mut self, index: usize) {
-        if let Some(channel) = self.connections[index]
+        let connection = &mut self.connections[index];
+        connection.queued_time_us = None;
+        if let Some(channel) = connection
             .channel
             .as_mut()
             .filter(|channel| channel.has_output())
         {
+            connection.is_read_since_write = false;
             self.write_count += 1;
+            self.write_credit = (self.write_credit - 1.0).max(0.0);
             if channel.flush_output().is_err() {
                 self.close_connection(index);
             }
@@ -205,7 +216,7 @@ impl Connections {
 
     /// Waits for at most `timeout`, or one tick while coalescing, and notes the ready connections.
     pub fn wait_for_events(&mut self, timeout: Duration) -> io::Result<()> {
-        if timeout.is_zero() || !self.readable.is_empty() {
+        if !self.readable.is_empty() || (timeout.is_zero() && self.flush_queue.is_empty()) {
             // Work is already due.
         } else if self.flush_queue.is_empty() {
             // `Poll::poll` rounds up to milliseconds, which would count as latency.
@@ -217,7 +228,10 @@ impl Connections {
                 result => drop(result?),
             }
         } else {
-            std::thread::sleep(COALESCING_TICK);
+            let next_tick =
+                self.tick_time + Duration::from_micros(self.max_delay_us / TICKS_PER_DELAY);
+            std::thread::sleep(next_tick.saturating_duration_since(Instant::now()));
+            self.tick_time = Instant::now();
         }
         match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
@@ -242,12 +256,17 @@ impl Connections {
         readable.sort_unstable();
         readable.dedup();
         readable.retain(|&index| {
+            // TCP answers a second read in a row with an empty acknowledgement, which costs as much
+            // as a write. The waiting requests carry it instead.
+            if std::mem::replace(&mut self.connections[index].is_read_since_write, true) {
+                self.flush_connection(index);
+            }
             let state = self
                 .read_connection(index, &get_time_us, &mut handle_responses)
                 .unwrap_or(ReadState::Closed);
             if state == ReadState::Closed {
                 self.close_connection(index);
-            } else if !self.connections[index].is_queued_for_flush {
+            } else if self.connections[index].queued_time_us.is_none() {
                 // Continues a partial write or a TLS handshake.
                 self.flush_connection(index);
             }

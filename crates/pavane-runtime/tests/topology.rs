@@ -227,3 +227,38 @@ fn stored_cluster_keeps_its_id_and_ports_and_refuses_other_nodes() {
         "{error}"
     );
 }
+
+#[test]
+fn each_rank_is_spread_over_machines_and_domains() {
+    let mut text = "[[group]]\nkind = 'shard'\ncount = 64\nreplicas = 5\n".to_owned();
+    for index in 0..25 {
+        let (host, domain) = (index + 1, index % 5);
+        text += &format!("[[machine]]\nname = '10.0.0.{host}'\ndomain = 'zone-{domain}'\n");
+    }
+    let topology = Topology::parse(&text, "test.toml".as_ref()).unwrap();
+    let manifest = Manifest::resolve_topology(&topology, None).unwrap();
+    let ranks = manifest.rank_replicas();
+    for group_ranks in ranks.chunks(5) {
+        assert!((0..5).all(|rank| group_ranks.contains(&rank)));
+    }
+    let first_nodes = manifest
+        .nodes
+        .iter()
+        .zip(ranks)
+        .filter(|(_, rank)| *rank == 0);
+    let mut counts = std::collections::BTreeMap::new();
+    for (node, _) in first_nodes {
+        for name in [&node.machine, &node.domain] {
+            *counts.entry(name.as_deref().unwrap()).or_insert(0) += 1;
+        }
+    }
+    assert_eq!(counts.len(), 30);
+    for (name, count) in counts {
+        let expected = if name.starts_with("zone") {
+            12..=13
+        } else {
+            2..=3
+        };
+        assert!(expected.contains(&count), "{name} has {count} of rank 0");
+    }
+}

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::placement::{assign_addresses, place_nodes};
+use super::placement::{assign_addresses, place_nodes, rank_replicas};
 use super::{ConfigError, ParameterValue, Settings, SettingsOverrides, Topology};
 
 /// The format version of the manifest file.
@@ -54,6 +54,13 @@ pub struct NodeEntry {
     pub domain: Option<String>,
     /// `host:port`. Peers, typed clients and HTTP clients share this one port.
     pub address: String,
+}
+
+impl NodeEntry {
+    /// Returns whether both nodes are replicas of one group.
+    pub fn is_same_group(&self, other: &Self) -> bool {
+        self.group.is_some() && self.group == other.group
+    }
 }
 
 /// The nodes and settings of a cluster.
@@ -135,6 +142,12 @@ impl Manifest {
     /// Lists the nodes of `kind`.
     pub fn list_nodes<'a>(&'a self, kind: &'a str) -> impl Iterator<Item = &'a NodeEntry> {
         self.nodes.iter().filter(move |node| node.kind == kind)
+    }
+
+    /// Returns each node's rank in its replica group, from 0. The nodes of each rank are spread evenly
+    /// over machines and failure domains, so leaders are too if the lowest rank is preferred.
+    pub fn rank_replicas(&self) -> Vec<usize> {
+        rank_replicas(&self.nodes)
     }
 
     /// Returns the parameter overrides of the nodes of `kind`.

@@ -1,6 +1,6 @@
 //! Assigns each node of a topology a name, a machine and a port.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, Ipv6Addr, TcpListener};
 use std::ops::RangeInclusive;
 
@@ -70,6 +70,38 @@ fn list_candidate_ports(ephemeral_ports: RangeInclusive<u16>) -> impl Iterator<I
     let rotation = rand::random_range(0..=first.len());
     first.rotate_left(rotation);
     first.into_iter().chain(last)
+}
+
+/// Returns each node's rank in its replica group, from 0, or 0 outside a group. The nodes of each rank
+/// are spread evenly over machines, then over failure domains, then over replica indices.
+pub(super) fn rank_replicas(nodes: &[NodeEntry]) -> Vec<usize> {
+    let mut ranks = vec![0; nodes.len()];
+    let (mut machine_counts, mut domain_counts) = (BTreeMap::new(), BTreeMap::new());
+    let mut start = 0;
+    for (group_index, group) in nodes.chunk_by(NodeEntry::is_same_group).enumerate() {
+        let mut unranked: Vec<_> = (start..start + group.len()).collect();
+        unranked.rotate_left(group_index % group.len());
+        start += group.len();
+        for rank in (0..group.len()).filter(|_| group[0].group.is_some()) {
+            let get_counts = |&position: &usize| {
+                let node = &nodes[unranked[position]];
+                (
+                    machine_counts.get(&(rank, &node.machine)).copied(),
+                    domain_counts.get(&(rank, &node.domain)).copied(),
+                )
+            };
+            let position = (0..unranked.len()).min_by_key(get_counts);
+            let index = unranked.remove(position.expect("each rank has a node"));
+            ranks[index] = rank;
+            *machine_counts
+                .entry((rank, &nodes[index].machine))
+                .or_insert(0) += 1;
+            *domain_counts
+                .entry((rank, &nodes[index].domain))
+                .or_insert(0) += 1;
+        }
+    }
+    ranks
 }
 
 /// Gives each of `nodes` an address. A node whose port the topology leaves open keeps its

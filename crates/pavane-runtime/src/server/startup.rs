@@ -4,15 +4,20 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pavane_core::{Membership, Mode, Node, NodeConfig, NodeKind, System};
+use pavane_core::{
+    Membership, Mode, Node, NodeConfig, NodeKind, ParameterValue, Parameters, System,
+};
 use pavane_wal::Identity;
 
 use super::{Clients, Control, Router, Server};
 use crate::NodeError;
-use crate::config::{ClusterDirectory, ConfigError, Manifest, is_loopback_host};
+use crate::config::{ClusterDirectory, ConfigError, Manifest, NodeEntry, is_loopback_host};
 use crate::network::{Connections, Peers, resolve_address};
 use crate::storage::{Storage, recover_node};
 use crate::tls;
+
+const RANK_PARAMETER: &str = "election_rank";
+const RANK_COUNT_PARAMETER: &str = "election_rank_count";
 
 impl Server {
     /// Recovers the node called `name`, and listens.
@@ -140,14 +145,21 @@ fn create_node_config(
     system: &System,
     node_index: usize,
 ) -> Result<NodeConfig, String> {
-    let groups = manifest
-        .nodes
-        .chunk_by(|first, second| first.group.is_some() && first.group == second.group);
+    let groups = manifest.nodes.chunk_by(NodeEntry::is_same_group);
     let sizes: Vec<_> = groups
         .map(|nodes| (nodes[0].kind.as_str(), nodes.len()))
         .collect();
-    let parameters = manifest.get_parameters(&manifest.nodes[node_index].kind);
+    let mut parameters = manifest.get_parameters(&manifest.nodes[node_index].kind);
     system.validate_parameters(&parameters)?;
+    let rank_parameters = create_rank_parameters(manifest, node_index);
+    // The protocol need not declare them, and the topology may override them.
+    let is_overridden = parameters
+        .0
+        .keys()
+        .any(|name| name.contains(RANK_PARAMETER));
+    if !is_overridden && system.validate_parameters(&rank_parameters).is_ok() {
+        parameters.0.extend(rank_parameters.0);
+    }
     Ok(NodeConfig {
         membership: Arc::new(Membership::new(system, &sizes)?),
         node_index,
@@ -156,6 +168,20 @@ fn create_node_config(
         mode: Mode::Production,
         volatile_fields: Vec::new(),
     })
+}
+
+/// Returns the node's rank in its group and the size of the group, as parameters.
+fn create_rank_parameters(manifest: &Manifest, node_index: usize) -> Parameters {
+    let is_member = |node: &&NodeEntry| node.is_same_group(&manifest.nodes[node_index]);
+    let values = [
+        (RANK_PARAMETER, manifest.rank_replicas()[node_index]),
+        (
+            RANK_COUNT_PARAMETER,
+            manifest.nodes.iter().filter(is_member).count().max(1),
+        ),
+    ];
+    let entries = values.map(|(name, value)| (name.into(), ParameterValue::Integer(value as u64)));
+    Parameters(entries.into())
 }
 
 /// A machine's own name often resolves to a loopback or translated address on that machine, so a

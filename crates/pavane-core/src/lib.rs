@@ -36,7 +36,7 @@ pub use activity::{Activity, ActivityKind};
 pub use address::{FrameId, GroupName, Name, PartId, RoleId};
 pub use codec::{Codec, Data, Value, decode, encode, encode_into, read_slice};
 pub use context::Context;
-pub use durable::{Cell, Changeable, Durable, Logged, Sequence, SpillSequence, Table};
+pub use durable::{Cell, Changeable, Durable, Logged, PHASE_COUNT, Sequence, SpillSequence, Table};
 pub use environment::{Disk, Mode, NodeConfig, Observations};
 pub use gather::{Join, JoinFunction, Joined, Max, Min, Replies, join_encoded};
 pub use host::{Action, ActionKind, FrameStatus, Rejection};

@@ -34,8 +34,11 @@ define_settings! {
     abandon_timeout: Duration = Duration::from_secs(30), Duration::ZERO;
     /// The time between retransmissions of unacknowledged durable messages.
     retransmit_interval: Duration = Duration::from_millis(200), Duration::ZERO;
-    /// The least number of logged bytes between two checkpoint passes. `u64::MAX` disables them.
+    /// The least number of logged bytes between two checkpoint passes, or in one cycle of phased ones.
+    /// `u64::MAX` disables them.
     checkpoint_bytes: u64 = 8 << 20, u64::MAX;
+    /// The bytes of changes in one cycle of phased passes, as a multiple of the size of the phased fields.
+    checkpoint_growth: u64 = 2, 2;
     /// The least size of a checkpoint chunk.
     checkpoint_chunk_bytes: usize = 16 << 10, 16 << 10;
     /// The number of checkpoint bytes that accompany each byte of changes during a pass.

@@ -40,9 +40,9 @@
 pub use pavane_checker as checker;
 pub use pavane_core::{
     Call, Cell, Changeable, Condition, Context, Data, Durable, Event, Join, Joined, Logged, Max,
-    Member, MemberMap, MemberSet, Min, NodeKind, Ordered, Port, Refusal, RefusalKind, Replies,
-    Role, Schema, SchemaHasher, Sequence, Signal, SpillSequence, System, Table, Timer, Timers,
-    borsh, bytes, decode, encode, encode_into, read_slice, serde,
+    Member, MemberMap, MemberSet, Min, NodeKind, Ordered, PHASE_COUNT, Port, Refusal, RefusalKind,
+    Replies, Role, Schema, SchemaHasher, Sequence, Signal, SpillSequence, System, Table, Timer,
+    Timers, borsh, bytes, decode, encode, encode_into, read_slice, serde,
 };
 pub use pavane_macros::*;
 pub use pavane_runtime as runtime;

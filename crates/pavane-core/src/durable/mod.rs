@@ -5,6 +5,9 @@
 //! value, calls [`Durable::begin_rebuild`], and applies all changes and chunks from the start of a
 //! complete pass in their logged order. Changes must therefore apply to a partial value: "set key
 //! to 5", not "increment key". [`Logged`] lifts that restriction for small values.
+//!
+//! A large value can be *phased*: a pass then writes only what has not changed for a cycle of
+//! [`PHASE_COUNT`] passes, and a rebuild reads that many passes. See [`Durable::get_phased_bytes`].
 
 mod cell;
 mod logged;
@@ -21,6 +24,10 @@ pub use table::Table;
 use crate::Value;
 use std::io;
 
+/// The number of passes in which a phased value writes each of its elements. It is part of the
+/// stored format.
+pub const PHASE_COUNT: u8 = 8;
+
 /// The type of a `durable` field. Its Borsh encoding is the whole value, without pending changes.
 pub trait Durable: Value {
     /// Whether `take_changes` has something to write.
@@ -34,8 +41,8 @@ pub trait Durable: Value {
     /// the position of `changes[0]` in the write-ahead log.
     fn apply_changes(&mut self, changes: &[u8], offset: Option<u64>) -> io::Result<()>;
 
-    /// Appends the next chunk of the current contents, of about `byte_limit` bytes and at least one
-    /// element, and returns whether it is the last. `cursor` is empty for the first chunk and keeps
+    /// Appends the next chunk of the current contents, of about `byte_limit` bytes or empty,
+    /// and returns whether it is the last. `cursor` is empty for the first chunk and keeps
     /// what this function stores in it. The value has no pending changes.
     fn write_chunk(&self, cursor: &mut Vec<u8>, byte_limit: usize, output: &mut Vec<u8>) -> bool;
 
@@ -44,6 +51,20 @@ pub trait Durable: Value {
 
     /// Announces that this default value is about to be rebuilt from a checkpoint pass.
     fn begin_rebuild(&mut self) {}
+
+    /// Returns the approximate size of the contents if the type is phased, and otherwise `None`.
+    ///
+    /// A phased type keeps, with each element, the phase at its last change. A pass writes the
+    /// elements whose phase follows its own, which are the oldest, and an element that a chunk
+    /// restores keeps that phase. So any [`PHASE_COUNT`] consecutive passes, with the changes among
+    /// them, hold every element, and an element that changes in each cycle is never in a chunk.
+    fn get_phased_bytes(&self) -> Option<u64> {
+        None
+    }
+
+    /// Sets the phase, below [`PHASE_COUNT`], of the changes and chunks that follow. A default value
+    /// has phase 0.
+    fn set_phase(&mut self, _phase: u8) {}
 
     /// Returns the least offset in the write-ahead log that the value may still read.
     fn get_retained_offset(&self) -> Option<u64> {

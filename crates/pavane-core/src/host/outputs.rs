@@ -52,6 +52,12 @@ impl Host {
         self.has_changes || self.held.sealed.iter().any(|batch| batch.markers.is_some())
     }
 
+    pub fn is_pass_due(&mut self) -> bool {
+        let settings = self.settings;
+        let (storage, mut fields) = self.split_storage();
+        storage.is_pass_due(&mut fields, &settings)
+    }
+
     /// Appends a record with the pending changes to `output`, and holds the outputs so far for it.
     pub fn write_record(
         &mut self,

@@ -94,7 +94,7 @@ impl Node {
             // An idle role also needs passes, or its old records would keep the log for ever.
             let foreign_bytes = if host.has_changes { 0 } else { last_length };
             host.storage.count_logged_bytes(foreign_bytes, settings);
-            if host.has_changes || host.storage.is_pass_due(settings) {
+            if host.has_changes || host.is_pass_due() {
                 encode_into(host.get_program().role.info.name, &mut bytes);
                 write_slice(&mut bytes, |bytes| {
                     host.write_record(bytes, Some(offset), foreign_bytes)

@@ -8,12 +8,16 @@ mod tests;
 
 use crate::codec::{create_error, read_slice, write_slice};
 use crate::settings::Settings;
-use crate::{Durable, encode_into};
+use crate::{Durable, PHASE_COUNT, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::io;
+use std::{collections::VecDeque, io};
 
-const FORMAT_VERSION: u8 = 1;
+/// Version 2 adds [`Section::PhaseBegin`].
+const FORMAT_VERSION: u8 = 2;
 const MAXIMUM_CHUNK_BYTES: usize = 4 << 20;
+/// A phased pass writes little, so its chunks are this many times smaller. It then spans most of the
+/// time to the next one, and the disk sees no burst.
+const PHASED_CHUNK_DIVISOR: usize = 4;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 enum Section {
@@ -26,6 +30,8 @@ enum Section {
     /// Followed by a field name and a chunk.
     Chunk,
     PassEnd,
+    /// Begins a phased pass. Followed by the names of the fields, and its phase.
+    PhaseBegin,
 }
 
 /// The durable fields of a role.
@@ -39,11 +45,22 @@ pub(crate) trait DurableFields {
         self.visit_durable(&mut |_, field| has_changes |= field.has_changes());
         has_changes
     }
+
+    /// Returns the size of the phased fields, if there are any.
+    fn get_phased_bytes(&mut self) -> Option<u64> {
+        let mut total = None;
+        self.visit_durable(&mut |_, field| {
+            if let Some(byte_count) = field.get_phased_bytes() {
+                *total.get_or_insert(0) += byte_count;
+            }
+        });
+        total
+    }
 }
 
 /// How much of the role's state the records applied so far have restored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-enum Phase {
+enum Coverage {
     /// No record was seen.
     #[default]
     Empty,
@@ -58,6 +75,7 @@ enum Phase {
 pub(crate) struct Markers {
     has_begin: bool,
     has_end: bool,
+    is_phased: bool,
 }
 
 /// The progress of the pass that is being written.
@@ -69,11 +87,17 @@ struct Pass {
 
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Storage {
-    phase: Phase,
+    coverage: Coverage,
     pass: Option<Pass>,
     /// The position of the latest stored start of a pass.
     begin_position: u64,
-    /// The position of the start of the latest pass that is stored whole.
+    /// Whether that pass is phased. Only a node that applies records reads it.
+    is_pass_phased: bool,
+    /// The phase of the current or next phased pass.
+    phase: u8,
+    /// The starts of the latest consecutive phased passes that are stored whole.
+    phased_positions: VecDeque<u64>,
+    /// The position from which the stored records rebuild the role.
     checkpoint_position: Option<u64>,
     /// The bytes, other than chunks, that were logged since the latest start of a pass.
     logged_bytes: u64,
@@ -89,12 +113,12 @@ impl Storage {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.phase == Phase::Empty
+        self.coverage == Coverage::Empty
     }
 
     /// Whether the fields hold the role's whole state.
     pub fn is_whole(&self) -> bool {
-        matches!(self.phase, Phase::Empty | Phase::Complete)
+        matches!(self.coverage, Coverage::Empty | Coverage::Complete)
     }
 
     pub fn has_staged_changes(&self) -> bool {
@@ -129,8 +153,15 @@ impl Storage {
 
     /// Whether the next record starts or continues a pass. A pass starts once the log has grown by
     /// the size of the last one, which bounds both write amplification and the length of the log.
-    pub fn is_pass_due(&self, settings: &Settings) -> bool {
-        self.pass.is_some() || self.logged_bytes >= settings.checkpoint_bytes.max(self.pass_bytes)
+    pub fn is_pass_due(&self, fields: &mut dyn DurableFields, settings: &Settings) -> bool {
+        let interval_bytes = match fields.get_phased_bytes() {
+            None => settings.checkpoint_bytes,
+            Some(byte_count) => {
+                let cycle_bytes = byte_count.saturating_mul(settings.checkpoint_growth);
+                (cycle_bytes.max(settings.checkpoint_bytes)).div_ceil(PHASE_COUNT.into())
+            }
+        };
+        self.pass.is_some() || self.logged_bytes >= interval_bytes.max(self.pass_bytes)
     }
 
     /// Appends a record with the pending changes. `offset` is the position of `output[0]` in the
@@ -144,7 +175,8 @@ impl Storage {
         foreign_bytes: usize,
     ) -> Markers {
         output.push(FORMAT_VERSION);
-        let is_genesis = std::mem::replace(&mut self.phase, Phase::Complete) == Phase::Empty;
+        let is_genesis =
+            std::mem::replace(&mut self.coverage, Coverage::Complete) == Coverage::Empty;
         if is_genesis {
             encode_into(&Section::Genesis, output);
         }
@@ -153,10 +185,11 @@ impl Storage {
         write_changes(fields, output, offset);
         let change_bytes = output.len() - start_length;
         self.count_logged_bytes(change_bytes, settings);
-        if is_genesis || !self.is_pass_due(settings) || self.is_prefix_pinned(fields) {
+        if is_genesis || !self.is_pass_due(fields, settings) || self.is_prefix_pinned(fields) {
             return Markers {
                 has_begin: is_genesis,
                 has_end: is_genesis,
+                is_phased: false,
             };
         }
         let byte_limit = (change_bytes + foreign_bytes).saturating_mul(settings.checkpoint_ratio);
@@ -182,10 +215,16 @@ impl Storage {
         output: &mut Vec<u8>,
     ) -> Markers {
         let has_begin = self.pass.is_none();
+        let is_phased = fields.get_phased_bytes().is_some();
+        let byte_limit = byte_limit / if is_phased { PHASED_CHUNK_DIVISOR } else { 1 };
         if has_begin {
             let mut names = Vec::new();
             fields.visit_durable(&mut |name, _| names.push(name));
-            encode_into(&(Section::PassBegin, names), output);
+            if is_phased {
+                encode_into(&(Section::PhaseBegin, names, self.phase), output);
+            } else {
+                encode_into(&(Section::PassBegin, names), output);
+            }
             (self.logged_bytes, self.pass_bytes) = (0, 0);
         }
         let mut pass = self.pass.take().unwrap_or_default();
@@ -214,11 +253,33 @@ impl Storage {
             self.pass = Some(pass);
         } else {
             encode_into(&Section::PassEnd, output);
+            self.set_phase(fields, self.phase + u8::from(is_phased));
         }
         Markers {
             has_begin,
             has_end: !is_paused,
+            is_phased,
         }
+    }
+
+    fn set_phase(&mut self, fields: &mut dyn DurableFields, phase: u8) {
+        self.phase = phase % PHASE_COUNT;
+        fields.visit_durable(&mut |_, field| field.set_phase(self.phase));
+    }
+
+    /// Notes that the latest pass is stored whole. Returns whether that completes a checkpoint.
+    fn complete_pass(&mut self, is_phased: bool) -> bool {
+        if !is_phased {
+            self.phased_positions.clear();
+            self.checkpoint_position = Some(self.begin_position);
+            return true;
+        }
+        self.phased_positions.push_back(self.begin_position);
+        let is_cycle_complete = self.phased_positions.len() == usize::from(PHASE_COUNT);
+        if is_cycle_complete {
+            self.checkpoint_position = self.phased_positions.pop_front();
+        }
+        is_cycle_complete
     }
 
     /// Notes that the record with `markers` is stored at `position`.
@@ -227,7 +288,7 @@ impl Storage {
             self.begin_position = position;
         }
         if markers.has_end {
-            self.checkpoint_position = Some(self.begin_position);
+            self.complete_pass(markers.is_phased);
         }
     }
 
@@ -242,31 +303,25 @@ impl Storage {
     ) -> io::Result<()> {
         let mut input = record;
         let version = u8::deserialize(&mut input)?;
-        if version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&version) {
             return Err(create_error(format!(
-                "stored record has format version {version}, expected {FORMAT_VERSION}"
+                "stored record has format version {version}, expected 1 to {FORMAT_VERSION}"
             )));
         }
-        if self.phase == Phase::Empty {
-            self.phase = Phase::Skipping;
+        if self.coverage == Coverage::Empty {
+            self.coverage = Coverage::Skipping;
         }
         while !input.is_empty() {
             let remaining_length = input.len();
             match Section::deserialize(&mut input)? {
                 Section::Genesis => {
-                    self.phase = Phase::Complete;
-                    self.confirm_record(
-                        Markers {
-                            has_begin: true,
-                            has_end: true,
-                        },
-                        position,
-                    );
+                    self.coverage = Coverage::Complete;
+                    self.checkpoint_position = Some(position);
                 }
                 Section::Changes => {
                     let (name, changes) = (read_slice(&mut input)?, read_slice(&mut input)?);
                     self.count_logged_bytes(remaining_length - input.len(), settings);
-                    if self.phase != Phase::Skipping {
+                    if self.coverage != Coverage::Skipping {
                         let offset = offset.map(|offset| {
                             offset + (record.len() - input.len() - changes.len()) as u64
                         });
@@ -276,30 +331,62 @@ impl Storage {
                     }
                 }
                 Section::PassBegin => {
-                    self.begin_pass(fields, &Vec::<String>::deserialize(&mut input)?);
-                    self.begin_position = position;
+                    self.begin_pass(
+                        fields,
+                        &Vec::<String>::deserialize(&mut input)?,
+                        position,
+                        false,
+                    );
+                }
+                Section::PhaseBegin => {
+                    self.begin_pass(
+                        fields,
+                        &Vec::<String>::deserialize(&mut input)?,
+                        position,
+                        true,
+                    );
+                    self.set_phase(fields, u8::deserialize(&mut input)?);
                 }
                 Section::Chunk => {
                     let (name, chunk) = (read_slice(&mut input)?, read_slice(&mut input)?);
                     self.count_chunk_bytes(chunk.len());
-                    if self.phase == Phase::Rebuilding {
-                        apply_to_field(fields, settings, name, &|field| field.apply_chunk(chunk))?;
+                    if self.coverage == Coverage::Rebuilding {
+                        // A field without phases is whole after the first pass.
+                        let is_first_pass = self.phased_positions.is_empty();
+                        apply_to_field(fields, settings, name, &|field| match is_first_pass
+                            || field.get_phased_bytes().is_some()
+                        {
+                            true => field.apply_chunk(chunk),
+                            false => Ok(()),
+                        })?;
                     }
                 }
-                Section::PassEnd if self.phase == Phase::Skipping => {}
+                Section::PassEnd if self.coverage == Coverage::Skipping => {}
                 Section::PassEnd => {
-                    self.phase = Phase::Complete;
-                    self.checkpoint_position = Some(self.begin_position);
+                    self.set_phase(fields, self.phase + u8::from(self.is_pass_phased));
+                    if self.complete_pass(self.is_pass_phased) {
+                        self.coverage = Coverage::Complete;
+                    }
                 }
             }
         }
         Ok(())
     }
 
-    fn begin_pass(&mut self, fields: &mut dyn DurableFields, names: &[String]) {
+    fn begin_pass(
+        &mut self,
+        fields: &mut dyn DurableFields,
+        names: &[String],
+        position: u64,
+        is_phased: bool,
+    ) {
         (self.logged_bytes, self.pass_bytes) = (0, 0);
-        if self.phase != Phase::Complete {
-            self.phase = Phase::Rebuilding;
+        (self.begin_position, self.is_pass_phased) = (position, is_phased);
+        if !is_phased {
+            self.phased_positions.clear();
+        }
+        if self.coverage != Coverage::Complete && self.phased_positions.is_empty() {
+            self.coverage = Coverage::Rebuilding;
             fields.reset_fields();
             // A field that was added after the pass was written starts from its default.
             fields.visit_durable(&mut |name, field| {

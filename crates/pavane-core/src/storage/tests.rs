@@ -2,9 +2,13 @@
 
 use super::{DurableFields, Storage};
 use crate::settings::Settings;
-use crate::{Cell, Changeable, Durable, Logged, Mode, Parameters, Sequence, SpillSequence, Table};
+use crate::{
+    Cell, Changeable, Durable, Logged, Mode, PHASE_COUNT, Parameters, Sequence, SpillSequence,
+    Table, decode, encode_into,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use proptest::prelude::*;
+use std::{collections::BTreeMap, io};
 
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 struct Sum(u64);
@@ -17,6 +21,69 @@ impl Changeable for Sum {
     }
 }
 
+/// A phased map. Each chunk visits four keys.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+struct PhasedMap {
+    /// The value of each key, and the phase of its last change.
+    entries: BTreeMap<u8, (u8, u8)>,
+    phase: u8,
+    changes: Vec<u8>,
+}
+
+impl PhasedMap {
+    /// The value 0 removes the key.
+    fn set_value(&mut self, key: u8, value: u8) {
+        self.apply_changes(&[key, value], None).unwrap();
+        self.changes.extend([key, value]);
+    }
+
+    fn get_due_phase(&self) -> u8 {
+        (self.phase + 1) % PHASE_COUNT
+    }
+}
+
+impl Durable for PhasedMap {
+    fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
+    fn take_changes(&mut self, output: &mut Vec<u8>, _: Option<u64>) {
+        output.append(&mut self.changes);
+    }
+
+    fn apply_changes(&mut self, changes: &[u8], _: Option<u64>) -> io::Result<()> {
+        for &[key, value] in changes.as_chunks().0 {
+            match value {
+                0 => self.entries.remove(&key),
+                _ => self.entries.insert(key, (value, self.phase)),
+            };
+        }
+        Ok(())
+    }
+
+    fn write_chunk(&self, cursor: &mut Vec<u8>, _: usize, output: &mut Vec<u8>) -> bool {
+        let mut entries = self.entries.range(cursor.pop().unwrap_or(0)..);
+        let visited = entries.by_ref().take(4);
+        let due = Vec::from_iter(visited.filter(|(_, entry)| entry.1 == self.get_due_phase()));
+        encode_into(&due, output);
+        cursor.extend(entries.next().map(|(key, _)| key));
+        cursor.is_empty()
+    }
+
+    fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+        self.entries.extend(decode::<Vec<(u8, (u8, u8))>>(chunk)?);
+        Ok(())
+    }
+
+    fn get_phased_bytes(&self) -> Option<u64> {
+        Some(2 * self.entries.len() as u64)
+    }
+
+    fn set_phase(&mut self, phase: u8) {
+        self.phase = phase;
+    }
+}
+
 #[derive(Default)]
 struct Fields {
     cell: Cell<u8>,
@@ -25,12 +92,22 @@ struct Fields {
     spilled: SpillSequence<u8>,
     /// `None` in a build that lacks the field.
     sum: Option<Logged<Sum>>,
+    phased: Option<PhasedMap>,
 }
 
 impl Fields {
     fn new() -> Self {
         Self {
             sum: Some(Logged::default()),
+            ..Self::default()
+        }
+    }
+
+    /// Returns the fields of the same build on an empty disk.
+    fn create_empty(&self) -> Self {
+        Self {
+            sum: self.sum.as_ref().map(|_| Logged::default()),
+            phased: self.phased.as_ref().map(|_| PhasedMap::default()),
             ..Self::default()
         }
     }
@@ -64,6 +141,9 @@ impl Fields {
                 self.sequence.reset(argument.into());
                 self.spilled.reset(argument.into());
             }
+            17.. => {
+                (self.phased.iter_mut()).for_each(|map| map.set_value(argument % 12, argument / 64))
+            }
             _ => self
                 .sum
                 .iter_mut()
@@ -79,13 +159,13 @@ impl DurableFields for Fields {
         visit("R.sequence", &mut self.sequence);
         visit("R.spilled", &mut self.spilled);
         self.sum.iter_mut().for_each(|sum| visit("R.sum", sum));
+        self.phased
+            .iter_mut()
+            .for_each(|map| visit("R.phased", map));
     }
 
     fn reset_fields(&mut self) {
-        *self = Self {
-            sum: self.sum.as_ref().map(|_| Logged::default()),
-            ..Self::default()
-        };
+        *self = self.create_empty();
     }
 }
 
@@ -154,8 +234,39 @@ proptest! {
         }
     }
 
+    /// The map is added by an upgrade, after whole passes.
     #[test]
-    fn arbitrary_records_never_panic(sections in prop::collection::vec(0..6u8, 0..64)) {
+    fn replay_of_phased_passes_rebuilds_the_fields_and_their_phases(
+        batches in prop::collection::vec((prop::collection::vec((0..19u8, any::<u8>()), 0..3), 0..40u8), 300),
+        start_draw in any::<prop::sample::Index>(),
+    ) {
+        let mut fields = Fields::new();
+        let mut writer = write_whole_pass(&mut fields);
+        let upgrade_position = writer.records.len();
+        fields.phased = Some(PhasedMap::default());
+        for (operations, failover_draw) in batches {
+            operations.into_iter().for_each(|operation| fields.apply_operation(operation));
+            writer.write_record(&mut fields);
+            let position = writer.get_checkpoint_position();
+            if failover_draw < 4 {
+                let mut rebuilt = fields.create_empty();
+                let start = if failover_draw % 2 == 0 { position } else { start_draw.index(position + 1) };
+                let storage = writer.replay_records(start, &mut rebuilt)?;
+                prop_assert!(storage.is_whole());
+                prop_assert_eq!(storage.get_checkpoint_position(), Some(position as u64));
+                prop_assert_eq!(rebuilt.encode_fields(), fields.encode_fields());
+                if failover_draw == 0 {
+                    (fields, writer.storage) = (rebuilt, storage);
+                }
+            }
+        }
+        let position = writer.get_checkpoint_position();
+        prop_assert!(position > upgrade_position, "the log was never compacted");
+        prop_assert!(!writer.replay_records(position + 1, &mut fields.create_empty())?.is_whole());
+    }
+
+    #[test]
+    fn arbitrary_records_never_panic(sections in prop::collection::vec(0..7u8, 0..64)) {
         let record = [&[super::FORMAT_VERSION][..], &sections].concat();
         let result = Storage::default().apply_record(&mut Fields::new(), &create_settings(), &record, 0, None);
         prop_assert!(result.is_ok() || !sections.is_empty());
@@ -212,10 +323,10 @@ fn stored_field_that_the_build_lacks_is_refused_by_name() {
 #[test]
 fn record_of_a_later_format_is_refused() {
     let error = Storage::default()
-        .apply_record(&mut Fields::new(), &create_settings(), &[2], 0, None)
+        .apply_record(&mut Fields::new(), &create_settings(), &[3], 0, None)
         .unwrap_err();
     assert_eq!(
         error.to_string(),
-        "stored record has format version 2, expected 1"
+        "stored record has format version 3, expected 1 to 2"
     );
 }

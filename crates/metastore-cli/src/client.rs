@@ -24,6 +24,7 @@ const MAX_BACKOFF: Duration = Duration::from_millis(250);
 pub struct Gateways {
     /// Each is `host:port`. There is at least one.
     pub addresses: Vec<String>,
+    /// The cluster id and the certificates.
     pub config: ClientConfig,
 }
 
@@ -62,7 +63,9 @@ pub enum StoreError {
     /// No gateway answered in time. A commit may or may not take effect.
     #[error("no result within {timeout:?}; the last attempt ended with: {last_error}")]
     Timeout {
+        /// The time for which the request was retried.
         timeout: Duration,
+        /// The cause of the last attempt's failure.
         last_error: String,
     },
 }

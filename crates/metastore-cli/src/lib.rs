@@ -1,10 +1,13 @@
-//! The client side of the metadata store: a retrying [`StoreClient`], the [`workload`] file, and
-//! the load generator that verifies every answer ([`mod@bench`]).
+//! The client side of the metadata store: a retrying [`StoreClient`].
 
 #![forbid(unsafe_code)]
+#![warn(missing_docs)]
 
+// The load generator and its workload file are public only for the `metastore` command and `bench/peers`.
+#[doc(hidden)]
 pub mod bench;
 mod client;
+#[doc(hidden)]
 pub mod workload;
 
 pub use client::{Gateways, StoreClient, StoreError};

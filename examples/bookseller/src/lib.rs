@@ -8,8 +8,11 @@ const DELIVERY_DAYS: u32 = 3;
 /// The outcome of a purchase.
 #[pavane::data(json)]
 pub enum Purchase {
-    /// The book arrives in this many days.
-    Ordered { delivery_days: u32 },
+    /// The book is ordered.
+    Ordered {
+        /// The time until it arrives.
+        delivery_days: u32,
+    },
     /// The second buyer cannot pay the remainder.
     Declined,
     /// The seller has no such book.

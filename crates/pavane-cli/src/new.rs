@@ -125,7 +125,9 @@ pub fn run_new(arguments: NewArguments) -> Result<()> {
 
     print_line(format_args!(
         "Created {0}. Next:\n\n    cd {0}\n    pavane project\n    pavane check\n    \
-         pavane cluster up --topology topologies/local.toml --data-dir data",
+         pavane cluster up --topology topologies/local.toml --data-dir data\n    \
+         curl -d '{{\"value\": 7}}' \"$(pavane cluster address primary-0 --data-dir data)/v1/write\"\n    \
+         pavane cluster down --data-dir data",
         directory.display()
     ))
 }

@@ -42,8 +42,13 @@ function createArrow(className, start, end) {
   );
 }
 
-function hasResponse(step) {
-  return step.notes.some((note) => note.startsWith("answers "));
+function findResponse(step) {
+  return step.notes.find((note) => note.startsWith("answers "));
+}
+
+/** The name of a frame contains its address. */
+function isFrameName(name) {
+  return name.includes("@");
 }
 
 /** Removes what the diagram already shows: the endpoints, the receiving name and the address of the frame. */
@@ -54,6 +59,14 @@ function summarizeStep(step) {
   const content = message.is_request ? message.text : message.text.replace(/^\S+ -> \S+ (?:(\w+\.)\w+\.)?/, "$1");
   const verb = step.description.slice(0, -message.text.length);
   return verb === "receives " ? content : verb + content;
+}
+
+/** Returns what a row shows after the cause of its step: the response, or else the new values of fields. */
+function createEffect(step) {
+  const response = findResponse(step);
+  if (response) return createElement("span", "effect response", response);
+  const changes = step.changes.filter(({ name }) => !isFrameName(name) && name !== "restart_count");
+  return createElement("span", "effect", changes.map(({ name, after }) => `${name.replace(/^\w+\./, "")}: ${after ?? "none"}`).join(", "));
 }
 
 /** Returns the rows of the steps that happen before `row`, including itself. */
@@ -74,7 +87,7 @@ class Diagram {
     this.container = container;
     this.activeNodes = new Set(execution.steps.map((step) => step.node));
     this.lanes = [...execution.nodes.keys()].filter((node) => !hidesIdleNodes || this.activeNodes.has(node));
-    if (execution.messages.some((message) => message.is_request) || execution.steps.some(hasResponse)) {
+    if (execution.messages.some((message) => message.is_request) || execution.steps.some(findResponse)) {
       this.lanes.unshift(CLIENT_LANE);
     }
     const availableWidth = container.clientWidth * 0.6 - NUMBER_WIDTH;
@@ -117,7 +130,7 @@ class Diagram {
   createRow(step, row, onSelectRow) {
     const number = createElement("span", "row-number", String(row));
     Object.assign(number.style, { width: `${NUMBER_WIDTH}px`, marginRight: `${this.width - NUMBER_WIDTH}px` });
-    const text = createElement("span", "row-text", step ? summarizeStep(step) : "initial state");
+    const text = createElement("span", "row-text", ...(step ? [summarizeStep(step), createEffect(step)] : ["initial state"]));
     const element = createElement("div", `row ${step?.kind ?? "muted"}`, number, text);
     element.style.height = `${ROW_HEIGHT}px`;
     element.classList.toggle("violation", execution.is_violation && row === execution.steps.length);
@@ -162,7 +175,7 @@ class Diagram {
       const start = this.getPoint(sender >= 0 && this.lanes.includes(sender) ? sender : step.node, sendRow);
       this.addShape(createArrow(step.kind === "loss" ? "lost" : "", start, point), row, sendRow);
     }
-    if (hasResponse(step)) {
+    if (findResponse(step)) {
       this.addShape(createArrow("client", point, this.getPoint(CLIENT_LANE, row + 0.4)), row);
     }
     // Most messages of a large counterexample never arrive, so only the selected step shows them.

@@ -68,19 +68,29 @@ function createNodeState(node, row) {
     changes.has(name) ? createChange(changes.get(name)) : createEntry("", name, value));
 }
 
+/** Joins the names of `nodes`, with each run of one kind as a range, such as `replica#1-12`. */
+function formatNodes(nodes) {
+  const getKind = (node) => execution.nodes[node].name.split("#")[0];
+  const runs = [];
+  for (const node of nodes) {
+    if (runs.at(-1)?.last === node - 1 && getKind(node - 1) === getKind(node)) runs.at(-1).last = node;
+    else runs.push({ first: node, last: node });
+  }
+  return runs.map(({ first, last }) => execution.nodes[first].name + (last > first ? `-${last}` : "")).join(", ");
+}
+
 /** Lists each field with its distinct values and the nodes that hold them. Fields that differ come first. */
 function createComparison(row) {
   const fields = new Map();
-  execution.nodes.forEach((node, index) => {
-    // The name of a frame contains its address.
-    for (const [name, value] of [...computeFields(index, row)].filter(([name]) => !name.includes("@"))) {
+  execution.nodes.forEach((_, index) => {
+    for (const [name, value] of [...computeFields(index, row)].filter(([name]) => !isFrameName(name))) {
       if (!fields.has(name)) fields.set(name, new Map());
-      fields.get(name).set(value, [...(fields.get(name).get(value) ?? []), node.name]);
+      fields.get(name).set(value, [...(fields.get(name).get(value) ?? []), index]);
     }
   });
   const sorted = [...fields].sort((left, right) => (right[1].size > 1) - (left[1].size > 1));
   return sorted.map(([name, values]) => createEntry("", name, ...[...values].map(([value, nodes]) => {
-    const holders = nodes.length > 1 && nodes.length === execution.nodes.length ? "all nodes" : nodes.join(", ");
+    const holders = nodes.length > 1 && nodes.length === execution.nodes.length ? "all nodes" : formatNodes(nodes);
     return createElement("div", "value", value, "  ", createElement("span", "muted", `at ${holders}`));
   })));
 }

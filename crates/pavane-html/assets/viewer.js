@@ -40,7 +40,7 @@ function createDetails(step) {
   }
   const heading = createElement("div", "code", `${view.row}. ${execution.nodes[step.node].name} ${step.description}`);
   const sendIndex = execution.messages[step.message_index]?.send_index ?? null;
-  const isFrame = (change) => change.name.includes("@");
+  const isFrame = (change) => isFrameName(change.name);
   return [
     heading,
     ...(sendIndex === null ? [] : [createStepLink("sent in", sendIndex)]),

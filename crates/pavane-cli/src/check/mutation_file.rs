@@ -60,7 +60,8 @@ impl Mutation {
             |character: char| character.is_ascii_alphanumeric() || "-_".contains(character);
         ensure!(
             !table.name.is_empty() && table.name.chars().all(is_allowed),
-            "`name` may hold only letters, digits, `-` and `_`"
+            "`name` is {:?}, but must consist of ASCII letters, digits, `-` and `_`",
+            table.name
         );
         let mut patches = table.patches;
         match (table.file, table.find, table.replace) {

@@ -14,7 +14,7 @@ use crate::workspace::ProtocolPackage;
 
 /// Prints a [`Description`]. It links no role code, so it needs no list of node kinds.
 const DESCRIBE_SOURCE: &str = r##"fn main() {
-    let system = protocol::describe_system(); // A protocol crate has its `choreography!` at the root.
+    let system = protocol::describe_system(); // A protocol crate has a `choreography!` with a `node` item at its root.
     let kinds: Vec<_> = system.kinds.iter().map(|kind| format!(r#""{}""#, kind.name)).collect();
     let projections: Vec<_> = system.list_protocols().iter().map(|info| info.projection_json).collect();
     println!(r#"{{"kinds":[{}],"projections":[{}]}}"#, kinds.join(","), projections.join(","));

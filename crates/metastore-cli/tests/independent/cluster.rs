@@ -77,6 +77,8 @@ pub struct Cluster {
     tls_config: Option<Arc<rustls::ClientConfig>>,
     /// The nodes as they were before their first start.
     pub nodes: Vec<Node>,
+    /// Whether the recording clients alone can fill a gateway's `request_limit`.
+    pub has_low_request_limit: bool,
 }
 
 impl Cluster {
@@ -87,6 +89,7 @@ impl Cluster {
             directory: tempfile::tempdir_in(parent_directory).unwrap(),
             tls_config: None,
             nodes: Vec::new(),
+            has_low_request_limit: false,
         };
         let directory = cluster.get_directory().to_owned();
         run_command(
@@ -99,6 +102,10 @@ impl Cluster {
         let topology = fs::read_to_string(&settings.topology_path)
             .unwrap_or_else(|error| panic!("cannot read {:?}: {error}", settings.topology_path));
         let mut topology: toml::Table = topology.parse().unwrap();
+        let request_limit = topology
+            .get("parameters")
+            .and_then(|table| table.get("request_limit")?.as_integer());
+        cluster.has_low_request_limit = request_limit.is_some_and(|limit| limit < 4096);
         let runtime = topology
             .entry("runtime")
             .or_insert(toml::Table::new().into());

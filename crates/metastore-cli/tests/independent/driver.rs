@@ -28,17 +28,12 @@ pub struct Failure {
     pub directory: PathBuf,
 }
 
-/// Sets `flag` on drop if the thread panics, or in any case if `is_unconditional`.
-struct FlagGuard<'a> {
-    flag: &'a AtomicBool,
-    is_unconditional: bool,
-}
+/// Calls its function on drop, and so also when the thread panics.
+struct DropGuard<F: Fn()>(F);
 
-impl Drop for FlagGuard<'_> {
+impl<F: Fn()> Drop for DropGuard<F> {
     fn drop(&mut self) {
-        if self.is_unconditional || std::thread::panicking() {
-            self.flag.store(true, Ordering::Relaxed);
-        }
+        self.0();
     }
 }
 
@@ -68,7 +63,7 @@ pub fn run_check(settings: &Settings) -> Result<(), Failure> {
         &format!("Checked in {:.1?}", check_start_time.elapsed()),
         &counts,
     );
-    if result.is_ok() && violations.is_empty() {
+    if result.is_ok() && run.failure_time.get().is_none() && violations.is_empty() {
         return Ok(());
     }
     cluster.keep_directory();
@@ -94,13 +89,14 @@ fn record_history(run: &Run) -> (u64, Option<String>) {
     let start_position = Client::new(run).get_log_bounds().end;
 
     let is_stopping = &AtomicBool::new(false);
-    let create_guard = |flag, is_unconditional| FlagGuard {
-        flag,
-        is_unconditional,
+    let record_panic = || {
+        if std::thread::panicking() {
+            run.failure_time.get_or_init(Instant::now);
+        }
     };
     let load_violation = std::thread::scope(|scope| {
-        let _stop_guard = create_guard(is_stopping, true);
-        let _failure_guard = create_guard(&run.has_failed, false);
+        let _stop_guard = DropGuard(|| is_stopping.store(true, Ordering::Relaxed));
+        let _failure_guard = DropGuard(record_panic);
         for _ in (0..LOG_FOLLOWER_COUNT).filter(|_| load.is_some()) {
             let mut client = Client::new(run);
             scope.spawn(move || client.follow_log(start_position, LOG_FOLLOWER_COUNT, is_stopping));
@@ -116,7 +112,7 @@ fn record_history(run: &Run) -> (u64, Option<String>) {
             for _ in 0..count_per_key_set * run.keys.count_key_sets() {
                 let mut client = Client::new(run);
                 scope.spawn(move || {
-                    let _failure_guard = create_guard(&run.has_failed, false);
+                    let _failure_guard = DropGuard(record_panic);
                     while !is_stopping.load(Ordering::Relaxed) {
                         issue_request(&mut client);
                         std::thread::sleep(THINK_TIME);

@@ -6,8 +6,8 @@ mod log;
 mod reads;
 
 use std::ops::RangeInclusive;
-use std::sync::RwLock;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{OnceLock, RwLock};
 use std::time::{Duration, Instant};
 
 use rand::prelude::*;
@@ -23,6 +23,8 @@ use crate::settings::{Settings, TIMEOUT};
 const CLIENT_ID_PREFIX: &str = "independent-";
 const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+/// After a failure the other clients go on for this long, since their answers may show its cause.
+const FAILURE_DELAY: Duration = Duration::from_secs(5);
 
 /// What the threads of one run share.
 pub struct Run<'a> {
@@ -32,8 +34,8 @@ pub struct Run<'a> {
     pub recorder: Recorder,
     /// A client holds it for reading during a commit, so that the nemesis can suspend all commits.
     pub commit_lock: RwLock<()>,
-    /// Set when a thread has panicked, so that the others do not wait for [`TIMEOUT`].
-    pub has_failed: AtomicBool,
+    /// Set when the run fails, so that other threads do not wait for [`TIMEOUT`].
+    pub failure_time: OnceLock<Instant>,
     client_count: AtomicU64,
     /// The highest position that a client has seen.
     max_position: AtomicU64,
@@ -47,7 +49,7 @@ impl<'a> Run<'a> {
             keys: KeyNames::new(cluster.count_shards()),
             recorder: Recorder::new(),
             commit_lock: RwLock::default(),
-            has_failed: AtomicBool::default(),
+            failure_time: OnceLock::new(),
             client_count: AtomicU64::default(),
             max_position: AtomicU64::default(),
         }
@@ -82,9 +84,13 @@ impl<'a> Run<'a> {
         }
     }
 
-    /// Unwinds without a message if another thread has panicked.
+    /// Unwinds without a message once [`FAILURE_DELAY`] has passed since `failure_time`.
     pub fn propagate_failure(&self) {
-        if self.has_failed.load(Ordering::Relaxed) {
+        if self
+            .failure_time
+            .get()
+            .is_some_and(|time| time.elapsed() > FAILURE_DELAY)
+        {
             std::panic::resume_unwind(Box::new(()));
         }
     }

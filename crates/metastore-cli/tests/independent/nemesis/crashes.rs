@@ -2,16 +2,22 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::prelude::*;
 
 use super::disk::{DiskFault, corrupt_segments, replace_directory};
 use super::{Fault, Nemesis};
+use crate::checks::check_durability;
+use crate::client::Client;
 use crate::cluster::Node;
+use crate::history::Counts;
+use crate::keys::DATA_KEY_COUNT;
 
 /// Much longer than a round, so that an acknowledgement that skips a sync reaches its client first.
 const POWER_LOSS_SYNC_DELAY_MS: u32 = 150;
+/// Also much longer than `pavane cluster kill` takes.
+const PUT_SYNC_DELAY_MS: u32 = 500;
 
 impl Nemesis<'_> {
     pub(super) fn run_restart(&mut self, fault: Fault, targets: &[&Node]) {
@@ -65,11 +71,36 @@ impl Nemesis<'_> {
         // Commits are then acknowledged while the shim is active, even on a stalled machine.
         self.commit_on_all_shards();
         self.run.cluster.apply_action("kill", targets.to_vec());
-        let written_node_count = self.restart_without_unsynced_writes(targets);
+        self.restart_without_unsynced_writes(targets);
+    }
+
+    /// If a put is acknowledged before its sync, no replica has it after the restart, and no later
+    /// commit overwrites or locks its key before it is read.
+    pub(super) fn run_power_loss_after_put(&mut self) {
+        let run = self.run;
+        let _commit_guard = run.commit_lock.write();
+        self.commit_on_all_shards();
+        self.run_probes(Client::read_at_all_gateways);
+        let nodes = Vec::from_iter(&run.cluster.nodes);
+        let mut shard_nodes = nodes.clone();
+        shard_nodes.retain(|node| node.kind == "shard");
+        self.set_disk_faults(&shard_nodes, DiskFault::SyncDelay(PUT_SYNC_DELAY_MS));
+        // On three shards, each then gets one put.
+        let get_key = |key_set| key_set % DATA_KEY_COUNT;
+        self.run_probes(|probe, key_set| probe.require_commit(key_set, &[get_key(key_set)]));
+        run.cluster.apply_action("kill", &run.cluster.nodes);
         assert!(
-            written_node_count > 0 || targets.len() < self.run.cluster.nodes.len(),
-            "commits were acknowledged, but disk_shim.c intercepted no write"
+            self.restart_without_unsynced_writes(&nodes) > 0,
+            "puts were acknowledged, but disk_shim.c intercepted no write"
         );
+        self.run_probes(|probe, key_set| {
+            run.retry_until_success("a read", |timeout| {
+                probe.read_keys(0, key_set, &[get_key(key_set)], timeout)
+            });
+        });
+        let records = run.recorder.records.lock().unwrap().clone();
+        let result = check_durability(&records, &mut Counts::new());
+        assert!(result.is_ok(), "an acknowledged commit is lost");
     }
 
     /// Requires that the nodes whose disks fail exit.
@@ -114,11 +145,14 @@ impl Nemesis<'_> {
         cluster.apply_action("start", nodes.to_vec());
         // The log would otherwise hide the loss of a whole disk by copying it from other replicas.
         for node in nodes {
-            assert!(
-                !node.data_directory.join("corrupt-1").exists(),
-                "{} found corruption after losing only unsynced writes",
-                node.name
-            );
+            if node.data_directory.join("corrupt-1").exists() {
+                eprintln!(
+                    "{} found corruption after losing only unsynced writes",
+                    node.name
+                );
+                // Unlike a panic, this lets the reads that follow show what was lost.
+                self.run.failure_time.get_or_init(Instant::now);
+            }
         }
         write_counts.len()
     }

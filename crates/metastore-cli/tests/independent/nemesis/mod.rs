@@ -46,13 +46,18 @@ pub enum Fault {
     MinorityPowerLoss,
     /// Every node loses its unsynced writes, after the disks of this node kind were slow.
     PowerLoss(&'static str),
+    /// A power loss of every node directly after a put on an otherwise idle store.
+    PowerLossAfterPut,
     /// Kills and restarts every node.
     ColdRestart,
     /// The same, and the targets return with empty disks.
     ColdRestartWithDiskLoss,
 }
 
-/// The faults that follow a [`Fault::ColdRestart`] in each cycle, in random order.
+/// Each cycle starts with these. After the loss of a commit the store may stop answering, so the fault
+/// that proves such a loss comes before the other power losses.
+const FIRST_FAULTS: [Fault; 2] = [Fault::ColdRestart, Fault::PowerLossAfterPut];
+/// The other faults of a cycle, which run in random order.
 const SHUFFLED_FAULTS: [Fault; 17] = [
     Fault::Kill,
     Fault::Pause,
@@ -100,7 +105,7 @@ impl<'a> Nemesis<'a> {
         for cycle_index in 0.. {
             let mut faults = SHUFFLED_FAULTS;
             faults.shuffle(&mut self.random);
-            for fault in std::iter::once(Fault::ColdRestart).chain(faults) {
+            for fault in FIRST_FAULTS.into_iter().chain(faults) {
                 if cycle_index > 0 && Instant::now() >= deadline {
                     return;
                 }
@@ -113,7 +118,7 @@ impl<'a> Nemesis<'a> {
     /// leases which were held across the restart expire.
     pub fn run_final_restart(&mut self) {
         self.run_probes(|probe, key_set| probe.require_lease(key_set, 500));
-        self.run_fault(Fault::PowerLoss("shard"));
+        self.run_fault(Fault::ColdRestart);
         self.run_probes(Client::wait_for_lease_expiry);
         self.probes[0].read_retained_log();
     }
@@ -157,6 +162,7 @@ impl<'a> Nemesis<'a> {
             Fault::PowerLoss(slow_kind) => {
                 self.run_power_loss(&Vec::from_iter(&nodes), |node| node.kind == slow_kind);
             }
+            Fault::PowerLossAfterPut => self.run_power_loss_after_put(),
             Fault::ColdRestart | Fault::ColdRestartWithDiskLoss => {
                 self.run_cold_restart(fault, &targets);
             }
@@ -189,7 +195,10 @@ impl<'a> Nemesis<'a> {
         let is_any_count = fault == Fault::OldDisk || !is_disk_lost && self.random.random_bool(0.3);
         let mut groups = self.choose_groups(nodes, is_any_count);
         match fault {
-            Fault::DeposedLeader | Fault::PowerLoss(_) | Fault::ColdRestart => return Vec::new(),
+            Fault::DeposedLeader
+            | Fault::PowerLoss(_)
+            | Fault::PowerLossAfterPut
+            | Fault::ColdRestart => return Vec::new(),
             Fault::SyncError => return Vec::from_iter(groups[0]),
             Fault::MajorityPartition => {
                 groups.retain(|replicas| replicas[0].kind == "shard");

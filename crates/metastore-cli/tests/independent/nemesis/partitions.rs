@@ -94,8 +94,10 @@ impl Nemesis<'_> {
         let key_set = self.random.random_range(0..self.probes.len());
         let key =
             (0..DATA_KEY_COUNT).find(|&key| self.get_group_name(key_set, key) != replicas[0].group);
-        // The waiting requests of a background load may fill `request_limit`, and then all are refused.
-        if let Some(key) = key.filter(|_| self.run.settings.background_load.is_none()) {
+        // Once the waiting requests fill `request_limit`, a gateway refuses all others.
+        let may_overload =
+            self.run.settings.background_load.is_some() || self.run.cluster.has_low_request_limit;
+        if let Some(key) = key.filter(|_| !may_overload) {
             self.probes[key_set].require_commit(key_set, &[key]);
             let name = "progress: commits while another shard has no majority";
             self.run.recorder.add_count(name, 1);

@@ -12,7 +12,6 @@ use crate::checks::check_durability;
 use crate::client::Client;
 use crate::cluster::Node;
 use crate::history::Counts;
-use crate::keys::DATA_KEY_COUNT;
 
 /// Much longer than a round, so that an acknowledgement that skips a sync reaches its client first.
 const POWER_LOSS_SYNC_DELAY_MS: u32 = 150;
@@ -85,18 +84,17 @@ impl Nemesis<'_> {
         let mut shard_nodes = nodes.clone();
         shard_nodes.retain(|node| node.kind == "shard");
         self.set_disk_faults(&shard_nodes, DiskFault::SyncDelay(PUT_SYNC_DELAY_MS));
-        // On three shards, each then gets one put.
-        let get_key = |key_set| key_set % DATA_KEY_COUNT;
-        self.run_probes(|probe, key_set| probe.require_commit(key_set, &[get_key(key_set)]));
+        // A follower syncs on its event loop, and so sends nothing, until it has seen a slow sync.
+        for _ in 0..2 {
+            self.probes[0].require_commit(0, &[0]);
+        }
         run.cluster.apply_action("kill", &run.cluster.nodes);
         assert!(
             self.restart_without_unsynced_writes(&nodes) > 0,
             "puts were acknowledged, but disk_shim.c intercepted no write"
         );
-        self.run_probes(|probe, key_set| {
-            run.retry_until_success("a read", |timeout| {
-                probe.read_keys(0, key_set, &[get_key(key_set)], timeout)
-            });
+        run.retry_until_success("a read", |timeout| {
+            self.probes[0].read_keys(0, 0, &[0], timeout)
         });
         let records = run.recorder.records.lock().unwrap().clone();
         let result = check_durability(&records, &mut Counts::new());

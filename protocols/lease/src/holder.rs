@@ -62,6 +62,25 @@ impl Holder {
             .get_or_insert_with(|| context.choose_member(&context.list_members::<Coordinator>()))
     }
 
+    /// Moves to another coordinator, unless an earlier failure of `failed` already has.
+    pub(crate) fn replace_coordinator(&mut self, failed: Member, context: &mut Context) {
+        if self.coordinator == Some(failed) {
+            let others = context.list_members::<Coordinator>().exclude(failed);
+            self.coordinator = (!others.is_empty()).then(|| context.choose_member(&others));
+        }
+    }
+
+    /// Returns the coordinator for a renewal of `key`. If the last one is unanswered it is another,
+    /// because the lease may expire before `coordinator_timeout` does.
+    pub(crate) fn begin_renewal(&mut self, key: &Key, context: &mut Context) -> Member {
+        if let Some(&failed) = self.pending_renewals.get(key) {
+            self.replace_coordinator(failed, context);
+        }
+        let coordinator = self.select_coordinator(context);
+        self.pending_renewals.insert(key.clone(), coordinator);
+        coordinator
+    }
+
     pub(crate) fn add_grant(&mut self, grant: Grant, context: &mut Context) {
         if self
             .grants
@@ -76,6 +95,7 @@ impl Holder {
 
     pub(crate) fn remove_grant(&mut self, key: &Key) {
         self.grants.remove(key);
+        self.pending_renewals.remove(key);
         self.renewal_timers.cancel(key);
     }
 
@@ -90,6 +110,7 @@ impl Holder {
     }
 
     pub(crate) fn handle_renewal(&mut self, grant: &Grant, is_renewed: bool) {
+        self.pending_renewals.remove(&grant.key);
         if is_renewed {
             self.counters.renewal_count += 1;
         } else if self.grants.get(&grant.key) == Some(grant) {

@@ -38,6 +38,8 @@ choreography! {
         renewal_timers: Timers<Key>,
         /// The coordinator in use.
         coordinator: Option<Member>,
+        /// The coordinator of each lease's last renewal, until that is answered.
+        pending_renewals: BTreeMap<Key, Member>,
         /// What it has done since its start.
         counters: HolderCounters,
         /// The longest wait for a coordinator.
@@ -106,7 +108,7 @@ choreography! {
             let outcome: Outcome =
                 call two_phase_commit::commit_on_shard(request.0, request.1) at coordinator;
             coordinator.(outcome) -> holder.outcome: Outcome timeout (self.coordinator_timeout) else {
-                holder.{ self.coordinator = None; }
+                holder.{ self.replace_coordinator(coordinator, context); }
                 continue;
             }
             return holder.(outcome);
@@ -154,11 +156,11 @@ choreography! {
     on timer renew_grant(key: Key) at holder: Holder from self.renewal_timers {
         let grant: Grant = holder.(self.grants[&key].clone());
         holder.{ self.schedule_renewal(&grant, context); }
-        let coordinator: Coordinator = holder.(self.select_coordinator(context));
+        let coordinator: Coordinator = holder.(self.begin_renewal(&key, context));
         holder.(grant) -> coordinator.grant: Grant;
         let answer: Option<bool> = call renew(grant.shard, grant.key, grant.token) at coordinator;
         coordinator.(answer)? -> holder.is_renewed: bool timeout (self.coordinator_timeout) else {
-            holder.{ self.coordinator = None; }
+            holder.{ self.replace_coordinator(coordinator, context); }
             return;
         }
         holder.{ self.handle_renewal(&grant, is_renewed); }

@@ -15,6 +15,8 @@ const START_SPREAD: Duration = Duration::from_millis(200);
 pub struct Policy {
     ttl_ms: u64,
     handoff_interval_ms: Option<u64>,
+    /// The time from the next rotation to the handoff.
+    remaining_ms: u64,
 }
 
 /// A change of the storage nodes' leases.
@@ -54,6 +56,7 @@ impl Instruction {
             Policy {
                 ttl_ms,
                 handoff_interval_ms,
+                remaining_ms: 0,
             },
         ))
     }
@@ -168,6 +171,7 @@ impl Storage {
                 Some(Policy {
                     ttl_ms,
                     handoff_interval_ms: Some(_),
+                    remaining_ms: 0,
                 }),
             ) => Rotation::HandOff(create_transfer(Some(get_successor(context)), ttl_ms)),
             (Some(_), None) => Rotation::Release(create_transfer(None, 0)),
@@ -181,17 +185,26 @@ impl Storage {
 
     /// Sets the time of the next rotation of the lease `key`, if this node is responsible for it.
     pub(crate) fn schedule_rotation(&mut self, key: Key, context: &Context) {
-        let Some(policy) = self.policies.get(&key) else {
+        let Some(policy) = self.policies.get_mut(&key) else {
             return;
         };
-        let mean = match (self.is_releasing, self.holder.grants.contains_key(&key)) {
-            (true, _) => START_SPREAD,
+        let draw_delay = |mean: Duration| context.draw_duration(mean / 2, mean * 3 / 2);
+        let remaining_ms = std::mem::take(&mut policy.remaining_ms);
+        let delay = match (self.is_releasing, self.holder.grants.contains_key(&key)) {
+            (true, _) => draw_delay(START_SPREAD),
+            (false, false) => draw_delay(Duration::from_millis(policy.ttl_ms) / 4),
+            // The wait for a handoff is split, so that a lost lease is soon acquired again.
             (false, true) => {
-                Duration::from_millis(policy.handoff_interval_ms.unwrap_or(policy.ttl_ms))
+                let interval_ms = policy.handoff_interval_ms.unwrap_or(policy.ttl_ms);
+                let total_ms = match remaining_ms {
+                    0 => draw_delay(Duration::from_millis(interval_ms)).as_millis() as u64,
+                    _ => remaining_ms,
+                };
+                let delay_ms = total_ms.min(policy.ttl_ms.div_ceil(2));
+                policy.remaining_ms = total_ms - delay_ms;
+                Duration::from_millis(delay_ms.max(1))
             }
-            (false, false) => Duration::from_millis(policy.ttl_ms) / 4,
         };
-        self.rotation_timers
-            .set(key, context.draw_duration(mean / 2, mean * 3 / 2), context);
+        self.rotation_timers.set(key, delay, context);
     }
 }

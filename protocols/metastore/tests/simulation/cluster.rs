@@ -30,10 +30,10 @@ fn get_kind(node_index: usize) -> NodeKind {
 }
 
 #[derive(Default)]
-struct Machine {
+pub struct Machine {
     node: Option<Node>,
     /// The synced records, with their offsets.
-    records: VecDeque<(u64, Vec<u8>)>,
+    pub records: VecDeque<(u64, Vec<u8>)>,
     /// A record that is synced in the next tick.
     unsynced_record: Option<(u64, Vec<u8>)>,
 }
@@ -45,12 +45,14 @@ pub struct Cluster {
     pub loss_probability: f64,
     /// The probability that a message takes up to a second, instead of up to three ticks.
     pub delay_probability: f64,
-    machines: Vec<Machine>,
+    /// The nodes that neither send nor receive messages, nor get requests.
+    pub isolated_nodes: Vec<usize>,
+    pub machines: Vec<Machine>,
     membership: Arc<Membership>,
     parameters: Arc<Parameters>,
     /// By the time of arrival and a unique number.
-    messages: BTreeMap<(Duration, u64), Message>,
-    responses: BTreeMap<u64, Result<Bytes, Refusal>>,
+    pub messages: BTreeMap<(Duration, u64), Message>,
+    pub responses: BTreeMap<u64, Result<Bytes, Refusal>>,
     /// The source of request tokens, boot nonces and seeds.
     last_number: u64,
 }
@@ -68,6 +70,7 @@ impl Cluster {
             random: ChaCha8Rng::seed_from_u64(seed),
             loss_probability: 0.0,
             delay_probability: 0.0,
+            isolated_nodes: Vec::new(),
             machines: (0..NODE_COUNT).map(|_| Machine::default()).collect(),
             membership: Arc::new(
                 Membership::without_replication(&describe_system(), &groups).unwrap(),
@@ -117,9 +120,11 @@ impl Cluster {
     /// Sends `request` to a random gateway, and returns the token of its response.
     pub fn send_request<C: Call>(&mut self, request: &C) -> u64 {
         self.last_number += 1;
+        let mut gateways = GATEWAYS.to_vec();
+        gateways.retain(|gateway| !self.isolated_nodes.contains(gateway));
         let (token, gateway) = (
             self.last_number,
-            GATEWAYS[self.random.random_range(0..GATEWAYS.len())],
+            gateways[self.random.random_range(0..gateways.len())],
         );
         let node = self.get_node(gateway);
         let request_index = node
@@ -199,7 +204,13 @@ impl Cluster {
         };
         let arrival = self.now + TICK * self.random.random_range(1..=tick_limit);
         self.last_number += 1;
-        if !self.random.random_bool(self.loss_probability) {
+        let is_isolated = [message.header.sender, message.header.receiver]
+            .iter()
+            .any(|member| {
+                self.isolated_nodes
+                    .contains(&member.get_node_index().unwrap())
+            });
+        if !self.random.random_bool(self.loss_probability) && !is_isolated {
             self.messages.insert((arrival, self.last_number), message);
         }
     }

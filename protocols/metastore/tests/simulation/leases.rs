@@ -1,6 +1,6 @@
 //! Expiry, renewal and handoff in time.
 
-use crate::cluster::{Cluster, SHARD_COUNT, STORAGE_NODES};
+use crate::cluster::{Cluster, GATEWAYS, SHARD_COUNT, STORAGE_NODES};
 use crate::{add_condition, create_put};
 use metastore::{
     CommitResponse, LEASE_PREFIX, LeaseResponse, acquire_lease, assign_leases,
@@ -128,17 +128,48 @@ fn a_handoff_replaces_the_token_once() {
     assert_eq!(count_leases(&mut cluster), 0);
 }
 
-#[test]
-fn storage_nodes_renew_hand_off_and_release_their_leases() {
+/// Returns a cluster whose storage nodes have been assigned 30 leases.
+fn start_holders(handoff_interval_ms: Option<u64>) -> Cluster {
     let mut cluster = Cluster::start(0, &[]);
     let names = (0..30).map(|index| format!("disk{index}").into()).collect();
     cluster
         .call(&assign_leases::Request {
             names,
             ttl_ms: TTL_MS,
-            handoff_interval_ms: Some(2 * TTL_MS),
+            handoff_interval_ms,
         })
         .unwrap();
+    cluster
+}
+
+#[test]
+fn holders_keep_their_leases_when_their_gateway_fails() {
+    let mut cluster = start_holders(None);
+    for gateway in GATEWAYS {
+        cluster.run_for(TTL);
+        cluster.isolated_nodes = vec![gateway];
+        cluster.run_for(TTL * 4);
+        cluster.isolated_nodes.clear();
+    }
+    let statistics = cluster.call(&get_holder_statistics::Request {}).unwrap();
+    assert_eq!((statistics.held_count, statistics.loss_count), (30, 0));
+}
+
+#[test]
+fn leases_that_expire_in_a_partition_are_reacquired_within_their_time_to_live() {
+    let mut cluster = start_holders(Some(100 * TTL_MS));
+    cluster.run_for(TTL);
+    cluster.isolated_nodes = STORAGE_NODES.to_vec();
+    cluster.run_for(TTL * 2);
+    assert_eq!(count_leases(&mut cluster), 0);
+    cluster.isolated_nodes.clear();
+    cluster.run_for(TTL);
+    assert_eq!(count_leases(&mut cluster), 30);
+}
+
+#[test]
+fn storage_nodes_renew_hand_off_and_release_their_leases() {
+    let mut cluster = start_holders(Some(2 * TTL_MS));
     cluster.run_for(TTL * 10);
     let statistics = cluster.call(&get_holder_statistics::Request {}).unwrap();
     assert_eq!(

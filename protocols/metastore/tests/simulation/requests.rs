@@ -1,6 +1,6 @@
 //! Retries, paging, retention and limits.
 
-use crate::cluster::{Cluster, SEQUENCER, SHARD_COUNT};
+use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT};
 use crate::{add_condition, create_put};
 use metastore::limits::{MAX_RESPONSE_BYTES, MAX_VALUE_BYTES};
 use metastore::{CommitResponse, Key, commit, read, read_log, scan};
@@ -241,4 +241,31 @@ fn without_the_sequencer_commits_are_unknown_and_settled_keys_are_readable() {
         cluster.call(&request),
         Ok(CommitResponse::Committed { position: 2, .. })
     ));
+}
+
+#[test]
+fn scans_past_the_page_limit_are_refused_until_earlier_ones_end() {
+    let mut cluster = Cluster::start(0, &[("page_limit", 4)]);
+    cluster.isolated_nodes = vec![GATEWAYS[1]];
+    let request = scan::Request {
+        prefix: "".into(),
+        after: None,
+        limit: 1,
+    };
+    // The scans of the first round end in a failure, and those of the others with a result.
+    for is_sequencer_down in [true, false, false] {
+        if is_sequencer_down {
+            cluster.kill_node(SEQUENCER);
+        }
+        let tokens = [(); 6].map(|()| cluster.send_request(&request));
+        cluster.run_for(Duration::from_secs(if is_sequencer_down { 10 } else { 1 }));
+        let refusals = tokens.map(|token| {
+            let response = cluster.take_response::<scan::Request>(token).unwrap();
+            response.err().map(|refusal| refusal.kind)
+        });
+        let admitted = is_sequencer_down.then_some(RefusalKind::Unavailable);
+        assert_eq!(refusals[..4], [admitted; 4]);
+        assert_eq!(refusals[4..], [Some(RefusalKind::Overloaded); 2]);
+        cluster.restart_node(SEQUENCER);
+    }
 }

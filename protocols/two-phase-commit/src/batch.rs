@@ -52,9 +52,7 @@ impl BatchReply {
 impl Participant {
     /// Runs the reads first, so that they need not wait for the positions of the batch's commits.
     pub fn run_batch(&mut self, batch: Batch, context: &mut Context) -> BatchReply {
-        let commit_keys = batch.commits.iter().flat_map(Commit::iter_keys);
-        self.store
-            .prefetch_keys(batch.keys.iter().chain(commit_keys).map(|key| &**key));
+        self.store.prefetch_batch(&batch.keys, &batch.commits);
         let readings = self.read_unlocked_keys(&batch.keys);
         let commits = batch.commits.into_iter();
         let receipts = commits.map(|commit| self.try_commit(commit, context));

@@ -1,7 +1,7 @@
 //! The local code of a [`Participant`] for reads: of the newest value, at a cut, and of the log.
 
 use crate::participant::TRANSACTION_APPLIED;
-use crate::storage::{Entry, decode_fragment};
+use crate::storage::{Entry, Payload};
 use crate::{Item, Key, LogFragment, Participant, Status, Value};
 use pavane::prelude::*;
 use sequencer::Frontier;
@@ -257,7 +257,10 @@ impl Participant {
             let Some((position, payload)) = next.filter(|pair| pair.0 < positions.end) else {
                 return Some(page);
             };
-            if !page.add_element(limit, payload.len(), || decode_fragment(position, payload)) {
+            let payload = Payload::from_history(payload);
+            if !page.add_element(limit, payload.count_fragment_bytes(), || {
+                payload.to_fragment(position)
+            }) {
                 return Some(page);
             }
         }

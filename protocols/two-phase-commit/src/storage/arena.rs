@@ -4,6 +4,7 @@
 //! own header. See journal/store-memory-layout.md.
 
 use super::Entry;
+use super::prefetch::{prefetch_range, prefetch_value};
 
 /// The version, the length of the key, and the length of the padding after the value.
 const HEADER_BYTES: usize = 8 + 2 + 1;
@@ -13,34 +14,35 @@ const PAGE_SLOT_COUNT: u32 = 32;
 const LARGE_CLASS: u8 = 0;
 const MAX_SLOT_BYTES: usize = 2048;
 
-/// The address of an entry, in five bytes.
+/// The address of an entry.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Handle {
     class: u8,
-    index: [u8; 4],
+    index: u32,
 }
 
 impl Handle {
+    /// The number of low bits that [`Self::to_bits`] sets and [`Self::from_bits`] reads.
+    pub const BITS: u32 = u8::BITS + u32::BITS;
+
     fn new(class: u8, index: u32) -> Self {
-        Self {
-            class,
-            index: index.to_le_bytes(),
-        }
+        Self { class, index }
     }
 
-    fn get_index(self) -> u32 {
-        u32::from_le_bytes(self.index)
+    pub fn from_bits(bits: u64) -> Self {
+        Self::new((bits >> u32::BITS) as u8, bits as u32)
+    }
+
+    pub fn to_bits(self) -> u64 {
+        u64::from(self.class) << u32::BITS | u64::from(self.index)
     }
 
     /// Returns the index of its page, and its byte offset there.
     fn locate_slot(self) -> (usize, usize) {
-        let slot_count = if self.class == LARGE_CLASS {
-            1
-        } else {
-            PAGE_SLOT_COUNT
+        let (page_index, slot_index) = match self.class {
+            LARGE_CLASS => (self.index, 0),
+            _ => (self.index / PAGE_SLOT_COUNT, self.index % PAGE_SLOT_COUNT),
         };
-        let (page_index, slot_index) =
-            (self.get_index() / slot_count, self.get_index() % slot_count);
         (
             page_index as usize,
             slot_index as usize * self.get_slot_bytes(),
@@ -75,6 +77,16 @@ impl Class {
 #[derive(Clone, Default)]
 pub struct Arena {
     classes: Vec<Class>,
+}
+
+/// Returns the class of the slots that fit `entry`, and the bytes that it takes.
+fn classify_entry(entry: Entry) -> (u8, usize) {
+    let length = HEADER_BYTES + entry.count_bytes();
+    if length > MAX_SLOT_BYTES {
+        (LARGE_CLASS, length)
+    } else {
+        (length.div_ceil(SLOT_STEP_BYTES) as u8, length)
+    }
 }
 
 impl Arena {
@@ -113,19 +125,30 @@ impl Arena {
         }
     }
 
-    /// Reads the first byte of a slot, and nothing that depends on it.
-    pub fn touch_slot(&self, handle: Handle) -> u8 {
-        self.get_slot(handle)[0]
+    /// Returns the free slot that [`Self::store_entry`] would take now, if it would take one.
+    pub fn predict_slot(&self, entry: Entry, previous: Option<Handle>) -> Option<Handle> {
+        let class_index = classify_entry(entry).0;
+        if previous.is_some_and(|handle| handle.class == class_index) {
+            return None;
+        }
+        let class = self.classes.get(usize::from(class_index))?;
+        let index = *class.free_indices.last()?;
+        (index < class.slot_count).then(|| Handle::new(class_index, index))
+    }
+
+    /// Starts to load the address that [`Self::prefetch_slot`] reads.
+    pub fn prefetch_page_address(&self, handle: Handle) {
+        let pages = &self.classes[usize::from(handle.class)].pages;
+        prefetch_range(pages.as_ptr().wrapping_add(handle.locate_slot().0), 1);
+    }
+
+    pub fn prefetch_slot(&self, handle: Handle) {
+        prefetch_value(self.get_slot(handle));
     }
 
     /// Stores `entry`, in the slot of `previous` if that has the right size.
     pub fn store_entry(&mut self, entry: Entry, previous: Option<Handle>) -> Handle {
-        let length = HEADER_BYTES + entry.count_bytes();
-        let class = if length > MAX_SLOT_BYTES {
-            LARGE_CLASS
-        } else {
-            length.div_ceil(SLOT_STEP_BYTES) as u8
-        };
+        let (class, length) = classify_entry(entry);
         let is_reusable = |handle: &Handle| handle.class == class && class != LARGE_CLASS;
         let handle = previous
             .filter(is_reusable)
@@ -169,9 +192,7 @@ impl Arena {
     /// the result then holds the old and the new handle of that entry.
     pub fn free_slot(&mut self, handle: Handle) -> Option<(Handle, Handle)> {
         let class_index = usize::from(handle.class);
-        self.classes[class_index]
-            .free_indices
-            .push(handle.get_index());
+        self.classes[class_index].free_indices.push(handle.index);
         self.classes[class_index].free_count += 1;
         if handle.class == LARGE_CLASS {
             self.classes[class_index].pages[handle.locate_slot().0] = Box::default();

@@ -2,11 +2,12 @@
 
 use super::clients::ClientRecord;
 use super::forgotten::{Block, Floors};
-use super::history::History;
+use super::history::{History, iter_pairs};
+use super::record::convert_legacy_payload;
 use super::{Contents, Entry, Store};
 use crate::Key;
 use borsh::{BorshDeserialize, BorshSerialize};
-use pavane::{Durable, decode, encode, encode_into, read_slice};
+use pavane::{decode, encode, encode_into, read_slice};
 use std::{fmt, io};
 
 /// Queues are written at this fraction of the speed of the rest of a pass. A rebuild gets their newer
@@ -17,8 +18,8 @@ const QUEUE_SLOWDOWN: usize = 16;
 /// A chunk counts for at least this much of a delay, so that a tiny limit does not stall the pass.
 const MIN_DELAY_STEP_BYTES: usize = 1 << 10;
 
-/// The size of one element with outcomes or with blocks of the filter.
-const ELEMENT_BYTES: usize = 32 << 10;
+/// The outcomes, or the blocks of the filter, in one element.
+const GROUP_LENGTH: usize = 512;
 
 /// What the next chunk writes. Clients follow the outcomes, which change them when they expire.
 #[pavane::data]
@@ -54,10 +55,9 @@ enum Element {
     LegacyClient {
         number: u32,
     },
-    /// The bytes of a segment follow.
-    Transactions,
-    /// The bytes of a segment follow.
-    Singles,
+    /// Written by version 0.1.0. A segment with its payloads follows.
+    LegacyTransactions,
+    LegacySingles,
     HistoryStart {
         index: u64,
         position: u64,
@@ -71,6 +71,18 @@ enum Element {
         index: u32,
     },
     Floors(Floors),
+    /// The bytes of a segment follow.
+    Transactions,
+    /// The bytes of a segment follow.
+    Singles,
+}
+
+fn convert_legacy_segment(bytes: &[u8]) -> io::Result<Vec<u8>> {
+    let mut output = Vec::new();
+    for (number, payload) in iter_pairs(bytes) {
+        encode_into(&(number, convert_legacy_payload(payload)?), &mut output);
+    }
+    Ok(output)
 }
 
 impl Contents {
@@ -155,12 +167,13 @@ impl Contents {
 
     /// Writes the newest outcomes below the index `end`, and returns the index of the oldest of them.
     fn write_outcomes(&self, end: u64, output: &mut Vec<u8>) -> u64 {
-        let (mut cursor, mut chunk) = (encode(&end), Vec::new());
-        self.outcomes
+        let mut chunk = Vec::new();
+        let index = self
+            .outcomes
             .queue
-            .write_chunk(&mut cursor, ELEMENT_BYTES, &mut chunk);
+            .write_chunk(end, GROUP_LENGTH, &mut chunk);
         encode_into(&(Element::Outcomes, chunk), output);
-        decode(&cursor).expect("the cursor of a sequence is an index")
+        index
     }
 
     /// Writes some elements that belong to no queue, and returns the stage after them.
@@ -191,7 +204,7 @@ impl Contents {
             Stage::Singles => Stage::Outcomes,
             Stage::Outcomes => {
                 // An empty queue has no element that gives a rebuild its index.
-                if self.outcomes.queue.is_empty() {
+                if self.outcomes.queue.get_range().is_empty() {
                     self.write_outcomes(u64::MAX, output);
                 }
                 Stage::Clients { number: 0 }
@@ -205,9 +218,7 @@ impl Contents {
             },
             Stage::Filter { index } => {
                 let remaining = &clients.forgotten.list_blocks()[index as usize..];
-                let blocks = remaining
-                    .chunks(ELEMENT_BYTES / size_of::<Block>())
-                    .next()?;
+                let blocks = remaining.chunks(GROUP_LENGTH).next()?;
                 encode_into(&(Element::Filter { index }, blocks), output);
                 Stage::Filter {
                     index: index + blocks.len() as u32,
@@ -247,6 +258,12 @@ impl Contents {
                     }
                 }
                 Element::Floors(floors) => self.outcomes.clients.forgotten.floors = floors,
+                Element::LegacyTransactions => self
+                    .transactions
+                    .restore_segment(&convert_legacy_segment(read_slice(input)?)?),
+                Element::LegacySingles => self
+                    .singles
+                    .restore_segment(&convert_legacy_segment(read_slice(input)?)?),
                 Element::Transactions => self.transactions.restore_segment(read_slice(input)?),
                 Element::Singles => self.singles.restore_segment(read_slice(input)?),
                 Element::HistoryStart { index, position } => {

@@ -2,6 +2,7 @@
 
 use super::forgotten::{Floors, ForgottenClients, hash_for_filter};
 use super::outcomes::RecordedOutcome;
+use super::prefetch::prefetch_value;
 use crate::ClientId;
 use hashbrown::HashTable;
 use std::collections::BTreeSet;
@@ -51,6 +52,19 @@ impl Clients {
     pub fn find_number(&self, client_id: &[u8]) -> Option<u32> {
         let is_match = |&number: &u32| *self.records[number as usize].client_id == *client_id;
         self.numbers.find(xxh3_64(client_id), is_match).copied()
+    }
+
+    pub fn prefetch_record(&self, number: u32) {
+        if let Some(record) = self.records.get(number as usize) {
+            prefetch_value(record);
+        }
+    }
+
+    /// Starts to load the record that [`Self::find_number`] is most likely to read.
+    pub fn prefetch_client(&self, client_id: &[u8]) {
+        if let Some(&number) = self.numbers.find(xxh3_64(client_id), |_| true) {
+            self.prefetch_record(number);
+        }
     }
 
     /// Returns the number that the next new client gets.

@@ -1,5 +1,6 @@
 //! Byte strings under increasing numbers, retained from a movable start.
 
+use super::prefetch::prefetch_range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use pavane::{encode_into, read_slice};
 use std::collections::VecDeque;
@@ -7,6 +8,8 @@ use std::{fmt, io};
 
 const SEGMENT_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 12;
+/// An append prefetches the bytes that lie this far ahead. A recycled segment is in no cache.
+const PREFETCH_DISTANCE_BYTES: usize = 1 << 10;
 
 /// Pairs of a number and a payload, encoded one after the other. It is never empty.
 #[derive(Clone)]
@@ -27,7 +30,8 @@ pub struct History {
     spare_buffers: Vec<Vec<u8>>,
 }
 
-fn iter_pairs(mut bytes: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
+/// Iterates over the numbers and payloads in the bytes of a segment.
+pub fn iter_pairs(mut bytes: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
     std::iter::from_fn(move || {
         let number = (!bytes.is_empty()).then(|| u64::deserialize(&mut bytes).ok())??;
         Some((number, read_slice(&mut bytes).ok()?))
@@ -78,6 +82,8 @@ impl History {
         }
         let segment = self.segments.back_mut().expect("a segment has room");
         segment.last_number = number;
+        let end = segment.bytes.as_ptr_range().end;
+        prefetch_range(end.wrapping_add(PREFETCH_DISTANCE_BYTES), length);
         encode_into(&(number, payload_length as u32), &mut segment.bytes);
         &mut segment.bytes
     }

@@ -3,24 +3,30 @@
 use super::Entry;
 use super::arena::{Arena, Handle};
 use super::key_index::KeyIndex;
-use hashbrown::{HashTable, hash_table};
+use super::partition::Partition;
+use crate::Key;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Partitions grow one at a time, so that no step rehashes the whole table.
 const PARTITION_COUNT: usize = 64;
 
+/// The most keys whose cache misses are overlapped.
+pub const PREFETCH_KEY_COUNT: usize = 64;
+/// The same for a scan, which may stop at any key.
+const VISIT_KEY_COUNT: usize = 24;
+
 /// A hash table for lookups, and an ordered index that only creations and deletions change.
 #[derive(Clone)]
 pub struct KeyTable {
     arena: Arena,
-    partitions: Box<[HashTable<Handle>; PARTITION_COUNT]>,
+    partitions: Box<[Partition; PARTITION_COUNT]>,
     index: KeyIndex,
 }
 
-/// Uses bits that `HashTable` does not: it takes the top 7 as a tag and the lowest as a bucket.
+/// Uses bits that a [`Partition`] does not.
 fn get_partition_index(hash: u64) -> usize {
-    (hash >> 48) as usize % PARTITION_COUNT
+    hash as usize % PARTITION_COUNT
 }
 
 impl KeyTable {
@@ -30,86 +36,118 @@ impl KeyTable {
     }
 
     fn find_entry(&self, key: &[u8]) -> Option<Entry<'_>> {
-        let hash = xxh3_64(key);
-        let mut entries = self.partitions[get_partition_index(hash)]
-            .iter_hash(hash)
-            .map(|&handle| self.arena.get_entry(handle));
-        entries.find(|entry| entry.key == key)
+        let (_, handle) = self.find_handle(xxh3_64(key), key)?;
+        Some(self.arena.get_entry(handle))
     }
 
-    /// Loads what lookups of `keys` will read. The loops are short and their iterations independent,
-    /// so the processor overlaps their cache misses.
-    pub fn prefetch_keys<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
-        let hashes: SmallVec<[u64; 64]> = keys.map(xxh3_64).collect();
-        let find_candidate = |&hash: &u64| {
-            self.partitions[get_partition_index(hash)]
-                .find(hash, |_| true)
-                .copied()
-        };
-        let handles: SmallVec<[Handle; 64]> = hashes.iter().filter_map(find_candidate).collect();
-        std::hint::black_box(
-            handles
-                .iter()
-                .fold(0, |bits, &handle| bits | self.arena.touch_slot(handle)),
-        );
+    /// Returns the index of the bucket of `key` in its partition, and its handle.
+    #[inline]
+    fn find_handle(&self, hash: u64, key: &[u8]) -> Option<(usize, Handle)> {
+        self.partitions[get_partition_index(hash)]
+            .find_handle(hash, |handle| self.arena.get_entry(handle).key == key)
+    }
+
+    /// Starts to load what storing `entries` will touch. An absent entry stands for a lookup.
+    ///
+    /// An access takes three dependent cache misses: the bucket, the address of the page, and the slot.
+    /// Each loop here starts one of them for a group of keys, so a group waits about as long as one key.
+    pub fn prefetch_entries<'a>(&self, entries: impl Iterator<Item = Entry<'a>>) {
+        let mut group = SmallVec::<[(u64, Entry); PREFETCH_KEY_COUNT]>::new();
+        for entry in entries {
+            let hash = xxh3_64(entry.key);
+            self.partitions[get_partition_index(hash)].prefetch_bucket(hash);
+            group.push((hash, entry));
+            if group.len() == PREFETCH_KEY_COUNT {
+                self.prefetch_slots(&group);
+                group.clear();
+            }
+        }
+        self.prefetch_slots(&group);
+    }
+
+    fn prefetch_slots(&self, group: &[(u64, Entry)]) {
+        let mut handles = SmallVec::<[Handle; 2 * PREFETCH_KEY_COUNT]>::new();
+        for &(hash, entry) in group {
+            let found = self.partitions[get_partition_index(hash)].find_handle(hash, |_| true);
+            let previous = found.map(|pair| pair.1);
+            let next = entry
+                .get_version()
+                .and_then(|_| self.arena.predict_slot(entry, previous));
+            for handle in [previous, next].into_iter().flatten() {
+                self.arena.prefetch_page_address(handle);
+                handles.push(handle);
+            }
+        }
+        for &handle in &handles {
+            self.arena.prefetch_slot(handle);
+        }
     }
 
     /// Stores `entry`, or removes its key if it is an absent one. `observe` sees the previous entry.
     pub fn set_entry(&mut self, entry: Entry, observe: impl FnOnce(Entry)) {
-        let (hash, arena) = (xxh3_64(entry.key), &mut self.arena);
-        let slot = self.partitions[get_partition_index(hash)].entry(
-            hash,
-            |&handle| arena.get_entry(handle).key == entry.key,
-            |&handle| xxh3_64(arena.get_entry(handle).key),
-        );
-        match slot {
-            hash_table::Entry::Vacant(slot) => {
-                observe(Entry::create_absent(entry.key));
-                if entry.get_version().is_some() {
-                    slot.insert(arena.store_entry(entry, None));
-                    self.index.insert(entry.key);
-                }
+        let hash = xxh3_64(entry.key);
+        let found = self.find_handle(hash, entry.key);
+        let partition = &mut self.partitions[get_partition_index(hash)];
+        let Some((bucket_index, previous)) = found else {
+            observe(Entry::create_absent(entry.key));
+            if entry.get_version().is_some() {
+                partition.insert_handle(hash, self.arena.store_entry(entry, None));
+                self.index.insert(entry.key);
             }
-            hash_table::Entry::Occupied(mut slot) => {
-                let previous = *slot.get();
-                observe(arena.get_entry(previous));
-                if entry.get_version().is_some() {
-                    *slot.get_mut() = arena.store_entry(entry, Some(previous));
-                    if *slot.get() == previous {
-                        return;
-                    }
-                } else {
-                    slot.remove();
-                    self.index.remove(entry.key);
-                }
-                self.free_slot(previous);
+            return;
+        };
+        observe(self.arena.get_entry(previous));
+        if entry.get_version().is_some() {
+            let handle = self.arena.store_entry(entry, Some(previous));
+            if handle == previous {
+                return;
             }
+            partition.set_handle(bucket_index, handle);
+        } else {
+            partition.remove_handle(bucket_index);
+            self.index.remove(entry.key);
         }
+        self.free_slot(previous);
     }
 
     fn free_slot(&mut self, handle: Handle) {
         if let Some((old_handle, new_handle)) = self.arena.free_slot(handle) {
             let hash = xxh3_64(self.arena.get_entry(new_handle).key);
-            let slot = self.partitions[get_partition_index(hash)]
-                .find_mut(hash, |&handle| handle == old_handle);
-            *slot.expect("the moved entry is in the table") = new_handle;
+            let partition = &mut self.partitions[get_partition_index(hash)];
+            let found = partition.find_handle(hash, |handle| handle == old_handle);
+            partition.set_handle(
+                found.expect("the moved entry is in the table").0,
+                new_handle,
+            );
         }
     }
 
     /// Calls `visit` with each entry from the key `start` on, in order, until it returns false.
     pub fn visit_entries<'a>(&'a self, start: &[u8], mut visit: impl FnMut(Entry<'a>) -> bool) {
+        let mut visit_group = |keys: &mut Vec<Key>| {
+            self.prefetch_entries(keys.iter().map(|key| Entry::create_absent(key)));
+            keys.drain(..).all(|key| {
+                visit(
+                    self.find_entry(&key)
+                        .expect("the index holds only stored keys"),
+                )
+            })
+        };
+        let (mut keys, mut should_continue) = (Vec::with_capacity(VISIT_KEY_COUNT), true);
         self.index.visit_keys(start, |key| {
-            visit(
-                self.find_entry(key)
-                    .expect("the index holds only stored keys"),
-            )
+            keys.push(key.into());
+            should_continue = keys.len() < VISIT_KEY_COUNT || visit_group(&mut keys);
+            should_continue
         });
+        if should_continue {
+            visit_group(&mut keys);
+        }
     }
 }
 
 impl Default for KeyTable {
     fn default() -> Self {
-        let partitions = Box::new([const { HashTable::new() }; PARTITION_COUNT]);
+        let partitions = Box::new(std::array::from_fn(|_| Partition::default()));
         Self {
             arena: Arena::default(),
             partitions,

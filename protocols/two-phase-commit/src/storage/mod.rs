@@ -11,27 +11,28 @@ mod forgotten;
 mod history;
 mod key_index;
 mod key_table;
+mod outcome_queue;
 mod outcomes;
+mod partition;
+mod prefetch;
+mod record;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use entry::Entry;
 pub(crate) use history::History;
 pub(crate) use outcomes::RequestStatus;
+pub(crate) use record::Payload;
 
-use crate::{ClientId, Commit, LogEntry, LogFragment};
-use borsh::BorshDeserialize;
-use clients::Eviction;
-use key_table::KeyTable;
+use crate::{ClientId, Commit, Key};
+use key_table::{KeyTable, PREFETCH_KEY_COUNT};
 use outcomes::{Link, Outcomes, RecordedOutcome};
-use pavane::{Durable, decode, encode_into, read_slice};
+use pavane::{Durable, encode_into};
+use record::{Change, Record, read_change, write_commit, write_payload};
 use std::io;
 
 /// The most outcomes that are forgotten in one step.
 const EXPIRY_STEP_COUNT: u64 = 1024;
-
-/// A follower prefetches the keys of this many records, and then applies them.
-const PREFETCH_RECORD_COUNT: usize = 64;
 
 /// Where a commit is stored.
 #[pavane::data]
@@ -41,32 +42,6 @@ pub(crate) enum Location {
     Index(u64),
     /// A transaction, by its position in the global log.
     Position(u64),
-}
-
-/// A logged change. New variants go last: the tags are the stored format.
-#[pavane::data]
-enum Record {
-    /// A commit, whose payload follows. With a `link`, its outcome is recorded here.
-    Append {
-        location: Location,
-        link: Option<Link>,
-    },
-    AddConflict {
-        link: Link,
-        request_id: u64,
-    },
-    AddClient {
-        number: u32,
-        client_id: ClientId,
-    },
-    TrimOutcomes {
-        start: u64,
-    },
-    TrimHistory {
-        index: u64,
-        position: u64,
-    },
-    ForgetClients(Box<Eviction>),
 }
 
 /// How much a shard keeps for retries.
@@ -103,98 +78,47 @@ pub struct Store {
     changes: Vec<u8>,
 }
 
-/// The encoding of a commit, from which [`decode_fragment`] builds its log entry.
-struct Payload<'a> {
-    bytes: &'a [u8],
-    request_id: u64,
-    version: u64,
-    write_count: u32,
-    writes: &'a [u8],
-}
-
-impl<'a> Payload<'a> {
-    fn read_payload(input: &mut &'a [u8]) -> io::Result<Self> {
-        let bytes = read_slice(input)?;
-        let mut fields = bytes;
-        let _client_id = read_slice(&mut fields)?;
-        let (request_id, version, write_count) = BorshDeserialize::deserialize(&mut fields)?;
-        Ok(Self {
-            bytes,
-            request_id,
-            version,
-            write_count,
-            writes: fields,
-        })
-    }
-
-    fn iter_writes(&self) -> impl Iterator<Item = io::Result<Entry<'a>>> + use<'a> {
-        let (mut input, version) = (self.writes, self.version);
-        (0..self.write_count).map(move |_| {
-            let key = read_slice(&mut input)?;
-            Ok(match bool::deserialize(&mut input)? {
-                true => Entry {
-                    version,
-                    key,
-                    value: read_slice(&mut input)?,
-                },
-                false => Entry::create_absent(key),
-            })
-        })
-    }
-}
-
-fn read_record<'a>(input: &mut &'a [u8]) -> io::Result<(Record, Option<Payload<'a>>)> {
-    let record = Record::deserialize(input)?;
-    let payload = matches!(record, Record::Append { .. })
-        .then(|| Payload::read_payload(input))
-        .transpose()?;
-    Ok((record, payload))
-}
-
 impl Contents {
-    /// Applies a record, and passes each entry that it replaces to `observe`.
-    fn apply_record(
-        &mut self,
-        record: Record,
-        payload: Option<Payload>,
-        mut observe: impl FnMut(Entry),
-    ) -> io::Result<()> {
-        match record {
-            Record::Append { location, link } => {
-                let payload = payload.expect("read_record reads the payload of an append");
+    /// Applies a change, and passes each entry that it replaces to `observe`.
+    #[inline]
+    fn apply_change(&mut self, change: Change, mut observe: impl FnMut(Entry)) -> io::Result<()> {
+        match change {
+            Change::Commit {
+                location,
+                link,
+                payload,
+            } => {
                 for entry in payload.iter_writes() {
                     self.table.set_entry(entry?, &mut observe);
                 }
-                let Payload {
-                    bytes,
-                    request_id,
-                    version,
-                    ..
-                } = payload;
                 match location {
-                    Location::Index(index) => self.singles.push(index, bytes),
-                    Location::Position(position) => self.transactions.push(position, bytes),
+                    Location::Index(index) => self.singles.push(index, payload.bytes),
+                    Location::Position(position) => self.transactions.push(position, payload.bytes),
                 }
                 if let Some(link) = link {
-                    self.outcomes.add_outcome(
-                        link,
-                        RecordedOutcome {
-                            request_id,
-                            location: Some(location),
-                            version,
-                        },
-                    );
+                    let outcome = RecordedOutcome {
+                        request_id: payload.request_id,
+                        location: Some(location),
+                        version: payload.version,
+                    };
+                    self.outcomes.add_outcome(link, outcome);
                 }
             }
+            Change::Converted(bytes) => self.apply_changes(&bytes)?,
+            Change::Other(record) => self.apply_record(record),
+        }
+        Ok(())
+    }
+
+    fn apply_record(&mut self, record: Record) {
+        match record {
             Record::AddConflict { link, request_id } => {
-                self.outcomes.add_outcome(
-                    link,
-                    RecordedOutcome {
-                        request_id,
-                        location: None,
-                        version: 0,
-                    },
-                );
+                let outcome = RecordedOutcome {
+                    request_id,
+                    location: None,
+                    version: 0,
+                };
+                self.outcomes.add_outcome(link, outcome);
             }
             Record::AddClient { number, client_id } => {
                 self.outcomes.clients.add_client(number, client_id)
@@ -205,24 +129,35 @@ impl Contents {
                 self.singles.drop_prefix(index);
                 self.transactions.drop_prefix(position);
             }
+            Record::Commit | Record::LegacyCommit { .. } => {
+                unreachable!("read_change decodes commits")
+            }
+        }
+    }
+
+    /// Applies encoded changes in groups, and overlaps the cache misses of each group.
+    fn apply_changes(&mut self, mut input: &[u8]) -> io::Result<()> {
+        let mut group = Vec::with_capacity(PREFETCH_KEY_COUNT);
+        while !input.is_empty() {
+            while !input.is_empty() && group.len() < PREFETCH_KEY_COUNT {
+                group.push(read_change(&mut input)?);
+            }
+            let payloads = group.iter().filter_map(|change| {
+                let Change::Commit { link, payload, .. } = change else {
+                    return None;
+                };
+                if let Some(link) = link {
+                    self.outcomes.clients.prefetch_record(link.client_number);
+                }
+                Some(payload)
+            });
+            self.table
+                .prefetch_entries(payloads.flat_map(Payload::iter_writes).flatten());
+            for change in group.drain(..) {
+                self.apply_change(change, |_| ())?;
+            }
         }
         Ok(())
-    }
-}
-
-/// Decodes a payload from [`Store::iter_singles`] or [`Store::iter_transactions`].
-pub(crate) fn decode_fragment(position: u64, payload: &[u8]) -> LogFragment {
-    let (client_id, request_id, version, writes, write_indices) =
-        decode(payload).expect("the store encoded the payload");
-    LogFragment {
-        entry: LogEntry {
-            position,
-            client_id,
-            request_id,
-            version,
-            writes,
-        },
-        write_indices,
     }
 }
 
@@ -232,9 +167,32 @@ impl Store {
         self.contents.table.get_entry(key)
     }
 
-    /// Overlaps the cache misses of coming lookups of `keys`.
-    pub(crate) fn prefetch_keys<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
-        self.contents.table.prefetch_keys(keys);
+    /// Overlaps the cache misses of coming lookups of `keys`, and of running `commits`.
+    pub(crate) fn prefetch_batch(&self, keys: &[Key], commits: &[Commit]) {
+        for commit in commits {
+            self.contents
+                .outcomes
+                .clients
+                .prefetch_client(&commit.client_id);
+        }
+        let conditions = commits.iter().flat_map(|commit| &commit.conditions);
+        let read_keys = keys
+            .iter()
+            .chain(conditions.map(|condition| &condition.key));
+        let writes = commits
+            .iter()
+            .flat_map(|commit| &commit.writes)
+            .map(|write| match &write.value {
+                Some(value) => Entry {
+                    version: u64::MAX,
+                    key: &write.key,
+                    value,
+                },
+                None => Entry::create_absent(&write.key),
+            });
+        self.contents
+            .table
+            .prefetch_entries(read_keys.map(|key| Entry::create_absent(key)).chain(writes));
     }
 
     /// Calls `visit` with each entry from the key `start` on, in order, until it returns false.
@@ -275,20 +233,13 @@ impl Store {
         } = append;
         let link = is_recorded.then(|| self.create_link(commit, limits));
         let start = self.changes.len();
-        let payload = (
-            &commit.client_id,
-            commit.request_id,
-            version,
-            &commit.writes,
-            write_indices,
-        );
-        let payload_length =
-            borsh::object_length(&payload).expect("a commit has an encoding") as u32;
-        encode_into(
-            &(Record::Append { location, link }, payload_length, payload),
-            &mut self.changes,
-        );
-        self.apply_last_record(start, observe);
+        write_commit(location, link, &mut self.changes, |output| {
+            let ids = (&*commit.client_id, commit.request_id);
+            write_payload(ids, version, &commit.writes, write_indices, output)
+        });
+        read_change(&mut &self.changes[start..])
+            .and_then(|change| self.contents.apply_change(change, observe))
+            .expect("the store encoded the change");
         self.expire_outcomes(limits.outcome_window.into());
     }
 
@@ -344,15 +295,8 @@ impl Store {
     }
 
     fn log_record(&mut self, record: Record) {
-        let start = self.changes.len();
         encode_into(&record, &mut self.changes);
-        self.apply_last_record(start, |_| ());
-    }
-
-    fn apply_last_record(&mut self, start: usize, observe: impl FnMut(Entry)) {
-        read_record(&mut &self.changes[start..])
-            .and_then(|(record, payload)| self.contents.apply_record(record, payload, observe))
-            .expect("the store encoded the record");
+        self.contents.apply_record(record);
     }
 }
 
@@ -365,24 +309,8 @@ impl Durable for Store {
         output.append(&mut self.changes);
     }
 
-    fn apply_changes(&mut self, mut changes: &[u8], _: Option<u64>) -> io::Result<()> {
-        let mut records = Vec::with_capacity(PREFETCH_RECORD_COUNT);
-        while !changes.is_empty() {
-            while !changes.is_empty() && records.len() < PREFETCH_RECORD_COUNT {
-                records.push(read_record(&mut changes)?);
-            }
-            let writes = records
-                .iter()
-                .flat_map(|pair| &pair.1)
-                .flat_map(Payload::iter_writes);
-            self.contents
-                .table
-                .prefetch_keys(writes.flatten().map(|entry| entry.key));
-            for (record, payload) in records.drain(..) {
-                self.contents.apply_record(record, payload, |_| ())?;
-            }
-        }
-        Ok(())
+    fn apply_changes(&mut self, changes: &[u8], _: Option<u64>) -> io::Result<()> {
+        self.contents.apply_changes(changes)
     }
 
     fn write_chunk(&self, cursor: &mut Vec<u8>, byte_limit: usize, output: &mut Vec<u8>) -> bool {

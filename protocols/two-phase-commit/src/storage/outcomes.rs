@@ -6,7 +6,7 @@
 use super::Location;
 use super::clients::Clients;
 use super::forgotten::MIN_TIMESTAMP_ID;
-use pavane::Sequence;
+use super::outcome_queue::{Element, OutcomeQueue};
 
 /// What is known of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,27 +47,34 @@ impl RecordedOutcome {
 #[derive(Copy)]
 pub struct Link {
     /// The index in the queue.
-    index: u64,
-    client_number: u32,
+    pub index: u64,
+    pub client_number: u32,
     /// The distance to the client's previous outcome, or 0 if that is not in the queue.
     distance: u32,
     /// Whether the request id exceeds those of all earlier outcomes of the client.
     is_highest: bool,
 }
 
-#[pavane::data]
-#[derive(Copy)]
-pub struct Element {
-    outcome: RecordedOutcome,
-    client_number: u32,
-    /// [`Link::distance`] in the upper 31 bits, and [`Link::is_highest`] in the lowest.
-    chain: u32,
+impl Link {
+    /// Returns `distance` in the upper 31 bits, and `is_highest` in the lowest.
+    pub fn get_chain(&self) -> u32 {
+        self.distance << 1 | u32::from(self.is_highest)
+    }
+
+    pub fn from_chain(index: u64, client_number: u32, chain: u32) -> Self {
+        Self {
+            index,
+            client_number,
+            distance: chain >> 1,
+            is_highest: chain & 1 == 1,
+        }
+    }
 }
 
 /// The latest outcomes, and what remains of earlier ones.
 #[derive(Clone, Default)]
 pub struct Outcomes {
-    pub queue: Sequence<Element>,
+    pub queue: OutcomeQueue,
     pub clients: Clients,
 }
 
@@ -92,12 +99,12 @@ impl Outcomes {
         while let Some((index, element)) =
             next_index.and_then(|index| Some((index, self.queue.get(index)?)))
         {
-            if element.outcome.request_id == request_id {
-                return element.outcome.get_status();
+            if element.request_id == request_id {
+                return element.get_outcome().get_status();
             }
-            let (distance, is_highest) = (u64::from(element.chain >> 1), element.chain & 1 == 1);
-            let is_below = is_highest && element.outcome.request_id < request_id;
-            next_index = (distance > 0 && !is_below).then(|| index - distance);
+            let link = Link::from_chain(index, element.client_number, element.chain);
+            let is_below = link.is_highest && element.request_id < request_id;
+            next_index = (link.distance > 0 && !is_below).then(|| index - u64::from(link.distance));
         }
         match client.floor {
             Some(floor) if request_id == floor.request_id => floor.get_status(),
@@ -125,16 +132,8 @@ impl Outcomes {
     }
 
     pub fn add_outcome(&mut self, link: Link, outcome: RecordedOutcome) {
-        if self.queue.get_range().end != link.index {
-            // A rebuild begins in the middle of the queue.
-            self.queue.reset(link.index);
-        }
-        let chain = link.distance << 1 | u32::from(link.is_highest);
-        self.queue.push(Element {
-            outcome,
-            client_number: link.client_number,
-            chain,
-        });
+        let element = Element::new(outcome, link.client_number, link.get_chain());
+        self.queue.push(link.index, element);
         let client = self.clients.get_record_mut(link.client_number);
         client.end_index = link.index + 1;
         client.has_counter_id |= outcome.request_id < MIN_TIMESTAMP_ID;
@@ -145,13 +144,14 @@ impl Outcomes {
 
     /// Moves the outcomes below the index `start` from the queue to the floors of their clients.
     pub fn drop_prefix(&mut self, start: u64) {
-        let count = start.saturating_sub(self.queue.get_range().start) as usize;
-        for element in self.queue.iter_from(0).take(count) {
+        for element in self.queue.iter_prefix(start) {
+            self.clients.prefetch_record(element.client_number);
+        }
+        for element in self.queue.drain_prefix(start) {
             let floor = &mut self.clients.get_record_mut(element.client_number).floor;
-            if floor.is_none_or(|floor| floor.request_id < element.outcome.request_id) {
-                *floor = Some(element.outcome);
+            if floor.is_none_or(|floor| floor.request_id < element.request_id) {
+                *floor = Some(element.get_outcome());
             }
         }
-        self.queue.drop_prefix(start);
     }
 }

@@ -1,7 +1,7 @@
 use super::forgotten::MIN_TIMESTAMP_ID;
 use super::*;
 use crate::Write;
-use pavane::encode;
+use pavane::{decode, encode};
 use proptest::{collection::vec, prelude::*};
 
 const LIMITS: RetryLimits = RetryLimits {

@@ -1,0 +1,308 @@
+//! The changes of a [`Store`](super::Store), and their encoding.
+//!
+//! Every replica receives, writes and keeps each commit, so its integers have a variable length (LEB128).
+
+use super::clients::Eviction;
+use super::outcomes::Link;
+use super::{Entry, Location};
+use crate::{ClientId, LogEntry, LogFragment, Write};
+use borsh::BorshDeserialize;
+use pavane::{decode, encode_into, read_slice};
+use std::io;
+
+const POSITION_FLAG: u8 = 1;
+const LINK_FLAG: u8 = 2;
+
+/// The most by which the Borsh encoding of a [`LogFragment`] exceeds its payload, and that of each write.
+const FRAGMENT_EXCESS_BYTES: usize = 36;
+const WRITE_EXCESS_BYTES: usize = 10;
+
+/// A logged change. New variants go last: the tags are the stored format.
+#[pavane::data]
+pub enum Record {
+    /// A commit as version 0.1.0 wrote it. The argument of [`convert_legacy_payload`] follows.
+    LegacyCommit {
+        location: Location,
+        link: Option<Link>,
+    },
+    AddConflict {
+        link: Link,
+        request_id: u64,
+    },
+    AddClient {
+        number: u32,
+        client_id: ClientId,
+    },
+    TrimOutcomes {
+        start: u64,
+    },
+    TrimHistory {
+        index: u64,
+        position: u64,
+    },
+    ForgetClients(Box<Eviction>),
+    /// The rest of what [`write_commit`] writes follows.
+    Commit,
+}
+
+/// A decoded change.
+pub enum Change<'a> {
+    /// With a `link`, the commit's outcome is recorded here.
+    Commit {
+        location: Location,
+        link: Option<Link>,
+        payload: Payload<'a>,
+    },
+    /// The current encoding of a change that was read in an older one.
+    Converted(Vec<u8>),
+    Other(Record),
+}
+
+/// The encoding of a commit's share of its log entry.
+pub struct Payload<'a> {
+    pub bytes: &'a [u8],
+    client_id: &'a [u8],
+    pub request_id: u64,
+    pub version: u64,
+    write_count: u64,
+    /// The writes, and then the index of each in the whole entry, if it has several shards.
+    writes: &'a [u8],
+}
+
+fn write_integer(mut value: u64, output: &mut Vec<u8>) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
+}
+
+#[inline]
+fn read_integer(input: &mut &[u8]) -> io::Result<u64> {
+    let mut value = 0;
+    for (index, &byte) in input.iter().take(10).enumerate() {
+        value |= u64::from(byte & 0x7F) << (7 * index);
+        if byte < 0x80 {
+            *input = &input[index + 1..];
+            return Ok(value);
+        }
+    }
+    Err(io::ErrorKind::UnexpectedEof.into())
+}
+
+#[inline]
+fn read_bytes<'a>(length: u64, input: &mut &'a [u8]) -> io::Result<&'a [u8]> {
+    let bytes = input.split_off(..length as usize);
+    bytes.ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
+}
+
+/// Appends a [`Payload`]. `ids` are the client id and the request id.
+pub fn write_payload(
+    ids: (&[u8], u64),
+    version: u64,
+    writes: &[Write],
+    write_indices: &[u32],
+    output: &mut Vec<u8>,
+) {
+    let (client_id, request_id) = ids;
+    write_integer(client_id.len() as u64, output);
+    output.extend_from_slice(client_id);
+    for value in [request_id, version, writes.len() as u64] {
+        write_integer(value, output);
+    }
+    for Write { key, value } in writes {
+        write_integer(key.len() as u64, output);
+        output.extend_from_slice(key);
+        write_integer(
+            value.as_ref().map_or(0, |value| value.len() as u64 + 1),
+            output,
+        );
+        output.extend_from_slice(value.as_deref().unwrap_or_default());
+    }
+    for &index in write_indices {
+        write_integer(index.into(), output);
+    }
+}
+
+/// Returns the current encoding of a payload of version 0.1.0.
+pub fn convert_legacy_payload(bytes: &[u8]) -> io::Result<Vec<u8>> {
+    let (client_id, request_id, version, writes, write_indices): (
+        ClientId,
+        u64,
+        u64,
+        Vec<Write>,
+        Vec<u32>,
+    ) = decode(bytes)?;
+    let mut output = Vec::new();
+    write_payload(
+        (&client_id, request_id),
+        version,
+        &writes,
+        &write_indices,
+        &mut output,
+    );
+    Ok(output)
+}
+
+/// Appends a commit, whose payload `write` appends.
+pub fn write_commit(
+    location: Location,
+    link: Option<Link>,
+    output: &mut Vec<u8>,
+    write: impl FnOnce(&mut Vec<u8>),
+) {
+    let (flags, number) = match location {
+        Location::Index(index) => (0, index),
+        Location::Position(position) => (POSITION_FLAG, position),
+    };
+    encode_into(
+        &(Record::Commit, flags | link.map_or(0, |_| LINK_FLAG)),
+        output,
+    );
+    write_integer(number, output);
+    if let Some(link) = link {
+        for value in [
+            link.index,
+            link.client_number.into(),
+            link.get_chain().into(),
+        ] {
+            write_integer(value, output);
+        }
+    }
+    let start = output.len() + size_of::<u32>();
+    output.resize(start, 0);
+    write(output);
+    let length = (output.len() - start) as u32;
+    output[start - size_of::<u32>()..start].copy_from_slice(&length.to_le_bytes());
+}
+
+/// Splits the first change off `input`.
+#[inline]
+pub fn read_change<'a>(input: &mut &'a [u8]) -> io::Result<Change<'a>> {
+    Ok(match Record::deserialize(input)? {
+        Record::Commit => {
+            let (flags, number) = (u8::deserialize(input)?, read_integer(input)?);
+            let location = match flags & POSITION_FLAG {
+                0 => Location::Index(number),
+                _ => Location::Position(number),
+            };
+            let link = match flags & LINK_FLAG {
+                0 => None,
+                _ => Some(Link::from_chain(
+                    read_integer(input)?,
+                    read_integer(input)? as u32,
+                    read_integer(input)? as u32,
+                )),
+            };
+            let payload = Payload::read_payload(read_slice(input)?)?;
+            Change::Commit {
+                location,
+                link,
+                payload,
+            }
+        }
+        Record::LegacyCommit { location, link } => {
+            let (payload, mut output) = (convert_legacy_payload(read_slice(input)?)?, Vec::new());
+            write_commit(location, link, &mut output, |output| output.extend(payload));
+            Change::Converted(output)
+        }
+        record => Change::Other(record),
+    })
+}
+
+/// Splits one write of a payload off `input`. A deletion gives an absent entry.
+#[inline]
+fn read_write<'a>(version: u64, input: &mut &'a [u8]) -> io::Result<Entry<'a>> {
+    let key = read_bytes(read_integer(input)?, input)?;
+    Ok(match read_integer(input)?.checked_sub(1) {
+        Some(length) => Entry {
+            version,
+            key,
+            value: read_bytes(length, input)?,
+        },
+        None => Entry::create_absent(key),
+    })
+}
+
+impl<'a> Payload<'a> {
+    #[inline]
+    fn read_payload(bytes: &'a [u8]) -> io::Result<Self> {
+        let input = &mut { bytes };
+        Ok(Self {
+            bytes,
+            client_id: read_bytes(read_integer(input)?, input)?,
+            request_id: read_integer(input)?,
+            version: read_integer(input)?,
+            write_count: read_integer(input)?,
+            writes: input,
+        })
+    }
+
+    /// Reads a payload from the history of a store.
+    pub fn from_history(bytes: &'a [u8]) -> Self {
+        Self::read_payload(bytes).expect("the store encoded the payload")
+    }
+
+    pub fn iter_writes(&self) -> impl Iterator<Item = io::Result<Entry<'a>>> + use<'a> {
+        let (mut input, version) = (self.writes, self.version);
+        (0..self.write_count).map(move |_| read_write(version, &mut input))
+    }
+
+    /// Returns an upper bound on the encoded size of [`Self::to_fragment`].
+    pub fn count_fragment_bytes(&self) -> usize {
+        self.bytes.len() + FRAGMENT_EXCESS_BYTES + WRITE_EXCESS_BYTES * self.write_count as usize
+    }
+
+    pub fn to_fragment(&self, position: u64) -> LogFragment {
+        let input = &mut { self.writes };
+        let read_next = |_| {
+            let entry = read_write(self.version, input).expect("the store encoded the write");
+            Write {
+                key: entry.key.into(),
+                value: entry.get_version().map(|_| entry.value.into()),
+            }
+        };
+        let entry = LogEntry {
+            position,
+            client_id: self.client_id.into(),
+            request_id: self.request_id,
+            version: self.version,
+            writes: (0..self.write_count).map(read_next).collect(),
+        };
+        let write_indices = std::iter::from_fn(|| Some(read_integer(input).ok()? as u32)).collect();
+        LogFragment {
+            entry,
+            write_indices,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::{collection::vec, option, prelude::*};
+
+    proptest! {
+        #[test]
+        fn a_legacy_payload_becomes_the_same_fragment(
+            request_id in prop_oneof![0..300u64, any::<u64>(), Just(u64::MAX)],
+            writes in vec((0..200usize, option::of(0..200usize)), 0..4),
+            first_index in option::of(0..20_000u32),
+        ) {
+            let create_write = |&(key_length, value_length): &(usize, Option<usize>)| Write {
+                key: vec![1; key_length].into(),
+                value: value_length.map(|length| vec![2; length].into()),
+            };
+            let write_indices: Vec<u32> = first_index.into_iter().flat_map(|index| index..).take(writes.len()).collect();
+            let writes: Vec<Write> = writes.iter().map(create_write).collect();
+            let legacy = pavane::encode(&("client", request_id, 7u64, &writes, &write_indices));
+            let bytes = convert_legacy_payload(&legacy).unwrap();
+            let payload = Payload::from_history(&bytes);
+
+            let entry = LogEntry { position: 3, client_id: "client".into(), request_id, version: 7, writes };
+            let expected = LogFragment { entry, write_indices };
+            prop_assert!(pavane::encode(&expected).len() <= payload.count_fragment_bytes());
+            prop_assert_eq!(payload.to_fragment(3), expected);
+        }
+    }
+}

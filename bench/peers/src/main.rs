@@ -3,8 +3,8 @@
 
 mod driver;
 mod etcd;
-
 mod process;
+mod programs;
 mod store;
 mod zookeeper;
 
@@ -18,15 +18,32 @@ use serde::Serialize;
 
 use driver::{Driver, Puts};
 use process::Cluster;
+use programs::Programs;
 
 const PRELOAD_OUTSTANDING_COUNT: usize = 1024;
 
 #[derive(Clone, Copy, Debug, ValueEnum, Serialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 enum System {
     Pavane,
     Etcd,
     Zookeeper,
+    /// The replicated log alone, with registers as its role.
+    ProjectedLog,
+    /// Its steady state, written without the compiler.
+    HandWrittenLog,
+}
+
+impl System {
+    /// Returns the name of its node executables, if it runs on Pavane.
+    fn get_program_name(self) -> Option<&'static str> {
+        match self {
+            Self::Pavane => Some("metastore"),
+            Self::ProjectedLog => Some("projected-log"),
+            Self::HandWrittenLog => Some("hand-written-log"),
+            Self::Etcd | Self::Zookeeper => None,
+        }
+    }
 }
 
 /// Compares Pavane's metadata store with etcd and ZooKeeper.
@@ -49,6 +66,9 @@ struct Arguments {
     /// The count of connections, each with its own thread.
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
     connections: u16,
+    /// The ids of the metadata store's puts. The values other than the default test its memory.
+    #[arg(long, default_value = "connection")]
+    identity: store::Identity,
     /// Where the clusters store their data. It must be on a disk, not in memory.
     #[arg(long, default_value = concat!(env!("CARGO_MANIFEST_DIR"), "/target/data"))]
     data_dir: PathBuf,
@@ -56,6 +76,17 @@ struct Arguments {
     workload: PathBuf,
     #[arg(long, default_value = concat!(env!("CARGO_MANIFEST_DIR"), "/../../protocols/metastore/topologies/single.toml"))]
     topology: PathBuf,
+    #[arg(long, default_value = concat!(env!("CARGO_MANIFEST_DIR"), "/../../protocols/replicated-log/topologies/three.toml"))]
+    log_topology: PathBuf,
+    /// The cargo profile of Pavane's nodes.
+    #[arg(long, default_value = "production")]
+    profile: String,
+    /// Where Pavane's executables are put.
+    #[arg(long, default_value = concat!(env!("CARGO_MANIFEST_DIR"), "/target/programs"))]
+    programs_dir: PathBuf,
+    /// Uses the executables that an earlier run put there, for example from another commit.
+    #[arg(long)]
+    no_build: bool,
     /// The directory of `etcd` and `etcdctl` [default: install them with micromamba].
     #[arg(long)]
     etcd_dir: Option<PathBuf>,
@@ -76,11 +107,25 @@ struct Measurement {
     p50_ms: f64,
     p99_ms: f64,
     server_cpu_us_per_put: f64,
+    max_resident_mib: u64,
 }
 
 fn start_cluster(arguments: &Arguments, system: System, data_directory: &Path) -> Result<Cluster> {
+    let programs = Programs(arguments.programs_dir.clone());
+    let name = system.get_program_name().unwrap_or_default();
     match system {
-        System::Pavane => store::start_cluster(&arguments.topology, data_directory),
+        System::Pavane => programs.start_cluster(
+            name,
+            &arguments.topology,
+            data_directory,
+            arguments.identity.get_codec_factory(),
+        ),
+        System::ProjectedLog | System::HandWrittenLog => programs.start_cluster(
+            name,
+            &arguments.log_topology,
+            data_directory,
+            store::create_write_codec,
+        ),
         System::Etcd => {
             let prefix = Path::new(env!("CARGO_MANIFEST_DIR")).join("target/etcd");
             let directory = arguments
@@ -133,6 +178,7 @@ fn measure_system(
             p50_ms: latencies.value_at_quantile(0.5) as f64 / 1e3,
             p99_ms: latencies.value_at_quantile(0.99) as f64 / 1e3,
             server_cpu_us_per_put: cpu_time.as_secs_f64() * 1e6 / latencies.len() as f64,
+            max_resident_mib: cluster.read_max_resident_mib()?,
         };
         if arguments.json {
             println!("{}", serde_json::to_string(&measurement)?);
@@ -142,10 +188,11 @@ fn measure_system(
                 p50_ms,
                 p99_ms,
                 server_cpu_us_per_put,
+                max_resident_mib,
                 ..
             } = measurement;
             println!(
-                "| {round} | {system:?} | {outstanding_count} | {puts_per_second:.0} | {p50_ms:.3} | {p99_ms:.3} | {server_cpu_us_per_put:.1} |"
+                "| {round} | {system:?} | {outstanding_count} | {puts_per_second:.0} | {p50_ms:.3} | {p99_ms:.3} | {server_cpu_us_per_put:.1} | {max_resident_mib} |"
             );
         }
     }
@@ -156,11 +203,19 @@ fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let puts = Puts::new(&Workload::load(&arguments.workload)?)?;
     std::fs::create_dir_all(&arguments.data_dir)?;
+    let programs = Programs(std::path::absolute(&arguments.programs_dir)?);
+    let names = arguments
+        .systems
+        .iter()
+        .filter_map(|system| system.get_program_name());
+    for name in names.filter(|_| !arguments.no_build) {
+        programs.build_system(name, &arguments.profile)?;
+    }
     if !arguments.json {
         println!(
-            "| Round | System | Outstanding | Puts/s | p50 (ms) | p99 (ms) | Server CPU per put (µs) |"
+            "| Round | System | Outstanding | Puts/s | p50 (ms) | p99 (ms) | Server CPU per put (µs) | Largest process (MiB) |"
         );
-        println!("|---|---|---|---|---|---|---|");
+        println!("|---|---|---|---|---|---|---|---|");
     }
     for round in 1..=arguments.rounds {
         for &system in &arguments.systems {
@@ -174,6 +229,9 @@ fn main() -> Result<()> {
                 },
             )?;
         }
+    }
+    if arguments.identity == store::Identity::Counter {
+        eprintln!("{:?} new clients were refused", store::REFUSED_CLIENT_COUNT);
     }
     Ok(())
 }

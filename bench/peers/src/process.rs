@@ -37,6 +37,20 @@ impl Cluster {
         }
     }
 
+    /// Returns the resident memory of the largest server process, in MiB.
+    pub fn read_max_resident_mib(&self) -> Result<u64> {
+        let mut max_page_count = 0;
+        for process_id in &self.process_ids {
+            let sizes = std::fs::read_to_string(format!("/proc/{process_id}/statm"))?;
+            let field = sizes
+                .split(' ')
+                .nth(1)
+                .context("/proc/PID/statm is too short")?;
+            max_page_count = field.parse::<u64>()?.max(max_page_count);
+        }
+        Ok((max_page_count * rustix::param::page_size() as u64) >> 20)
+    }
+
     /// Sums the user and system time of all threads of all server processes.
     pub fn read_cpu_time(&self) -> Result<Duration> {
         /// The index of `utime` in `/proc/PID/stat`, counted from the field after the command name.

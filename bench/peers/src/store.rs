@@ -1,113 +1,110 @@
-//! Pavane's metadata store: a cluster through `pavane cluster`, and its `commit` request.
+//! The requests of Pavane's systems: `commit` of the metadata store, and `write` of the logs' registers.
 
-use std::net::ToSocketAddrs;
-use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytes::{Buf, BytesMut};
 use metastore::{CommitResponse, Write, commit};
-use metastore_cli::Gateways;
 use pavane::runtime::client::codec;
+use pavane::{Refusal, RefusalKind};
+use replicated_log::register::write;
 
-use crate::driver::Codec;
-use crate::process::{Cluster, run_command};
+use crate::driver::{Codec, CodecFactory};
 
-/// Stops the cluster in its directory on drop.
-struct ClusterGuard(PathBuf);
+/// The puts of new clients that the store has refused as possible retries of forgotten ones.
+pub static REFUSED_CLIENT_COUNT: AtomicU64 = AtomicU64::new(0);
 
-impl ClusterGuard {
-    /// Returns `pavane cluster <subcommand>`, built from this checkout.
-    fn create_command(&self, subcommand: &str) -> Command {
-        let mut command = Command::new(env!("CARGO"));
-        // Build scripts watch the package variables of `cargo run`, and would rebuild their dependents.
-        let variables = std::env::vars_os().filter(|(name, _)| {
-            let name = name.to_string_lossy();
-            !name.starts_with("CARGO_PKG_") && !name.starts_with("CARGO_MANIFEST_")
-        });
-        command.env_clear().envs(variables);
-        command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."));
-        command
-            .args([
-                "run",
-                "--quiet",
-                "--release",
-                "--package",
-                "pavane-cli",
-                "--",
-                "cluster",
-                subcommand,
-                "--data-dir",
-            ])
-            .arg(&self.0);
-        command
-    }
+/// The ids of the store's puts.
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Identity {
+    /// One client for each connection.
+    Connection,
+    /// A new client for each put, with the time as its request id.
+    Timestamp,
+    /// A new client for each put, with the request id 1.
+    Counter,
 }
 
-impl Drop for ClusterGuard {
-    fn drop(&mut self) {
-        if let Err(error) = run_command(&mut self.create_command("down")) {
-            eprintln!("error: {error:#}");
+impl Identity {
+    pub fn get_codec_factory(self) -> CodecFactory {
+        match self {
+            Self::Connection => |output| create_commit_codec(Self::Connection, output),
+            Self::Timestamp => |output| create_commit_codec(Self::Timestamp, output),
+            Self::Counter => |output| create_commit_codec(Self::Counter, output),
         }
     }
 }
 
-/// The processes include the sequencer's replicas and the gateways.
-pub fn start_cluster(topology_path: &Path, data_directory: &Path) -> Result<Cluster> {
-    let guard = ClusterGuard(data_directory.to_owned());
-    run_command(
-        guard
-            .create_command("up")
-            .args(["-p", "metastore", "--topology"])
-            .arg(std::path::absolute(topology_path)?),
-    )?;
-    let status: serde_json::Value =
-        serde_json::from_str(&run_command(guard.create_command("status").arg("--json"))?)?;
-    let nodes = status["nodes"]
-        .as_array()
-        .context("the status lists no nodes")?;
-    let process_ids = nodes
-        .iter()
-        .map(|node| Some(node["pid"].as_u64()? as u32))
-        .collect::<Option<_>>()
-        .context("a node is not running")?;
-    let mut addresses = Vec::new();
-    for address in Gateways::load(data_directory)?.addresses {
-        addresses.extend(address.to_socket_addrs()?.next());
-    }
-    Ok(Cluster {
-        addresses,
-        process_ids,
-        create_codec,
-        _guard: Box::new(guard),
-    })
+/// Consumes `input` up to the next response, and returns its id and result.
+fn decode_response<T: pavane::Data>(
+    input: &mut BytesMut,
+) -> Result<Option<(u64, Result<T, Refusal>)>> {
+    let mut remainder = &input[..];
+    let response = match codec::decode_response(&mut remainder)? {
+        Some(codec::Response {
+            id,
+            result: Ok(bytes),
+        }) => Some((id, Ok(pavane::decode(bytes)?))),
+        Some(codec::Response {
+            id,
+            result: Err(refusal),
+        }) => Some((id, Err(refusal))),
+        None => None,
+    };
+    input.advance(input.len() - remainder.len());
+    Ok(response)
 }
 
-/// One client, whose request is reused for each put.
-struct CommitCodec(commit::Request);
+struct CommitCodec {
+    identity: Identity,
+    /// Reused for each put.
+    request: commit::Request,
+    request_count: u64,
+}
 
-fn create_codec(output: &mut Vec<u8>) -> Box<dyn Codec> {
+fn draw_client_id() -> metastore::ClientId {
+    format!("{:016x}", rand::random::<u64>()).into()
+}
+
+fn create_commit_codec(identity: Identity, output: &mut Vec<u8>) -> Box<dyn Codec> {
     codec::encode_hello(output, None);
-    let client_id = format!("{:016x}", rand::random::<u64>()).into();
-    Box::new(CommitCodec(commit::Request {
-        client_id,
+    let request = commit::Request {
+        client_id: draw_client_id(),
         request_id: 0,
         conditions: Vec::new(),
         writes: Vec::new(),
-    }))
+    };
+    Box::new(CommitCodec {
+        identity,
+        request,
+        request_count: 0,
+    })
 }
 
 impl Codec for CommitCodec {
     fn encode_put(&mut self, key: &[u8], value: &[u8], _is_new: bool, output: &mut Vec<u8>) -> u64 {
-        let request = &mut self.0;
-        request.request_id += 1;
+        self.request_count += 1;
+        let request = &mut self.request;
+        request.request_id = match self.identity {
+            Identity::Connection => self.request_count,
+            Identity::Timestamp => SystemTime::UNIX_EPOCH
+                .elapsed()
+                .unwrap_or_default()
+                .as_micros() as u64,
+            Identity::Counter => 1,
+        };
+        if self.identity != Identity::Connection {
+            request.client_id = draw_client_id();
+        }
         request.writes.clear();
         request.writes.push(Write {
             key: key.into(),
             value: Some(value.into()),
         });
-        codec::encode_request(output, request.request_id, request);
-        request.request_id
+        codec::encode_request(output, self.request_count, request);
+        self.request_count
     }
 
     fn decode_acknowledgement(
@@ -115,18 +112,52 @@ impl Codec for CommitCodec {
         input: &mut BytesMut,
         _output: &mut Vec<u8>,
     ) -> Result<Option<u64>> {
-        let mut remainder = &input[..];
-        let mut acknowledged_id = None;
-        if let Some(response) = codec::decode_response(&mut remainder)? {
-            let result: CommitResponse = pavane::decode(response.result?)?;
-            ensure!(
-                result != CommitResponse::Conflict,
-                "request {} has no condition, but conflicted",
-                response.id
-            );
-            acknowledged_id = Some(response.id);
+        let Some((id, result)) = decode_response::<CommitResponse>(input)? else {
+            return Ok(None);
+        };
+        match result {
+            Err(refusal)
+                if refusal.kind == RefusalKind::Expired && self.identity == Identity::Counter =>
+            {
+                REFUSED_CLIENT_COUNT.fetch_add(1, Ordering::Relaxed);
+            }
+            result => ensure!(
+                result? != CommitResponse::Conflict,
+                "request {id} has no condition, but conflicted"
+            ),
         }
-        input.advance(input.len() - remainder.len());
-        Ok(acknowledged_id)
+        Ok(Some(id))
+    }
+}
+
+struct WriteCodec {
+    request_count: u64,
+}
+
+pub fn create_write_codec(output: &mut Vec<u8>) -> Box<dyn Codec> {
+    codec::encode_hello(output, None);
+    Box::new(WriteCodec { request_count: 0 })
+}
+
+impl Codec for WriteCodec {
+    fn encode_put(&mut self, key: &[u8], value: &[u8], _is_new: bool, output: &mut Vec<u8>) -> u64 {
+        self.request_count += 1;
+        // A register's key is a number. The workload's values are text.
+        let key = BuildHasherDefault::<DefaultHasher>::new().hash_one(key) as u32;
+        codec::encode_request_with::<write::Request>(output, self.request_count, |output| {
+            pavane::encode_into(&(key, value), output)
+        });
+        self.request_count
+    }
+
+    fn decode_acknowledgement(
+        &mut self,
+        input: &mut BytesMut,
+        _output: &mut Vec<u8>,
+    ) -> Result<Option<u64>> {
+        let response = decode_response::<()>(input)?;
+        Ok(response
+            .map(|(id, result)| result.map(|()| id))
+            .transpose()?)
     }
 }

@@ -62,7 +62,11 @@ impl Node {
     /// Runs the conditions, timers and timeouts that are due. Call it after each batch of inputs.
     pub fn run_ready(&mut self) {
         for _ in 0..ROUND_COUNT {
-            let deadlines = (0..self.count_hosts())
+            // The replicated role goes first. Otherwise its log would take a batch without the steps
+            // that its last input enabled, and their outputs would wait for one more round.
+            let host_count = self.hosts.len();
+            let deadlines = (host_count..self.count_hosts())
+                .chain(0..host_count)
                 .map(|host_index| self.run_input(host_index, Host::run_round));
             self.production.next_deadline = deadlines.fold(Duration::MAX, Duration::min);
             if self.production.next_deadline > self.environment.now {

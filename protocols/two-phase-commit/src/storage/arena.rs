@@ -6,7 +6,8 @@
 use super::Entry;
 use super::prefetch::{prefetch_range, prefetch_value};
 
-/// The version, the length of the key, and the length of the padding after the value.
+/// The version, the length of the key, and a byte that is the phase times `SLOT_STEP_BYTES` plus the
+/// length of the padding after the value.
 const HEADER_BYTES: usize = 8 + 2 + 1;
 const SLOT_STEP_BYTES: usize = 16;
 const PAGE_SLOT_COUNT: u32 = 32;
@@ -115,14 +116,18 @@ impl Arena {
             .get_slot(handle)
             .split_first_chunk::<HEADER_BYTES>()
             .expect("a slot has a header");
-        let [version @ .., key_low, key_high, padding] = *header;
-        let (key, value) = rest[..rest.len() - usize::from(padding)]
+        let [version @ .., key_low, key_high, last_byte] = *header;
+        let (key, value) = rest[..rest.len() - usize::from(last_byte) % SLOT_STEP_BYTES]
             .split_at(u16::from_le_bytes([key_low, key_high]).into());
         Entry {
             version: u64::from_le_bytes(version),
             key,
             value,
         }
+    }
+
+    pub fn get_phase(&self, handle: Handle) -> u8 {
+        self.get_slot(handle)[HEADER_BYTES - 1] / SLOT_STEP_BYTES as u8
     }
 
     /// Returns the free slot that [`Self::store_entry`] would take now, if it would take one.
@@ -147,7 +152,7 @@ impl Arena {
     }
 
     /// Stores `entry`, in the slot of `previous` if that has the right size.
-    pub fn store_entry(&mut self, entry: Entry, previous: Option<Handle>) -> Handle {
+    pub fn store_entry(&mut self, entry: Entry, phase: u8, previous: Option<Handle>) -> Handle {
         let (class, length) = classify_entry(entry);
         let is_reusable = |handle: &Handle| handle.class == class && class != LARGE_CLASS;
         let handle = previous
@@ -158,7 +163,7 @@ impl Arena {
         let key_length = u16::try_from(entry.key.len()).expect("a key is shorter than 64 KiB");
         slot[..8].copy_from_slice(&entry.version.to_le_bytes());
         slot[8..10].copy_from_slice(&key_length.to_le_bytes());
-        slot[10] = (slot.len() - length) as u8;
+        slot[10] = phase * SLOT_STEP_BYTES as u8 + (slot.len() - length) as u8;
         let (key, value) = slot[HEADER_BYTES..length].split_at_mut(entry.key.len());
         key.copy_from_slice(entry.key);
         value.copy_from_slice(entry.value);

@@ -1,4 +1,6 @@
 //! The encodings of a [`Store`]'s contents: in chunks for checkpoints, and whole for the checker.
+//!
+//! Passes are phased. Each writes the entries of one phase, and that of phase 0 also everything else.
 
 use super::clients::ClientRecord;
 use super::forgotten::{Block, Floors};
@@ -7,13 +9,16 @@ use super::record::convert_legacy_payload;
 use super::{Contents, Entry, Store};
 use crate::Key;
 use borsh::{BorshDeserialize, BorshSerialize};
-use pavane::{decode, encode, encode_into, read_slice};
+use pavane::{PHASE_COUNT, decode, encode, encode_into, read_slice};
 use std::{fmt, io};
 
 /// Queues are written at this fraction of the speed of the rest of a pass. A rebuild gets their newer
 /// elements from the changes, and under load most older ones are trimmed before their turn comes.
 /// See journal/checkpoint-passes.md.
-const QUEUE_SLOWDOWN: usize = 16;
+const QUEUE_SLOWDOWN: usize = 4;
+
+/// An entry that a pass skips counts for this much of a chunk, which bounds the time of one step.
+const SKIPPED_ENTRY_BYTES: usize = 16;
 
 /// A chunk counts for at least this much of a delay, so that a tiny limit does not stall the pass.
 const MIN_DELAY_STEP_BYTES: usize = 1 << 10;
@@ -47,8 +52,8 @@ struct Cursor {
 /// The header of one element of a chunk. New variants go last: the tags are the stored format.
 #[pavane::data]
 enum Element {
-    /// An entry follows.
-    Entry,
+    /// Written by version 0.1.0, whose passes had no phases. An entry follows.
+    LegacyEntry,
     /// A chunk of the queue follows.
     Outcomes,
     /// Written by version 0.1.0. A record without `has_counter_id` follows.
@@ -75,6 +80,10 @@ enum Element {
     Transactions,
     /// The bytes of a segment follow.
     Singles,
+    /// An entry follows, whose phase follows that of the pass.
+    Entry,
+    /// The rest of the pass restores all but the entries from their defaults.
+    Reset,
 }
 
 fn convert_legacy_segment(bytes: &[u8]) -> io::Result<Vec<u8>> {
@@ -93,8 +102,10 @@ impl Contents {
         output: &mut Vec<u8>,
     ) -> bool {
         let byte_limit = byte_limit.max(1);
-        let mut end_length = output.len().saturating_add(byte_limit);
         let mut next = if cursor.is_empty() {
+            if self.phase == 0 {
+                encode_into(&Element::Reset, output);
+            }
             Cursor {
                 stage: Stage::Entries {
                     start: Key::default(),
@@ -107,6 +118,7 @@ impl Contents {
         } else {
             decode(cursor).expect("write_chunk encoded the cursor")
         };
+        let mut end_length = output.len().saturating_add(byte_limit);
         while output.len() < end_length {
             if self.has_queue_element(&next) {
                 let unused_bytes = (end_length - output.len()).max(MIN_DELAY_STEP_BYTES);
@@ -118,7 +130,16 @@ impl Contents {
                 let start_length = output.len();
                 self.write_queue_element(&mut next, output);
                 next.delay_bytes = (output.len() - start_length) * (QUEUE_SLOWDOWN - 1);
-            } else if let Some(stage) = self.write_elements(next.stage, end_length, output) {
+            } else if let Stage::Entries { start } = &next.stage {
+                match self.write_entries(start, end_length - output.len(), output) {
+                    Some(start) => {
+                        next.stage = Stage::Entries { start };
+                        break;
+                    }
+                    None if self.phase == 0 => next.stage = Stage::Transactions,
+                    None => return true,
+                }
+            } else if let Some(stage) = self.write_elements(next.stage, output) {
                 next.stage = stage;
             } else {
                 let (index, position) = (self.singles.start, self.transactions.start);
@@ -132,6 +153,26 @@ impl Contents {
         }
         *cursor = encode(&next);
         false
+    }
+
+    fn get_due_phase(&self) -> u8 {
+        (self.phase + 1) % PHASE_COUNT
+    }
+
+    /// Writes the entries that are due from the key `start` on, and returns the key to continue at.
+    fn write_entries(&self, start: &[u8], byte_limit: usize, output: &mut Vec<u8>) -> Option<Key> {
+        let (mut end_length, mut next_key) = (output.len().saturating_add(byte_limit), None);
+        self.table.visit_entries(start, |entry, phase| {
+            if output.len() >= end_length {
+                next_key = Some(entry.key.into());
+            } else if phase == self.get_due_phase() {
+                encode_into(&(Element::Entry, entry), output);
+            } else {
+                end_length = end_length.saturating_sub(SKIPPED_ENTRY_BYTES);
+            }
+            next_key.is_none()
+        });
+        next_key
     }
 
     /// Whether `cursor` is at a queue of which something remains to be written.
@@ -177,29 +218,10 @@ impl Contents {
     }
 
     /// Writes some elements that belong to no queue, and returns the stage after them.
-    fn write_elements(
-        &self,
-        stage: Stage,
-        end_length: usize,
-        output: &mut Vec<u8>,
-    ) -> Option<Stage> {
+    fn write_elements(&self, stage: Stage, output: &mut Vec<u8>) -> Option<Stage> {
         let clients = &self.outcomes.clients;
         Some(match stage {
-            Stage::Entries { start } => {
-                let mut next = Stage::Transactions;
-                self.table.visit_entries(&start, |entry| {
-                    let has_room = output.len() < end_length;
-                    if has_room {
-                        encode_into(&(Element::Entry, entry), output);
-                    } else {
-                        next = Stage::Entries {
-                            start: entry.key.into(),
-                        };
-                    }
-                    has_room
-                });
-                next
-            }
+            Stage::Entries { .. } => unreachable!("write_entries writes this stage"),
             Stage::Transactions => Stage::Singles,
             Stage::Singles => Stage::Outcomes,
             Stage::Outcomes => {
@@ -231,7 +253,18 @@ impl Contents {
         let input = &mut chunk;
         while !input.is_empty() {
             match Element::deserialize(input)? {
-                Element::Entry => self.table.set_entry(Entry::read_entry(input)?, |_| ()),
+                // It gets the phase that it has on a replica that applied its change.
+                Element::LegacyEntry => {
+                    self.table
+                        .set_entry(Entry::read_entry(input)?, self.phase, |_| ())
+                }
+                Element::Entry => {
+                    self.table
+                        .set_entry(Entry::read_entry(input)?, self.get_due_phase(), |_| ())
+                }
+                Element::Reset => {
+                    (self.singles, self.transactions, self.outcomes) = Default::default()
+                }
                 Element::Outcomes => self.outcomes.queue.apply_chunk(read_slice(input)?)?,
                 Element::LegacyClient { number } => {
                     let (client_id, end_index, highest_request_id, floor) =
@@ -275,10 +308,10 @@ impl Contents {
         Ok(())
     }
 
-    fn list_entries(&self) -> Vec<Entry<'_>> {
+    fn list_entries(&self) -> Vec<(Entry<'_>, u8)> {
         let mut entries = Vec::new();
-        self.table.visit_entries(&[], |entry| {
-            entries.push(entry);
+        self.table.visit_entries(&[], |entry, phase| {
+            entries.push((entry, phase));
             true
         });
         entries
@@ -296,20 +329,23 @@ impl BorshSerialize for Store {
             &contents.outcomes.clients.forgotten,
         )
             .serialize(writer)?;
-        (&contents.singles, &contents.transactions).serialize(writer)
+        (&contents.singles, &contents.transactions, contents.phase).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Store {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut contents = Contents::default();
-        for (version, key, value) in Vec::<(u64, Vec<u8>, Vec<u8>)>::deserialize_reader(reader)? {
+        for (version, key, value, phase) in
+            Vec::<(u64, Vec<u8>, Vec<u8>, u8)>::deserialize_reader(reader)?
+        {
             contents.table.set_entry(
                 Entry {
                     version,
                     key: &key,
                     value: &value,
                 },
+                phase,
                 |_| (),
             );
         }
@@ -318,7 +354,8 @@ impl BorshDeserialize for Store {
             contents.outcomes.clients.restore_record(number, record);
         }
         contents.outcomes.clients.forgotten = BorshDeserialize::deserialize_reader(reader)?;
-        (contents.singles, contents.transactions) = BorshDeserialize::deserialize_reader(reader)?;
+        (contents.singles, contents.transactions, contents.phase) =
+            BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self {
             contents,
             changes: Vec::new(),
@@ -328,9 +365,10 @@ impl BorshDeserialize for Store {
 
 impl fmt::Debug for Store {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let entries = self.contents.list_entries().into_iter().map(|pair| pair.0);
         formatter
             .debug_struct("Store")
-            .field("entries", &self.contents.list_entries())
+            .field("entries", &Vec::from_iter(entries))
             .field("singles", &self.contents.singles)
             .field("transactions", &self.contents.transactions)
             .field("outcomes", &self.contents.outcomes.queue)

@@ -22,6 +22,8 @@ pub struct KeyTable {
     arena: Arena,
     partitions: Box<[Partition; PARTITION_COUNT]>,
     index: KeyIndex,
+    /// The length of all keys and values.
+    byte_count: usize,
 }
 
 /// Uses bits that a [`Partition`] does not.
@@ -84,21 +86,25 @@ impl KeyTable {
     }
 
     /// Stores `entry`, or removes its key if it is an absent one. `observe` sees the previous entry.
-    pub fn set_entry(&mut self, entry: Entry, observe: impl FnOnce(Entry)) {
+    /// `phase` selects the checkpoint passes that write it.
+    pub fn set_entry(&mut self, entry: Entry, phase: u8, observe: impl FnOnce(Entry)) {
         let hash = xxh3_64(entry.key);
         let found = self.find_handle(hash, entry.key);
         let partition = &mut self.partitions[get_partition_index(hash)];
+        self.byte_count += entry.get_version().map_or(0, |_| entry.count_bytes());
         let Some((bucket_index, previous)) = found else {
             observe(Entry::create_absent(entry.key));
             if entry.get_version().is_some() {
-                partition.insert_handle(hash, self.arena.store_entry(entry, None));
+                partition.insert_handle(hash, self.arena.store_entry(entry, phase, None));
                 self.index.insert(entry.key);
             }
             return;
         };
-        observe(self.arena.get_entry(previous));
+        let previous_entry = self.arena.get_entry(previous);
+        self.byte_count -= previous_entry.count_bytes();
+        observe(previous_entry);
         if entry.get_version().is_some() {
-            let handle = self.arena.store_entry(entry, Some(previous));
+            let handle = self.arena.store_entry(entry, phase, Some(previous));
             if handle == previous {
                 return;
             }
@@ -122,15 +128,19 @@ impl KeyTable {
         }
     }
 
-    /// Calls `visit` with each entry from the key `start` on, in order, until it returns false.
-    pub fn visit_entries<'a>(&'a self, start: &[u8], mut visit: impl FnMut(Entry<'a>) -> bool) {
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// Calls `visit` with each entry from the key `start` on and its phase, in order, until it
+    /// returns false.
+    pub fn visit_entries<'a>(&'a self, start: &[u8], mut visit: impl FnMut(Entry<'a>, u8) -> bool) {
         let mut visit_group = |keys: &mut Vec<Key>| {
             self.prefetch_entries(keys.iter().map(|key| Entry::create_absent(key)));
             keys.drain(..).all(|key| {
-                visit(
-                    self.find_entry(&key)
-                        .expect("the index holds only stored keys"),
-                )
+                let found = self.find_handle(xxh3_64(&key), &key);
+                let (_, handle) = found.expect("the index holds only stored keys");
+                visit(self.arena.get_entry(handle), self.arena.get_phase(handle))
             })
         };
         let (mut keys, mut should_continue) = (Vec::with_capacity(VISIT_KEY_COUNT), true);
@@ -152,6 +162,7 @@ impl Default for KeyTable {
             arena: Arena::default(),
             partitions,
             index: KeyIndex::default(),
+            byte_count: 0,
         }
     }
 }
@@ -169,36 +180,37 @@ mod tests {
             value: value.unwrap_or_default(),
         };
         let mut previous_value = None;
-        table.set_entry(entry, |previous| {
+        table.set_entry(entry, 7, |previous| {
             previous_value = previous.get_version().map(|_| previous.value.to_vec())
         });
         previous_value
     }
 
     proptest! {
-        #![proptest_config(ProptestConfig::with_cases(64))]
+           #![proptest_config(ProptestConfig::with_cases(64))]
 
-        /// Each phase gives a range of keys one size, so whole classes fill and empty.
-        #[test]
-        fn table_matches_a_map(
-            phases in vec((0..300u16, 0..300u16, option::of(prop_oneof![0..40usize, 2020..2050usize])), 0..30),
-        ) {
-            let (mut table, mut expected) = (KeyTable::default(), BTreeMap::new());
-            for (first_key, key_count, length) in phases {
-                for key in (first_key..first_key + key_count).map(|key| key * 7 % 601) {
-                    let value = length.map(|length| vec![key as u8; length]);
-                    let previous = set_value(&mut table, key, value.as_deref());
-                    prop_assert_eq!(previous, expected.insert(key, value).flatten());
-                }
-            }
-            let mut values = Vec::new();
-            table.visit_entries(&[], |entry| {
-                values.push(entry.value.to_vec());
-                true
-            });
-            prop_assert!(values.into_iter().eq(expected.into_values().flatten()));
-        }
-    }
+           /// Each phase gives a range of keys one size, so whole classes fill and empty.
+           #[test]
+           fn table_matches_a_map(
+               phases in vec((0..300u16, 0..300u16, option::of(prop_oneof![0..40usize, 2020..2050usize])), 0..30),
+           ) {
+               let (mut table, mut expected) = (KeyTable::default(), BTreeMap::new());
+               for (first_key, key_count, length) in phases {
+                   for key in (first_key..first_key + key_count).map(|key| key * 7 % 601) {
+                       let value = length.map(|length| vec![key as u8; length]);
+                       let previous = set_value(&mut table, key, value.as_deref());
+                       prop_assert_eq!(previous, expected.insert(key, value).flatten());
+                   }
+               }
+               let mut values = Vec::new();
+               table.visit_entries(&[], |entry, phase| {
+    assert_eq!(phase, 7);
+                   values.push(entry.value.to_vec());
+                   true
+               });
+               prop_assert!(values.into_iter().eq(expected.into_values().flatten()));
+           }
+       }
 
     #[test]
     fn memory_follows_a_shift_of_value_sizes() {

@@ -69,6 +69,8 @@ struct Contents {
     /// By [`Location::Position`].
     transactions: History,
     outcomes: Outcomes,
+    /// The phase of changes, and of the current or next checkpoint pass.
+    phase: u8,
 }
 
 /// The durable contents of a shard.
@@ -89,7 +91,7 @@ impl Contents {
                 payload,
             } => {
                 for entry in payload.iter_writes() {
-                    self.table.set_entry(entry?, &mut observe);
+                    self.table.set_entry(entry?, self.phase, &mut observe);
                 }
                 match location {
                     Location::Index(index) => self.singles.push(index, payload.bytes),
@@ -196,8 +198,14 @@ impl Store {
     }
 
     /// Calls `visit` with each entry from the key `start` on, in order, until it returns false.
-    pub(crate) fn visit_entries<'a>(&'a self, start: &[u8], visit: impl FnMut(Entry<'a>) -> bool) {
-        self.contents.table.visit_entries(start, visit);
+    pub(crate) fn visit_entries<'a>(
+        &'a self,
+        start: &[u8],
+        mut visit: impl FnMut(Entry<'a>) -> bool,
+    ) {
+        self.contents
+            .table
+            .visit_entries(start, |entry, _| visit(entry));
     }
 
     pub(crate) fn get_request_status(&self, commit: &Commit) -> RequestStatus {
@@ -319,5 +327,13 @@ impl Durable for Store {
 
     fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
         self.contents.apply_chunk(chunk)
+    }
+
+    fn get_phased_bytes(&self) -> Option<u64> {
+        Some(self.contents.table.get_byte_count() as u64)
+    }
+
+    fn set_phase(&mut self, phase: u8) {
+        self.contents.phase = phase;
     }
 }

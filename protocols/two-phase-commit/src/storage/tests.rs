@@ -1,7 +1,7 @@
 use super::forgotten::MIN_TIMESTAMP_ID;
 use super::*;
 use crate::Write;
-use pavane::{decode, encode};
+use pavane::{PHASE_COUNT, decode, encode};
 use proptest::{collection::vec, prelude::*};
 
 const LIMITS: RetryLimits = RetryLimits {
@@ -99,37 +99,46 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(128))]
 
     #[test]
-    fn replay_from_a_checkpoint_pass_rebuilds_the_store(
+    fn replay_of_a_cycle_of_passes_rebuilds_the_store(
         before in vec(generate_operation(), 0..80),
         during in vec(generate_operation(), 0..80),
+        first_phase in 0..PHASE_COUNT,
         byte_limit in prop_oneof![Just(1), 1..100_000usize],
     ) {
         let (mut leader, mut follower, mut rebuilt) = (Store::default(), Store::default(), Store::default());
         let mut numbers = 1..;
         let mut run_operation = |leader: &mut Store, operation| {
+            follower.set_phase(leader.contents.phase);
             apply_operation(leader, operation, numbers.next().unwrap());
             let mut changes = Vec::new();
             leader.take_changes(&mut changes, None);
             follower.apply_changes(&changes, None).unwrap();
             changes
         };
-        for operation in &before {
+        for (operation, phase) in before.iter().zip((0..PHASE_COUNT).cycle()) {
+            leader.set_phase(phase);
             run_operation(&mut leader, operation);
         }
 
         rebuilt.begin_rebuild();
-        let (mut operations, mut cursor, mut is_complete) = (during.iter(), Vec::new(), false);
-        while !is_complete || operations.len() > 0 {
+        let (mut operations, mut cursor, mut pass_count) = (during.iter(), Vec::new(), 0);
+        while pass_count < PHASE_COUNT || operations.len() > 0 {
+            leader.set_phase((first_phase + pass_count) % PHASE_COUNT);
+            rebuilt.set_phase(leader.contents.phase);
             if let Some(operation) = operations.next() {
                 rebuilt.apply_changes(&run_operation(&mut leader, operation), None).unwrap();
             }
-            if !is_complete {
+            if pass_count < PHASE_COUNT {
                 let mut chunk = Vec::new();
-                is_complete = leader.write_chunk(&mut cursor, byte_limit, &mut chunk);
+                if leader.write_chunk(&mut cursor, byte_limit, &mut chunk) {
+                    cursor.clear();
+                    pass_count += 1;
+                }
                 rebuilt.apply_chunk(&chunk).unwrap();
             }
         }
 
+        follower.set_phase(leader.contents.phase);
         let expected = encode(&leader);
         prop_assert!(encode(&follower) == expected);
         prop_assert!(encode(&rebuilt) == expected);
@@ -260,7 +269,7 @@ fn a_pass_under_load_writes_little_of_the_history() {
     let (rebuilt, byte_count) = rebuild_store(&mut store, VALUE_BYTES, commit);
     assert!(encode(&rebuilt) == encode(&store));
     assert!(
-        byte_count < KEPT_COUNT as usize * VALUE_BYTES / 10,
+        byte_count < KEPT_COUNT as usize * VALUE_BYTES / 3,
         "{byte_count} bytes"
     );
 }

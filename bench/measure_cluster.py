@@ -7,6 +7,7 @@ and the disk's write rate, sampled from /proc while the load runs. Run `cargo bu
 
 import argparse
 import json
+import math
 import os
 import re
 import shlex
@@ -88,7 +89,8 @@ def add_metrics(sample: Sample, node: dict[str, Any]) -> None:
 def find_p99_ms(rates: dict[str, float], prefix: str) -> float:
     """Return the upper bound of the bucket that holds the p99 of the histogram `prefix`."""
     buckets = {float(key.split()[2]): n for key, n in rates.items() if key.startswith(prefix)}
-    return 1000 * min(bound for bound, n in buckets.items() if n >= 0.99 * max(buckets.values()))
+    bounds = (bound for bound, n in buckets.items() if n >= 0.99 * max(buckets.values()))
+    return 1000 * min(bounds, default=math.inf)
 
 
 def describe_metrics(rates: dict[str, float], name: str, node_count: int) -> str:
@@ -168,6 +170,7 @@ def measure_rate(directory: Path, arguments: list[str], duration: float) -> dict
         if f"{name} pavane_loop_turns_total" in rates
     }
     report["resident_mib"] = {name: size >> 20 for name, size in last.resident_bytes.items()}
+    report["stored_mib"] = sum(p.stat().st_size for p in directory.glob("**/*.wal")) >> 20
     report["disk_writes_per_second"] = round(rates.get("disk_writes", 0))
     report["disk_mb_per_second"] = round(rates.get("disk_bytes", 0) / 1e6)
     report["log_events"] = count_log_events(directory, time.time() - time.monotonic() + start)
@@ -190,6 +193,7 @@ def format_report(report: dict[str, Any]) -> str:
             f"violations={report['violation_count']} elections={report['election_count']}",
             f"log_error={report['log_error']}" if report["log_error"] else "",
             f"disk={report['disk_writes_per_second']}/s,{report['disk_mb_per_second']}MB/s",
+            f"stored={report['stored_mib']}MiB",
             "cores:" + ",".join(f"{name}={n}" for name, n in report["cores"].items() if n > 0),
             *(f"{name}:{text}" for name, text in report["node_activity"].items()),
         ]

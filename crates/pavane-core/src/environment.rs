@@ -1,5 +1,6 @@
 //! What all roles of a node share: configuration, time, randomness and observation.
 
+use crate::pacing::Pacing;
 use crate::settings::Settings;
 use crate::{Membership, Parameters, ProcedureInfo};
 use bytes::{Bytes, BytesMut};
@@ -63,6 +64,7 @@ pub(crate) struct Environment {
     pub settings: Settings,
     pub group_index: usize,
     pub now: Duration,
+    pub pacing: Pacing,
     pub disk: Option<Box<dyn Disk>>,
     pub is_voting: Option<bool>,
     pub problem: Option<String>,
@@ -81,6 +83,7 @@ impl Environment {
             settings: Settings::new(&config.parameters, config.mode),
             group_index: config.membership.get_group_index(config.node_index),
             now: Duration::ZERO,
+            pacing: Pacing::default(),
             disk: None,
             is_voting: None,
             problem: None,

@@ -20,6 +20,7 @@ mod member_map;
 mod membership;
 mod message;
 mod node;
+mod pacing;
 mod parameters;
 mod port;
 mod program;
@@ -45,6 +46,7 @@ pub use member_map::{MemberMap, MemberSet};
 pub use membership::{Group, Membership};
 pub use message::{Delivery, Event, Header, Iteration, Message, Output, SequenceNumber};
 pub use node::{Node, Write};
+pub use pacing::BatchSchedule;
 pub use parameters::{Parameter, ParameterInfo, ParameterValue, Parameters};
 pub use port::Port;
 pub use program::{

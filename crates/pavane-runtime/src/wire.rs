@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pavane_core::{Call, Header, Refusal, encode_into};
 
 use crate::config::ClusterId;
+use crate::network::Announcement;
 
 /// The version of this protocol. Both sides must have the same one.
 pub const WIRE_VERSION: u8 = 1;
@@ -81,6 +82,8 @@ pub(crate) enum Packet {
     Leader { term: u64 },
     /// The sender dropped a message for its group's replicated role.
     NotLeader,
+    /// When the sender takes the next batch of its group's replicated role.
+    NextBatch(Announcement),
 }
 
 /// Bytes that violate the protocol. The connection cannot be used afterwards.

@@ -52,6 +52,8 @@ impl BatchId {
 #[derive(Copy)]
 pub struct Ticket {
     pub id: BatchId,
+    /// Whether the request has opened the batch, and must start it.
+    pub is_first: bool,
     index: usize,
 }
 
@@ -72,8 +74,14 @@ struct Record {
 struct Queue {
     first_number: u64,
     records: VecDeque<Record>,
-    /// The size of the last batch, if that is unsent.
-    unsent_bytes: Option<usize>,
+    /// The size of the last batch, if that takes more operations.
+    open_bytes: Option<usize>,
+}
+
+impl Queue {
+    fn get_last_number(&self) -> u64 {
+        self.first_number + self.records.len() as u64 - 1
+    }
 }
 
 /// The batches of one gateway.
@@ -82,62 +90,59 @@ struct Queue {
 pub struct Batches {
     /// By shard index.
     queues: Vec<Queue>,
-    unsent: VecDeque<BatchId>,
 }
 
 impl Batches {
     pub(crate) fn queue_read(&mut self, shard_index: usize, key: Key) -> Ticket {
-        let (id, batch) = self.reserve_operation(shard_index, key.len());
-        let index = batch.keys.len();
-        batch.keys.push(key);
-        Ticket { id, index }
+        self.queue_operation(shard_index, key.len(), |batch| {
+            batch.keys.push(key);
+            batch.keys.len() - 1
+        })
     }
 
     pub(crate) fn queue_commit(&mut self, shard_index: usize, commit: Commit) -> Ticket {
-        let (id, batch) = self.reserve_operation(shard_index, commit.count_bytes());
-        let index = batch.commits.len();
-        batch.commits.push(commit);
-        Ticket { id, index }
+        self.queue_operation(shard_index, commit.count_bytes(), |batch| {
+            batch.commits.push(commit);
+            batch.commits.len() - 1
+        })
     }
 
-    /// Returns an unsent batch that has room for another operation.
-    fn reserve_operation(
+    /// Calls `add`, which returns the index of the operation, on an open batch.
+    fn queue_operation(
         &mut self,
         shard_index: usize,
         byte_count: usize,
-    ) -> (BatchId, &mut Batch) {
+        add: impl FnOnce(&mut Batch) -> usize,
+    ) -> Ticket {
         if shard_index >= self.queues.len() {
             self.queues.resize_with(shard_index + 1, Queue::default);
         }
         let queue = &mut self.queues[shard_index];
-        let operation_count = queue.records.back().map_or(0, |record| record.ticket_count);
-        let unsent_bytes = queue
-            .unsent_bytes
-            .filter(|&bytes| bytes < MAX_BYTES && operation_count < MAX_OPERATION_COUNT);
-        queue.unsent_bytes = Some(unsent_bytes.unwrap_or(0) + byte_count);
-        if unsent_bytes.is_none() {
+        let is_first = queue.open_bytes.is_none();
+        if is_first {
             queue.records.push_back(Record::default());
         }
-        let index = queue.records.len() - 1;
-        let id = BatchId {
-            shard_index,
-            number: queue.first_number + index as u64,
-        };
-        self.unsent.extend(unsent_bytes.is_none().then_some(id));
-        let record = &mut queue.records[index];
+        let number = queue.get_last_number();
+        let record = queue.records.back_mut().expect("a batch is open");
         record.ticket_count += 1;
-        (id, &mut record.batch)
+        queue.open_bytes = Some(queue.open_bytes.unwrap_or(0) + byte_count)
+            .filter(|&bytes| bytes < MAX_BYTES && record.ticket_count < MAX_OPERATION_COUNT);
+        Ticket {
+            id: BatchId {
+                shard_index,
+                number,
+            },
+            is_first,
+            index: add(&mut record.batch),
+        }
     }
 
-    pub(crate) fn has_unsent(&self) -> bool {
-        !self.unsent.is_empty()
-    }
-
-    /// Closes the oldest unsent batch.
-    pub(crate) fn take_unsent(&mut self) -> Option<BatchId> {
-        let id = self.unsent.pop_front()?;
-        self.queues[id.shard_index].unsent_bytes = None;
-        Some(id)
+    /// Makes later operations go to another batch.
+    pub(crate) fn close_batch(&mut self, id: BatchId) {
+        let queue = &mut self.queues[id.shard_index];
+        if id.number == queue.get_last_number() {
+            queue.open_bytes = None;
+        }
     }
 
     fn get_record(&self, id: BatchId) -> &Record {
@@ -165,7 +170,7 @@ impl Batches {
     }
 
     /// Holds once [`Self::take_item`] may be called. Most reads need no cut.
-    pub(crate) fn is_read_done(&self, Ticket { id, index }: Ticket) -> Condition {
+    pub(crate) fn is_read_done(&self, Ticket { id, index, .. }: Ticket) -> Condition {
         let record = self.get_record(id);
         let expected = match record.reply.readings.get(index) {
             Some(Some(reading)) if reading.required_count > 0 => Stage::Ended,
@@ -184,7 +189,7 @@ impl Batches {
     /// Returns the item of a read from `shard`, or else its key.
     pub(crate) fn take_item(
         &mut self,
-        Ticket { id, index }: Ticket,
+        Ticket { id, index, .. }: Ticket,
         shard: Member,
         coordinator: &Coordinator,
     ) -> Result<Item, Key> {
@@ -202,7 +207,7 @@ impl Batches {
     /// Returns the outcome of a commit on `shard`, or else its next attempt.
     pub(crate) fn take_outcome(
         &mut self,
-        Ticket { id, index }: Ticket,
+        Ticket { id, index, .. }: Ticket,
         shard: Member,
         coordinator: &Coordinator,
     ) -> Result<Outcome, Box<Attempt>> {

@@ -93,6 +93,7 @@ choreography! {
         match gateway.(route_commit(commit, context)) {
             Route::OneShard(shard_index, commit) => {
                 let ticket: Ticket = gateway.(self.batches.queue_commit(shard_index, commit));
+                if gateway.(ticket.is_first) { spawn run_batch(ticket.id) at gateway; }
                 wait gateway.(self.batches.is_commit_done(ticket));
                 let shard: Member = gateway.(ticket.id.get_shard(context));
                 match gateway.(self.batches.take_outcome(ticket, shard, &self.coordinator)) {
@@ -123,6 +124,7 @@ choreography! {
         if gateway.(keys.len() == 1) {
             let key: Key = gateway.({ keys }.remove(0));
             let ticket: Ticket = gateway.(self.batches.queue_read(find_shard_index(&key, context), key));
+            if gateway.(ticket.is_first) { spawn run_batch(ticket.id) at gateway; }
             wait gateway.(self.batches.is_read_done(ticket));
             let shard: Member = gateway.(ticket.id.get_shard(context));
             match gateway.(self.batches.take_item(ticket, shard, &self.coordinator)) {
@@ -144,15 +146,12 @@ choreography! {
         }
     }
 
-    /// Sends the reads and commits that have arrived since the last time.
-    on condition send_batches at gateway: Gateway when (self.batches.has_unsent()) {
-        while let Some(id) = gateway.(self.batches.take_unsent()) {
-            spawn run_batch(id) at gateway;
-        }
-    }
-
-    /// Runs one batch on its shard, and waits for the cut that covers the answers.
+    /// Collects requests until their shard is about to start a round, runs them there, and waits for
+    /// the cut that covers the answers.
     procedure run_batch(id: BatchId) at gateway: Gateway {
+        yield gateway;
+        wait gateway.(context.is_batch_due(id.get_shard(context)));
+        gateway.{ self.batches.close_batch(id); }
         let shard: Shard = gateway.(id.get_shard(context));
         gateway.(self.batches[id]) -> shard.batch: Batch;
         shard.(self.grantor.participant.run_batch(batch, context)) -> gateway.reply: BatchReply

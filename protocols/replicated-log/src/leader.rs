@@ -124,6 +124,7 @@ impl Leader {
 
     /// Takes the role's next batch, and returns the append that replicates it.
     pub(crate) fn take_batch(&mut self, context: &mut Context) -> Append {
+        context.announce_batch_interval(self.batch_interval);
         let tenure = self.get_tenure();
         tenure.batch_count += 1;
         tenure.is_batch_pending = true;

@@ -4,7 +4,7 @@ use super::Node;
 use crate::codec::{read_slice, write_slice};
 use crate::host::Host;
 use crate::storage::refuse_unknown_name;
-use crate::{Disk, FrameStatus, Member, encode_into};
+use crate::{BatchSchedule, Disk, FrameStatus, Member, encode_into};
 use std::{io, time::Duration};
 
 /// The rounds of one `run_ready`. The bound returns control to the runtime while work remains.
@@ -134,6 +134,22 @@ impl Node {
             self.run_input(host_index, |host, surroundings| {
                 host.expire_timeouts_for(group, surroundings.environment.now)
             });
+        }
+    }
+
+    /// Returns what the log last passed to `Context::announce_batch_interval`, in the node's time.
+    pub fn get_batch_schedule(&self) -> BatchSchedule {
+        self.environment.pacing.schedule
+    }
+
+    /// Announces whether the runtime holds messages to the replicated role of the group at
+    /// `group_index`, for `Context::is_batch_due`. Call [`Node::run_ready`] afterwards.
+    pub fn set_group_held(&mut self, group_index: usize, is_held: bool) {
+        if let Some(signal) = self.environment.pacing.set_held(group_index, is_held) {
+            for host_index in 0..self.count_hosts() {
+                let waiters = &mut self.get_host(host_index).0.services.waiters;
+                waiters.notify_level(signal, u64::MAX);
+            }
         }
     }
 

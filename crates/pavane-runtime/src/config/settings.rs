@@ -46,6 +46,11 @@ declare_settings! {
     max_flush_interval: Duration = Duration::from_millis(3),
     /// The socket reads and writes per second above which a node counts as loaded.
     target_socket_call_rate: u32 = 20_000,
+    /// The least time before a leader's next batch at which a loaded node writes what it has held
+    /// for that leader. It must cover a round trip and the node's stalls: what is late waits for
+    /// another batch. A value above the leader's batch interval disables holding.
+    #[serde(with = "humantime_serde")]
+    batch_lead_time: Duration = Duration::from_millis(3),
     /// The bytes queued for one connection, past which messages to a peer are dropped and a
     /// client's requests are no longer read.
     max_queue_bytes: usize = 64 << 20,

@@ -21,6 +21,7 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use super::Waker;
 use super::pacer::Pacer;
+use super::schedule::Schedules;
 use super::thrift::Thrift;
 use crate::channel::Channel;
 use crate::config::Settings;
@@ -123,6 +124,9 @@ pub(crate) struct Connections {
     pacer: Pacer,
     /// The ratio of the interval between paced reads to that between paced flushes.
     read_interval_factor: f64,
+    pub schedules: Schedules,
+    /// Whether `unflushed` has a connection that `schedules` does not hold.
+    is_flush_pending: bool,
     pub thrift: Thrift,
     /// When the output that `thrift` holds is due.
     next_held_flush: Option<Duration>,
@@ -181,6 +185,8 @@ impl Connections {
                 .max_read_interval
                 .div_duration_f64(settings.max_flush_interval.max(Duration::from_nanos(1)))
                 .max(1.0),
+            schedules: Schedules::new(settings.batch_lead_time),
+            is_flush_pending: false,
             thrift: Thrift::new(settings.surplus_replica_interval),
             next_held_flush: None,
             now: Duration::ZERO,
@@ -339,13 +345,18 @@ impl Connections {
         let is_due = ignore_pacing || self.now >= self.next_paced_flush;
         let mut ids = std::mem::take(&mut self.unflushed);
         self.flush_urgent_connections(ignore_pacing);
+        self.is_flush_pending = false;
         ids.retain(|&id| {
             let Some(connection) = find_slot(&mut self.slots, id)
                 .filter(|connection| connection.is_flush_queued && !connection.is_urgent)
             else {
                 return false;
             };
-            if !is_due && connection.channel.get_queued_bytes() < UNPACED_OUTPUT_BYTES {
+            let is_held = matches!(connection.protocol, Protocol::Peer(index)
+                if !ignore_pacing && self.schedules.is_held(index));
+            if (is_held || !is_due) && connection.channel.get_queued_bytes() < UNPACED_OUTPUT_BYTES
+            {
+                self.is_flush_pending |= !is_held;
                 return true;
             }
             self.pacer.record_call();
@@ -407,12 +418,12 @@ impl Connections {
     }
 
     /// Blocks from `now` until there is something to do, or until `deadline`. Input on paced
-    /// connections does not end the wait within `input_delay`.
+    /// connections ends the wait only from `read_time` on, which defaults to the paced time.
     pub fn wait_for_events(
         &mut self,
         now: Duration,
         deadline: Option<Duration>,
-        input_delay: Duration,
+        read_time: Option<Duration>,
     ) -> io::Result<()> {
         let has_work = !self.readable_peers.is_empty()
             || !self.readable_clients.is_empty()
@@ -420,7 +431,8 @@ impl Connections {
         let deadlines = [
             deadline,
             has_work.then_some(now),
-            (!self.unflushed.is_empty()).then_some(self.next_paced_flush),
+            self.is_flush_pending.then_some(self.next_paced_flush),
+            self.schedules.get_next_deadline(),
             self.next_held_flush,
             self.accept_time,
             self.timeouts.front().map(|timeout| timeout.0),
@@ -432,7 +444,9 @@ impl Connections {
             .map(|deadline| deadline.saturating_sub(now));
         self.call_counts.waits += 1;
         if timeout != Some(Duration::ZERO) {
-            let hold = self.next_paced_read.saturating_sub(now).max(input_delay);
+            let hold = read_time
+                .unwrap_or(self.next_paced_read)
+                .saturating_sub(now);
             if !hold.is_zero() {
                 if self.wait_for_urgent_input(timeout.map_or(hold, |timeout| timeout.min(hold))) {
                     self.events.clear();

@@ -3,9 +3,11 @@
 mod connections;
 mod pacer;
 mod peers;
+mod schedule;
 mod thrift;
 mod waker;
 
 pub(crate) use connections::{Connection, ConnectionId, Connections, Protocol};
 pub(crate) use peers::{Peers, resolve_address};
+pub(crate) use schedule::{Announcement, MAX_BATCH_DELAY};
 pub(crate) use waker::Waker;

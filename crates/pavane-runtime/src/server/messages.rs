@@ -1,11 +1,21 @@
 //! Moves messages between the node, the router and the peers, and announces leadership.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use pavane_core::{Member, Message, Rejection};
 
 use super::Server;
 use super::router::RouterOutput;
+use crate::network::Announcement;
 use crate::wire::{MAX_PAYLOAD_BYTES, Packet, WireError};
+
+/// What a node has been told of this node's replicated role.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Subscriber {
+    leadership: Option<u64>,
+    batch_time: Duration,
+}
 
 impl Server {
     fn send_packet(&mut self, node_index: usize, packet: Packet, payload: Bytes) {
@@ -48,18 +58,29 @@ impl Server {
 
     fn send_to_node(&mut self, node_index: usize, Message { header, payload }: Message) {
         // A node that hears from the replicated role is likely to answer, so it needs the route.
-        if header.sender.get_group_index().is_some()
-            && self.subscribers.get(&node_index) != Some(&self.leadership)
-        {
-            self.announce_leadership(node_index);
+        if header.sender.get_group_index().is_some() {
+            self.update_subscriber(node_index);
         }
         self.metrics.sent_message_count += 1;
         self.send_packet(node_index, Packet::Message(header), payload);
     }
 
+    fn update_subscriber(&mut self, node_index: usize) {
+        let schedule = self.node.get_batch_schedule();
+        let subscriber = self.subscribers.entry(node_index).or_default();
+        let is_known =
+            std::mem::replace(&mut subscriber.batch_time, schedule.next_time) == schedule.next_time;
+        if subscriber.leadership != self.leadership {
+            self.announce_leadership(node_index);
+        }
+        if !is_known && let Some(announcement) = Announcement::new(schedule, self.now) {
+            self.send_packet(node_index, Packet::NextBatch(announcement), Bytes::new());
+        }
+    }
+
     /// Subscribes `node_index` to changes of leadership, and tells it if this node leads now.
     fn announce_leadership(&mut self, node_index: usize) {
-        self.subscribers.insert(node_index, self.leadership);
+        self.subscribers.entry(node_index).or_default().leadership = self.leadership;
         if let Some(term) = self.leadership {
             self.send_packet(node_index, Packet::Leader { term }, Bytes::new());
         }
@@ -87,7 +108,7 @@ impl Server {
         self.metrics.leadership_change_count += 1;
         let packet = leadership.map_or(Packet::NotLeader, |term| Packet::Leader { term });
         for node_index in self.subscribers.keys().copied().collect::<Vec<_>>() {
-            self.subscribers.insert(node_index, leadership);
+            self.subscribers.entry(node_index).or_default().leadership = leadership;
             self.send_packet(node_index, packet.clone(), Bytes::new());
         }
     }
@@ -141,6 +162,12 @@ impl Server {
                 self.membership.get_group_index(source),
                 source,
                 self.now,
+            ),
+            Packet::NextBatch(announcement) => self.connections.schedules.handle_announcement(
+                source,
+                self.membership.get_group_index(source),
+                announcement,
+                self.start_time.elapsed(),
             ),
             Packet::Rejection(reason) => return Err(WireError::Rejected(reason)),
             _ => return Err(WireError::Unexpected),

@@ -25,10 +25,11 @@ use tokio::sync::broadcast;
 
 use crate::NodeError;
 use crate::config::{ClusterId, NodeEntry, Settings};
-use crate::network::{Connections, Peers, Waker};
+use crate::network::{Connections, MAX_BATCH_DELAY, Peers, Waker};
 use crate::storage::Storage;
 use crate::wire::Packet;
 use clients::Clients;
+use messages::Subscriber;
 use metrics::Metrics;
 use router::Router;
 
@@ -86,8 +87,8 @@ pub(crate) struct Server {
     local_packets: VecDeque<(Packet, Bytes)>,
     /// The term in which this node was last seen to lead.
     leadership: Option<u64>,
-    /// The nodes that are told when this node starts or stops leading, with the term that each knows.
-    subscribers: HashMap<usize, Option<u64>>,
+    /// The nodes that are told when this node starts or stops leading, by index.
+    subscribers: HashMap<usize, Subscriber>,
     start_time: Instant,
     /// The start of the current turn, since `start_time`.
     now: Duration,
@@ -109,7 +110,7 @@ impl Server {
             self.connections.wait_for_events(
                 self.start_time.elapsed(),
                 self.get_next_deadline(),
-                self.get_input_delay(),
+                self.get_read_time(),
             )?;
         }
         self.clients
@@ -134,6 +135,7 @@ impl Server {
         self.read_connections();
         self.connections.expire_connections();
         self.handle_failures();
+        self.update_holds();
         self.run_node();
         if self.storage.has_inline_record() {
             // The node's time stands still, so no timer fires before the waiting input is read.
@@ -211,13 +213,24 @@ impl Server {
         }
     }
 
-    /// While the log has yet to take the replicated role's batch, whatever a message causes waits
-    /// for that batch. The turn that takes it reads first, so waking earlier would gain nothing.
-    fn get_input_delay(&self) -> Duration {
-        match self.node.get_port() {
-            Some(port) if port.is_running() && port.has_batch() => self.settings.max_flush_interval,
-            _ => Duration::ZERO,
+    /// Until the log takes the replicated role's next batch, whatever a message causes waits for
+    /// that batch. The turn that takes it reads first, so waking earlier would gain nothing.
+    fn get_read_time(&self) -> Option<Duration> {
+        let port = self.node.get_port().filter(|port| port.is_running())?;
+        let batch_time = self.node.get_batch_schedule().next_time;
+        if batch_time > self.now {
+            return Some(batch_time.min(self.now + MAX_BATCH_DELAY));
         }
+        (port.has_batch()).then(|| self.start_time.elapsed() + self.settings.max_flush_interval)
+    }
+
+    fn update_holds(&mut self) {
+        let turn_interval = self.connections.get_flush_interval();
+        self.connections.schedules.update_holds(
+            self.start_time.elapsed(),
+            turn_interval,
+            |group_index, is_held| self.node.set_group_held(group_index, is_held),
+        );
     }
 
     fn get_next_deadline(&self) -> Option<Duration> {

@@ -3,6 +3,7 @@
 use crate::{Commit, Outcome};
 use pavane::prelude::*;
 use sequencer::TransactionId;
+use std::cmp::Reverse;
 
 /// What a participant is asked to do with a commit.
 #[pavane::data]
@@ -78,12 +79,15 @@ impl Attempt {
         self.get_part().is_none_or(|part| part.is_home)
     }
 
-    /// Orders transactions from old to young. It is the same at every shard and in every retry.
+    /// Orders attempts from old to young, equally at every shard. A retry keeps its rank among other
+    /// requests, and precedes its own earlier attempts. An attempt that takes no locks is the oldest.
     pub(crate) fn get_age_key(&self) -> impl Ord {
+        let header = self.get_part().map(|part| part.header);
         (
-            self.get_part().map(|part| part.header.start_cut),
+            header.map(|header| header.start_cut),
             self.commit.request_id,
             &self.commit.client_id,
+            Reverse(header.map(|header| header.id)),
         )
     }
 }

@@ -112,9 +112,9 @@ impl Participant {
         self.apply_slices(context);
         let commit = &attempt.commit;
         if let Some(id) = self.locks.find_earlier_attempt(commit) {
-            // Its coordinator has given up, or has lost the verdict.
-            self.request_abort(id);
-            return Status::Queued(id);
+            // A client's retry can overlap its first request, so that coordinator may still be
+            // running. If the two aborted each other, neither would commit.
+            return self.queue_behind(id, attempt);
         }
         if attempt.is_home()
             && let Some(status) = self.find_recorded_outcome(commit)
@@ -229,15 +229,19 @@ impl Participant {
             self.locks.add_waiter(id);
             return Some(Status::Locked(id));
         }
+        Some(self.queue_behind(id, attempt))
+    }
+
+    fn queue_behind(&self, id: TransactionId, attempt: &Attempt) -> Status<Reply> {
         let is_younger = self
             .prepared
             .get(&id)
             .is_some_and(|holder| holder.get_age_key() < attempt.get_age_key());
-        Some(if is_younger {
+        if is_younger {
             Status::Done(Reply::Busy)
         } else {
             Status::Queued(id)
-        })
+        }
     }
 
     /// If a condition fails, returns the number of entries that must have positions to say so.

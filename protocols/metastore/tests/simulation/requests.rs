@@ -269,3 +269,27 @@ fn scans_past_the_page_limit_are_refused_until_earlier_ones_end() {
         cluster.restart_node(SEQUENCER);
     }
 }
+
+#[test]
+fn overlapping_retries_of_a_transaction_do_not_abort_each_other() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::start(seed, &[]);
+        let request = create_wide_put(1, 20);
+        let mut tokens = Vec::new();
+        for _ in 0..20 {
+            tokens.push(cluster.send_request(&request));
+            cluster.run_tick();
+        }
+        cluster.run_for(Duration::from_secs(2));
+        for token in tokens {
+            let response = cluster.take_response::<commit::Request>(token);
+            assert!(
+                matches!(
+                    response,
+                    Some(Ok(CommitResponse::Committed { position: 1, .. }))
+                ),
+                "seed {seed}: {response:?}"
+            );
+        }
+    }
+}

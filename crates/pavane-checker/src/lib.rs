@@ -4,6 +4,7 @@
 //! [`semantics`] composes them into global steps, and the engines search the result.
 
 #![warn(missing_docs)]
+#![deny(unsafe_code)]
 
 pub mod conformance;
 pub mod cycles;

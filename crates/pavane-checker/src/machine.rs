@@ -32,6 +32,16 @@ pub struct Layout {
     pub requires_progress: bool,
 }
 
+impl Layout {
+    /// Returns whether the pair invariant `property` relates the nodes `left` and `right`.
+    #[inline]
+    pub(crate) fn is_constrained_pair(&self, property: usize, left: usize, right: usize) -> bool {
+        left != right
+            && (self.view_properties[property].kind == ViewPropertyKind::Pair
+                || self.nodes[left].group == self.nodes[right].group)
+    }
+}
+
 /// One node of a [`Layout`].
 #[derive(Clone, Debug, Default)]
 pub struct NodeLayout {
@@ -74,6 +84,13 @@ pub enum ViewPropertyKind {
     Goal(usize),
     /// A predicate over all views that the fault-free continuation must reach.
     Progress,
+}
+
+impl ViewPropertyKind {
+    /// Returns whether the predicate receives the views of two nodes.
+    pub fn is_pairwise(self) -> bool {
+        matches!(self, Self::Pair | Self::GroupPair)
+    }
 }
 
 /// The encoded state in which an exploration begins.

@@ -38,6 +38,8 @@ pub struct Reductions {
     pub dead_messages: bool,
     /// Takes a silent step only together with the next visible step of its node.
     pub deferral: bool,
+    /// Counts a step as silent even if it changes the view of a pair invariant. It needs `deferral`.
+    pub deferred_views: bool,
     /// Consumes at once a message that can never have an effect again. It needs `dead_messages`.
     pub stale_messages: bool,
     /// Skips orderings of independent steps that a sibling covers.
@@ -68,6 +70,7 @@ impl Reductions {
             symmetry: is_on,
             dead_messages: is_on,
             deferral: is_on,
+            deferred_views: is_on,
             stale_messages: is_on,
             sleep_sets: is_on,
             source_sets: is_on,

@@ -6,7 +6,9 @@ use crate::machine::{
     ActionKind, BudgetMask, COUNTED_BUDGET_LIMIT, MessageKind, Readiness, ViewPropertyKind,
 };
 use crate::symmetry::iterate_bits;
-use crate::transitions::{Cause, MessageId, ObserverId, StateId, Transition, Transitions, ViewId};
+use crate::transitions::{
+    Cause, EventId, MessageId, ObserverId, StateId, Transition, Transitions, ViewId,
+};
 use crate::violation::{Violation, ViolationKind};
 
 /// The units that an execution has spent of each budget.
@@ -23,6 +25,23 @@ pub struct GlobalState {
     pub observer: ObserverId,
     /// The spent budgets.
     pub spent: SpentBudgets,
+}
+
+impl GlobalState {
+    /// Adds one copy of `message` to the network.
+    #[inline]
+    pub(crate) fn insert_message(&mut self, message: MessageId) {
+        let index = self.network.partition_point(|&other| other < message);
+        self.network.insert(index, message);
+    }
+
+    /// Removes one copy of `message`, which must be in flight.
+    #[inline]
+    pub(crate) fn remove_message(&mut self, message: MessageId) {
+        let index = self.network.binary_search(&message);
+        self.network
+            .remove(index.expect("the message of an enabled step is in flight"));
+    }
 }
 
 impl Clone for GlobalState {
@@ -146,7 +165,10 @@ impl<'a> Semantics<'a> {
             ..GlobalState::default()
         };
         for message in &initial.messages {
-            self.add_message(&mut state, transitions.intern_message(message));
+            let message = transitions.intern_message(message);
+            if !(self.drops_dead_messages && self.is_dead(&state.nodes, message)) {
+                state.insert_message(message);
+            }
         }
         for (node, &id) in state.nodes.iter().enumerate() {
             let details = transitions.get_details(id);
@@ -306,16 +328,30 @@ impl<'a> Semantics<'a> {
         state: &mut GlobalState,
         enabled: &EnabledStep<'_>,
     ) -> Result<bool, Violation> {
-        self.apply_hashed_step(state, enabled, &mut 0)
+        let node = enabled.step.node as usize;
+        let previous = state.nodes[node];
+        let is_dead = |nodes: &[StateId], message| self.is_dead(nodes, message);
+        let has_sent = self.apply_node_step(state, enabled, &mut 0, is_dead)?;
+        let Some(transition) = enabled.transition else {
+            return Ok(true);
+        };
+        state.observer = self.observe_events(state.observer, transition.events.iter().copied())?;
+        if transition.changes_views {
+            self.check_views(state, node, Some(previous))?;
+        }
+        Ok(!has_sent && transition.events.is_empty() && !transition.changes_views)
     }
 
-    /// Like [`Self::apply_step`], and keeps `fingerprint` equal to [`Self::compute_fingerprint`].
+    /// Applies `enabled` to its node, the network and the budgets, but not to the observer or the
+    /// view properties, and adds the change of [`Self::compute_fingerprint`] to `fingerprint`.
+    /// It reads the other nodes only through `is_dead`. Returns whether it added a message.
     #[inline]
-    pub fn apply_hashed_step(
+    pub(crate) fn apply_node_step(
         &self,
         state: &mut GlobalState,
         enabled: &EnabledStep<'_>,
         fingerprint: &mut u128,
+        is_dead: impl Fn(&[StateId], MessageId) -> bool,
     ) -> Result<bool, Violation> {
         let transitions = self.transitions;
         let mut replace_hash =
@@ -326,14 +362,11 @@ impl<'a> Semantics<'a> {
             replace_hash(old_hash, hash_spent_budgets(&state.spent));
         }
         if let Input::Deliver(message) | Input::Lose(message) = enabled.step.input {
-            let index = state.network.binary_search(&message);
-            state
-                .network
-                .remove(index.expect("the message of an enabled step is in flight"));
+            state.remove_message(message);
             replace_hash(transitions.get_message(message).fingerprint, 0);
         }
         let Some(transition) = enabled.transition else {
-            return Ok(true);
+            return Ok(false);
         };
         if self.records_coverage {
             transitions.record_transition(transition);
@@ -348,32 +381,34 @@ impl<'a> Semantics<'a> {
             let GlobalState { nodes, network, .. } = state;
             network.retain(|&message| {
                 let record = transitions.get_message(message);
-                let is_dead = record.has_destination(node) && self.is_dead(nodes, message);
-                replace_hash(if is_dead { record.fingerprint } else { 0 }, 0);
-                !is_dead
+                let is_dropped = record.has_destination(node) && is_dead(nodes, message);
+                replace_hash(if is_dropped { record.fingerprint } else { 0 }, 0);
+                !is_dropped
             });
         }
-        let mut is_silent = transition.events.is_empty() && !transition.changes_views;
+        let mut has_sent = false;
         for &message in &transition.messages {
-            if self.add_message(state, message) {
+            if !(self.drops_dead_messages && is_dead(&state.nodes, message)) {
+                state.insert_message(message);
                 replace_hash(0, transitions.get_message(message).fingerprint);
-                is_silent = false;
+                has_sent = true;
             }
         }
-        for &event in &transition.events {
-            let observed = transitions.observe_event(state.observer, event);
-            let [old, new] = [state.observer, observed.observer]
-                .map(|id| transitions.get_value(id.0).fingerprint);
-            replace_hash(old, new);
-            state.observer = observed.observer;
-            if let Some(violation) = &observed.violation {
-                return Err(violation.clone());
-            }
-        }
-        if transition.changes_views {
-            self.check_views(state, node, Some(previous))?;
-        }
-        Ok(is_silent)
+        Ok(has_sent)
+    }
+
+    /// Returns the state of `observer` after `events`, or the monitor that one of them violates.
+    #[inline]
+    pub(crate) fn observe_events(
+        &self,
+        observer: ObserverId,
+        mut events: impl Iterator<Item = EventId>,
+    ) -> Result<ObserverId, Violation> {
+        events.try_fold(observer, |observer, event| {
+            let observed = self.transitions.observe_event(observer, event);
+            let violation = observed.violation.clone();
+            violation.map_or(Ok(observed.observer), Err)
+        })
     }
 
     /// Returns whether no destination can ever receive `message`.
@@ -386,16 +421,6 @@ impl<'a> Semantics<'a> {
             .all(|&node| classify(node) == Readiness::Never)
     }
 
-    #[inline]
-    fn add_message(&self, state: &mut GlobalState, message: MessageId) -> bool {
-        if self.drops_dead_messages && self.is_dead(&state.nodes, message) {
-            return false;
-        }
-        let index = state.network.partition_point(|&other| other < message);
-        state.network.insert(index, message);
-        true
-    }
-
     /// Returns the views of all nodes for the view property `property`.
     pub fn list_views(&self, state: &GlobalState, property: usize) -> SmallVec<[ViewId; 16]> {
         let get_view = |&id| self.transitions.get_details(id).views[property];
@@ -403,7 +428,7 @@ impl<'a> Semantics<'a> {
     }
 
     /// Checks the view properties in which the view of `node` differs from that of `previous`.
-    fn check_views(
+    pub(crate) fn check_views(
         &self,
         state: &GlobalState,
         node: usize,
@@ -424,10 +449,7 @@ impl<'a> Semantics<'a> {
                     let Some(view) = view else { continue };
                     let mut checked = SmallVec::<[ViewId; 8]>::new();
                     for (other, &id) in state.nodes.iter().enumerate() {
-                        let is_in_scope = property.kind == ViewPropertyKind::Pair
-                            || layout.nodes[other].group == layout.nodes[node].group;
-                        if other != node
-                            && is_in_scope
+                        if layout.is_constrained_pair(index, node, other)
                             && let Some(other_view) = get_view(id)
                             && !checked.contains(&other_view)
                         {

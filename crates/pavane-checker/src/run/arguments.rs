@@ -17,6 +17,8 @@ pub enum Reduction {
     DeadMessages,
     /// The deferral of silent steps, and gathers as one step.
     Deferral,
+    /// The deferral of steps that only a pair invariant can see.
+    DeferredViews,
     /// The early delivery of messages that can never have an effect again.
     StaleMessages,
     /// Sleep sets.
@@ -134,6 +136,7 @@ impl CheckArguments {
             symmetry: is_on(Reduction::Symmetry),
             dead_messages: is_on(Reduction::DeadMessages),
             deferral: is_on(Reduction::Deferral),
+            deferred_views: is_on(Reduction::DeferredViews),
             stale_messages: is_on(Reduction::StaleMessages),
             sleep_sets: is_on(Reduction::SleepSets),
             source_sets: is_on(Reduction::SourceSets),

@@ -12,7 +12,7 @@ use crate::search::CheckpointOptions;
 use crate::transitions::{Cause, MessageId, StateId, Transition, Transitions};
 
 const MAGIC: [u8; 8] = *b"pavaneck";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// Hashes the bytes that pass through a reader or writer.
 struct Hashed<T>(T, Xxh3);
@@ -130,7 +130,7 @@ pub(super) fn load_checkpoint(
         );
     }
     transitions.record_goals(goals);
-    // The file lists one shard after the other, so the table must have its final size first.
+    // The file lists the slots in order, so the table must have its final size first.
     table.add_count(u64::deserialize_reader(input)? as usize);
     if !table.grow_or_clear(1) {
         while let fingerprint @ 1.. =

@@ -1,91 +1,49 @@
-//! Defers silent steps until their node takes a visible one (Lipton's reduction, 1975).
+//! Lists what one node can do, and defers its silent steps until it takes a visible one (Lipton's
+//! reduction, 1975).
 //!
-//! A *silent* step adds no message, emits no event and changes no view, so no other node can tell
-//! whether it has happened. A successor is therefore a run of silent steps of one node that ends in
-//! a visible step. The invariant is that every reachable state is reachable from an explored one
-//! by silent steps alone. `docs/reductions.md` has the whole argument.
+//! A *silent* step adds no message, emits no event and changes no view of a global property, so no
+//! other node can tell whether it has happened. A successor is therefore a run of silent steps of
+//! one node that ends in a visible step. The invariant is that every reachable state is reachable
+//! from an explored one by silent steps alone. `docs/reductions.md` has the whole argument.
 
 use std::collections::HashSet;
 
 use foldhash::fast::FixedState;
 
-use super::expansion::{Expander, Pool, Successor};
-use crate::machine::Readiness;
+use super::gathers::Symmetry;
+use super::runs::{NodeContext, Pool, Run};
+use crate::machine::{BudgetMask, Readiness};
+use crate::search::SearchOptions;
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, StepList};
 use crate::transitions::{Cause, MessageId, Transition};
 
-/// The memory that expansions reuse.
-#[derive(Default)]
-pub(super) struct Buffers<'a> {
-    /// The silent runs of the current node, beginning with the empty one.
-    pub runs: Pool,
-    /// The results of the steps after the current run, each with whether it is silent.
-    pub moves: Pool,
-    pub silent_moves: Vec<bool>,
-    /// The steps of the current node after the current run.
-    pub list: StepList<'a>,
-    /// The runs after which a node is quiescent, with the node.
-    ends: Pool,
-    end_nodes: Vec<usize>,
-    seen: HashSet<u128, FixedState>,
-    covered: HashSet<u128, FixedState>,
-    covered_runs: Pool,
-    no_ops: Vec<EnabledStep<'a>>,
+/// Expands one node of a state. The results and their order depend only on the ids of the node's
+/// state and inbox, the spent budgets, the guards, and the twins if it has read them.
+pub(super) struct NodeExpander<'a> {
+    pub context: NodeContext<'a>,
+    pub defers_steps: bool,
+    /// Whether the search must reach every quiescent state.
+    pub needs_quiescence: bool,
     /// See `SearchOptions::silent_run_limit`.
     run_limit: usize,
-}
-
-/// Returns whether `transition` of `message` changes nothing in `state` but consumes the message.
-fn is_no_op(
-    semantics: &Semantics<'_>,
-    state: &GlobalState,
-    node: usize,
-    message: MessageId,
-    transition: &Transition,
-) -> bool {
-    let is_dropped = |&output: &MessageId| {
-        semantics.drops_dead_messages && semantics.is_dead(&state.nodes, output)
-    };
-    transition.state == state.nodes[node]
-        && transition.violation.is_none()
-        && transition.events.is_empty()
-        && transition.messages.iter().all(is_dropped)
-        && semantics
-            .transitions
-            .get_message(message)
-            .info
-            .destinations
-            .len()
-            == 1
-}
-
-fn is_no_op_step(
-    semantics: &Semantics<'_>,
-    state: &GlobalState,
-    enabled: &EnabledStep<'_>,
-) -> bool {
-    matches!((enabled.step.input, enabled.transition), (Input::Deliver(message), Some(transition))
-        if is_no_op(semantics, state, enabled.step.node as usize, message, transition))
-}
-
-/// Returns whether `message` is dead in `state`, or can still be consumed without an effect.
-fn can_discard(
-    semantics: &Semantics<'_>,
-    state: &GlobalState,
-    node: usize,
-    message: MessageId,
-) -> bool {
-    let (transitions, id) = (semantics.transitions, state.nodes[node]);
-    match transitions.classify_message(id, message) {
-        Readiness::Never => true,
-        Readiness::Later => false,
-        Readiness::Ready => {
-            let mut outcomes = transitions
-                .list_transitions(id, Cause::Message(message))
-                .iter();
-            outcomes.any(|transition| is_no_op(semantics, state, node, message, transition))
-        }
-    }
+    /// The silent runs, beginning with the empty one.
+    pub runs: Pool,
+    /// The runs that become states of the search.
+    pub successors: Pool,
+    /// The runs after which the node is quiescent.
+    pub ends: Pool,
+    pub cutoffs: BudgetMask,
+    pub has_mandatory_step: bool,
+    /// Whether the node must take a step before the system is quiescent.
+    pub has_obligation: bool,
+    pub has_read_twins: bool,
+    has_silent_successor: bool,
+    /// The steps after the current run, and their results.
+    pub list: StepList<'a>,
+    pub moves: Pool,
+    no_ops: Vec<EnabledStep<'a>>,
+    seen: HashSet<u128, FixedState>,
+    covered_runs: Pool,
 }
 
 pub(super) fn is_partial_step(enabled: &EnabledStep<'_>) -> bool {
@@ -93,249 +51,273 @@ pub(super) fn is_partial_step(enabled: &EnabledStep<'_>) -> bool {
         && enabled.transition.is_some_and(|next| next.is_partial)
 }
 
-/// Returns whether only its own node can make `enabled` unnecessary for quiescence.
-fn is_obligation(semantics: &Semantics<'_>, enabled: &EnabledStep<'_>) -> bool {
-    let has_one_destination = |message| {
-        semantics
-            .transitions
-            .get_message(message)
-            .info
-            .destinations
-            .len()
-            == 1
-    };
-    enabled.is_mandatory
-        && (is_partial_step(enabled)
-            || enabled
-                .step
-                .input
-                .get_message()
-                .is_none_or(has_one_destination))
-}
+impl<'a> NodeContext<'a> {
+    fn list_steps(&self, run: &Run, list: &mut StepList<'a>) {
+        self.semantics
+            .list_steps_where(&run.state, |node| node == self.node, list);
+    }
 
-impl Expander<'_> {
-    /// Expands `state`, whose steps are in `self.list`.
-    pub(super) fn expand_deferred(
-        &mut self,
-        state: &GlobalState,
-        fingerprint: u128,
-        is_closing: bool,
-    ) {
-        self.deferral.ends.truncate(0);
-        self.deferral.end_nodes.clear();
-        self.deferral.runs.truncate(0);
-        self.deferral.runs.push_slot().reset_to(state, fingerprint);
-        let mut can_close = self.needs_quiescence;
-        for node in 0..state.nodes.len() {
-            let root_steps = self
-                .list
-                .steps
+    fn has_one_destination(&self, message: MessageId) -> bool {
+        let record = self.semantics.transitions.get_message(message);
+        record.info.destinations.len() == 1
+    }
+
+    /// Returns whether `transition` changes nothing in `state` but consumes `message`.
+    fn is_no_op(&self, state: &GlobalState, message: MessageId, transition: &Transition) -> bool {
+        let is_dropped = |&output: &MessageId| {
+            self.semantics.drops_dead_messages && self.is_dead(&state.nodes, output)
+        };
+        transition.state == state.nodes[self.node]
+            && transition.violation.is_none()
+            && transition.events.is_empty()
+            && self.has_one_destination(message)
+            && transition.messages.iter().all(is_dropped)
+    }
+
+    fn is_no_op_step(&self, state: &GlobalState, enabled: &EnabledStep<'_>) -> bool {
+        matches!((enabled.step.input, enabled.transition), (Input::Deliver(message), Some(transition))
+            if self.is_no_op(state, message, transition))
+    }
+
+    /// Returns whether `message` is dead in `state`, or can still be consumed without an effect.
+    fn can_discard(&self, state: &GlobalState, message: MessageId) -> bool {
+        let (transitions, id) = (self.semantics.transitions, state.nodes[self.node]);
+        match transitions.classify_message(id, message) {
+            Readiness::Never => true,
+            Readiness::Later => false,
+            Readiness::Ready => transitions
+                .list_transitions(id, Cause::Message(message))
                 .iter()
-                .filter(|enabled| enabled.step.node as usize == node);
-            self.deferral.list.steps.clear();
-            self.deferral.list.steps.extend(root_steps);
-            if !self.deferral.list.steps.is_empty() {
-                self.deferral.runs.truncate(1);
-                can_close = self.expand_node(node, is_closing, can_close);
-            }
-        }
-        if !can_close {
-            return;
-        }
-        // Some node must finish first. Where none is obliged to, any may take an optional step.
-        let obligations = self
-            .list
-            .steps
-            .iter()
-            .filter(|enabled| is_obligation(&self.semantics, enabled));
-        let first_node = obligations.map(|enabled| enabled.step.node as usize).min();
-        for (end, &node) in self.deferral.ends.iter().zip(&self.deferral.end_nodes) {
-            if !end.steps.is_empty() && first_node.is_none_or(|first| first == node) {
-                let successor = self.successors.push_slot();
-                successor.copy_from(end);
-                successor.is_closing = true;
-            }
+                .any(|transition| self.is_no_op(state, message, transition)),
         }
     }
 
-    /// Adds the successors of `node`. Returns `can_close` and whether it can silently become quiescent.
-    fn expand_node(&mut self, node: usize, is_closing: bool, can_close: bool) -> bool {
-        let (first_successor, first_end) = (self.successors.len(), self.deferral.ends.len());
-        self.deferral.seen.clear();
-        let mut index = 0;
-        while index < self.deferral.runs.len() {
-            let buffers = &mut self.deferral;
-            if index > 0 {
-                self.semantics.list_steps_where(
-                    &buffers.runs[index].state,
-                    |n| n == node,
-                    &mut buffers.list,
-                );
-                self.cutoffs |= buffers.list.cutoffs;
+    /// Returns whether only its own node can make `enabled` unnecessary for quiescence.
+    fn is_obligation(&self, enabled: &EnabledStep<'_>) -> bool {
+        let message = enabled.step.input.get_message();
+        enabled.is_mandatory
+            && (is_partial_step(enabled) || message.is_none_or(|id| self.has_one_destination(id)))
+    }
+}
+
+impl<'a> NodeExpander<'a> {
+    pub fn new(semantics: Semantics<'a>, options: &SearchOptions) -> Self {
+        let (reductions, layout) = (options.reductions, semantics.transitions.get_layout());
+        let mut properties = layout.view_properties.iter();
+        Self {
+            context: NodeContext {
+                semantics,
+                node: 0,
+                defers_views: reductions.deferral
+                    && reductions.deferred_views
+                    && properties.any(|property| property.kind.is_pairwise()),
+                guards: Default::default(),
+            },
+            defers_steps: reductions.deferral,
+            needs_quiescence: layout.checks_quiescence || options.collects_outcomes,
+            run_limit: options.silent_run_limit,
+            runs: Pool::default(),
+            successors: Pool::default(),
+            ends: Pool::default(),
+            cutoffs: 0,
+            has_mandatory_step: false,
+            has_obligation: false,
+            has_read_twins: false,
+            has_silent_successor: false,
+            list: StepList::default(),
+            moves: Pool::default(),
+            no_ops: Vec::new(),
+            seen: HashSet::default(),
+            covered_runs: Pool::default(),
+        }
+    }
+
+    /// Sets the runs, successors, ends and flags for `node` in `state`. A closing state exists only
+    /// to reach a quiescent one, so it has no visible successors.
+    pub fn expand_node(
+        &mut self,
+        state: &GlobalState,
+        node: usize,
+        is_closing: bool,
+        symmetry: Option<Symmetry<'_>>,
+    ) {
+        self.begin_node(state, node);
+        if !self.defers_steps {
+            for enabled in &self.list.steps {
+                let next = self.successors.push_copy(&self.runs[0]);
+                self.context.apply_step(next, enabled);
             }
-            self.list_moves(node, index);
+            return;
+        }
+        let mut index = 0;
+        while index < self.runs.len() {
+            if index > 0 {
+                self.context.list_steps(&self.runs[index], &mut self.list);
+                self.cutoffs |= self.list.cutoffs;
+            }
+            self.list_moves(index, symmetry);
             self.sort_moves(is_closing);
-            if can_close {
-                self.finish_run(node, index);
+            if self.needs_quiescence {
+                self.finish_run(index);
             }
             index += 1;
         }
-        if self.deferral.runs.len() > 1 {
-            self.remove_covered(node, first_successor);
+        if self.runs.len() > 1 {
+            self.remove_covered();
         }
-        can_close && self.deferral.ends.len() > first_end
+    }
+
+    /// Creates the empty run and lists its steps.
+    fn begin_node(&mut self, state: &GlobalState, node: usize) {
+        let context = &mut self.context;
+        context.node = node;
+        context.guards.get_mut().clear();
+        for pool in [&mut self.runs, &mut self.successors, &mut self.ends] {
+            pool.truncate(0);
+        }
+        self.seen.clear();
+        (self.has_read_twins, self.has_silent_successor) = (false, false);
+        let root = self.runs.push_copy(&Run::default());
+        root.state.clone_from(state);
+        let transitions = context.semantics.transitions;
+        let is_in_inbox = |&id: &MessageId| transitions.get_message(id).has_destination(node);
+        root.state.network.retain(is_in_inbox);
+        context.list_steps(root, &mut self.list);
+        let steps = &self.list.steps;
+        self.cutoffs = self.list.cutoffs;
+        self.has_mandatory_step = steps.iter().any(|enabled| enabled.is_mandatory);
+        self.has_obligation = steps.iter().any(|enabled| context.is_obligation(enabled));
     }
 
     /// Sets `moves` to the results of the steps that can follow the run number `index`.
-    fn list_moves(&mut self, node: usize, index: usize) {
-        let (semantics, buffers) = (&self.semantics, &mut self.deferral);
-        buffers.moves.truncate(0);
-        buffers.silent_moves.clear();
-        buffers.no_ops.clear();
-        let run = &buffers.runs[index];
+    fn list_moves(&mut self, index: usize, symmetry: Option<Symmetry<'_>>) {
+        self.moves.truncate(0);
+        self.no_ops.clear();
+        let (context, run) = (&self.context, &self.runs[index]);
         let mut has_replies = false;
-        for enabled in &buffers.list.steps {
+        for enabled in &self.list.steps {
             if is_partial_step(enabled) {
                 has_replies = true;
-            } else if is_no_op_step(semantics, &run.state, enabled) {
-                semantics
-                    .transitions
-                    .record_transition(enabled.transition.expect("a no-op is a delivery"));
-                buffers.no_ops.push(*enabled);
+            } else if context.is_no_op_step(&run.state, enabled) {
+                let transition = enabled.transition.expect("a no-op is a delivery");
+                context.semantics.transitions.record_transition(transition);
+                self.no_ops.push(*enabled);
             } else {
-                let next = buffers.moves.push_slot();
-                next.copy_from(run);
-                buffers
-                    .silent_moves
-                    .push(next.apply_step(semantics, enabled));
+                context.apply_step(self.moves.push_copy(run), enabled);
             }
         }
         if has_replies {
-            self.add_gather_moves(node, index);
+            self.add_gather_moves(index, symmetry);
         }
         // Keeping a message allows everything that consuming it without an effect allows, except quiescence.
-        let (semantics, buffers) = (&self.semantics, &mut self.deferral);
-        let move_count = buffers.moves.len();
-        for enabled in buffers.no_ops.iter().filter(|_| self.needs_quiescence) {
-            let message = enabled
-                .step
-                .input
-                .get_message()
-                .expect("a no-op is a delivery");
-            let enables_effect =
-                |next: &Successor| !can_discard(semantics, &next.state, node, message);
-            if buffers.moves[..move_count].iter().any(enables_effect) {
-                let next = buffers.moves.push_slot();
-                next.copy_from(&buffers.runs[index]);
-                buffers
-                    .silent_moves
-                    .push(next.apply_step(semantics, enabled));
+        let (context, move_count) = (&self.context, self.moves.len());
+        for enabled in self.no_ops.iter().filter(|_| self.needs_quiescence) {
+            let message = enabled.step.input.get_message();
+            let message = message.expect("a no-op is a delivery");
+            let enables_effect = |next: &Run| !context.can_discard(&next.state, message);
+            if self.moves[..move_count].iter().any(enables_effect) {
+                context.apply_step(self.moves.push_copy(&self.runs[index]), enabled);
             }
         }
     }
 
     /// Turns each silent move into a run, and each visible one into a successor.
     fn sort_moves(&mut self, is_closing: bool) {
-        let buffers = &mut self.deferral;
-        for (next, &is_silent) in buffers.moves.iter_mut().zip(&buffers.silent_moves) {
-            if is_silent && !buffers.seen.insert(next.fingerprint) {
-                continue;
-            }
-            if is_silent && buffers.runs.len() < buffers.run_limit {
-                std::mem::swap(buffers.runs.push_slot(), next);
-            } else if is_silent || !is_closing {
-                next.is_closing = is_closing;
-                std::mem::swap(self.successors.push_slot(), next);
+        for next in self.moves.iter_mut() {
+            if next.is_visible {
+                if !is_closing {
+                    std::mem::swap(self.successors.push_slot(), next);
+                }
+            } else if self.seen.insert(next.fingerprint_change) {
+                // A pair invariant can tell a representative from the runs that it stands for.
+                let hides_views = next.is_representative && next.has_changed_views && !is_closing;
+                if self.runs.len() < self.run_limit && !hides_views {
+                    std::mem::swap(self.runs.push_slot(), next);
+                } else {
+                    self.has_silent_successor = true;
+                    std::mem::swap(self.successors.push_slot(), next);
+                }
             }
         }
     }
 
     /// Adds an end if the run number `index` leaves only no-ops and replies that complete nothing.
-    fn finish_run(&mut self, node: usize, index: usize) {
-        let (semantics, buffers) = (&self.semantics, &mut self.deferral);
-        let end = buffers.ends.push_slot();
-        end.copy_from(&buffers.runs[index]);
+    fn finish_run(&mut self, index: usize) {
+        let (context, end_count) = (&self.context, self.ends.len());
+        let end = self.ends.push_copy(&self.runs[index]);
         loop {
-            let is_no_op_or_partial = |enabled: &&EnabledStep<'_>| {
-                is_partial_step(enabled) || is_no_op_step(semantics, &end.state, enabled)
+            let is_no_op_or_partial = |enabled: &EnabledStep<'_>| {
+                is_partial_step(enabled) || context.is_no_op_step(&end.state, enabled)
             };
-            let steps = &buffers.list.steps;
+            let steps = &self.list.steps;
             let mut inputs = steps.chunk_by(|a, b| a.step.input == b.step.input);
-            let is_due = |outcomes: &[EnabledStep<'_>]| is_obligation(semantics, &outcomes[0]);
             if inputs.any(|outcomes| {
-                is_due(outcomes) && !outcomes.iter().any(|step| is_no_op_or_partial(&step))
+                context.is_obligation(&outcomes[0]) && !outcomes.iter().any(is_no_op_or_partial)
             }) {
-                return buffers.ends.truncate(buffers.end_nodes.len());
+                return self.ends.truncate(end_count);
             }
-            let Some(&next) = steps
-                .iter()
-                .filter(|enabled| enabled.is_mandatory)
-                .find(is_no_op_or_partial)
-            else {
-                return buffers.end_nodes.push(node);
+            let mut mandatory = steps.iter().filter(|enabled| enabled.is_mandatory);
+            let Some(&next) = mandatory.find(|enabled| is_no_op_or_partial(enabled)) else {
+                return;
             };
-            end.apply_step(semantics, &next);
-            semantics.list_steps_where(&end.state, |n| n == node, &mut buffers.list);
+            context.apply_step(end, &next);
+            context.list_steps(end, &mut self.list);
         }
     }
 
     /// Removes each successor that an earlier one reaches by silent steps: there, the silent prefix
     /// did not matter to the visible step, and can stay deferred.
-    fn remove_covered(&mut self, node: usize, first_successor: usize) {
-        let (semantics, buffers) = (&self.semantics, &mut self.deferral);
-        buffers.covered.clear();
-        let mut kept_count = first_successor;
-        for index in first_successor..self.successors.len() {
+    fn remove_covered(&mut self) {
+        self.seen.clear();
+        // A successor may violate a monitor, and then the steps after it are not reachable.
+        self.context.semantics.records_coverage = false;
+        let mut kept_count = 0;
+        for index in 0..self.successors.len() {
             let successor = &self.successors[index];
-            if successor.violation.is_none() {
-                if !buffers.covered.insert(successor.fingerprint) {
+            if !successor.has_failed {
+                let key = successor.compute_key(self.context.semantics.transitions);
+                if !self.seen.insert(key) {
                     continue;
                 }
                 // A silent successor stands for runs that were cut off, so it must not hide others.
-                if buffers.runs.len() < buffers.run_limit && index + 1 < self.successors.len() {
-                    buffers.cover_silent_closure(semantics, node, successor);
+                if !self.has_silent_successor && index + 1 < self.successors.len() {
+                    self.cover_silent_closure(index);
                 }
             }
             self.successors.swap(kept_count, index);
             kept_count += 1;
         }
         self.successors.truncate(kept_count);
-    }
-}
-
-impl<'a> Buffers<'a> {
-    pub fn new(run_limit: usize) -> Self {
-        Self {
-            run_limit,
-            ..Self::default()
-        }
+        self.context.semantics.records_coverage = true;
     }
 
-    fn cover_silent_closure(&mut self, semantics: &Semantics<'a>, node: usize, start: &Successor) {
+    /// Adds to `seen` the keys of what the successor number `start` reaches by silent steps.
+    fn cover_silent_closure(&mut self, start: usize) {
+        let context = &self.context;
         self.covered_runs.truncate(0);
-        self.covered_runs.push_slot().copy_from(start);
+        self.covered_runs.push_copy(&self.successors[start]);
         let mut index = 0;
         while index < self.covered_runs.len().min(self.run_limit) {
-            semantics.list_steps_where(
-                &self.covered_runs[index].state,
-                |n| n == node,
-                &mut self.list,
-            );
+            context.list_steps(&self.covered_runs[index], &mut self.list);
             for enabled in &self.list.steps {
-                let is_visible = |next: &Transition| next.changes_views || !next.events.is_empty();
-                if enabled.transition.is_some_and(is_visible)
+                let run = &self.covered_runs[index];
+                if enabled
+                    .transition
+                    .is_some_and(|next| context.is_observed(next))
                     || is_partial_step(enabled)
-                    || is_no_op_step(semantics, &self.covered_runs[index].state, enabled)
+                    || context.is_no_op_step(&run.state, enabled)
                 {
                     continue;
                 }
-                let length = self.covered_runs.len();
-                self.covered_runs.push_slot();
-                let (earlier, next) = self.covered_runs.split_at_mut(length);
-                next[0].reset_to(&earlier[index].state, earlier[index].fingerprint);
-                let is_silent = next[0].apply_step(semantics, enabled);
-                if !is_silent || !self.covered.insert(next[0].fingerprint) {
-                    self.covered_runs.truncate(length);
+                self.moves.truncate(0);
+                let next = self.moves.push_copy(run);
+                context.apply_step(next, enabled);
+                if !next.is_visible
+                    && self
+                        .seen
+                        .insert(next.compute_key(context.semantics.transitions))
+                {
+                    std::mem::swap(self.covered_runs.push_slot(), next);
                 }
             }
             index += 1;

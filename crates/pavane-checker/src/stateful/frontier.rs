@@ -6,7 +6,11 @@ use crate::machine::{COUNTED_BUDGET_LIMIT, Layout};
 use crate::semantics::GlobalState;
 use crate::transitions::{MessageId, ObserverId, StateId};
 
-/// The origin of a state: an index into the previous level, and an index into its successors.
+/// The most states in one chunk.
+pub(super) const CHUNK_LENGTH_LIMIT: usize = 512;
+
+/// The origin of a state: a [`Position::index`] in the previous level, and an index into the
+/// successors of that state.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Link {
     pub parent: u32,
@@ -19,7 +23,7 @@ pub(super) struct Chunk {
     words: Vec<u32>,
     /// One for each state, until the level begins and they move into the tree.
     pub links: Vec<Link>,
-    /// The index in its level of the first state.
+    /// The [`Position::index`] of the first state.
     pub first_index: u32,
 }
 
@@ -103,19 +107,19 @@ impl Chunk {
     }
 }
 
-/// A state of the search tree, or one successor of it.
+/// A state of the search tree.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Position {
     pub level: u32,
+    /// The index of its chunk times [`CHUNK_LENGTH_LIMIT`], plus its index in the chunk.
     pub index: u32,
-    pub ordinal: Option<u32>,
 }
 
 /// The unexpanded states and the links of all states.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Frontier {
-    /// The links of each level so far. The last one is being expanded.
-    pub tree: Vec<Vec<Link>>,
+    /// The links of each chunk of each level so far. The last level is being expanded.
+    pub tree: Vec<Vec<Vec<Link>>>,
     pub current: Vec<Chunk>,
     pub next: Vec<Chunk>,
 }
@@ -125,30 +129,34 @@ impl Frontier {
         self.current.is_empty() && self.next.is_empty()
     }
 
+    /// Returns the number of states in the level that is being expanded.
+    pub(super) fn count_level_states(&self) -> usize {
+        self.tree.last().into_iter().flatten().map(Vec::len).sum()
+    }
+
     /// Begins the next level. Returns false if it has more states than an index can address.
     pub(super) fn advance_level(&mut self) -> bool {
-        let mut links = Vec::with_capacity(self.next.iter().map(|chunk| chunk.links.len()).sum());
-        if u32::try_from(links.capacity()).is_err() {
+        if u32::try_from(self.next.len() * CHUNK_LENGTH_LIMIT).is_err() {
             return false;
         }
         self.current = std::mem::take(&mut self.next);
-        for chunk in &mut self.current {
-            chunk.first_index = links.len() as u32;
-            links.extend(std::mem::take(&mut chunk.links));
-        }
+        let take_links = |(index, chunk): (usize, &mut Chunk)| {
+            chunk.first_index = (index * CHUNK_LENGTH_LIMIT) as u32;
+            std::mem::take(&mut chunk.links)
+        };
+        let links = self.current.iter_mut().enumerate().map(take_links);
+        self.tree.push(links.collect());
         self.current.reverse();
-        self.tree.push(links);
         true
     }
 
     /// Lists the successor indices that lead from the initial state to `position`.
     pub(super) fn list_ordinals(&self, position: Position) -> Vec<u32> {
-        let mut ordinals = Vec::from_iter(position.ordinal);
-        let mut index = position.index;
+        let (mut ordinals, mut index) = (Vec::new(), position.index as usize);
         for level in self.tree[..=position.level as usize].iter().skip(1).rev() {
-            let link = level[index as usize];
+            let link = level[index / CHUNK_LENGTH_LIMIT][index % CHUNK_LENGTH_LIMIT];
             ordinals.push(link.ordinal);
-            index = link.parent;
+            index = link.parent as usize;
         }
         ordinals.reverse();
         ordinals

@@ -5,8 +5,8 @@ use std::collections::HashSet;
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 
-use super::deferral::is_partial_step;
-use super::expansion::{Expander, Successor};
+use super::deferral::{NodeExpander, is_partial_step};
+use super::runs::Run;
 use crate::machine::{BudgetMask, Readiness};
 use crate::semantics::{EnabledStep, Input, Step};
 use crate::symmetry::{Canonicalizer, Shape};
@@ -24,6 +24,14 @@ type Effect<'a> = (
     Vec<MessageId>,
 );
 
+/// The symmetry of the expanded state.
+#[derive(Clone, Copy)]
+pub(super) struct Symmetry<'a> {
+    pub canonicalizer: &'a Canonicalizer<'a>,
+    /// For each node, the lowest node that is interchangeable with it.
+    pub twins: &'a [usize],
+}
+
 /// Enumerates the subsets of the replies of one gather.
 struct SubsetSearch<'a> {
     transitions: &'a Transitions,
@@ -39,18 +47,18 @@ struct SubsetSearch<'a> {
     sequences: Vec<Vec<EnabledStep<'a>>>,
 }
 
-impl<'a> Expander<'a> {
+impl NodeExpander<'_> {
     /// Appends to the moves each set of stored replies, followed by a step that ends their gather.
-    pub(super) fn add_gather_moves(&mut self, node: usize, run_index: usize) {
-        let transitions = self.semantics.transitions;
-        let run = &self.deferral.runs[run_index];
+    pub(super) fn add_gather_moves(&mut self, run_index: usize, symmetry: Option<Symmetry<'_>>) {
+        let (semantics, node) = (self.context.semantics, self.context.node);
+        let (transitions, run) = (semantics.transitions, &self.runs[run_index]);
         let get_reply = |enabled: &EnabledStep<'_>| match enabled.step.input {
             Input::Deliver(message) if enabled.step.outcome == 0 => {
                 Some((transitions.get_message(message).info.gather?, message))
             }
             _ => None,
         };
-        let steps = &self.deferral.list.steps;
+        let steps = &self.list.steps;
         let partial_steps = steps.iter().filter(|enabled| is_partial_step(enabled));
         let mut gathers: SmallVec<[u64; 4]> = partial_steps
             .filter_map(get_reply)
@@ -66,20 +74,22 @@ impl<'a> Expander<'a> {
             let copies = replies
                 .flat_map(|reply| run.state.network.iter().filter(move |&&id| id == reply.1));
             let replies: Vec<MessageId> = copies.copied().collect();
-            let classes = match &self.canonicalizer {
-                Some(canonicalizer) => {
-                    group_replies(canonicalizer, &self.twins, run, node, &replies)
+            let classes = match symmetry {
+                Some(symmetry) if replies.len() > 1 => {
+                    self.has_read_twins = true;
+                    group_replies(symmetry, run, node, &replies)
                 }
-                None => replies
+                _ => replies
                     .iter()
                     .map(|&reply| ReplyClass::from_slice(&[reply]))
                     .collect(),
             };
+            let is_representative = classes.len() < replies.len();
             let mut search = SubsetSearch {
                 transitions,
                 node,
                 gather,
-                exhausted_budgets: self.semantics.get_exhausted_budgets(&run.state),
+                exhausted_budgets: semantics.get_exhausted_budgets(&run.state),
                 counts: vec![0; classes.len()],
                 classes,
                 path: Vec::new(),
@@ -88,13 +98,11 @@ impl<'a> Expander<'a> {
             };
             search.visit_subset(run.state.nodes[node], 0);
             for sequence in search.sequences {
-                let next = self.deferral.moves.push_slot();
-                next.copy_from(run);
-                let mut is_silent = true;
+                let next = self.moves.push_copy(run);
+                next.is_representative |= is_representative;
                 for enabled in &sequence {
-                    is_silent &= next.apply_step(&self.semantics, enabled);
+                    self.context.apply_step(next, enabled);
                 }
-                self.deferral.silent_moves.push(is_silent);
             }
         }
     }
@@ -102,9 +110,11 @@ impl<'a> Expander<'a> {
 
 /// Groups the replies whose senders can be exchanged without changing the state after `run`.
 fn group_replies(
-    canonicalizer: &Canonicalizer<'_>,
-    twins: &[usize],
-    run: &Successor,
+    Symmetry {
+        canonicalizer,
+        twins,
+    }: Symmetry<'_>,
+    run: &Run,
     node: usize,
     replies: &[MessageId],
 ) -> Vec<ReplyClass> {

@@ -5,6 +5,12 @@ mod deferral;
 mod expansion;
 mod frontier;
 mod gathers;
+mod move_cache;
+mod moves;
+mod pairs;
+mod parallel;
+mod runs;
+mod slots;
 mod stale;
 mod table;
 mod workers;
@@ -16,15 +22,19 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use self::expansion::Expander;
 use self::frontier::{Chunk, Frontier, Link, Packing, Position};
+use self::move_cache::MoveCache;
 use self::stale::{Analysis, Assumptions};
 use self::table::FingerprintTable;
+use self::workers::{Failure, Round, WorkerMemory};
 use crate::search::{Exploration, SearchOptions, describe_depth_limit};
 use crate::semantics::{GlobalState, Semantics, Step};
 use crate::transitions::Transitions;
-use crate::violation::Violation;
 
 /// The number of refuted passes after which stale messages are kept.
 const PASS_LIMIT: u32 = 12;
+
+/// The memoised moves take at most this fraction of `SearchOptions::cache_bytes`, besides it.
+const MOVE_CACHE_DIVISOR: usize = 8;
 
 /// Everything that a checkpoint holds besides the fingerprints and the transition layer.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -126,7 +136,8 @@ fn search_until_confirmed<'a>(
 
 impl Pass<'_> {
     fn run(mut self) -> Exploration {
-        let mut expander = Expander::new(self.transitions, self.options, self.stale);
+        let cache = MoveCache::new(usize::MAX);
+        let mut expander = Expander::new(self.transitions, self.options, self.stale, &cache);
         let initial = match expander.semantics.create_initial_state() {
             Ok(state) => state,
             Err(violation) => return Exploration::from_initial_violation(violation),
@@ -140,10 +151,10 @@ impl Pass<'_> {
                 false,
                 Link::default(),
             );
-            self.table.insert(expander.compute_fingerprint(&initial));
+            self.table.insert(expander.compute_key(&initial, false));
             frontier.next.push(chunk);
         }
-        let violation = self.run_rounds();
+        let failure = self.run_rounds();
         let Self {
             snapshot,
             mut result,
@@ -157,8 +168,9 @@ impl Pass<'_> {
         }
         let mut list_steps =
             |position| rebuild_steps(&mut expander, &initial, &snapshot.frontier, position);
-        if let Some((violation, position)) = violation {
-            result.record_violation(violation, || list_steps(position));
+        if let Some(failure) = failure {
+            let steps = [list_steps(failure.position), failure.steps].concat();
+            result.record_violation(failure.violation, || steps);
         }
         result.depth = snapshot.frontier.tree.len().saturating_sub(1) as u64;
         // Early deliveries of stale messages hide peaks, most of all in long executions.
@@ -179,7 +191,7 @@ impl Pass<'_> {
     }
 
     /// Returns the first violation.
-    fn run_rounds(&mut self) -> Option<(Violation, Position)> {
+    fn run_rounds(&mut self) -> Option<Failure> {
         let options = self.options;
         (self.result.state_count, self.result.transition_count) =
             (self.snapshot.state_count, self.snapshot.transition_count);
@@ -197,6 +209,8 @@ impl Pass<'_> {
                 .map(|checkpoint| Instant::now() + checkpoint.interval)
         };
         let (mut violation, mut deadline) = (None, get_deadline());
+        let mut cache = MoveCache::new(options.cache_bytes / MOVE_CACHE_DIVISOR);
+        let mut memories: Vec<WorkerMemory> = Vec::new();
         while !self.snapshot.frontier.is_empty()
             && (violation.is_none() || options.collects_outcomes)
         {
@@ -216,18 +230,20 @@ impl Pass<'_> {
             }
             let snapshot = &mut self.snapshot;
             snapshot.cache_reset_count += u64::from(self.table.grow_or_clear(options.thread_count));
-            for worker in workers::run_round(
-                self.transitions,
+            cache.grow_or_clear(options.thread_count);
+            let round = Round {
+                transitions: self.transitions,
                 options,
-                &self.table,
-                self.stale,
-                &mut snapshot.frontier,
+                table: &self.table,
+                cache: &cache,
+                stale: self.stale,
                 deadline,
-            ) {
+            };
+            for worker in round.run_workers(&mut snapshot.frontier, &mut memories) {
                 self.result.merge_counts(&worker.counts);
                 snapshot.frontier.next.extend(worker.chunks);
                 snapshot.peak = std::cmp::max_by_key(worker.peak, snapshot.peak, |peak| peak.0);
-                violation = violation.or(worker.violation);
+                violation = violation.or(worker.failure);
             }
         }
         if let Some(checkpoint) = &options.checkpoint {
@@ -273,7 +289,7 @@ fn begin_round(frontier: &mut Frontier, options: &SearchOptions) -> Option<Strin
             return Some("one level of the search has more than 2^32 states".to_owned());
         }
     }
-    let level_length = frontier.tree.last().map_or(0, Vec::len);
+    let level_length = frontier.count_level_states();
     options
         .progress
         .frontier_count
@@ -313,10 +329,12 @@ fn rebuild_steps(
 ) -> Vec<Step> {
     let (mut state, mut is_closing, mut steps) = (initial.clone(), false, Vec::new());
     for ordinal in frontier.list_ordinals(position) {
-        expander.expand_state(&state, is_closing);
-        let successor = &expander.successors[ordinal as usize];
-        steps.extend_from_slice(&successor.steps);
-        (state, is_closing) = (successor.state.clone(), successor.is_closing);
+        let ordinal = ordinal as usize;
+        steps.extend(expander.list_steps(&state, is_closing, ordinal));
+        let (successor, mut next) = (expander.successors[ordinal], GlobalState::default());
+        expander.apply_successor(&state, &successor, &mut next);
+        expander.consume_stale_messages(&mut next, |step| steps.push(step));
+        (state, is_closing) = (next, successor.is_closing());
     }
     steps
 }

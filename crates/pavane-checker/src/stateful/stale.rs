@@ -12,7 +12,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dashmap::DashMap;
 use foldhash::fast::FixedState;
 
-use super::expansion::Successor;
 use crate::machine::{ActionKind, BudgetMask, MessageKind, Readiness};
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step};
 use crate::symmetry::Canonicalizer;
@@ -197,15 +196,19 @@ impl<'a> Analysis<'a> {
         !is_refuted.into_inner()
     }
 
-    /// Appends to `successor` the delivery of each stale message.
-    pub fn consume_stale_messages(&self, semantics: &Semantics<'_>, successor: &mut Successor) {
-        for index in (0..successor.state.network.len()).rev() {
-            if let Some(enabled) = self.find_stale_delivery(
-                semantics,
-                &successor.state,
-                successor.state.network[index],
-            ) {
-                successor.apply_step(semantics, &enabled);
+    /// Delivers each stale message of `state`, and passes the step to `record_step`.
+    pub fn consume_stale_messages(
+        &self,
+        semantics: &Semantics<'_>,
+        state: &mut GlobalState,
+        mut record_step: impl FnMut(Step),
+    ) {
+        for index in (0..state.network.len()).rev() {
+            if let Some(enabled) = self.find_stale_delivery(semantics, state, state.network[index])
+            {
+                let result = semantics.apply_step(state, &enabled);
+                debug_assert_eq!(result, Ok(true), "a stale delivery is silent");
+                record_step(enabled.step);
             }
         }
     }

@@ -1,126 +1,127 @@
-//! A lock-free set of 128-bit fingerprints.
+//! Sets of 128-bit fingerprints: the shared lock-free table, and a worker's filter in front of it.
 
 use std::collections::HashSet;
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
+use std::sync::{Mutex, MutexGuard};
 
-const SHARD_COUNT: usize = 64;
-const SLOT_BYTES: usize = 16;
+use super::parallel::{SharedCounter, run_tasks};
+use super::slots::{Slot, Slots, prefetch_slot};
+
+const SLOT_BYTES: usize = size_of::<Slot>();
+/// A probe begins at the start of a cache line, so that one prefetch nearly always covers it.
+const LINE_SLOT_COUNT: usize = 64 / SLOT_BYTES;
+const PAGE_SLOT_COUNT: usize = 4096 / SLOT_BYTES;
+/// The slots that one task of a growth moves: a huge page.
+const TASK_SLOT_COUNT: usize = (2 << 20) / SLOT_BYTES;
+const LEAST_SLOT_COUNT: usize = 64;
+const INITIAL_SLOT_COUNT: usize = 2048;
+/// Below this size the table grows fourfold instead of twofold, because each growth stops every worker.
+const SMALL_SLOT_COUNT: usize = (256 << 20) / SLOT_BYTES;
 /// The number of slots that an insertion tries before it falls back to the overflow set.
-const PROBE_LIMIT: usize = 128;
-
-/// Zero marks an empty word, so the lowest bit of each word of a fingerprint is set.
-type Slot = [AtomicU64; 2];
+const PROBE_LIMIT: usize = 256;
+/// Zero marks an empty word, so the lowest bit of each word of a stored fingerprint is set.
+const MARK_BITS: u128 = 1 << 64 | 1;
 
 /// The visited states. It grows, or forgets everything, only while no thread inserts.
 pub(super) struct FingerprintTable {
-    shards: Vec<Box<[Slot]>>,
+    slots: Slots,
     /// Takes the insertions that race with the decision to grow.
     overflow: Mutex<HashSet<u128>>,
-    entry_count: AtomicUsize,
-    shard_length_limit: usize,
+    entry_count: SharedCounter,
+    slot_count_limit: usize,
 }
 
-fn create_shard(length: usize) -> Box<[Slot]> {
-    (0..length).map(|_| Slot::default()).collect()
-}
-
-#[inline]
-fn split_words(fingerprint: u128) -> [u64; 2] {
-    [fingerprint as u64 | 1, (fingerprint >> 64) as u64 | 1]
-}
-
-#[inline]
-fn get_shard_index([first, _]: [u64; 2]) -> usize {
-    (first >> 58) as usize % SHARD_COUNT
-}
-
-/// Returns whether `words` is new, or `None` if its slots are taken.
-#[inline]
-fn insert_words(shard: &[Slot], [first, second]: [u64; 2]) -> Option<bool> {
-    for offset in 0..PROBE_LIMIT.min(shard.len()) {
-        let slot = &shard[((second >> 1) as usize + offset) & (shard.len() - 1)];
-        let mut stored = slot[0].load(Ordering::Relaxed);
-        if stored == 0 {
-            match slot[0].compare_exchange(0, first, Ordering::Relaxed, Ordering::Relaxed) {
-                Ok(_) => {
-                    slot[1].store(second, Ordering::Relaxed);
-                    return Some(true);
-                }
-                Err(winner) => stored = winner,
-            }
-        }
-        if stored == first {
-            while slot[1].load(Ordering::Relaxed) == 0 {
-                std::hint::spin_loop();
-            }
-            if slot[1].load(Ordering::Relaxed) == second {
-                return Some(false);
-            }
-        }
-    }
-    None
-}
-
-fn iterate_shard(shard: &[Slot]) -> impl Iterator<Item = [u64; 2]> {
-    let words = shard
-        .iter()
-        .map(|slot| slot.each_ref().map(|word| word.load(Ordering::Relaxed)));
-    words.filter(|words| words[0] != 0)
+fn iterate_fingerprints(slots: &[Slot]) -> impl Iterator<Item = u128> {
+    let load = |slot: &Slot| {
+        let [low, high] = slot.each_ref().map(|word| word.load(Ordering::Relaxed));
+        u128::from(high) << 64 | u128::from(low)
+    };
+    slots.iter().map(load).filter(|&stored| stored != 0)
 }
 
 impl FingerprintTable {
-    /// Creates a table that never grows past about `byte_limit`.
+    /// Creates a table that never grows past `byte_limit`.
     pub(super) fn new(byte_limit: usize) -> Self {
-        let shard_length_limit = 1 << (byte_limit / SLOT_BYTES / SHARD_COUNT).max(1).ilog2();
+        let slot_count_limit = (byte_limit / SLOT_BYTES).max(LEAST_SLOT_COUNT);
         Self {
-            shards: (0..SHARD_COUNT)
-                .map(|_| create_shard(shard_length_limit.min(32)))
-                .collect(),
+            slots: Slots::new(slot_count_limit.min(INITIAL_SLOT_COUNT)),
             overflow: Mutex::default(),
-            entry_count: AtomicUsize::new(0),
-            shard_length_limit,
+            entry_count: SharedCounter::default(),
+            slot_count_limit,
         }
     }
 
-    /// Reads the first slot of `fingerprint`. Doing so for a batch overlaps the cache misses.
+    /// The index grows with the fingerprint, so a growth reads and writes sequentially.
     #[inline]
-    pub(super) fn touch_slot(&self, fingerprint: u128) -> u64 {
-        let words = split_words(fingerprint);
-        let shard = &self.shards[get_shard_index(words)];
-        shard[(words[1] >> 1) as usize & (shard.len() - 1)][0].load(Ordering::Relaxed)
+    fn get_first_index(&self, fingerprint: u128) -> usize {
+        let line_count = (self.slots.len() / LINE_SLOT_COUNT) as u128;
+        ((((fingerprint | MARK_BITS) >> 64) * line_count) >> 64) as usize * LINE_SLOT_COUNT
+    }
+
+    fn lock_overflow(&self) -> MutexGuard<'_, HashSet<u128>> {
+        self.overflow
+            .lock()
+            .expect("no thread panics under this lock")
+    }
+
+    /// Prepares a later [`Self::insert`] of `fingerprint`.
+    #[inline]
+    pub(super) fn prefetch(&self, fingerprint: u128) {
+        prefetch_slot(&self.slots[self.get_first_index(fingerprint)]);
     }
 
     /// Returns whether `fingerprint` is new. The caller reports new ones to [`Self::add_count`].
     #[inline]
     pub(super) fn insert(&self, fingerprint: u128) -> bool {
-        let words = split_words(fingerprint);
-        insert_words(&self.shards[get_shard_index(words)], words).unwrap_or_else(|| {
-            let mut overflow = self
-                .overflow
-                .lock()
-                .expect("no thread panics under this lock");
-            overflow.insert(u128::from(words[1]) << 64 | u128::from(words[0]))
-        })
+        let marked = fingerprint | MARK_BITS;
+        let (low, high) = (marked as u64, (marked >> 64) as u64);
+        for slot in self.slots[self.get_first_index(marked)..]
+            .iter()
+            .take(PROBE_LIMIT)
+        {
+            let mut stored = slot[0].load(Ordering::Relaxed);
+            if stored == 0 {
+                match slot[0].compare_exchange(0, low, Ordering::Relaxed, Ordering::Relaxed) {
+                    Ok(_) => {
+                        slot[1].store(high, Ordering::Relaxed);
+                        return true;
+                    }
+                    Err(winner) => stored = winner,
+                }
+            }
+            if stored == low {
+                while slot[1].load(Ordering::Relaxed) == 0 {
+                    std::hint::spin_loop();
+                }
+                if slot[1].load(Ordering::Relaxed) == high {
+                    return false;
+                }
+            }
+        }
+        self.insert_overflow(marked)
+    }
+
+    #[cold]
+    fn insert_overflow(&self, marked: u128) -> bool {
+        self.lock_overflow().insert(marked)
     }
 
     pub(super) fn add_count(&self, new_count: usize) {
-        self.entry_count.fetch_add(new_count, Ordering::Relaxed);
+        self.entry_count.add_count(new_count);
     }
 
     pub(super) fn get_count(&self) -> usize {
-        self.entry_count.load(Ordering::Relaxed)
+        self.entry_count.get_count()
     }
 
     pub(super) fn needs_growth(&self) -> bool {
-        self.entry_count.load(Ordering::Relaxed) * 10 > self.shards[0].len() * SHARD_COUNT * 7
+        self.get_count() * 10 > self.slots.len() * 7
     }
 
-    /// Keeps the table from growing by `byte_count` or more.
+    /// Keeps the table from growing by more than `byte_count`.
     pub(super) fn limit_growth(&mut self, byte_count: usize) {
-        let length = self.shards[0].len();
-        let affordable = length + byte_count.saturating_sub(1) / SLOT_BYTES / SHARD_COUNT;
-        self.shard_length_limit = self.shard_length_limit.min(1 << affordable.ilog2());
+        let affordable_count = self.slots.len() + byte_count / SLOT_BYTES;
+        self.slot_count_limit = self.slot_count_limit.min(affordable_count);
     }
 
     /// Grows the table if it is 70% full. At its limit it is emptied, and the result is true.
@@ -128,62 +129,76 @@ impl FingerprintTable {
         if !self.needs_growth() {
             return false;
         }
-        let (entry_count, old_length) = (self.entry_count.get_mut(), self.shards[0].len());
-        let mut overflow =
-            std::mem::take(self.overflow.get_mut().expect("the lock is not poisoned"));
-        let needed_length = (*entry_count * 10 / 7 / SHARD_COUNT + 1).next_power_of_two();
-        // Small tables grow faster, because each growth stops every worker.
-        let factor = if old_length < 1 << 14 { 4 } else { 2 };
-        let length = needed_length
-            .max(old_length * factor)
-            .min(self.shard_length_limit);
-        let is_full = length < needed_length.max(old_length + 1);
-        let resize_shards = |shards: &mut [Box<[Slot]>]| {
-            let mut rejected = Vec::new();
-            for shard in shards {
-                let old = std::mem::replace(shard, create_shard(length));
-                let kept = iterate_shard(&old).take_while(|_| !is_full);
-                rejected.extend(kept.filter(|&words| insert_words(shard, words).is_none()));
-            }
-            rejected
-        };
-        let rejected = if old_length < 1 << 10 {
-            resize_shards(&mut self.shards)
+        // A growth must leave room for an eighth more entries to be worth its time.
+        let needed_count = (self.get_count() * 10).div_ceil(7) / 8 * 9 + 8;
+        let factor = if self.slots.len() < SMALL_SLOT_COUNT {
+            4
         } else {
-            std::thread::scope(|scope| {
-                let parts = self.shards.chunks_mut(SHARD_COUNT.div_ceil(thread_count));
-                let workers: Vec<_> = parts
-                    .map(|part| scope.spawn(|| resize_shards(part)))
-                    .collect();
-                workers
-                    .into_iter()
-                    .flat_map(|w| w.join().expect("resizing does not panic"))
-                    .collect()
-            })
+            2
         };
-        if is_full {
-            *entry_count = 0;
-            overflow.clear();
+        let slot_count = needed_count
+            .next_power_of_two()
+            .max(self.slots.len() * factor);
+        let slot_count = slot_count.min(self.slot_count_limit);
+        let old = std::mem::replace(&mut self.slots, Slots::new(slot_count));
+        let overflow = std::mem::take(&mut *self.lock_overflow());
+        if slot_count < needed_count {
+            self.entry_count = SharedCounter::default();
+            return true;
         }
-        overflow.extend(
-            rejected
-                .iter()
-                .map(|words| u128::from(words[1]) << 64 | u128::from(words[0])),
-        );
+        let starts = (0..old.len()).step_by(TASK_SLOT_COUNT);
+        run_tasks(starts, thread_count, |start| {
+            let sources = start..old.len().min(start + TASK_SLOT_COUNT);
+            // A page whose first access is a read faults twice, the second time on every core.
+            let scale =
+                |index: usize| (index as u128 * slot_count as u128 / old.len() as u128) as usize;
+            let targets = &self.slots[scale(sources.start)..scale(sources.end)];
+            for slot in targets.iter().step_by(PAGE_SLOT_COUNT) {
+                let _ = slot[0].compare_exchange(0, 0, Ordering::Relaxed, Ordering::Relaxed);
+            }
+            iterate_fingerprints(&old[sources.clone()]).for_each(|stored| _ = self.insert(stored));
+            old.release_range(sources);
+        });
         overflow
             .into_iter()
-            .for_each(|fingerprint| _ = self.insert(fingerprint));
-        is_full
+            .for_each(|stored| _ = self.insert(stored));
+        false
     }
 
     /// Calls `visit` with every fingerprint.
     pub(super) fn try_visit<E>(&self, visit: impl FnMut(u128) -> Result<(), E>) -> Result<(), E> {
-        let overflow = self
-            .overflow
-            .lock()
-            .expect("no thread panics under this lock");
-        let words = self.shards.iter().flat_map(|shard| iterate_shard(shard));
-        let stored = words.map(|words| u128::from(words[1]) << 64 | u128::from(words[0]));
-        stored.chain(overflow.iter().copied()).try_for_each(visit)
+        let overflow = self.lock_overflow();
+        iterate_fingerprints(&self.slots)
+            .chain(overflow.iter().copied())
+            .try_for_each(visit)
+    }
+}
+
+/// A direct-mapped cache of the fingerprints that one worker has handled last. Most repeats are
+/// among the successors of neighbouring states, so they end here, in the core's own cache.
+pub(super) struct RecentFingerprints(Box<[u128]>);
+
+impl RecentFingerprints {
+    /// Creates a cache of `2^bit_count` fingerprints.
+    pub(super) fn new(bit_count: u32) -> Self {
+        Self(vec![0; 1 << bit_count].into())
+    }
+
+    #[inline]
+    fn get_index(&self, fingerprint: u128) -> usize {
+        fingerprint as usize & (self.0.len() - 1)
+    }
+
+    #[inline]
+    pub(super) fn contains(&self, fingerprint: u128) -> bool {
+        self.0[self.get_index(fingerprint)] == fingerprint | MARK_BITS
+    }
+
+    /// Returns whether `fingerprint` was absent.
+    #[inline]
+    pub(super) fn insert(&mut self, fingerprint: u128) -> bool {
+        let is_absent = !self.contains(fingerprint);
+        self.0[self.get_index(fingerprint)] = fingerprint | MARK_BITS;
+        is_absent
     }
 }

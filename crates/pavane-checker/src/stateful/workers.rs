@@ -4,27 +4,48 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use super::expansion::Expander;
-use super::frontier::{Chunk, Frontier, Link, Packing, Position};
+use super::expansion::{Expander, Successor};
+use super::frontier::{CHUNK_LENGTH_LIMIT, Chunk, Frontier, Link, Packing, Position};
+use super::move_cache::MoveCache;
+use super::parallel::map_on_threads;
 use super::stale::Analysis;
-use super::table::FingerprintTable;
+use super::table::{FingerprintTable, RecentFingerprints};
 use crate::quiescence;
 use crate::search::{Exploration, SearchOptions};
-use crate::semantics::GlobalState;
+use crate::semantics::{GlobalState, Step};
 use crate::transitions::Transitions;
 use crate::violation::Violation;
 
+/// The number of states whose successors are prefetched before the first of them is inserted.
+const BATCH_LENGTH: usize = 16;
+/// The size of a worker's filter, as a power of two: 256 KiB, which stays in a core's L2 cache.
+const RECENT_STATE_BITS: u32 = 14;
+const PASSED_VIEW_BITS: u32 = 10;
+
 /// One stretch of work between two stops of all workers.
-struct Round<'a> {
-    transitions: &'a Transitions,
-    options: &'a SearchOptions,
-    table: &'a FingerprintTable,
-    stale: Option<&'a Analysis<'a>>,
-    chunks: &'a Mutex<Vec<Chunk>>,
-    level: u32,
+pub(super) struct Round<'a> {
+    pub transitions: &'a Transitions,
+    pub options: &'a SearchOptions,
+    pub table: &'a FingerprintTable,
+    pub cache: &'a MoveCache,
+    pub stale: Option<&'a Analysis<'a>>,
+    pub deadline: Option<Instant>,
+}
+
+/// The states of one round.
+struct Level {
+    chunks: Mutex<Vec<Chunk>>,
+    number: u32,
+    /// The length of the chunks of the next level.
     chunk_length: usize,
-    deadline: Option<Instant>,
-    has_violation: AtomicBool,
+    has_failure: AtomicBool,
+}
+
+/// A violation that `steps` reach from the state at `position`.
+pub(super) struct Failure {
+    pub violation: Violation,
+    pub position: Position,
+    pub steps: Vec<Step>,
 }
 
 /// What one worker produced in one round.
@@ -32,116 +53,144 @@ struct Round<'a> {
 pub(super) struct WorkerResult {
     pub counts: Exploration,
     pub chunks: Vec<Chunk>,
-    pub violation: Option<(Violation, Position)>,
+    pub failure: Option<Failure>,
     pub peak: (u64, Position),
 }
 
-/// Expands states of the current level until it is done or all workers must stop.
-pub(super) fn run_round(
-    transitions: &Transitions,
-    options: &SearchOptions,
-    table: &FingerprintTable,
-    stale: Option<&Analysis<'_>>,
-    frontier: &mut Frontier,
-    deadline: Option<Instant>,
-) -> Vec<WorkerResult> {
-    let level_length = frontier.tree.last().map_or(0, Vec::len);
-    let thread_count = options.thread_count.min(frontier.current.len());
-    let chunks = Mutex::new(std::mem::take(&mut frontier.current));
-    let round = Round {
-        transitions,
-        options,
-        table,
-        stale,
-        level: frontier.tree.len() as u32 - 1,
-        chunks: &chunks,
-        chunk_length: (level_length / (options.thread_count * 16)).clamp(4, 512),
-        deadline,
-        has_violation: AtomicBool::new(false),
-    };
-    let results = std::thread::scope(|scope| {
-        let helpers: Vec<_> = (1..thread_count)
-            .map(|_| scope.spawn(|| round.run_worker()))
-            .collect();
-        let own_result = round.run_worker();
-        let join = |helper: std::thread::ScopedJoinHandle<'_, _>| {
-            helper
-                .join()
-                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        };
-        helpers.into_iter().map(join).chain([own_result]).collect()
-    });
-    frontier.current = chunks
-        .into_inner()
-        .expect("no thread panics under this lock");
-    results
+/// What one worker keeps during a pass.
+pub(super) struct WorkerMemory {
+    /// Keys of successors that are in the table or were before it was emptied.
+    recent_states: RecentFingerprints,
+    passed_views: RecentFingerprints,
 }
 
 impl Round<'_> {
-    fn is_over(&self) -> bool {
-        self.has_violation.load(Ordering::Relaxed)
+    /// Expands states of the current level until it is done or all workers must stop.
+    pub(super) fn run_workers(
+        &self,
+        frontier: &mut Frontier,
+        memories: &mut Vec<WorkerMemory>,
+    ) -> Vec<WorkerResult> {
+        let thread_count = self.options.thread_count.min(frontier.current.len());
+        let recent_bits = (self.options.cache_bytes >> 10)
+            .max(1)
+            .ilog2()
+            .min(RECENT_STATE_BITS);
+        memories.resize_with(memories.len().max(thread_count), || WorkerMemory {
+            recent_states: RecentFingerprints::new(recent_bits),
+            passed_views: RecentFingerprints::new(PASSED_VIEW_BITS),
+        });
+        let chunk_length = frontier.count_level_states() / (self.options.thread_count * 16);
+        let level = Level {
+            chunks: Mutex::new(std::mem::take(&mut frontier.current)),
+            number: frontier.tree.len() as u32 - 1,
+            chunk_length: chunk_length.clamp(4, CHUNK_LENGTH_LIMIT),
+            has_failure: AtomicBool::new(false),
+        };
+        let memories = memories.iter_mut().take(thread_count);
+        let results = map_on_threads(memories, |memory| self.run_worker(&level, memory));
+        frontier.current = level
+            .chunks
+            .into_inner()
+            .expect("no thread panics under this lock");
+        results
+    }
+
+    fn is_over(&self, level: &Level) -> bool {
+        level.has_failure.load(Ordering::Relaxed)
             || self.table.needs_growth()
+            || self.cache.needs_maintenance()
             || self.options.progress.get_stop_reason().is_some()
             || self
                 .deadline
                 .is_some_and(|deadline| Instant::now() >= deadline)
     }
 
-    fn run_worker(&self) -> WorkerResult {
+    fn run_worker(&self, level: &Level, memory: &mut WorkerMemory) -> WorkerResult {
         let mut worker = Worker {
             round: self,
+            level,
+            memory,
             packing: Packing::new(self.transitions.get_layout()),
-            expander: Expander::new(self.transitions, self.options, self.stale),
-            fingerprints: Vec::new(),
+            expander: Expander::new(self.transitions, self.options, self.stale, self.cache),
+            candidates: Vec::new(),
+            results: Vec::new(),
             output: Chunk::default(),
             result: WorkerResult::default(),
         };
+        let mut parents = <[Parent; BATCH_LENGTH]>::default();
         let take_chunk = || {
-            self.chunks
+            level
+                .chunks
                 .lock()
                 .expect("no thread panics under this lock")
                 .pop()
         };
         while let Some(chunk) = take_chunk() {
-            worker.expand_chunk(&chunk);
-            if self.is_over() {
+            worker.expand_chunk(&chunk, &mut parents);
+            if self.is_over(level) {
                 break;
             }
         }
-        worker
-            .result
-            .chunks
-            .extend(Some(worker.output).filter(|chunk| !chunk.links.is_empty()));
+        if !worker.output.links.is_empty() {
+            worker.result.chunks.push(worker.output.take_states());
+        }
         worker.result
     }
 }
 
+/// An expanded state of the current batch.
+#[derive(Default)]
+struct Parent {
+    state: GlobalState,
+    is_closing: bool,
+    position: Position,
+}
+
+/// A successor that waits for its insertion.
+struct Candidate<'a> {
+    successor: Successor<'a>,
+    parent_index: u32,
+    ordinal: u32,
+}
+
 struct Worker<'a> {
     round: &'a Round<'a>,
+    level: &'a Level,
+    memory: &'a mut WorkerMemory,
     packing: Packing,
     expander: Expander<'a>,
-    fingerprints: Vec<u128>,
+    candidates: Vec<Candidate<'a>>,
+    /// The state of each candidate if its key needed that, and otherwise one buffer.
+    results: Vec<GlobalState>,
     output: Chunk,
     result: WorkerResult,
 }
 
 impl Worker<'_> {
-    fn expand_chunk(&mut self, chunk: &Chunk) {
-        let (mut state, mut offset) = (GlobalState::default(), 0);
-        let mut position = Position {
-            level: self.round.level,
-            index: chunk.first_index,
-            ordinal: None,
-        };
-        let (mut new_count, mut transition_count) = (0, 0);
-        while let Some(is_closing) = self.packing.read_state(chunk, &mut offset, &mut state) {
-            self.expander.expand_state(&state, is_closing);
-            self.check_state(&state, position);
-            new_count += self.store_successors(position);
-            transition_count += self.expander.successors.len() as u64;
-            position.index += 1;
+    fn expand_chunk(&mut self, chunk: &Chunk, parents: &mut [Parent]) {
+        let (mut offset, mut index) = (0, chunk.first_index);
+        let (mut new_count, mut transition_count, mut is_finished) = (0, 0, false);
+        while !is_finished {
+            for (parent_index, parent) in parents.iter_mut().enumerate() {
+                let Some(is_closing) =
+                    self.packing
+                        .read_state(chunk, &mut offset, &mut parent.state)
+                else {
+                    is_finished = true;
+                    break;
+                };
+                let level = self.level.number;
+                (parent.is_closing, parent.position) = (is_closing, Position { level, index });
+                index += 1;
+                self.expander.expand_state(&parent.state, is_closing);
+                transition_count += self.expander.successors.len() as u64;
+                self.check_state(parent);
+                self.add_candidates(parent, parent_index);
+            }
+            new_count += self.store_candidates(parents);
         }
-        let state_count = u64::from(position.index - chunk.first_index);
+        let state_count = u64::from(index - chunk.first_index);
         self.result.counts.state_count += state_count;
         self.result.counts.transition_count += transition_count;
         self.round.table.add_count(new_count);
@@ -154,79 +203,137 @@ impl Worker<'_> {
             .fetch_add(transition_count, Ordering::Relaxed);
     }
 
-    fn check_state(&mut self, state: &GlobalState, position: Position) {
-        let options = self.round.options;
+    #[inline]
+    fn check_state(&mut self, parent: &Parent) {
+        let (options, state) = (self.round.options, &parent.state);
         self.result.counts.record_cutoffs(self.expander.cutoffs);
         if state.network.len() as u64 > self.result.peak.0 {
             let in_flight = self.expander.semantics.count_in_flight(state) as u64;
             if in_flight > self.result.peak.0 {
-                self.result.peak = (in_flight, position);
+                self.result.peak = (in_flight, parent.position);
             }
         }
+        if self.expander.node_expander.context.defers_views
+            && !parent.is_closing
+            && let Some((violation, steps)) = self
+                .expander
+                .find_deferred_violation(state, &mut self.memory.passed_views)
+        {
+            self.record_failure(violation, parent, steps);
+        }
         if self.expander.is_quiescent && options.collects_outcomes {
-            self.result
-                .counts
-                .outcomes
-                .quiescent_states
-                .push(state.clone());
+            let outcomes = &mut self.result.counts.outcomes;
+            outcomes.quiescent_states.push(state.clone());
         }
         if (self.expander.is_quiescent || options.checks_livelock)
             && let Err(violation) = quiescence::check_state(self.round.transitions, state)
         {
-            self.record_violation(violation, position);
+            self.record_failure(violation, parent, Vec::new());
         }
     }
 
-    /// Returns the number of new states.
-    fn store_successors(&mut self, position: Position) -> usize {
-        let table = self.round.table;
-        self.expander.list_fingerprints(&mut self.fingerprints);
-        std::hint::black_box(
-            self.fingerprints
-                .iter()
-                .fold(0, |sum, &next| sum ^ table.touch_slot(next)),
-        );
-        let mut new_count = 0;
-        for ordinal in 0..self.fingerprints.len() {
-            let successor = &self.expander.successors[ordinal];
-            if let Some(violation) = successor.violation.clone() {
-                self.record_violation(
-                    *violation,
-                    Position {
-                        ordinal: Some(ordinal as u32),
-                        ..position
-                    },
-                );
-            } else if table.insert(self.fingerprints[ordinal]) {
-                new_count += 1;
-                let link = Link {
-                    parent: position.index,
-                    ordinal: ordinal as u32,
-                };
-                self.packing.push_state(
-                    &mut self.output,
-                    &successor.state,
-                    successor.is_closing,
-                    link,
-                );
-                if self.output.links.len() >= self.round.chunk_length {
-                    self.result.chunks.push(self.output.take_states());
-                }
+    /// Adds the successors of the expanded state that the filter passes, and prefetches their slots.
+    #[inline]
+    fn add_candidates(&mut self, parent: &Parent, parent_index: usize) {
+        let has_direct_keys = self.expander.has_direct_keys();
+        for ordinal in 0..self.expander.successors.len() {
+            let mut successor = self.expander.successors[ordinal];
+            if successor.has_failed {
+                self.confirm_failure(parent, ordinal);
+                continue;
+            }
+            if !self.memory.recent_states.insert(successor.key) {
+                continue;
+            }
+            if !has_direct_keys {
+                let next = get_buffer(&mut self.results, self.candidates.len());
+                self.expander
+                    .apply_successor(&parent.state, &successor, next);
+                self.expander.consume_stale_messages(next, |_| {});
+                successor.key = self.expander.compute_key(next, successor.is_closing());
+            }
+            self.round.table.prefetch(successor.key);
+            self.candidates.push(Candidate {
+                successor,
+                parent_index: parent_index as u32,
+                ordinal: ordinal as u32,
+            });
+        }
+    }
+
+    /// Inserts the candidates, and returns the number of new states.
+    fn store_candidates(&mut self, parents: &[Parent]) -> usize {
+        let (has_direct_keys, mut new_count) = (self.expander.has_direct_keys(), 0);
+        for index in 0..self.candidates.len() {
+            let Candidate {
+                ref successor,
+                parent_index,
+                ordinal,
+            } = self.candidates[index];
+            if !self.round.table.insert(successor.key) {
+                continue;
+            }
+            new_count += 1;
+            let parent = &parents[parent_index as usize];
+            let next = get_buffer(&mut self.results, if has_direct_keys { 0 } else { index });
+            if has_direct_keys {
+                self.expander
+                    .apply_successor(&parent.state, successor, next);
+            }
+            if self
+                .expander
+                .check_views(&parent.state, successor, next)
+                .is_err()
+            {
+                self.confirm_failure(parent, ordinal as usize);
+                continue;
+            }
+            let link = Link {
+                parent: parent.position.index,
+                ordinal,
+            };
+            self.packing
+                .push_state(&mut self.output, next, successor.is_closing(), link);
+            if self.output.links.len() >= self.level.chunk_length {
+                self.result.chunks.push(self.output.take_states());
             }
         }
+        self.candidates.clear();
         new_count
     }
 
-    fn record_violation(&mut self, violation: Violation, position: Position) {
-        if self.round.options.collects_outcomes {
-            self.result
-                .counts
-                .outcomes
-                .violations
-                .push(violation.clone());
-        } else {
-            self.round.has_violation.store(true, Ordering::Relaxed);
-        }
-        self.result.violation.get_or_insert((violation, position));
+    /// Records the violation on the way to the successor number `ordinal` of `parent`.
+    #[cold]
+    fn confirm_failure(&mut self, parent: &Parent, ordinal: usize) {
+        let steps = self
+            .expander
+            .list_steps(&parent.state, parent.is_closing, ordinal);
+        let found = self.expander.confirm_violation(&parent.state, &steps);
+        let (violation, steps) = found.expect("the steps of a failing move fail");
+        self.record_failure(violation, parent, steps);
     }
+
+    #[cold]
+    fn record_failure(&mut self, violation: Violation, parent: &Parent, steps: Vec<Step>) {
+        if self.round.options.collects_outcomes {
+            let outcomes = &mut self.result.counts.outcomes;
+            outcomes.violations.push(violation.clone());
+        } else {
+            self.level.has_failure.store(true, Ordering::Relaxed);
+        }
+        let position = parent.position;
+        self.result.failure.get_or_insert(Failure {
+            violation,
+            position,
+            steps,
+        });
+    }
+}
+
+#[inline]
+fn get_buffer(buffers: &mut Vec<GlobalState>, index: usize) -> &mut GlobalState {
+    if buffers.len() <= index {
+        buffers.resize_with(index + 1, GlobalState::default);
+    }
+    &mut buffers[index]
 }

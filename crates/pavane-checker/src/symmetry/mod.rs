@@ -22,6 +22,8 @@ const SYMMETRIC_NODE_LIMIT: usize = 64;
 const LEAF_LIMIT: usize = 64;
 
 type Colours = SmallVec<[u64; 16]>;
+/// The masks of the symmetric indices that have one colour.
+type Cells = SmallVec<[u64; 16]>;
 type Ranks = [u8; SYMMETRIC_NODE_LIMIT];
 
 /// The classes of interchangeable nodes. A node in one has a dense *symmetric index*.
@@ -63,7 +65,7 @@ impl Classes {
         self.bits[node]
     }
 
-    /// Returns the node whose symmetric index is `bit`.
+    /// Returns the node whose symmetric index is the lowest set bit of `bit`.
     pub(crate) fn get_node(&self, bit: u64) -> usize {
         self.members[bit.trailing_zeros() as usize].0
     }
@@ -106,7 +108,10 @@ struct Edge<'a> {
 pub struct Canonicalizer<'a> {
     transitions: &'a Transitions,
     classes: Classes,
+    /// The parts of the last state that mention several symmetric nodes.
     edges: Vec<Edge<'a>>,
+    /// For each symmetric index, the sum of the hashes of the parts that mention only its node.
+    node_hashes: Vec<u128>,
     /// The sum of the hashes of the parts of the last state that mention no symmetric node.
     fixed_hash: u128,
     ranks: Ranks,
@@ -130,28 +135,37 @@ fn mix_bits(mut value: u64) -> u64 {
     value ^ value >> 31
 }
 
-/// Hashes an edge whose nodes are replaced by their ranks.
+/// Extends `hash` by one slot, a mask of ranks.
 #[inline]
-fn hash_edge(edge: Edge<'_>, ranks: &Ranks) -> u128 {
-    let (mut low, mut high) = (edge.hash as u64, (edge.hash >> 64) as u64);
-    for &slot in edge.slots {
-        let renamed = iterate_bits(slot).fold(0u64, |mask, index| mask | 1 << ranks[index]);
-        low = mix_bits(low ^ renamed);
-        high = mix_bits(high.wrapping_add(low));
-    }
+fn hash_slot(hash: u128, renamed_slot: u64) -> u128 {
+    let low = mix_bits(hash as u64 ^ renamed_slot);
+    let high = mix_bits(((hash >> 64) as u64).wrapping_add(low));
     u128::from(high) << 64 | u128::from(low)
 }
 
-/// Returns, for each symmetric index, the mask of the indices with the same colour.
+/// Hashes an edge whose nodes are replaced by their ranks.
 #[inline]
-fn list_cells(colours: &[u64]) -> Colours {
-    let to_mask = |colour: &u64| {
-        let others = colours.iter().enumerate();
-        others.fold(0, |mask, (index, other)| {
-            mask | u64::from(other == colour) << index
-        })
-    };
-    colours.iter().map(to_mask).collect()
+fn hash_edge(edge: Edge<'_>, ranks: &Ranks) -> u128 {
+    edge.slots.iter().fold(edge.hash, |hash, &slot| {
+        hash_slot(
+            hash,
+            iterate_bits(slot).fold(0, |mask, index| mask | 1 << ranks[index]),
+        )
+    })
+}
+
+/// Partitions the symmetric indices by colour, in the order of their lowest indices.
+#[inline]
+fn list_cells(colours: &[u64]) -> Cells {
+    let (mut cells, mut remaining) = (Cells::new(), u64::MAX >> (64 - colours.len()));
+    while remaining != 0 {
+        let colour = colours[remaining.trailing_zeros() as usize];
+        let add_index = |cell, index: usize| cell | u64::from(colours[index] == colour) << index;
+        let cell = iterate_bits(remaining).fold(0, add_index);
+        cells.push(cell);
+        remaining &= !cell;
+    }
+    cells
 }
 
 impl<'a> Canonicalizer<'a> {
@@ -160,6 +174,7 @@ impl<'a> Canonicalizer<'a> {
         let classes = Classes::new(transitions.get_layout());
         (classes.members.len() > 1).then_some(Self {
             transitions,
+            node_hashes: vec![0; classes.members.len()],
             classes,
             edges: Vec::new(),
             fixed_hash: 0,
@@ -202,21 +217,26 @@ impl<'a> Canonicalizer<'a> {
 
     #[inline]
     fn add_edges(&mut self, shape: &'a Shape) {
-        if shape.slot_count == 0 {
-            self.fixed_hash = self.fixed_hash.wrapping_add(shape.hash);
-            return;
-        }
-        for slots in shape.labelings.chunks_exact(shape.slot_count) {
-            self.edges.push(Edge {
-                hash: shape.hash,
-                slots,
-            });
-        }
+        let sum = match shape.labelings[..] {
+            [] => &mut self.fixed_hash,
+            [slot] if slot.is_power_of_two() => {
+                &mut self.node_hashes[slot.trailing_zeros() as usize]
+            }
+            _ => {
+                let labelings = shape.labelings.chunks_exact(shape.slot_count);
+                let hash = shape.hash;
+                return self
+                    .edges
+                    .extend(labelings.map(|slots| Edge { hash, slots }));
+            }
+        };
+        *sum = sum.wrapping_add(shape.hash);
     }
 
-    /// Builds the hypergraph of `state` and returns its coarsest stable colouring, with its cells.
-    fn load_state(&mut self, state: &GlobalState) -> (Colours, Colours) {
+    /// Builds the hypergraph of `state` and returns a stable colouring, with its cells.
+    fn load_state(&mut self, state: &GlobalState) -> (Colours, Cells) {
         self.edges.clear();
+        self.node_hashes.fill(0);
         self.fixed_hash = hash_spent_budgets(&state.spent);
         self.add_edges(self.get_observer_shape(state.observer));
         for &id in &state.nodes {
@@ -225,18 +245,19 @@ impl<'a> Canonicalizer<'a> {
         for &id in &state.network {
             self.add_edges(self.get_message_shape(id));
         }
-        let members = self.classes.members.iter();
+        let members = self.classes.members.iter().zip(&self.node_hashes);
         let mut colours: Colours = members
-            .map(|member| mix_bits(member.1 as u64 + 1))
+            .map(|(member, &hash)| (hash as u64).wrapping_add(mix_bits(member.1 as u64 + 1)))
             .collect();
         let cells = self.refine_colours(&mut colours);
         (colours, cells)
     }
 
     /// Refines `colours` until no cell splits, and returns the cells.
-    fn refine_colours(&self, colours: &mut Colours) -> Colours {
-        let mut cells = Colours::new();
-        loop {
+    fn refine_colours(&self, colours: &mut Colours) -> Cells {
+        let mut cells = list_cells(colours);
+        // Only an edge that holds a part of a cell can split it.
+        while self.find_open_cells(&cells, 1) != 0 {
             let mut next = colours.clone();
             for edge in &self.edges {
                 let mut hash = edge.hash as u64;
@@ -252,64 +273,85 @@ impl<'a> Canonicalizer<'a> {
                 }
             }
             *colours = next.into_iter().map(mix_bits).collect();
-            let next_cells = list_cells(colours);
-            if next_cells == cells || next_cells.iter().all(|cell| cell.is_power_of_two()) {
-                return next_cells;
+            let previous = std::mem::replace(&mut cells, list_cells(colours));
+            if cells.len() <= previous.len() {
+                break;
             }
-            cells = next_cells;
         }
+        cells
     }
 
-    /// Returns the nodes whose cell may contain a node that they cannot be exchanged with.
-    ///
-    /// A slot is open if it holds only a part of a cell. An edge whose only open slot is a single
-    /// node has, in a stable colouring, a copy for every node of that cell, so it is harmless.
-    fn find_non_twins(&self, cells: &[u64]) -> u64 {
-        if cells.iter().all(|cell| cell.is_power_of_two()) {
-            return 0;
-        }
-        let mut non_twins = 0;
-        for edge in &self.edges {
+    /// Returns the cells of the *open* nodes of each edge that has at least `least_count` of them.
+    /// A node is open in an edge if its slot holds only a part of its cell.
+    #[inline]
+    fn find_open_cells(&self, cells: &[u64], least_count: u32) -> u64 {
+        let mut all_open_cells = 0;
+        for edge in self
+            .edges
+            .iter()
+            .take_while(|_| cells.len() < self.node_hashes.len())
+        {
             let (mut open_nodes, mut open_cells) = (0u64, 0);
-            for &slot in edge.slots {
-                for index in iterate_bits(slot).filter(|&index| cells[index] & !slot != 0) {
-                    open_nodes |= 1 << index;
-                    open_cells |= cells[index];
+            for &cell in cells.iter().filter(|cell| !cell.is_power_of_two()) {
+                for part in edge.slots.iter().map(|slot| slot & cell) {
+                    if part != 0 && part != cell {
+                        open_nodes |= part;
+                        open_cells |= cell;
+                    }
                 }
             }
-            if open_nodes.count_ones() > 1 {
-                non_twins |= open_cells;
+            if open_nodes.count_ones() >= least_count {
+                all_open_cells |= open_cells;
             }
         }
-        non_twins
+        all_open_cells
     }
 
-    /// Returns the smallest hash of the edges over the orders that refine `colours`.
+    /// Returns the nodes whose cell may contain a node that they cannot be exchanged with. An edge
+    /// with one open node has, in a stable colouring, a copy for every node of that cell.
+    fn find_non_twins(&self, cells: &[u64]) -> u64 {
+        self.find_open_cells(cells, 2)
+    }
+
+    /// Returns the hash of the state with its nodes in the order of their classes and colours.
+    fn hash_labeling(&self, colours: &Colours, mut cells: Cells) -> (u128, Ranks) {
+        cells.sort_unstable_by_key(|cell| {
+            let index = cell.trailing_zeros() as usize;
+            (self.classes.members[index].1, colours[index])
+        });
+        let (mut ranks, mut sum) = ([0; SYMMETRIC_NODE_LIMIT], self.fixed_hash);
+        for (rank, index) in cells
+            .iter()
+            .flat_map(|&cell| iterate_bits(cell))
+            .enumerate()
+        {
+            ranks[index] = rank as u8;
+            sum = sum.wrapping_add(hash_slot(self.node_hashes[index], 1 << rank));
+        }
+        let hashes = self.edges.iter().map(|&edge| hash_edge(edge, &ranks));
+        (hashes.fold(sum, u128::wrapping_add), ranks)
+    }
+
+    /// Returns the smallest hash of the state over the orders that refine `colours`.
     fn search_labelings(
         &self,
         colours: &Colours,
-        cells: &[u64],
+        cells: Cells,
         leaves: &mut usize,
     ) -> (u128, Ranks) {
-        let Some(pivot) = iterate_bits(self.find_non_twins(cells)).min_by_key(|&i| colours[i])
+        let non_twins = self.find_non_twins(&cells);
+        let candidates = cells.iter().filter(|&cell| cell & non_twins != 0);
+        let Some(&pivot) = candidates.min_by_key(|cell| colours[cell.trailing_zeros() as usize])
         else {
             *leaves += 1;
-            let members = &self.classes.members;
-            let mut order: SmallVec<[u8; 16]> = (0..colours.len() as u8).collect();
-            order.sort_unstable_by_key(|&i| (members[i as usize].1, colours[i as usize], i));
-            let mut ranks = [0; SYMMETRIC_NODE_LIMIT];
-            for (rank, &index) in order.iter().enumerate() {
-                ranks[index as usize] = rank as u8;
-            }
-            let hashes = self.edges.iter().map(|&edge| hash_edge(edge, &ranks));
-            return (hashes.fold(self.fixed_hash, u128::wrapping_add), ranks);
+            return self.hash_labeling(colours, cells);
         };
         let mut best: Option<(u128, Ranks)> = None;
-        for index in iterate_bits(cells[pivot]) {
+        for index in iterate_bits(pivot) {
             let mut colours = colours.clone();
             colours[index] = mix_bits(!colours[index]);
             let cells = self.refine_colours(&mut colours);
-            let candidate = self.search_labelings(&colours, &cells, leaves);
+            let candidate = self.search_labelings(&colours, cells, leaves);
             best = Some(best.map_or(candidate, |best| best.min(candidate)));
             if *leaves >= LEAF_LIMIT {
                 break;
@@ -321,7 +363,7 @@ impl<'a> Canonicalizer<'a> {
     /// Returns the canonical fingerprint of `state`.
     pub fn compute_fingerprint(&mut self, state: &GlobalState) -> u128 {
         let (colours, cells) = self.load_state(state);
-        let (fingerprint, ranks) = self.search_labelings(&colours, &cells, &mut 0);
+        let (fingerprint, ranks) = self.search_labelings(&colours, cells, &mut 0);
         self.ranks = ranks;
         fingerprint
     }
@@ -332,9 +374,9 @@ impl<'a> Canonicalizer<'a> {
         let non_twins = self.find_non_twins(&cells);
         twins.clear();
         twins.extend(0..state.nodes.len());
-        for (index, &(node, _)) in self.classes.members.iter().enumerate() {
-            if non_twins >> index & 1 == 0 {
-                twins[node] = self.classes.members[cells[index].trailing_zeros() as usize].0;
+        for &cell in cells.iter().filter(|&cell| cell & non_twins == 0) {
+            for index in iterate_bits(cell) {
+                twins[self.classes.members[index].0] = self.classes.get_node(cell);
             }
         }
     }

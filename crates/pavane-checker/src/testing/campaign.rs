@@ -49,12 +49,14 @@ pub fn list_configurations() -> Vec<Configuration> {
             dead_messages,
             ..Reductions::NONE
         };
-        if !hashing && (dead_messages || !fourth) {
+        // For the stateful engine, the fifth bit is the switch of deferred views.
+        if (third || !hashing) && (dead_messages || !fourth) {
             add(
                 "stateful",
                 stateful::explore as fn(&_, &_) -> _,
                 Reductions {
                     deferral: third,
+                    deferred_views: hashing,
                     stale_messages: fourth,
                     hashing: true,
                     ..common
@@ -100,12 +102,12 @@ fn record_run(
     explore: Explore<'_>,
     options: &SearchOptions,
     state_limit: u64,
-) -> Option<Behaviour> {
+) -> Option<(Behaviour, Exploration)> {
     let options = SearchOptions {
         progress: Arc::new(crate::search::Progress::with_state_limit(state_limit)),
         ..options.clone()
     };
-    Some(record_normalized_behaviour(machine.clone(), explore, &options, remove_stored_replies)?.0)
+    record_normalized_behaviour(machine.clone(), explore, &options, remove_stored_replies)
 }
 
 /// A random protocol that the oracle has explored.
@@ -123,7 +125,7 @@ impl Subject {
 
     /// Like [`Self::new`], for a machine with the states of a random protocol.
     pub fn from_machine(machine: Arc<dyn Machine>) -> Option<Self> {
-        let expected = record_run(
+        let (expected, _) = record_run(
             &machine,
             &oracle::explore,
             &SearchOptions::default(),
@@ -138,7 +140,9 @@ impl Subject {
         explore: Explore<'_>,
         options: &SearchOptions,
     ) -> Result<bool, String> {
-        let Some(actual) = record_run(&self.machine, explore, options, ENGINE_STATE_LIMIT) else {
+        let Some((actual, exploration)) =
+            record_run(&self.machine, explore, options, ENGINE_STATE_LIMIT)
+        else {
             return Ok(false);
         };
         let describe = |seen: &Behaviour| {
@@ -148,7 +152,7 @@ impl Subject {
                 counts.0, counts.1, seen.goals, seen.violations
             )
         };
-        match actual == self.expected {
+        match actual.agrees_with(&self.expected, &exploration) {
             true => Ok(true),
             false => Err(format!(
                 "{}; expected {}",

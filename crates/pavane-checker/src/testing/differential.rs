@@ -7,6 +7,7 @@ use crate::machine::{GoalMask, Item, Layout, Machine};
 use crate::search::{Exploration, SearchOptions};
 use crate::semantics::{GlobalState, Semantics};
 use crate::transitions::Transitions;
+use crate::violation::{Violation, ViolationKind};
 
 /// An engine's entry point.
 pub type Explore<'a> = &'a dyn Fn(&Transitions, &SearchOptions) -> Exploration;
@@ -22,6 +23,24 @@ pub struct Behaviour {
     pub node_states: BTreeSet<(usize, Vec<u8>)>,
     /// The quiescent states, without their budgets and dead messages.
     pub quiescent_states: BTreeSet<Vec<Vec<u8>>>,
+    /// Whether one of the violations is that of a pair invariant.
+    pub violates_pair_invariant: bool,
+    /// Whether one of the violations is that of any invariant.
+    pub violates_invariant: bool,
+}
+
+impl Behaviour {
+    /// Returns whether a search with this behaviour agrees with the oracle's `expected`.
+    ///
+    /// A search ends each execution at its first violation. Deferred views reorder the steps around
+    /// a violated pair invariant, so there they must find a violated invariant, but what lies
+    /// beyond it may differ. Everything else must be equal.
+    pub fn agrees_with(&self, expected: &Self, exploration: &Exploration) -> bool {
+        if expected.violates_pair_invariant && exploration.reductions.contains(&"deferred-views") {
+            return self.violates_invariant;
+        }
+        self == expected
+    }
 }
 
 /// Lists all permutations that keep each node in its symmetry class.
@@ -127,7 +146,17 @@ pub fn record_normalized_behaviour(
     let outcomes = &exploration.outcomes;
     let quiescent: std::collections::HashSet<_> = outcomes.quiescent_states.iter().collect();
     let encode = |state| encode_orbit(&transitions, state, &permutations);
+    let mut invariants = outcomes
+        .violations
+        .iter()
+        .filter(|violation| violation.kind == ViolationKind::Invariant);
+    let is_pairwise = |violation: &Violation| {
+        let mut properties = transitions.get_layout().view_properties.iter();
+        properties.any(|property| property.kind.is_pairwise() && property.name == violation.message)
+    };
     let behaviour = Behaviour {
+        violates_pair_invariant: invariants.clone().any(is_pairwise),
+        violates_invariant: invariants.next().is_some(),
         violations: outcomes
             .violations
             .iter()

@@ -166,13 +166,15 @@ impl TypedMachine for TwoPhase {
     }
 }
 
-const ACCEPTOR_COUNT: u8 = 3;
 const VALUE_COUNT: u8 = 2;
 
-/// Lamport's `Paxos.tla` with three acceptors and two values. Each ballot has a leader node after
+/// Lamport's `Paxos.tla` with two values and majority quorums. Each ballot has a leader node after
 /// the acceptors. Its phase 2a is atomic in the specification, so the counts match when a gather is
 /// one step. An acceptor's state holds what it has sent, like the specification's message set.
-pub struct Paxos(Layout);
+pub struct Paxos {
+    layout: Layout,
+    acceptor_count: u8,
+}
 
 /// A ballot and a value.
 type Vote = (u8, u8);
@@ -184,8 +186,8 @@ pub enum PaxosState {
     Acceptor(BTreeSet<u8>, BTreeSet<Vote>),
     /// A leader before phase 1a.
     Idle,
-    /// A leader with the last vote in the first promise, once there is one.
-    Preparing(Option<Option<Vote>>),
+    /// A leader with its number of promises, and the last vote in them.
+    Preparing(u8, Option<Vote>),
     /// A leader that proposed a value.
     Proposed(u8),
 }
@@ -211,21 +213,24 @@ impl Value for PaxosMessage {
 }
 
 /// Creates the specification with at most three ballots.
-pub fn create_paxos(ballot_count: usize) -> Encoded<Paxos> {
+pub fn create_paxos(acceptor_count: u8, ballot_count: usize) -> Encoded<Paxos> {
     assert!(
         ballot_count <= 3,
         "a view holds 3 ballots, not {ballot_count}"
     );
     let mut layout = create_layout(
         &[
-            vec![Some(0); ACCEPTOR_COUNT.into()],
+            vec![Some(0); acceptor_count.into()],
             vec![None; ballot_count],
         ]
         .concat(),
         &[],
     );
     layout.view_properties = create_invariant("one value is chosen", ViewPropertyKind::Global);
-    Encoded(Paxos(layout))
+    Encoded(Paxos {
+        layout,
+        acceptor_count,
+    })
 }
 
 impl TypedMachine for Paxos {
@@ -233,13 +238,15 @@ impl TypedMachine for Paxos {
     type Message = PaxosMessage;
 
     fn get_layout(&self) -> &Layout {
-        &self.0
+        &self.layout
     }
 
     fn create_initial_state(&self) -> (Vec<PaxosState>, Vec<PaxosMessage>) {
-        let mut nodes =
-            vec![PaxosState::Acceptor(BTreeSet::new(), BTreeSet::new()); ACCEPTOR_COUNT.into()];
-        nodes.resize(self.0.nodes.len(), PaxosState::Idle);
+        let mut nodes = vec![
+            PaxosState::Acceptor(BTreeSet::new(), BTreeSet::new());
+            self.acceptor_count.into()
+        ];
+        nodes.resize(self.layout.nodes.len(), PaxosState::Idle);
         (nodes, Vec::new())
     }
 
@@ -265,7 +272,7 @@ impl TypedMachine for Paxos {
     fn inspect_message(&self, message: &PaxosMessage) -> MessageInfo {
         let (destination, gather) = match *message {
             PaxosMessage::Prepare(node, _) | PaxosMessage::Accept(node, ..) => (node, None),
-            PaxosMessage::Promise(_, ballot, _) => (ACCEPTOR_COUNT + ballot, Some(0)),
+            PaxosMessage::Promise(_, ballot, _) => (self.acceptor_count + ballot, Some(0)),
         };
         MessageInfo {
             destinations: vec![destination.into()],
@@ -284,7 +291,7 @@ impl TypedMachine for Paxos {
                 matches!(*message, PaxosMessage::Prepare(_, ballot) if Some(ballot) > highest)
                     || matches!(*message, PaxosMessage::Accept(_, ballot, _) if Some(ballot) >= highest)
             }
-            _ => matches!(state, PaxosState::Preparing(_)),
+            _ => matches!(state, PaxosState::Preparing(..)),
         };
         if is_ready {
             Readiness::Ready
@@ -294,10 +301,10 @@ impl TypedMachine for Paxos {
     }
 
     fn run_action(&self, node: u8, _: PaxosState, _: usize) -> Vec<TypedOutcome<Self>> {
-        let prepares = (0..ACCEPTOR_COUNT)
-            .map(|acceptor| PaxosMessage::Prepare(acceptor, node - ACCEPTOR_COUNT));
+        let prepares = (0..self.acceptor_count)
+            .map(|acceptor| PaxosMessage::Prepare(acceptor, node - self.acceptor_count));
         vec![TypedOutcome::new(
-            PaxosState::Preparing(None),
+            PaxosState::Preparing(0, None),
             prepares.collect(),
         )]
     }
@@ -317,18 +324,23 @@ impl TypedMachine for Paxos {
             (PaxosState::Acceptor(_, votes), PaxosMessage::Accept(_, ballot, value)) => {
                 votes.insert((ballot, value));
             }
-            (PaxosState::Preparing(None), PaxosMessage::Promise(_, _, vote)) => {
-                let outcome = TypedOutcome::new(PaxosState::Preparing(Some(vote)), messages);
-                return vec![TypedOutcome {
-                    is_partial: true,
-                    ..outcome
-                }];
-            }
-            (PaxosState::Preparing(Some(first)), PaxosMessage::Promise(_, ballot, second)) => {
-                let values = (0..VALUE_COUNT)
-                    .filter(|&value| second.max(*first).is_none_or(|vote| vote.1 == value));
+            (
+                &mut PaxosState::Preparing(count, last_vote),
+                PaxosMessage::Promise(_, ballot, vote),
+            ) => {
+                let (count, last_vote) = (count + 1, last_vote.max(vote));
+                if count <= self.acceptor_count / 2 {
+                    let outcome =
+                        TypedOutcome::new(PaxosState::Preparing(count, last_vote), messages);
+                    return vec![TypedOutcome {
+                        is_partial: true,
+                        ..outcome
+                    }];
+                }
+                let values =
+                    (0..VALUE_COUNT).filter(|&value| last_vote.is_none_or(|vote| vote.1 == value));
                 let propose = |value| {
-                    let accepts = (0..ACCEPTOR_COUNT)
+                    let accepts = (0..self.acceptor_count)
                         .map(|acceptor| PaxosMessage::Accept(acceptor, ballot, value));
                     TypedOutcome::new(PaxosState::Proposed(value), accepts.collect())
                 };
@@ -346,7 +358,9 @@ impl TypedMachine for Paxos {
                 .filter(|&&view| view / 3u8.pow(ballot) % 3 == value + 1)
                 .count()
         };
-        let is_chosen = |&value: &u8| (0..3).any(|ballot| count_votes(ballot, value) >= 2);
+        let is_chosen = |&value: &u8| {
+            (0..3).any(|ballot| count_votes(ballot, value) > usize::from(self.acceptor_count / 2))
+        };
         (0..VALUE_COUNT).filter(is_chosen).count() <= 1
     }
 }

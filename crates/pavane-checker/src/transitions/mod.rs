@@ -288,10 +288,11 @@ impl Transitions {
             None => self.intern_state(self.get_state(source).node, &outcome.state),
         };
         let (before, after) = (self.get_details(source), self.get_details(state));
-        let mut properties = self.layout.view_properties.iter().enumerate();
-        let changes_views = properties.any(|(index, property)| {
-            property.kind != ViewPropertyKind::Progress && before.views[index] != after.views[index]
-        });
+        let properties = self.layout.view_properties.iter().enumerate();
+        let mut changed_kinds = properties
+            .filter(|(index, _)| before.views[*index] != after.views[*index])
+            .map(|(_, property)| property.kind)
+            .filter(|&kind| kind != ViewPropertyKind::Progress);
         let intern_event = |event: &Vec<u8>| EventId(self.intern_value(event));
         Transition {
             state,
@@ -307,7 +308,8 @@ impl Transitions {
                 .map(Box::new)
                 .or_else(|| after.violation.clone()),
             is_partial: outcome.is_partial,
-            changes_views,
+            changes_views: changed_kinds.clone().next().is_some(),
+            changes_global_views: changed_kinds.any(|kind| !kind.is_pairwise()),
             sites: outcome.sites.into(),
             fingerprint_change: self
                 .get_state(state)
@@ -339,8 +341,7 @@ impl Transitions {
 
     /// Evaluates a view property on an ordered pair, or on all views in any order.
     pub fn evaluate_views(&self, property: usize, views: &[ViewId]) -> Result<bool, Violation> {
-        let kind = self.layout.view_properties[property].kind;
-        let is_ordered = matches!(kind, ViewPropertyKind::Pair | ViewPropertyKind::GroupPair);
+        let is_ordered = self.layout.view_properties[property].kind.is_pairwise();
         let mut key: ViewKey = (property as u32, SmallVec::from_slice(views));
         if !is_ordered {
             key.1.sort_unstable();

@@ -112,6 +112,8 @@ pub struct Transition {
     pub is_partial: bool,
     /// Whether the step changes a view that an invariant or a `sometimes` property reads.
     pub changes_views: bool,
+    /// Whether one of those properties reads the views of all nodes, not of a pair.
+    pub changes_global_views: bool,
     /// The coverage sites that the step reached.
     pub sites: Box<[u64]>,
     /// The fingerprint of `state` minus that of the source.

@@ -37,14 +37,13 @@ fn assert_all_agree(machine: &SmallMachine) -> usize {
     let record = |explore: &dyn Fn(&_, &_) -> _, options: &SearchOptions| {
         record_behaviour(Arc::new(Encoded(machine.clone())), explore, options)
             .expect("the search ends")
-            .0
     };
-    let expected = record(&oracle::explore, &SearchOptions::default());
+    let (expected, _) = record(&oracle::explore, &SearchOptions::default());
     for configuration in list_configurations() {
-        assert_eq!(
-            record(&configuration.explore, &configuration.options),
-            expected,
-            "{}",
+        let (actual, exploration) = record(&configuration.explore, &configuration.options);
+        assert!(
+            actual.agrees_with(&expected, &exploration),
+            "{}: {actual:?}, expected {expected:?}",
             configuration.name
         );
     }

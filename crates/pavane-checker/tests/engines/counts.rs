@@ -86,11 +86,11 @@ fn paxos_has_the_number_of_states_that_tlc_finds() {
         ..HASHING
     };
     assert_eq!(
-        count_states(create_paxos(2), Engine::Stateful, reductions),
+        count_states(create_paxos(3, 2), Engine::Stateful, reductions),
         3_921
     );
     assert_eq!(
-        count_states(create_paxos(3), Engine::Stateful, reductions),
+        count_states(create_paxos(3, 3), Engine::Stateful, reductions),
         185_369
     );
 }

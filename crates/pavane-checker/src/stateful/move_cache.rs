@@ -1,0 +1,120 @@
+//! A bounded map from the hash of a configuration to its moves, whose hits take no lock.
+
+use std::sync::OnceLock;
+
+use super::moves::NodeMoves;
+use super::parallel::{SharedCounter, run_tasks};
+
+const INITIAL_BUCKET_BITS: u32 = 9;
+/// The base-2 logarithm of the factor by which the buckets grow.
+const GROWTH_BITS: u32 = 3;
+/// The number of old buckets that one task of a growth moves.
+const TASK_BUCKET_COUNT: usize = 4096;
+
+type Link = OnceLock<Box<Entry>>;
+
+struct Entry {
+    key: u128,
+    next: Link,
+    moves: NodeMoves,
+}
+
+/// A chained hash table. It grows, or forgets everything, only while no thread reads it.
+pub(super) struct MoveCache {
+    buckets: Box<[Link]>,
+    byte_limit: usize,
+    entry_count: SharedCounter,
+    byte_count: SharedCounter,
+}
+
+fn create_buckets(bit_count: u32) -> Box<[Link]> {
+    (0..1usize << bit_count).map(|_| Link::new()).collect()
+}
+
+/// Uses the high bits, so that a range of buckets grows into a range.
+#[inline]
+fn get_bucket_index(key: u128, bit_count: u32) -> usize {
+    ((key >> 64) as u64 >> (64 - bit_count)) as usize
+}
+
+impl MoveCache {
+    pub fn new(byte_limit: usize) -> Self {
+        Self {
+            buckets: create_buckets(INITIAL_BUCKET_BITS),
+            byte_limit,
+            entry_count: SharedCounter::default(),
+            byte_count: SharedCounter::default(),
+        }
+    }
+
+    /// Returns the moves of `key`. Racing threads may both run `compute`; the first result is kept.
+    #[inline]
+    pub fn get_or_insert(&self, key: u128, compute: impl FnOnce() -> NodeMoves) -> &NodeMoves {
+        let mut link = &self.buckets[get_bucket_index(key, self.buckets.len().trailing_zeros())];
+        while let Some(entry) = link.get() {
+            if entry.key == key {
+                return &entry.moves;
+            }
+            link = &entry.next;
+        }
+        self.append_entry(link, key, compute)
+    }
+
+    #[cold]
+    fn append_entry<'a>(
+        &self,
+        mut link: &'a Link,
+        key: u128,
+        compute: impl FnOnce() -> NodeMoves,
+    ) -> &'a NodeMoves {
+        let moves = compute();
+        self.entry_count.add_count(1);
+        self.byte_count
+            .add_count(size_of::<Entry>() + moves.count_heap_bytes());
+        let mut created = Some(Box::new(Entry {
+            key,
+            next: Link::new(),
+            moves,
+        }));
+        loop {
+            let entry = link.get_or_init(|| created.take().expect("the entry is stored once"));
+            if entry.key == key {
+                return &entry.moves;
+            }
+            link = &entry.next;
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.byte_count.get_count() > self.byte_limit
+    }
+
+    /// Returns whether the readers should stop for [`Self::grow_or_clear`].
+    pub fn needs_maintenance(&self) -> bool {
+        self.is_full() || self.entry_count.get_count() > self.buckets.len()
+    }
+
+    /// Empties the cache if it is full, or adds buckets if it has more entries than buckets.
+    pub fn grow_or_clear(&mut self, thread_count: usize) {
+        if self.is_full() {
+            (self.entry_count, self.byte_count) = Default::default();
+            let tasks = self.buckets.chunks_mut(TASK_BUCKET_COUNT);
+            run_tasks(tasks, thread_count, |links| links.fill_with(Link::new));
+        } else if self.needs_maintenance() {
+            let bit_count = self.buckets.len().trailing_zeros() + GROWTH_BITS;
+            let mut old = std::mem::replace(&mut self.buckets, create_buckets(bit_count));
+            let targets = self.buckets.chunks_mut(TASK_BUCKET_COUNT << GROWTH_BITS);
+            let tasks = old.chunks_mut(TASK_BUCKET_COUNT).zip(targets);
+            run_tasks(tasks, thread_count, |(sources, targets)| {
+                for source in sources {
+                    while let Some(mut entry) = source.take() {
+                        let index = get_bucket_index(entry.key, bit_count) % targets.len();
+                        *source =
+                            std::mem::replace(&mut entry.next, std::mem::take(&mut targets[index]));
+                        targets[index] = entry.into();
+                    }
+                }
+            });
+        }
+    }
+}

@@ -1,21 +1,23 @@
-//! Runs Pavane's stateful engine beside Stateright, SPIN and TraceForge on the same specifications.
+//! Runs Pavane's checker beside Stateright, SPIN and TraceForge on the same protocols and bounds.
 //!
 //! Each run is a child process with a time limit. The tools take turns, so that they see the same load.
 
+mod choreographies;
+mod pavane_models;
+mod results;
 mod spin;
 mod stateright_models;
 mod traceforge_models;
 
+use std::path::Path;
 use std::process::Command;
-use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
-use pavane_checker::machine::Machine;
-use pavane_checker::search::{Reductions, SearchOptions};
-use pavane_checker::testing::specifications::{create_paxos, create_two_phase};
-use pavane_checker::transitions::Transitions;
+use pavane::checker::search::Engine;
+
+use self::results::Series;
 
 /// The exit code of `timeout` when the time is over.
 const TIMEOUT_EXIT_CODE: i32 = 124;
@@ -28,69 +30,75 @@ enum Specification {
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 enum Tool {
-    Pavane,
-    Stateright,
+    /// Pavane's stateful engine
+    Stateful,
+    /// Pavane's decoupled engine
+    Decoupled,
+    /// Stateright's depth-first search, the one that has symmetry
+    StaterightDfs,
+    /// Stateright's breadth-first search
+    StaterightBfs,
     Spin,
     Traceforge,
+}
+
+impl Tool {
+    fn is_peer(self) -> bool {
+        !matches!(self, Self::Stateful | Self::Decoupled)
+    }
+
+    fn get_name(self) -> String {
+        let value = self.to_possible_value().expect("no tool is hidden");
+        value.get_name().to_owned()
+    }
+
+    fn supports_job(self, job: &Job) -> bool {
+        match self {
+            Self::Decoupled | Self::Traceforge => job.uses_reductions,
+            Self::StaterightBfs => !job.uses_reductions,
+            Self::Stateful | Self::StaterightDfs | Self::Spin => true,
+        }
+    }
 }
 
 #[derive(clap::Args)]
 struct Job {
     specification: Specification,
-    /// The number of resource managers (at most 30), or of ballots (at most 3)
-    size: usize,
-    /// Uses hashing as the only reduction, which leaves out TraceForge
+    /// The number of resource managers (at most 30) or acceptors (at most 15)
+    member_count: usize,
+    /// The number of ballots of Paxos, at most 3
+    #[arg(long = "ballots", default_value_t = 3)]
+    ballot_count: usize,
+    /// Uses hashing as the only reduction, so that every tool explores the same states
     #[arg(long = "hashing-only", action = clap::ArgAction::SetFalse)]
     uses_reductions: bool,
-    /// The number of threads of each tool
-    #[arg(long = "threads", default_value_t = 8)]
-    thread_count: usize,
 }
 
 #[derive(Parser)]
 struct Arguments {
     #[command(flatten)]
     job: Job,
-    /// The number of runs of each tool
-    #[arg(long, default_value_t = 3)]
-    repeats: usize,
+    /// The numbers of threads. Each tool runs with each
+    #[arg(long, value_delimiter = ',', default_value = "8")]
+    threads: Vec<std::num::NonZeroU16>,
+    /// The tools [default: all that support the job]
+    #[arg(long, value_delimiter = ',')]
+    tools: Vec<Tool>,
+    /// The number of runs of each tool. One that reaches the time limit is not run again
+    #[arg(long, default_value = "3")]
+    repeats: std::num::NonZeroUsize,
     /// The time limit of one run, in seconds
-    #[arg(long, default_value_t = 120)]
-    time_limit: u64,
+    #[arg(long, default_value = "120")]
+    time_limit: std::num::NonZeroU32,
     /// Runs this tool once in this process, and prints its count
-    #[arg(long, hide = true)]
+    #[arg(long, hide = true, requires = "child_threads")]
     child: Option<Tool>,
-}
-
-fn run_pavane(job: &Job) -> u64 {
-    let machine: Arc<dyn Machine> = match job.specification {
-        Specification::TwoPhase => Arc::new(create_two_phase(job.size)),
-        Specification::Paxos => Arc::new(create_paxos(job.size)),
-    };
-    // The specification of Paxos itself has no dead messages and an atomic gather.
-    let is_paxos = job.specification == Specification::Paxos;
-    let least = Reductions {
-        dead_messages: is_paxos,
-        deferral: is_paxos,
-        ..Reductions::NONE
-    };
-    let options = SearchOptions {
-        thread_count: job.thread_count,
-        reductions: if job.uses_reductions {
-            Reductions::ALL
-        } else {
-            least
-        },
-        cache_bytes: usize::MAX,
-        ..SearchOptions::default()
-    };
-    let result = pavane_checker::stateful::explore(&Transitions::new(machine), &options);
-    assert!(result.counterexample.is_none() && result.incomplete_reason.is_none());
-    result.state_count
+    #[arg(long, hide = true)]
+    child_threads: Option<usize>,
 }
 
 /// Returns the count of states or executions and the seconds, or `None` at the time limit.
-fn measure_run(tool: Tool, command: &Command, time_limit: u64) -> Result<Option<(u64, f64)>> {
+fn measure_run(tool: Tool, command: &Command, time_limit: u32) -> Result<Option<(u64, f64)>> {
     let mut limited = Command::new("timeout");
     limited
         .arg(time_limit.to_string())
@@ -119,67 +127,68 @@ fn measure_run(tool: Tool, command: &Command, time_limit: u64) -> Result<Option<
     Ok(Some((count.with_context(describe_failure)?, seconds)))
 }
 
+fn create_command(job: &Job, tool: Tool, thread_count: usize, directory: &Path) -> Result<Command> {
+    if tool == Tool::Spin {
+        return spin::build_verifier(job, thread_count, &directory.join(thread_count.to_string()));
+    }
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(std::env::args_os().skip(1));
+    command.args([
+        "--child",
+        &tool.get_name(),
+        "--child-threads",
+        &thread_count.to_string(),
+    ]);
+    Ok(command)
+}
+
 fn compare_tools(arguments: &Arguments) -> Result<()> {
     let (job, directory) = (&arguments.job, tempfile::tempdir()?);
-    let mut commands = Vec::new();
-    for &tool in Tool::value_variants()
-        .iter()
-        .filter(|&&tool| job.uses_reductions || tool != Tool::Traceforge)
-    {
-        let mut command = Command::new(std::env::current_exe()?);
-        command
-            .args(std::env::args_os().skip(1))
-            .args(["--child", &format!("{tool:?}").to_lowercase()]);
-        commands.push((
-            tool,
-            if tool == Tool::Spin {
-                spin::build_verifier(job, directory.path())?
-            } else {
-                command
-            },
-        ));
-    }
-    println!(
-        "{:<12}{:>14}{:>12}{:>14}",
-        "tool", "count", "seconds", "count/s"
-    );
-    for _ in 0..arguments.repeats {
-        for (tool, command) in &commands {
-            let name = format!("{tool:?}");
-            match measure_run(*tool, command, arguments.time_limit)? {
-                Some((count, seconds)) => println!(
-                    "{name:<12}{count:>14}{seconds:>12.3}{:>14.0}",
-                    count as f64 / seconds
-                ),
-                None => println!(
-                    "{name:<12}{:>14}{:>12}",
-                    "unfinished",
-                    format!(">{}", arguments.time_limit)
-                ),
+    let (mut commands, mut all_series) = (Vec::new(), Vec::new());
+    for &tool in Tool::value_variants() {
+        if tool.supports_job(job) && (arguments.tools.is_empty() || arguments.tools.contains(&tool))
+        {
+            for thread_count in arguments.threads.iter().map(|count| count.get().into()) {
+                commands.push(create_command(job, tool, thread_count, directory.path())?);
+                all_series.push(Series::new(tool, thread_count));
             }
         }
     }
-    Ok(())
+    let time_limit = arguments.time_limit.get();
+    for _ in 0..arguments.repeats.get() {
+        for (series, command) in all_series.iter_mut().zip(&commands) {
+            if series.is_finished() {
+                series.add_run(measure_run(series.tool, command, time_limit)?, time_limit);
+            }
+        }
+    }
+    results::print_results(job, &all_series)
 }
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let job = &arguments.job;
-    let size_limit = if job.specification == Specification::Paxos {
-        3
-    } else {
-        30
+    let member_limit = match job.specification {
+        Specification::TwoPhase => 30,
+        Specification::Paxos => stateright_models::ACCEPTOR_LIMIT,
     };
+    let (member_count, ballot_count) = (job.member_count, job.ballot_count);
     ensure!(
-        (1..=size_limit).contains(&job.size),
-        "size is {}, expected 1 to {size_limit}",
-        job.size
+        (2..=member_limit).contains(&member_count),
+        "MEMBER_COUNT is {member_count}, expected 2 to {member_limit}"
     );
-    ensure!(job.thread_count > 0, "--threads is 0, expected at least 1");
+    ensure!(
+        (1..=3).contains(&ballot_count),
+        "--ballots is {ballot_count}, expected 1 to 3"
+    );
+    let thread_count = arguments.child_threads.unwrap_or(1);
     let count = match arguments.child {
-        Some(Tool::Pavane) => run_pavane(job),
-        Some(Tool::Stateright) => stateright_models::run_job(job),
-        Some(Tool::Traceforge) => traceforge_models::run_job(job),
+        Some(Tool::Stateful) => pavane_models::run_job(job, Engine::Stateful, thread_count),
+        Some(Tool::Decoupled) => pavane_models::run_job(job, Engine::Decoupled, thread_count),
+        Some(tool @ (Tool::StaterightDfs | Tool::StaterightBfs)) => {
+            stateright_models::run_job(job, tool, thread_count)
+        }
+        Some(Tool::Traceforge) => traceforge_models::run_job(job, thread_count),
         Some(Tool::Spin) | None => return compare_tools(&arguments),
     };
     println!("{count}");

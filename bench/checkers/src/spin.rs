@@ -20,18 +20,27 @@ fn run_tool(command: &mut Command) -> Result<()> {
 }
 
 /// Returns the command that runs the verifier. Its compilation is not timed.
-pub fn build_verifier(job: &Job, directory: &Path) -> Result<Command> {
+pub fn build_verifier(job: &Job, thread_count: usize, directory: &Path) -> Result<Command> {
+    std::fs::create_dir_all(directory)?;
     let (model, table_bits) = match job.specification {
         Specification::TwoPhase => (
             include_str!("../models/two_phase.pml"),
-            job.size * 26 / 10 + 2,
+            job.member_count * 26 / 10 + 2,
         ),
-        Specification::Paxos => (include_str!("../models/paxos.pml"), 20),
+        Specification::Paxos => (
+            include_str!("../models/paxos.pml"),
+            job.member_count * job.ballot_count * 8 / 5 + 6,
+        ),
     };
     std::fs::write(directory.join("model.pml"), model)?;
     run_tool(
         Command::new("spin")
-            .args([&format!("-DN={}", job.size), "-a", "model.pml"])
+            .args([
+                &format!("-DN={}", job.member_count),
+                &format!("-DB={}", job.ballot_count),
+                "-a",
+                "model.pml",
+            ])
             .current_dir(directory),
     )?;
     let mut compiler = Command::new("gcc");
@@ -46,7 +55,7 @@ pub fn build_verifier(job: &Job, directory: &Path) -> Result<Command> {
         "pan",
         "pan.c",
     ]);
-    compiler.args((job.thread_count > 1).then_some("-DBFS_PAR"));
+    compiler.args((thread_count > 1).then_some("-DBFS_PAR"));
     compiler.args((!job.uses_reductions).then_some("-DNOREDUCE"));
     run_tool(compiler.current_dir(directory))?;
     let mut verifier = Command::new(directory.join("pan"));
@@ -54,7 +63,7 @@ pub fn build_verifier(job: &Job, directory: &Path) -> Result<Command> {
         "-n",
         &format!("-w{}", table_bits.clamp(16, LARGEST_TABLE_BITS)),
     ]);
-    verifier.args((job.thread_count > 1).then(|| format!("-u{}", job.thread_count)));
+    verifier.args((thread_count > 1).then(|| format!("-u{}", thread_count)));
     verifier.current_dir(directory);
     Ok(verifier)
 }

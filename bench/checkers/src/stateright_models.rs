@@ -1,10 +1,13 @@
 //! The two specifications for Stateright, with small inline states and exact symmetry.
 
+use std::fmt::Debug;
+
 use stateright::{Checker, Model, Property, Representative};
 
-use crate::{Job, Specification};
+use crate::{Job, Specification, Tool};
 
 const MANAGER_LIMIT: usize = 32;
+pub const ACCEPTOR_LIMIT: usize = 15;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
 #[repr(u8)]
@@ -107,34 +110,42 @@ impl Model for TwoPhase {
     }
 }
 
-/// Sets of ballots are masks. A vote has the value of its ballot's proposal.
+/// The mask of the ballots that an acceptor promised, and above it, from `VOTE_SHIFT` on, of those
+/// that it voted in. A vote has the value of its ballot's proposal.
+type Acceptor = u8;
+const VOTE_SHIFT: u8 = 4;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct PaxosState {
+    count: u8,
     started: u8,
     /// The value of each ballot, 1 or 2, or 0 before phase 2a.
     proposals: [u8; 3],
-    /// The promises and the votes of each acceptor.
-    acceptors: [(u8, u8); 3],
+    acceptors: [Acceptor; ACCEPTOR_LIMIT],
 }
 
 impl Representative for PaxosState {
     fn representative(&self) -> Self {
         let mut sorted = *self;
-        sorted.acceptors.sort_unstable();
+        sorted.acceptors[..self.count.into()].sort_unstable();
         sorted
     }
 }
 
-const QUORUMS: [(usize, usize); 3] = [(0, 1), (0, 2), (1, 2)];
-
-struct Paxos(usize);
+struct Paxos {
+    acceptor_count: u8,
+    ballot_count: usize,
+}
 
 impl Model for Paxos {
     type State = PaxosState;
     type Action = PaxosState;
 
     fn init_states(&self) -> Vec<PaxosState> {
-        vec![PaxosState::default()]
+        vec![PaxosState {
+            count: self.acceptor_count,
+            ..PaxosState::default()
+        }]
     }
 
     fn actions(&self, state: &PaxosState, actions: &mut Vec<PaxosState>) {
@@ -142,28 +153,40 @@ impl Model for Paxos {
             actions.push(*state);
             change(actions.last_mut().expect("an action was just added"));
         };
-        for ballot in 0..self.0 {
+        let acceptors = &state.acceptors[..self.acceptor_count.into()];
+        for ballot in 0..self.ballot_count {
             let bit = 1 << ballot;
             if state.started & bit == 0 {
                 add_change(&|next| next.started |= bit);
                 continue;
             }
-            for (index, &(promises, votes)) in state.acceptors.iter().enumerate() {
+            // The number of promises by the ballot of their last vote, plus one.
+            let mut promise_counts = [0; 3];
+            for (index, &acceptor) in acceptors.iter().enumerate() {
+                let (promises, votes) = (acceptor % (1 << VOTE_SHIFT), acceptor >> VOTE_SHIFT);
                 if promises | votes < bit {
-                    add_change(&|next| next.acceptors[index].0 |= bit);
+                    add_change(&|next| next.acceptors[index] |= bit);
                 }
                 if state.proposals[ballot] != 0 && promises < 2 * bit && votes < bit {
-                    add_change(&|next| next.acceptors[index].1 |= bit);
+                    add_change(&|next| next.acceptors[index] |= bit << VOTE_SHIFT);
+                }
+                if promises & bit != 0 {
+                    promise_counts[8 - (votes & (bit - 1)).leading_zeros() as usize] += 1;
                 }
             }
-            for value in (1..=2).filter(|_| state.proposals[ballot] == 0) {
-                let is_safe = |&(left, right): &(usize, usize)| {
-                    let (left, right) = (state.acceptors[left], state.acceptors[right]);
-                    let last_vote = ((left.1 | right.1) & (bit - 1)).checked_ilog2();
-                    left.0 & right.0 & bit != 0
-                        && last_vote.is_none_or(|last| state.proposals[last as usize] == value)
-                };
-                if QUORUMS.iter().any(is_safe) {
+            let (mut total_count, mut safe_values) = (0, 0);
+            for (last, count) in promise_counts.into_iter().enumerate() {
+                total_count += count;
+                if count > 0 && total_count > self.acceptor_count / 2 {
+                    safe_values |= if last == 0 {
+                        3
+                    } else {
+                        state.proposals[last - 1]
+                    };
+                }
+            }
+            for value in 1..=2 {
+                if state.proposals[ballot] == 0 && safe_values & value != 0 {
                     add_change(&|next| next.proposals[ballot] = value);
                 }
             }
@@ -178,38 +201,54 @@ impl Model for Paxos {
         vec![Property::<Self>::always(
             "one value is chosen",
             |_, state| {
-                let ballots = QUORUMS.iter().fold(0, |mask, &(a, b)| {
-                    mask | state.acceptors[a].1 & state.acceptors[b].1
-                });
-                let chosen = (0..3).filter(|ballot| ballots >> ballot & 1 == 1);
+                let is_chosen = |&ballot: &usize| {
+                    let votes = state
+                        .acceptors
+                        .iter()
+                        .map(|acceptor| acceptor >> VOTE_SHIFT >> ballot & 1);
+                    votes.sum::<u8>() > state.count / 2
+                };
+                let chosen = (0..3).filter(is_chosen);
                 chosen.fold(0, |values, ballot| values | state.proposals[ballot]) != 3
             },
         )]
     }
 }
 
-fn check_model<M>(model: M, job: &Job) -> u64
+fn count_states<M>(checker: impl Checker<M>) -> u64
 where
-    M: Model + Send + Sync + 'static,
-    M::State: Representative + Clone + std::fmt::Debug + std::hash::Hash + PartialEq + Send + Sync,
-    M::Action: Clone + std::fmt::Debug + PartialEq,
+    M: Model<State: Clone + Debug + PartialEq, Action: Clone + Debug + PartialEq>,
 {
-    let builder = model.checker().threads(job.thread_count);
-    let checker = if job.uses_reductions {
-        builder.symmetry()
-    } else {
-        builder
-    }
-    .spawn_dfs()
-    .join();
+    let checker = checker.join();
     checker.assert_properties();
     checker.unique_state_count() as u64
 }
 
+fn check_model<M>(model: M, job: &Job, tool: Tool, thread_count: usize) -> u64
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Representative + Clone + Debug + std::hash::Hash + PartialEq + Send + Sync,
+    M::Action: Clone + Debug + PartialEq,
+{
+    let builder = model.checker().threads(thread_count);
+    match tool {
+        Tool::StaterightBfs => count_states(builder.spawn_bfs()),
+        _ if job.uses_reductions => count_states(builder.symmetry().spawn_dfs()),
+        _ => count_states(builder.spawn_dfs()),
+    }
+}
+
 /// Returns the number of unique states.
-pub fn run_job(job: &Job) -> u64 {
+pub fn run_job(job: &Job, tool: Tool, thread_count: usize) -> u64 {
+    let member_count = job.member_count as u8;
     match job.specification {
-        Specification::TwoPhase => check_model(TwoPhase(job.size as u8), job),
-        Specification::Paxos => check_model(Paxos(job.size), job),
+        Specification::TwoPhase => check_model(TwoPhase(member_count), job, tool, thread_count),
+        Specification::Paxos => {
+            let model = Paxos {
+                acceptor_count: member_count,
+                ballot_count: job.ballot_count,
+            };
+            check_model(model, job, tool, thread_count)
+        }
     }
 }

@@ -53,29 +53,34 @@ fn run_acceptor(learner: ThreadId, ballot_count: usize) {
     }
 }
 
-fn run_leader(ballot: usize, acceptors: [ThreadId; 3]) {
+fn run_leader(ballot: usize, acceptors: &[ThreadId]) {
     acceptors
         .iter()
         .for_each(|&acceptor| send_msg(acceptor, Request::Prepare(ballot, thread::current().id())));
-    let last_vote = recv_msg_block::<Option<Vote>>().max(recv_msg_block());
+    let promises = (0..=acceptors.len() / 2).map(|_| recv_msg_block::<Option<Vote>>());
+    let last_vote = promises.max().flatten();
     let value = last_vote.map_or_else(nondet, |vote| vote.1);
     acceptors
         .iter()
         .for_each(|&acceptor| send_msg(acceptor, Request::Accept((ballot, value))));
 }
 
-fn run_paxos(ballot_count: usize) {
+fn run_paxos(acceptor_count: usize, ballot_count: usize) {
     let learner = thread::current().id();
-    let acceptors = [(); 3].map(|()| {
+    let spawn_acceptor = |_| {
         thread::spawn(move || run_acceptor(learner, ballot_count))
             .thread()
             .id()
-    });
-    (0..ballot_count).for_each(|ballot| drop(thread::spawn(move || run_leader(ballot, acceptors))));
+    };
+    let acceptors = Vec::from_iter((0..acceptor_count).map(spawn_acceptor));
+    for ballot in 0..ballot_count {
+        let acceptors = acceptors.clone();
+        thread::spawn(move || run_leader(ballot, &acceptors));
+    }
     let (mut votes, mut chosen) = (Vec::new(), None);
-    for _ in 0..3 * ballot_count {
+    for _ in 0..acceptor_count * ballot_count {
         let vote: Vote = recv_msg_block();
-        if votes.contains(&vote) {
+        if votes.iter().filter(|&&other| other == vote).count() >= acceptor_count / 2 {
             assert_eq!(*chosen.get_or_insert(vote.1), vote.1);
         }
         votes.push(vote);
@@ -83,17 +88,18 @@ fn run_paxos(ballot_count: usize) {
 }
 
 /// Returns the number of executions, complete or blocked.
-pub fn run_job(job: &Job) -> u64 {
+pub fn run_job(job: &Job, thread_count: usize) -> u64 {
     let mut builder = Config::builder().with_cons_type(ConsType::Bag);
-    if job.thread_count > 1 {
+    if thread_count > 1 {
         builder = builder
             .with_parallel(true)
-            .with_parallel_workers(job.thread_count);
+            .with_parallel_workers(thread_count);
     }
-    let (specification, size) = (job.specification, job.size);
+    let (specification, member_count, ballot_count) =
+        (job.specification, job.member_count, job.ballot_count);
     let statistics = traceforge::verify(builder.build(), move || match specification {
-        Specification::TwoPhase => run_two_phase(size),
-        Specification::Paxos => run_paxos(size),
+        Specification::TwoPhase => run_two_phase(member_count),
+        Specification::Paxos => run_paxos(member_count, ballot_count),
     });
     (statistics.execs + statistics.block) as u64
 }

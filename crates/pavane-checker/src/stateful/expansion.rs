@@ -4,7 +4,10 @@ use super::deferral::NodeExpander;
 use super::gathers::Symmetry;
 use super::move_cache::MoveCache;
 use super::moves::{Move, NodeMoves};
+use super::runs::Guard;
 use super::stale::Analysis;
+use super::summaries::Summaries;
+use super::table::RecentFingerprints;
 use crate::machine::BudgetMask;
 use crate::search::SearchOptions;
 use crate::semantics::{GlobalState, Semantics, Step, hash_spent_budgets};
@@ -24,8 +27,8 @@ pub(super) struct Successor<'a> {
     source: &'a NodeMoves,
     element: &'a Move,
     observer: ObserverId,
-    /// Whether a step fails or violates a monitor.
-    pub has_failed: bool,
+    /// Its index among the successors of its state.
+    pub ordinal: u32,
 }
 
 impl Successor<'_> {
@@ -33,6 +36,14 @@ impl Successor<'_> {
     #[inline]
     pub fn is_closing(&self) -> bool {
         self.element.is_closing
+    }
+
+    /// Sets `next` to the result of the move in `state`.
+    #[inline]
+    pub fn apply_to(&self, state: &GlobalState, next: &mut GlobalState) {
+        next.clone_from(state);
+        next.observer = self.observer;
+        self.source.apply_move(self.element, next);
     }
 }
 
@@ -47,6 +58,7 @@ pub(super) struct Expander<'a> {
     canonicalizer: Option<Canonicalizer<'a>>,
     stale: Option<&'a Analysis<'a>>,
     cache: &'a MoveCache,
+    summaries: Box<Summaries<'a>>,
     pub node_expander: NodeExpander<'a>,
     /// For each node, the lowest node that is interchangeable with it in the expanded state.
     pub twins: Vec<usize>,
@@ -55,7 +67,11 @@ pub(super) struct Expander<'a> {
     configuration_keys: Vec<u128>,
     /// The moves of each node that is its own twin.
     pub node_moves: Vec<&'a NodeMoves>,
-    pub successors: Vec<Successor<'a>>,
+    /// The nodes whose ends are successors, as indices into `node_moves`.
+    closing_nodes: std::ops::Range<usize>,
+    fingerprint: u128,
+    /// The sum of the view hashes of the expanded state.
+    pub view_hash: u128,
     pub cutoffs: BudgetMask,
     pub is_quiescent: bool,
 }
@@ -77,12 +93,15 @@ impl<'a> Expander<'a> {
             canonicalizer: Canonicalizer::new(transitions).filter(|_| options.reductions.symmetry),
             stale,
             cache,
+            summaries: Summaries::new(transitions),
             node_expander: NodeExpander::new(semantics, options),
             twins: (0..transitions.get_layout().nodes.len()).collect(),
             twin_hash: 0,
-            configuration_keys: Vec::new(),
+            configuration_keys: vec![0; transitions.get_layout().nodes.len()],
             node_moves: Vec::new(),
-            successors: Vec::new(),
+            closing_nodes: 0..0,
+            fingerprint: 0,
+            view_hash: 0,
             cutoffs: 0,
             is_quiescent: false,
         }
@@ -106,8 +125,7 @@ impl<'a> Expander<'a> {
         self.canonicalizer.is_none() && self.stale.is_none()
     }
 
-    /// Sets `twins`, `node_moves`, `successors`, `cutoffs` and `is_quiescent`.
-    #[inline]
+    /// Makes `state` the expanded state, and looks up the moves of its nodes.
     pub fn expand_state(&mut self, state: &GlobalState, is_closing: bool) {
         if let Some(canonicalizer) = &mut self.canonicalizer {
             canonicalizer.find_twins(state, &mut self.twins);
@@ -116,9 +134,8 @@ impl<'a> Expander<'a> {
             };
             self.twin_hash = self.twins.iter().fold(0, add_twin);
         }
-        let fingerprint = self.hash_configurations(state, is_closing);
+        self.hash_configurations(state, is_closing);
         self.node_moves.clear();
-        self.successors.clear();
         let (mut cutoffs, mut has_mandatory_step, mut can_close) = (0, false, true);
         for node in 0..state.nodes.len() {
             if self.twins[node] == node {
@@ -127,77 +144,94 @@ impl<'a> Expander<'a> {
                 has_mandatory_step |= moves.has_mandatory_step;
                 can_close &= moves.can_close;
                 self.node_moves.push(moves);
-                self.add_successors(state, fingerprint, moves, moves.split_moves().0);
             }
         }
         (self.cutoffs, self.is_quiescent) = (cutoffs, !has_mandatory_step);
+        self.closing_nodes = 0..0;
         if can_close {
             // Some node must finish first. Where none is obliged to, any may take an optional step.
             let first = self
                 .node_moves
                 .iter()
                 .position(|moves| moves.has_obligation);
-            for index in first.map_or(0..self.node_moves.len(), |first| first..first + 1) {
-                let moves = self.node_moves[index];
-                self.add_successors(state, fingerprint, moves, moves.split_moves().1);
-            }
+            self.closing_nodes = first.map_or(0..self.node_moves.len(), |first| first..first + 1);
         }
     }
 
-    /// Sets `configuration_keys`, and returns the fingerprint of `state`.
-    #[inline]
-    fn hash_configurations(&mut self, state: &GlobalState, is_closing: bool) -> u128 {
-        let (transitions, keys) = (self.semantics.transitions, &mut self.configuration_keys);
+    /// Sets `configuration_keys`, `fingerprint` and `view_hash`.
+    #[inline(never)]
+    fn hash_configurations(&mut self, state: &GlobalState, is_closing: bool) {
+        let (summaries, keys) = (&mut *self.summaries, &mut self.configuration_keys[..]);
+        let transitions = summaries.transitions;
         let budget_hash = hash_spent_budgets(&state.spent);
-        let mut fingerprint =
-            budget_hash.wrapping_add(transitions.get_value(state.observer.0).fingerprint);
-        keys.clear();
-        keys.extend(state.nodes.iter().map(|&id| {
-            let hash = transitions.get_state(id).fingerprint;
-            fingerprint = fingerprint.wrapping_add(hash);
-            add_salt(budget_hash, is_closing).wrapping_add(hash)
-        }));
+        let observer_hash = transitions.get_value(state.observer.0).fingerprint;
+        let (mut fingerprint, mut view_hash) = (budget_hash.wrapping_add(observer_hash), 0u128);
+        for (key, &id) in keys.iter_mut().zip(&state.nodes) {
+            let summary = summaries.get_state(id);
+            fingerprint = fingerprint.wrapping_add(summary.fingerprint);
+            view_hash = view_hash.wrapping_add(summary.view_hash);
+            *key = add_salt(budget_hash, is_closing).wrapping_add(summary.fingerprint);
+        }
         for &id in &state.network {
-            let record = transitions.get_message(id);
-            fingerprint = fingerprint.wrapping_add(record.fingerprint);
-            for &node in &record.info.destinations {
-                keys[node] = keys[node].wrapping_add(record.fingerprint);
+            let summary = summaries.get_message(id);
+            fingerprint = fingerprint.wrapping_add(summary.fingerprint);
+            if let Some(key) = keys.get_mut(summary.destination as usize) {
+                *key = key.wrapping_add(summary.fingerprint);
+            } else {
+                for &node in &transitions.get_message(id).info.destinations {
+                    keys[node] = keys[node].wrapping_add(summary.fingerprint);
+                }
             }
         }
-        fingerprint
+        (self.fingerprint, self.view_hash) = (fingerprint, view_hash);
     }
 
     /// Returns the moves of `node` in the expanded state. The variants of one configuration form a
     /// decision tree in the cache: the first assumption that fails selects the next key.
-    #[inline]
+    #[inline(always)]
     pub fn get_moves(
         &mut self,
         state: &GlobalState,
         node: usize,
         is_closing: bool,
     ) -> &'a NodeMoves {
-        let (cache, transitions) = (self.cache, self.semantics.transitions);
-        let (mut key, twin_hash) = (self.configuration_keys[node], self.twin_hash);
+        let (cache, mut key) = (self.cache, self.configuration_keys[node]);
         loop {
-            let moves = cache.get_or_insert(key, || {
-                NodeMoves::new(
-                    self.expand_node(state, node, is_closing),
-                    is_closing,
-                    twin_hash,
-                )
-            });
-            let mut guards = moves.guards.iter();
-            let branch = if moves.twin_hash.is_some_and(|hash| hash != twin_hash) {
-                twin_hash
-            } else if let Some(index) =
-                guards.position(|guard| !guard.is_satisfied(transitions, &state.nodes, node))
-            {
+            let moves = match cache.find_moves(key) {
+                Some(moves) => moves,
+                None => self.insert_moves(key, state, node, is_closing),
+            };
+            let fails = |guard: &Guard| {
+                let destination = state.nodes[guard.destination as usize];
+                self.summaries.is_dead(destination, guard.message) != guard.is_dead
+            };
+            let branch = if moves.has_read_twins && moves.twin_hash != self.twin_hash {
+                self.twin_hash
+            } else if let Some(index) = moves.guards.iter().position(fails) {
                 index as u128 + 1
             } else {
                 return moves;
             };
             key = key.wrapping_add(branch).wrapping_mul(CLOSING_SALT);
         }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn insert_moves(
+        &mut self,
+        key: u128,
+        state: &GlobalState,
+        node: usize,
+        is_closing: bool,
+    ) -> &'a NodeMoves {
+        let twin_hash = self.twin_hash;
+        let moves = NodeMoves::new(
+            self.expand_node(state, node, is_closing),
+            is_closing,
+            twin_hash,
+        );
+        self.cache.insert_moves(key, moves)
     }
 
     /// Expands `node` of the expanded state without the cache, which keeps no steps.
@@ -216,59 +250,85 @@ impl<'a> Expander<'a> {
         &self.node_expander
     }
 
-    #[inline]
-    fn add_successors(
-        &mut self,
-        state: &GlobalState,
-        fingerprint: u128,
-        source: &'a NodeMoves,
-        elements: &'a [Move],
-    ) {
-        let semantics = &self.semantics;
-        self.successors.extend(elements.iter().map(|element| {
-            let mut successor = Successor {
-                key: fingerprint.wrapping_add(element.fingerprint_change),
-                source,
-                element,
-                observer: state.observer,
-                has_failed: element.has_failed,
-            };
-            if element.has_events {
-                show_events(semantics, &mut successor);
-            }
-            successor.key = add_salt(successor.key, element.is_closing);
-            successor
-        }));
-    }
-
-    /// Sets `next` to the result of `successor`, a successor of `state`.
-    #[inline]
-    pub fn apply_successor(
+    /// Calls `visit` with each successor of the expanded `state`, and whether a step of it fails or
+    /// violates a monitor. Returns their number.
+    #[inline(always)]
+    pub fn visit_successors(
         &self,
         state: &GlobalState,
-        successor: &Successor<'_>,
-        next: &mut GlobalState,
-    ) {
-        next.clone_from(state);
-        next.observer = successor.observer;
-        successor.source.apply_move(successor.element, next);
+        mut visit: impl FnMut(Successor<'a>, bool),
+    ) -> u32 {
+        let (fingerprint, mut ordinal) = (self.fingerprint, 0);
+        for (index, &source) in self.node_moves.iter().enumerate() {
+            for element in source.list_moves(self.closing_nodes.contains(&index)) {
+                let mut result = fingerprint.wrapping_add(element.fingerprint_change);
+                let (mut observer, mut has_failed) = (state.observer, element.has_failed);
+                if element.has_events {
+                    match self.show_events(observer, source, element) {
+                        Some((next, change)) => {
+                            (observer, result) = (next, result.wrapping_add(change))
+                        }
+                        None => has_failed = true,
+                    }
+                }
+                let key = add_salt(result, element.is_closing);
+                visit(
+                    Successor {
+                        key,
+                        source,
+                        element,
+                        observer,
+                        ordinal,
+                    },
+                    has_failed,
+                );
+                ordinal += 1;
+            }
+        }
+        ordinal
     }
 
-    /// Checks the view properties in `next`, the result of `successor` in `state`. They depend only
-    /// on `next`, so a search checks only new states.
+    /// Returns the next observer and the change of the fingerprint, or `None` at a violation.
+    #[inline(never)]
+    fn show_events(
+        &self,
+        observer: ObserverId,
+        source: &NodeMoves,
+        element: &Move,
+    ) -> Option<(ObserverId, u128)> {
+        let next = self
+            .semantics
+            .observe_events(observer, source.iterate_events(element))
+            .ok()?;
+        let get_hash = |id: ObserverId| self.semantics.transitions.get_value(id.0).fingerprint;
+        Some((next, get_hash(next).wrapping_sub(get_hash(observer))))
+    }
+
+    /// Returns whether the view properties hold in `next`, the result of `successor` in `state`,
+    /// whose [`Self::view_hash`] is `view_hash`. They depend only on `next`, so a search checks only
+    /// new states. `passed` caches the view hashes of the states in which they hold.
     #[inline]
     pub fn check_views(
-        &self,
-        state: &GlobalState,
+        &mut self,
+        (state, view_hash): (&GlobalState, u128),
         successor: &Successor<'_>,
         next: &GlobalState,
-    ) -> Result<(), Violation> {
-        let node = successor.source.node as usize;
-        if successor.element.changes_views && !successor.is_closing() {
-            self.semantics
-                .check_views(next, node, Some(state.nodes[node]))?;
+        passed: &mut RecentFingerprints,
+    ) -> bool {
+        if !successor.element.changes_views || successor.is_closing() {
+            return true;
         }
-        Ok(())
+        let node = successor.source.node as usize;
+        let previous = state.nodes[node];
+        let key = view_hash
+            .wrapping_sub(self.summaries.get_state(previous).view_hash)
+            .wrapping_add(self.summaries.get_state(successor.element.state).view_hash);
+        passed.contains(key)
+            || self
+                .semantics
+                .check_views(next, node, Some(previous))
+                .is_ok()
+                && passed.insert(key)
     }
 
     #[inline]
@@ -287,23 +347,28 @@ impl<'a> Expander<'a> {
         add_salt(fingerprint, is_closing)
     }
 
-    /// Expands `state`, and returns the steps of its successor number `ordinal`.
-    pub fn list_steps(
+    /// Expands `state`, and returns its successor number `ordinal` with its steps.
+    pub fn find_successor(
         &mut self,
         state: &GlobalState,
         is_closing: bool,
-        ordinal: usize,
-    ) -> Vec<Step> {
+        ordinal: u32,
+    ) -> (Successor<'a>, Vec<Step>) {
         self.expand_state(state, is_closing);
-        let Successor {
+        let mut successors = Vec::new();
+        self.visit_successors(state, |successor, _| successors.push(successor));
+        let successor @ Successor {
             source, element, ..
-        } = self.successors[ordinal];
+        } = successors[ordinal as usize];
         let expander = self.expand_node(state, source.node as usize, is_closing);
         let run = expander.iterate_move_runs().nth(source.find_move(element));
         let run = run.filter(|run| run.fingerprint_change == element.fingerprint_change);
-        run.expect("a memoised expansion equals a new one")
-            .steps
-            .clone()
+        (
+            successor,
+            run.expect("a memoised expansion equals a new one")
+                .steps
+                .clone(),
+        )
     }
 
     /// Runs `steps` from `state` on the concrete semantics. Returns the first violation with the
@@ -322,16 +387,4 @@ impl<'a> Expander<'a> {
         }
         None
     }
-}
-
-/// Updates the observer, the key and the failure flag of `successor`.
-fn show_events(semantics: &Semantics<'_>, successor: &mut Successor<'_>) {
-    let events = successor.source.iterate_events(successor.element);
-    let Ok(observer) = semantics.observe_events(successor.observer, events) else {
-        return successor.has_failed = true;
-    };
-    let [old, new] =
-        [successor.observer, observer].map(|id| semantics.transitions.get_value(id.0).fingerprint);
-    successor.key = successor.key.wrapping_sub(old).wrapping_add(new);
-    successor.observer = observer;
 }

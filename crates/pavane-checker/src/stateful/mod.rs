@@ -12,6 +12,7 @@ mod parallel;
 mod runs;
 mod slots;
 mod stale;
+mod summaries;
 mod table;
 mod workers;
 
@@ -329,10 +330,10 @@ fn rebuild_steps(
 ) -> Vec<Step> {
     let (mut state, mut is_closing, mut steps) = (initial.clone(), false, Vec::new());
     for ordinal in frontier.list_ordinals(position) {
-        let ordinal = ordinal as usize;
-        steps.extend(expander.list_steps(&state, is_closing, ordinal));
-        let (successor, mut next) = (expander.successors[ordinal], GlobalState::default());
-        expander.apply_successor(&state, &successor, &mut next);
+        let (successor, run_steps) = expander.find_successor(&state, is_closing, ordinal);
+        let mut next = GlobalState::default();
+        steps.extend(run_steps);
+        successor.apply_to(&state, &mut next);
         expander.consume_stale_messages(&mut next, |step| steps.push(step));
         (state, is_closing) = (next, successor.is_closing());
     }

@@ -7,12 +7,13 @@ use super::parallel::{SharedCounter, run_tasks};
 
 const INITIAL_BUCKET_BITS: u32 = 9;
 /// The base-2 logarithm of the factor by which the buckets grow.
-const GROWTH_BITS: u32 = 3;
+const GROWTH_BITS: u32 = 2;
 /// The number of old buckets that one task of a growth moves.
 const TASK_BUCKET_COUNT: usize = 4096;
 
 type Link = OnceLock<Box<Entry>>;
 
+#[repr(C)]
 struct Entry {
     key: u128,
     next: Link,
@@ -33,8 +34,8 @@ fn create_buckets(bit_count: u32) -> Box<[Link]> {
 
 /// Uses the high bits, so that a range of buckets grows into a range.
 #[inline]
-fn get_bucket_index(key: u128, bit_count: u32) -> usize {
-    ((key >> 64) as u64 >> (64 - bit_count)) as usize
+fn get_bucket_index(key: u128, bucket_count: usize) -> usize {
+    (((key >> 64) * bucket_count as u128) >> 64) as usize
 }
 
 impl MoveCache {
@@ -47,27 +48,23 @@ impl MoveCache {
         }
     }
 
-    /// Returns the moves of `key`. Racing threads may both run `compute`; the first result is kept.
-    #[inline]
-    pub fn get_or_insert(&self, key: u128, compute: impl FnOnce() -> NodeMoves) -> &NodeMoves {
-        let mut link = &self.buckets[get_bucket_index(key, self.buckets.len().trailing_zeros())];
-        while let Some(entry) = link.get() {
-            if entry.key == key {
-                return &entry.moves;
-            }
-            link = &entry.next;
-        }
-        self.append_entry(link, key, compute)
+    #[inline(always)]
+    fn get_bucket(&self, key: u128) -> &Link {
+        &self.buckets[get_bucket_index(key, self.buckets.len())]
     }
 
-    #[cold]
-    fn append_entry<'a>(
-        &self,
-        mut link: &'a Link,
-        key: u128,
-        compute: impl FnOnce() -> NodeMoves,
-    ) -> &'a NodeMoves {
-        let moves = compute();
+    #[inline(always)]
+    pub fn find_moves(&self, key: u128) -> Option<&NodeMoves> {
+        let mut entry = self.get_bucket(key).get()?;
+        while entry.key != key {
+            entry = entry.next.get()?;
+        }
+        Some(&entry.moves)
+    }
+
+    /// Stores `moves`, unless a racing thread has stored those of `key`. Returns the stored ones.
+    pub fn insert_moves(&self, key: u128, moves: NodeMoves) -> &NodeMoves {
+        let mut link = self.get_bucket(key);
         self.entry_count.add_count(1);
         self.byte_count
             .add_count(size_of::<Entry>() + moves.count_heap_bytes());
@@ -91,10 +88,10 @@ impl MoveCache {
 
     /// Returns whether the readers should stop for [`Self::grow_or_clear`].
     pub fn needs_maintenance(&self) -> bool {
-        self.is_full() || self.entry_count.get_count() > self.buckets.len()
+        self.is_full() || self.entry_count.get_count() * 2 > self.buckets.len()
     }
 
-    /// Empties the cache if it is full, or adds buckets if it has more entries than buckets.
+    /// Empties the cache if it is full, or adds buckets if it has fewer than two for each entry.
     pub fn grow_or_clear(&mut self, thread_count: usize) {
         if self.is_full() {
             (self.entry_count, self.byte_count) = Default::default();
@@ -108,7 +105,7 @@ impl MoveCache {
             run_tasks(tasks, thread_count, |(sources, targets)| {
                 for source in sources {
                     while let Some(mut entry) = source.take() {
-                        let index = get_bucket_index(entry.key, bit_count) % targets.len();
+                        let index = get_bucket_index(entry.key, 1 << bit_count) % targets.len();
                         *source =
                             std::mem::replace(&mut entry.next, std::mem::take(&mut targets[index]));
                         targets[index] = entry.into();

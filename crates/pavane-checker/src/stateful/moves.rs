@@ -11,7 +11,7 @@ use crate::transitions::{EventId, MessageId, StateId, Transitions, ViewId};
 pub(super) struct Move {
     /// The change of the global fingerprint, apart from the observer.
     pub fingerprint_change: u128,
-    state: StateId,
+    pub state: StateId,
     /// The index in [`NodeMoves::words`] of the header of its lists.
     offset: u32,
     pub has_failed: bool,
@@ -29,7 +29,8 @@ struct MoveLists<'a> {
     events: &'a [u32],
 }
 
-/// What one node can do in one configuration.
+/// What one node can do in one configuration. The fields that every lookup reads come first.
+#[repr(C)]
 pub(super) struct NodeMoves {
     /// The moves to successors, then those to the ends that have steps.
     moves: Box<[Move]>,
@@ -43,13 +44,14 @@ pub(super) struct NodeMoves {
     pub has_deferred_views: bool,
     pub cutoffs: BudgetMask,
     pub guards: Box<[Guard]>,
-    /// The hash of the twins, if the moves depend on them.
-    pub twin_hash: Option<u128>,
+    /// Whether the moves hold only for the twins with `twin_hash`.
+    pub has_read_twins: bool,
     words: Box<[u32]>,
     /// The distinct views of the silent runs, each with the index of its pair invariant.
     pub views: Box<[(u32, ViewId)]>,
     /// A hash of `views` and of the node's group.
     pub view_hash: u128,
+    pub twin_hash: u128,
 }
 
 /// Appends the elements of the sorted multiset `left` that `right` lacks.
@@ -159,7 +161,8 @@ impl NodeMoves {
                 > list_pair_views(transitions, root.nodes[node]).count(),
             cutoffs: expander.cutoffs,
             guards: context.guards.borrow().as_slice().into(),
-            twin_hash: expander.has_read_twins.then_some(twin_hash),
+            has_read_twins: expander.has_read_twins,
+            twin_hash,
             words: words.into(),
             view_hash: if views.is_empty() {
                 0
@@ -170,10 +173,13 @@ impl NodeMoves {
         }
     }
 
-    /// Returns the moves to successors, and those after which the node is quiescent.
+    /// Returns the moves to successors, and optionally those after which the node is quiescent.
     #[inline]
-    pub fn split_moves(&self) -> (&[Move], &[Move]) {
-        self.moves.split_at(self.successor_count as usize)
+    pub fn list_moves(&self, includes_ends: bool) -> &[Move] {
+        match includes_ends {
+            true => &self.moves,
+            false => &self.moves[..self.successor_count as usize],
+        }
     }
 
     /// Returns the index of `element` among the moves.

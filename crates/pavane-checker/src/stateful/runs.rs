@@ -89,33 +89,13 @@ impl DerefMut for Pool {
     }
 }
 
-/// A fact about other nodes on which the runs of a node depend.
+/// A fact about another node on which the runs of a node depend.
 #[derive(Clone, Copy)]
 pub(super) struct Guard {
-    message: MessageId,
-    /// Whether no other node can ever receive `message`.
-    is_dead_elsewhere: bool,
-}
-
-impl Guard {
-    #[inline]
-    fn new(transitions: &Transitions, nodes: &[StateId], node: usize, message: MessageId) -> Self {
-        let mut destinations = transitions.get_message(message).info.destinations.iter();
-        let is_dead_elsewhere = destinations.all(|&other| {
-            other == node || transitions.classify_message(nodes[other], message) == Readiness::Never
-        });
-        Self {
-            message,
-            is_dead_elsewhere,
-        }
-    }
-
-    /// Returns whether the guard, which `node` recorded, also holds in the states `nodes`.
-    #[inline]
-    pub fn is_satisfied(self, transitions: &Transitions, nodes: &[StateId], node: usize) -> bool {
-        Self::new(transitions, nodes, node, self.message).is_dead_elsewhere
-            == self.is_dead_elsewhere
-    }
+    pub destination: u32,
+    pub message: MessageId,
+    /// Whether `destination` can never receive `message`.
+    pub is_dead: bool,
 }
 
 /// Applies the steps of one node. Every read of another node's state leaves a guard.
@@ -130,23 +110,34 @@ impl NodeContext<'_> {
     /// Like [`Semantics::is_dead`].
     #[inline]
     pub fn is_dead(&self, nodes: &[StateId], message: MessageId) -> bool {
-        let (transitions, node) = (self.semantics.transitions, self.node);
+        let transitions = self.semantics.transitions;
         let record = transitions.get_message(message);
-        if record.has_destination(node) {
-            if transitions.classify_message(nodes[node], message) != Readiness::Never {
-                return false;
-            }
-            if record.info.destinations.len() == 1 {
-                return true;
-            }
+        let is_dead_at =
+            |node: usize| transitions.classify_message(nodes[node], message) == Readiness::Never;
+        if record.has_destination(self.node) && !is_dead_at(self.node) {
+            return false;
         }
-        let mut guards = self.guards.borrow_mut();
-        if let Some(guard) = guards.iter().find(|guard| guard.message == message) {
-            return guard.is_dead_elsewhere;
-        }
-        let guard = Guard::new(transitions, nodes, node, message);
-        guards.push(guard);
-        guard.is_dead_elsewhere
+        let mut others = record
+            .info
+            .destinations
+            .iter()
+            .filter(|&&node| node != self.node);
+        others.all(|&node| {
+            let (mut guards, destination) = (self.guards.borrow_mut(), node as u32);
+            let mut recorded = guards.iter();
+            if let Some(guard) =
+                recorded.find(|guard| (guard.message, guard.destination) == (message, destination))
+            {
+                return guard.is_dead;
+            }
+            let is_dead = is_dead_at(node);
+            guards.push(Guard {
+                destination,
+                message,
+                is_dead,
+            });
+            is_dead
+        })
     }
 
     /// Returns whether a monitor, or a property that cannot be deferred, sees `transition`.

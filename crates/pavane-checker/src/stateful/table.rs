@@ -16,7 +16,7 @@ const TASK_SLOT_COUNT: usize = (2 << 20) / SLOT_BYTES;
 const LEAST_SLOT_COUNT: usize = 64;
 const INITIAL_SLOT_COUNT: usize = 2048;
 /// Below this size the table grows fourfold instead of twofold, because each growth stops every worker.
-const SMALL_SLOT_COUNT: usize = (256 << 20) / SLOT_BYTES;
+const SMALL_SLOT_COUNT: usize = (16 << 20) / SLOT_BYTES;
 /// The number of slots that an insertion tries before it falls back to the overflow set.
 const PROBE_LIMIT: usize = 256;
 /// Zero marks an empty word, so the lowest bit of each word of a stored fingerprint is set.

@@ -20,7 +20,7 @@ use crate::violation::Violation;
 const BATCH_LENGTH: usize = 16;
 /// The size of a worker's filter, as a power of two: 256 KiB, which stays in a core's L2 cache.
 const RECENT_STATE_BITS: u32 = 14;
-const PASSED_VIEW_BITS: u32 = 10;
+const PASSED_VIEW_BITS: u32 = 12;
 
 /// One stretch of work between two stops of all workers.
 pub(super) struct Round<'a> {
@@ -61,6 +61,7 @@ pub(super) struct WorkerResult {
 pub(super) struct WorkerMemory {
     /// Keys of successors that are in the table or were before it was emptied.
     recent_states: RecentFingerprints,
+    /// Hashes of the views of states, and of their silent runs, in which the view properties hold.
     passed_views: RecentFingerprints,
 }
 
@@ -114,6 +115,7 @@ impl Round<'_> {
             packing: Packing::new(self.transitions.get_layout()),
             expander: Expander::new(self.transitions, self.options, self.stale, self.cache),
             candidates: Vec::new(),
+            failed_ordinals: Vec::new(),
             results: Vec::new(),
             output: Chunk::default(),
             result: WorkerResult::default(),
@@ -145,13 +147,9 @@ struct Parent {
     state: GlobalState,
     is_closing: bool,
     position: Position,
-}
-
-/// A successor that waits for its insertion.
-struct Candidate<'a> {
-    successor: Successor<'a>,
-    parent_index: u32,
-    ordinal: u32,
+    view_hash: u128,
+    /// The index after its last candidate.
+    candidate_end: usize,
 }
 
 struct Worker<'a> {
@@ -160,7 +158,9 @@ struct Worker<'a> {
     memory: &'a mut WorkerMemory,
     packing: Packing,
     expander: Expander<'a>,
-    candidates: Vec<Candidate<'a>>,
+    /// The successors that wait for their insertion, and the ordinals of those that fail.
+    candidates: Vec<Successor<'a>>,
+    failed_ordinals: Vec<u32>,
     /// The state of each candidate if its key needed that, and otherwise one buffer.
     results: Vec<GlobalState>,
     output: Chunk,
@@ -170,25 +170,25 @@ struct Worker<'a> {
 impl Worker<'_> {
     fn expand_chunk(&mut self, chunk: &Chunk, parents: &mut [Parent]) {
         let (mut offset, mut index) = (0, chunk.first_index);
-        let (mut new_count, mut transition_count, mut is_finished) = (0, 0, false);
-        while !is_finished {
-            for (parent_index, parent) in parents.iter_mut().enumerate() {
-                let Some(is_closing) =
+        let (mut new_count, mut transition_count) = (0, 0);
+        let mut batch_length = parents.len();
+        while batch_length == parents.len() {
+            batch_length = 0;
+            while let Some(parent) = parents.get_mut(batch_length)
+                && let Some(is_closing) =
                     self.packing
                         .read_state(chunk, &mut offset, &mut parent.state)
-                else {
-                    is_finished = true;
-                    break;
-                };
+            {
                 let level = self.level.number;
                 (parent.is_closing, parent.position) = (is_closing, Position { level, index });
-                index += 1;
                 self.expander.expand_state(&parent.state, is_closing);
-                transition_count += self.expander.successors.len() as u64;
+                parent.view_hash = self.expander.view_hash;
                 self.check_state(parent);
-                self.add_candidates(parent, parent_index);
+                transition_count += u64::from(self.add_candidates(parent));
+                parent.candidate_end = self.candidates.len();
+                (index, batch_length) = (index + 1, batch_length + 1);
             }
-            new_count += self.store_candidates(parents);
+            new_count += self.store_candidates(&parents[..batch_length]);
         }
         let state_count = u64::from(index - chunk.first_index);
         self.result.counts.state_count += state_count;
@@ -233,81 +233,87 @@ impl Worker<'_> {
     }
 
     /// Adds the successors of the expanded state that the filter passes, and prefetches their slots.
-    #[inline]
-    fn add_candidates(&mut self, parent: &Parent, parent_index: usize) {
+    /// Returns the number of all successors.
+    #[inline(never)]
+    fn add_candidates(&mut self, parent: &Parent) -> u32 {
+        let (first_index, table) = (self.candidates.len(), self.round.table);
+        let recent = &mut self.memory.recent_states;
+        let count = self
+            .expander
+            .visit_successors(&parent.state, |successor, has_failed| {
+                if has_failed {
+                    return self.failed_ordinals.push(successor.ordinal);
+                }
+                // Whether the filter passes is unpredictable, so this avoids a branch.
+                let length = self.candidates.len() + usize::from(recent.insert(successor.key));
+                self.candidates.push(successor);
+                self.candidates.truncate(length);
+            });
         let has_direct_keys = self.expander.has_direct_keys();
-        for ordinal in 0..self.expander.successors.len() {
-            let mut successor = self.expander.successors[ordinal];
-            if successor.has_failed {
-                self.confirm_failure(parent, ordinal);
-                continue;
-            }
-            if !self.memory.recent_states.insert(successor.key) {
-                continue;
-            }
+        for (index, successor) in self.candidates.iter_mut().enumerate().skip(first_index) {
             if !has_direct_keys {
-                let next = get_buffer(&mut self.results, self.candidates.len());
-                self.expander
-                    .apply_successor(&parent.state, &successor, next);
+                let next = get_buffer(&mut self.results, index);
+                successor.apply_to(&parent.state, next);
                 self.expander.consume_stale_messages(next, |_| {});
                 successor.key = self.expander.compute_key(next, successor.is_closing());
             }
-            self.round.table.prefetch(successor.key);
-            self.candidates.push(Candidate {
-                successor,
-                parent_index: parent_index as u32,
-                ordinal: ordinal as u32,
-            });
+            table.prefetch(successor.key);
         }
+        while let Some(ordinal) = self.failed_ordinals.pop() {
+            self.confirm_failure(parent, ordinal);
+        }
+        count
     }
 
     /// Inserts the candidates, and returns the number of new states.
+    #[inline(never)]
     fn store_candidates(&mut self, parents: &[Parent]) -> usize {
-        let (has_direct_keys, mut new_count) = (self.expander.has_direct_keys(), 0);
-        for index in 0..self.candidates.len() {
-            let Candidate {
-                ref successor,
-                parent_index,
-                ordinal,
-            } = self.candidates[index];
-            if !self.round.table.insert(successor.key) {
-                continue;
-            }
-            new_count += 1;
-            let parent = &parents[parent_index as usize];
-            let next = get_buffer(&mut self.results, if has_direct_keys { 0 } else { index });
-            if has_direct_keys {
-                self.expander
-                    .apply_successor(&parent.state, successor, next);
-            }
-            if self
-                .expander
-                .check_views(&parent.state, successor, next)
-                .is_err()
-            {
-                self.confirm_failure(parent, ordinal as usize);
-                continue;
-            }
-            let link = Link {
-                parent: parent.position.index,
-                ordinal,
-            };
-            self.packing
-                .push_state(&mut self.output, next, successor.is_closing(), link);
-            if self.output.links.len() >= self.level.chunk_length {
-                self.result.chunks.push(self.output.take_states());
+        let (table, mut new_count, mut start) = (self.round.table, 0, 0);
+        for parent in parents {
+            for index in std::mem::replace(&mut start, parent.candidate_end)..parent.candidate_end {
+                if table.insert(self.candidates[index].key) {
+                    new_count += 1;
+                    self.store_state(parent, index);
+                }
             }
         }
         self.candidates.clear();
         new_count
     }
 
+    /// Adds the result of the candidate number `index` to the next level.
+    #[inline(never)]
+    fn store_state(&mut self, parent: &Parent, index: usize) {
+        let (successor, has_direct_keys) =
+            (&self.candidates[index], self.expander.has_direct_keys());
+        let next = get_buffer(&mut self.results, if has_direct_keys { 0 } else { index });
+        if has_direct_keys {
+            successor.apply_to(&parent.state, next);
+        }
+        let (source, passed) = (
+            (&parent.state, parent.view_hash),
+            &mut self.memory.passed_views,
+        );
+        if !self.expander.check_views(source, successor, next, passed) {
+            return self.confirm_failure(parent, successor.ordinal);
+        }
+        let link = Link {
+            parent: parent.position.index,
+            ordinal: successor.ordinal,
+        };
+        self.packing
+            .push_state(&mut self.output, next, successor.is_closing(), link);
+        if self.output.links.len() >= self.level.chunk_length {
+            self.result.chunks.push(self.output.take_states());
+        }
+    }
+
     /// Records the violation on the way to the successor number `ordinal` of `parent`.
     #[cold]
-    fn confirm_failure(&mut self, parent: &Parent, ordinal: usize) {
-        let steps = self
+    fn confirm_failure(&mut self, parent: &Parent, ordinal: u32) {
+        let (_, steps) = self
             .expander
-            .list_steps(&parent.state, parent.is_closing, ordinal);
+            .find_successor(&parent.state, parent.is_closing, ordinal);
         let found = self.expander.confirm_violation(&parent.state, &steps);
         let (violation, steps) = found.expect("the steps of a failing move fail");
         self.record_failure(violation, parent, steps);

@@ -193,7 +193,10 @@ impl Transitions {
             ..StateInfo::default()
         });
         let intern_view = |view: &Option<Vec<u8>>| Some(ViewId(self.intern_value(view.as_ref()?)));
+        let group = self.layout.nodes[record.node].group;
+        let views = borsh::to_vec(&info.views).expect("writing to a vector succeeds");
         StateDetails {
+            view_hash: xxh3_128_with_seed(&views, group as u64),
             action_transitions: info.actions.iter().map(|_| OnceLock::new()).collect(),
             actions: info.actions.into(),
             views: info.views.iter().map(intern_view).collect(),

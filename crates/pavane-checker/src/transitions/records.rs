@@ -48,6 +48,8 @@ pub struct StateDetails {
     pub actions: Box<[ActionInfo]>,
     /// The view for each view property.
     pub views: Box<[Option<ViewId>]>,
+    /// A hash of `views` and of the node's group.
+    pub view_hash: u128,
     /// The `sometimes` properties that the state satisfies.
     pub goals: GoalMask,
     /// The property that the state violates by itself.

@@ -2,12 +2,11 @@
 
 use std::net::TcpListener;
 use std::process::{Child, Stdio};
-use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::support::{Cluster, TIMEOUT, expect_success, get_protocol_path};
+use crate::support::{Cluster, expect_success, get_protocol_path, wait_until};
 
 fn spawn_bench(cluster: &Cluster, workload_path: &str, arguments: &str) -> Child {
     let mut command = cluster.create_metastore_command(&[
@@ -155,12 +154,9 @@ fn loss_of_all_disks_is_reported() {
         &get_protocol_path("workloads/put.toml"),
         &arguments,
     );
-    let deadline = Instant::now() + TIMEOUT;
-    while !std::fs::read_to_string(&history_path).is_ok_and(|history| history.contains("committed"))
-    {
-        assert!(Instant::now() < deadline, "no commit within {TIMEOUT:?}");
-        std::thread::sleep(Duration::from_millis(10));
-    }
+    wait_until(|| {
+        std::fs::read_to_string(&history_path).is_ok_and(|history| history.contains("committed"))
+    });
     // The bench is stopped meanwhile, so that it cannot finish before the loss.
     let process_id = Pid::from_child(&bench);
     kill_process(process_id, Signal::STOP).unwrap();

@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
 
 use metastore::{CommitResponse, LogEntry, Write, commit, read_log};
 use metastore_cli::StoreClient;
 
-use crate::support::{Cluster, SHARD_COUNT, TIMEOUT, list_keys_by_shard};
+use crate::support::{Cluster, SHARD_COUNT, list_keys_by_shard, wait_until};
 
 const WRITER_COUNT: usize = 16;
 /// The commits of each writer between two faults. They visit every shard.
@@ -57,23 +56,15 @@ async fn write_until_stopped(
 
 #[track_caller]
 fn wait_for_progress(writers: &[Acknowledgements]) {
-    let deadline = Instant::now() + TIMEOUT;
     let count_commits = |writer: &Acknowledgements| writer.lock().unwrap().len();
     let targets: Vec<_> = writers
         .iter()
         .map(|writer| count_commits(writer) + COMMITS_PER_PHASE)
         .collect();
-    while writers
-        .iter()
-        .zip(&targets)
-        .any(|(writer, &target)| count_commits(writer) < target)
-    {
-        assert!(
-            Instant::now() < deadline,
-            "a writer made no progress within {TIMEOUT:?}"
-        );
-        std::thread::sleep(Duration::from_millis(10));
-    }
+    wait_until(|| {
+        let mut pairs = writers.iter().zip(&targets);
+        pairs.all(|(writer, &target)| count_commits(writer) >= target)
+    });
 }
 
 /// The log must be exactly `expected`, and each of its writes must be readable.

@@ -2,16 +2,14 @@
 
 use serde_json::{Value, json};
 
-use crate::support::{Cluster, list_keys_by_shard, post_json};
+use crate::support::{Cluster, call_gateway, list_keys_by_shard, post_json};
 
 #[test]
 fn writes_and_transactions_form_one_gapless_log() {
     let cluster = Cluster::start("small");
-    let gateways = cluster.list_nodes("http_address", |node| node["kind"] == "gateway");
+    let gateways = cluster.list_gateways();
     let call = |gateway_index: usize, procedure, body: &Value| {
-        let (status, response) = post_json(&gateways[gateway_index], procedure, body);
-        assert_eq!(status, 200, "{procedure} {body}: {response}");
-        response
+        call_gateway(&gateways[gateway_index], procedure, body)
     };
     let [first, second, third, fourth] = list_keys_by_shard("key");
     let build_commit = |request_id: u64, conditions, writes| json!({"client_id": "a", "request_id": request_id, "conditions": conditions, "writes": writes});
@@ -61,7 +59,15 @@ fn writes_and_transactions_form_one_gapless_log() {
     }
 
     let long_key = json!({"keys": ["k".repeat(2000)]}).to_string();
+    let build_invalid = |writes: Vec<Value>| build_commit(4, json!([]), writes.into()).to_string();
+    let build_write = |value_bytes| json!({"key": "k", "value": "v".repeat(value_bytes)});
+    let long_value = build_invalid(vec![build_write((1 << 20) + 1)]);
+    let long_commit = build_invalid(vec![build_write(1 << 20); 4]);
+    let wide_commit = build_invalid(vec![build_write(0); 10_001]);
     for (procedure, body) in [
+        ("commit", long_value.as_str()),
+        ("commit", &long_commit),
+        ("commit", &wide_commit),
         ("commit", "{"),
         ("commit", "{}"),
         ("read", &long_key),

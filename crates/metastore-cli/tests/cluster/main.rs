@@ -4,5 +4,7 @@ mod bench;
 mod commands;
 mod durability;
 mod http;
+mod leases;
+mod overload;
 mod support;
 mod upgrade;

@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::LazyLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use metastore::compute_shard_index;
 use metastore_cli::{Gateways, StoreClient};
@@ -57,6 +57,11 @@ pub fn get_protocol_path(relative_path: &str) -> String {
     )
 }
 
+pub fn load_topology(name: &str) -> toml::Table {
+    let path = get_protocol_path(&format!("topologies/{name}.toml"));
+    std::fs::read_to_string(path).unwrap().parse().unwrap()
+}
+
 /// Returns the standard output.
 #[track_caller]
 pub fn expect_success(output: Output) -> String {
@@ -90,9 +95,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(topology: &str) -> Self {
-        let topology =
-            std::fs::read_to_string(get_protocol_path(&format!("topologies/{topology}.toml")));
-        Self::start_topology(topology.unwrap().parse().unwrap())
+        Self::start_topology(load_topology(topology))
     }
 
     pub fn start_topology(topology: toml::Table) -> Self {
@@ -141,7 +144,7 @@ impl Cluster {
         self.directory.path()
     }
 
-    fn create_pavane_command(&self, arguments: &[&str]) -> Command {
+    pub fn create_pavane_command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(&*PAVANE_PATH);
         command
             .arg("cluster")
@@ -181,6 +184,11 @@ impl Cluster {
         nodes
             .map(|node| node[field].as_str().unwrap().to_owned())
             .collect()
+    }
+
+    /// Returns the gateways' addresses.
+    pub fn list_gateways(&self) -> Vec<String> {
+        self.list_nodes("http_address", |node| node["kind"] == "gateway")
     }
 
     /// Waits until every node serves, and returns the leader of `group`.
@@ -232,4 +240,24 @@ pub fn post_json(address: &str, procedure: &str, body: impl ToString) -> (u16, V
         head.split(' ').nth(1).unwrap().parse().unwrap(),
         serde_json::from_str(body).unwrap(),
     )
+}
+
+/// Returns the JSON response of a request that must succeed.
+#[track_caller]
+pub fn call_gateway(gateway: &str, procedure: &str, request: &Value) -> Value {
+    let (status, response) = post_json(gateway, procedure, request);
+    assert_eq!(status, 200, "{procedure} {request}: {response}");
+    response
+}
+
+#[track_caller]
+pub fn wait_until(mut is_done: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !is_done() {
+        assert!(
+            Instant::now() < deadline,
+            "the condition did not hold within {TIMEOUT:?}"
+        );
+        std::thread::sleep(Duration::from_millis(10));
+    }
 }

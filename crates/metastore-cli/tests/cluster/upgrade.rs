@@ -4,7 +4,7 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
-use crate::support::{Cluster, expect_success, post_json};
+use crate::support::{Cluster, call_gateway, expect_success, post_json};
 
 const ARCHIVE_PATH: &str = concat!(
     env!("CARGO_MANIFEST_DIR"),
@@ -36,13 +36,6 @@ fn start_stored_cluster() -> Cluster {
     cluster
 }
 
-#[track_caller]
-fn call_gateway(gateway: &str, procedure: &str, request: &Value) -> Value {
-    let (status, response) = post_json(gateway, procedure, request);
-    assert_eq!(status, 200, "{procedure} {request}: {response}");
-    response
-}
-
 /// Repeats each request, and expects the recorded fields of its response.
 fn verify_exchanges(gateway: &str, exchanges: &[Value]) {
     for exchange in exchanges {
@@ -62,12 +55,16 @@ fn verify_exchanges(gateway: &str, exchanges: &[Value]) {
 #[test]
 fn released_data_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
     let cluster = start_stored_cluster();
-    let gateway = &cluster.list_nodes("http_address", |node| node["kind"] == "gateway")[0];
+    let gateway = &cluster.list_gateways()[0];
     let read_array = |file_name| -> Vec<Value> {
         serde_json::from_str(&read_text(&cluster, file_name)).unwrap()
     };
     let mut exchanges = read_array("exchanges.json");
     verify_exchanges(gateway, &exchanges);
+
+    // The release had compacted the start of the global log.
+    let (status, response) = post_json(gateway, "read_log", json!({"from": 1, "limit": 1}));
+    assert_eq!((status, &response["kind"]), (410, &json!("expired")));
 
     // The retry of each unfinished commit applies it once, at the end of the stored log.
     let last_position = exchanges

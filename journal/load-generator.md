@@ -59,7 +59,48 @@ acknowledgements if the log grew by exactly the preload's commits, and otherwise
   1,024 positions, and prefetches key states: 6,400 samples for the verifier's thread became 4,200 to
   4,800.
 
-## Where it stands
+## One log reader for several processes
+
+Eight processes each read the whole log, 70 MB/s at 200,000 commits per second. Three fell behind the
+retention, and left 442 million answers unverified ([separate-machines.md](separate-machines.md)).
+
+| Option | Result |
+|---|---|
+| Send all answers to one verifier | One thread would check every answer of the run, and clocks of different machines would be compared. Not built. |
+| A form of `read_log` without values | Nobody would verify the log's values, and the store would still serve eight readers. Not built. |
+| One digest for all subscribers, in Borsh | 50 bytes per entry, so seven subscribers equal another copy of the log. Not built. |
+| A digest for each subscriber, with varints and only its own identities | Chosen. About 15 bytes per entry, against about 330 in the log. |
+
+Every process still replays every entry, so that cost does not shrink with the process count.
+
+## The time to recover
+
+The target is 90% of the throughput on all shards. A shard answers in batches 20 ms apart, so its count in a
+window of 100 ms varies by a fifth without any fault. The report instead sums each shard's deficit against
+90% of its offered commits from the fault on, and takes the time at which that sum is greatest. It needs no
+window. A second outage can hide behind the surplus of a drained backlog; the worst latency still shows it.
+
+## CPU time
+
+`perf` sampled a quarter of the reference load (50,000 commits and 150,000 reads per second on 160
+connections) against three gateways. The machine was oversubscribed, so only shares and counts are given.
+
+| Share of samples | Before | Change | After |
+|---|---|---|---|
+| Socket writes | 35% | Coalescing is checked every 1 ms instead of 250 µs | 12% fewer writes |
+| Sleeping and waking | 7% | The same | 2% |
+| Socket reads, of which empty acknowledgements | 13%, 6 to 8% | A connection's waiting requests are written before its second read in a row, and carry the acknowledgement | 9% of the segments sent are empty, instead of 22% |
+| The generator's own code | 40%, no function over 4% | mimalloc, as in the nodes | Not measurable beside the noise |
+
+The longer tick adds about 0.4 ms to a request and as much to a response, and the early writes take some
+of that back. The guess that empty acknowledgements were rare was wrong: Linux sends one whenever two short
+segments are read without a write between them, and gateways flush slightly more often than the generator.
+
+Half of the time is TCP's work for each segment, and the count of segments is the connection count divided
+by the coalescing delay. The remaining ways to lower it cost latency or change the workload: a longer delay,
+reading a connection only when it is written (2 ms more on average), or fewer connections.
+
+## Against an in-memory server
 
 These runs used a throwaway in-memory server with a thread per connection, on a 32-core machine under
 other load, so they are hints. At 1 million commits and 3 million reads per second for 6 s, the

@@ -164,7 +164,10 @@ pub async fn run_bench(
     };
     let log_reader = tokio::spawn(log_feed.feed_log(inputs.clone()));
     let states = match written_states {
-        Some(states) => states,
+        Some(states) => {
+            tokio::time::sleep(Duration::from_secs(run.workload.settle_seconds.into())).await;
+            states
+        }
         None => preload::read_all_keys(&run, &clients).await?,
     };
     let preload_end_position = clients[0].get_log_bounds().await?.end - 1;

@@ -32,6 +32,9 @@ pub struct Workload {
     /// Commit attempts per second.
     pub rate: f64,
     pub duration_seconds: f64,
+    /// The idle time after a preload, in which the disks work off its writes.
+    #[serde(default)]
+    pub settle_seconds: u32,
     /// The readers of the global log, including the one that verification needs.
     #[serde(default = "get_one")]
     pub log_reader_count: NonZeroU32,

@@ -124,6 +124,12 @@ impl Context<'_> {
         minimum + Duration::from_micros(self.environment.draw_number(range_us))
     }
 
+    /// Returns how long syncs take on this node now, for lengthening timeouts only: the checker
+    /// always gets zero, because it fires timeouts in every order.
+    pub fn get_sync_delay(&self) -> Duration {
+        self.environment.sync_delay
+    }
+
     /// Publishes `event` once the role's earlier durable writes are synced.
     pub fn emit<T: Data>(&mut self, event: &T) {
         if self.environment.is_checked() {

@@ -7,10 +7,14 @@ use pavane_core::{NodeKind, System};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tracing::level_filters::LevelFilter;
+use tracing_appender::non_blocking::NonBlockingBuilder;
 
 use crate::NodeError;
 use crate::config::{ClusterDirectory, Topology};
 use crate::server::{Control, Server};
+
+/// Further lines are dropped while standard error blocks.
+const MAX_QUEUED_LOG_LINES: usize = 1024;
 
 /// Runs one node of a Pavane cluster until it receives SIGTERM or SIGINT.
 #[derive(Parser)]
@@ -49,24 +53,26 @@ pub fn run_main(system: System, kind: NodeKind) -> ! {
         check_topology_and_exit(&system, &check_topology);
     }
     let arguments = Arguments::parse();
+    // A write to a file can block for as long as the disk stalls, so the event loop makes none.
+    let (log_writer, log_guard) = NonBlockingBuilder::default()
+        .buffered_lines_limit(MAX_QUEUED_LOG_LINES)
+        .finish(std::io::stderr());
     // A program that has set its own subscriber keeps it.
     _ = tracing_subscriber::fmt()
-        .with_writer(std::io::stderr)
+        .with_writer(log_writer)
         .with_target(false)
         .log_internal_errors(false)
         .with_max_level(arguments.log_level)
         .try_init();
     raise_file_limit();
-    let Err(error) = run_node(&system, &kind, &arguments);
-    tracing::error!(node = %arguments.node, "{error}");
-    std::process::exit(1)
+    let result = run_node(&system, &kind, &arguments)
+        .inspect_err(|error| tracing::error!(node = %arguments.node, "{error}"));
+    drop(log_guard);
+    // Exiting is much faster than freeing the state of the roles.
+    std::process::exit(result.is_err().into())
 }
 
-fn run_node(
-    system: &System,
-    kind: &NodeKind,
-    arguments: &Arguments,
-) -> Result<std::convert::Infallible, NodeError> {
+fn run_node(system: &System, kind: &NodeKind, arguments: &Arguments) -> Result<Server, NodeError> {
     let control = Control::new()?;
     // Handling SIGXFSZ turns a write past the file size limit into an error with a message.
     control.waker.wake_on_signal(signal_hook::consts::SIGXFSZ)?;
@@ -78,8 +84,7 @@ fn run_node(
         control.waker.wake_on_signal(signal)?;
     }
     server.run_until_stopped()?;
-    // Exiting is much faster than freeing the state of the roles.
-    std::process::exit(0)
+    Ok(server)
 }
 
 fn raise_file_limit() {

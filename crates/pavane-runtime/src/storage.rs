@@ -103,7 +103,9 @@ pub(crate) struct Storage {
     /// The record that the next poll writes on the calling thread.
     inline_append: Option<Append>,
     is_writing: bool,
-    is_disk_slow: bool,
+    /// The start of the latest record.
+    write_start: Instant,
+    last_duration: Duration,
 }
 
 impl Storage {
@@ -128,7 +130,8 @@ impl Storage {
             thread: Some(thread),
             inline_append: None,
             is_writing: false,
-            is_disk_slow: false,
+            write_start: Instant::now(),
+            last_duration: Duration::ZERO,
         })
     }
 
@@ -144,7 +147,7 @@ impl Storage {
             },
         };
         self.is_writing = false;
-        self.is_disk_slow = completion.duration > SLOW_SYNC_DURATION;
+        self.last_duration = completion.duration;
         node.handle_synced(completion.end_offset);
         Ok(Some(completion))
     }
@@ -161,15 +164,25 @@ impl Storage {
             return;
         };
         self.is_writing = true;
+        self.write_start = Instant::now();
         let append = Append {
             write,
             retained_offset,
         };
-        if append.write.bytes.len() <= max_inline_bytes && !self.is_disk_slow {
+        if append.write.bytes.len() <= max_inline_bytes && self.last_duration <= SLOW_SYNC_DURATION
+        {
             self.inline_append = Some(append);
         } else if let Some(appends) = &self.appends {
             // If the thread has ended, the next poll reports it.
             _ = appends.send(append);
+        }
+    }
+
+    /// Returns the duration of the last sync, or of the one in progress if that is longer.
+    pub fn get_sync_delay(&self) -> Duration {
+        match self.is_writing {
+            true => self.last_duration.max(self.write_start.elapsed()),
+            false => self.last_duration,
         }
     }
 

@@ -8,6 +8,12 @@ use pavane::prelude::*;
 /// group is not serving, and a follower that has caught up acknowledges only the next round.
 const TAKEOVER_HEARTBEAT_FACTOR: u32 = 8;
 
+/// While its own disk is slow, a leader waits this many sync times for a majority. Replicas that
+/// share a disk stall together, and a new leader would only add the load of a rebuild.
+const SYNC_DELAY_FACTOR: u32 = 4;
+/// Bounds that wait, as a multiple of `quorum_timeout`.
+const MAX_QUORUM_TIMEOUT_COUNT: u32 = 10;
+
 /// The state of a leader in one term. At most one batch is uncommitted.
 #[pavane::data]
 #[derive(Default)]
@@ -24,6 +30,8 @@ pub struct Tenure {
     has_started_role: bool,
     /// Whether a rejoin waits for the next entry.
     needs_entry: bool,
+    /// The number of times that `quorum_timeout` has passed since a majority last answered.
+    quorum_timeout_count: u32,
 }
 
 /// The batch that a round confirms: the last one that was taken before the round began.
@@ -99,6 +107,25 @@ impl Leader {
         context.get_port_mut().stop_role();
     }
 
+    pub(crate) fn get_round_timeout(&self, context: &Context) -> Duration {
+        let timeout = context.get_sync_delay() * SYNC_DELAY_FACTOR;
+        timeout.clamp(
+            self.quorum_timeout,
+            self.quorum_timeout * MAX_QUORUM_TIMEOUT_COUNT,
+        )
+    }
+
+    /// Steps down, unless the disk's delay explains why no majority has answered.
+    pub(crate) fn handle_quorum_timeout(&mut self, context: &mut Context) {
+        let tenure = self.get_tenure();
+        tenure.quorum_timeout_count += 1;
+        if tenure.quorum_timeout_count * self.quorum_timeout < self.get_round_timeout(context) {
+            self.quorum_timer.set(self.quorum_timeout, context);
+        } else {
+            self.end_tenure(context);
+        }
+    }
+
     /// Whether the whole log, which ends in this term, is committed and applied.
     pub(crate) fn can_start_role(&self, context: &Context) -> bool {
         self.tenure.as_ref().is_some_and(|tenure| {
@@ -165,6 +192,7 @@ impl Leader {
             return;
         };
         self.quorum_timer.set(self.quorum_timeout, context);
+        tenure.quorum_timeout_count = 0;
         if std::mem::take(&mut tenure.is_batch_pending) {
             tenure.committed = Some(tenure.last);
             // The replica stops the role when it learns of a later leader's commits.

@@ -97,7 +97,7 @@ choreography! {
     /// Elects a leader with the votes of a majority. The pre-vote raises no term and fails while
     /// a majority hears from a leader, so a replica that is cut off disturbs nobody.
     on timer elect at candidate: Replica from self.election_timer
-        when (self.is_voting() && !self.has_leader()) limit (32)
+        when (self.is_voting() && !self.has_leader() && !self.is_rebuilding(context)) limit (32)
     {
         let ballot: Ballot = candidate.(self.create_ballot());
         candidate.{ self.election_timer.set(self.draw_retry_delay(context), context); }
@@ -146,7 +146,7 @@ choreography! {
     }
 
     on timer step_down at leader: Leader from self.quorum_timer {
-        leader.{ self.end_tenure(context); }
+        leader.{ self.handle_quorum_timeout(context); }
     }
 
     // Log replication (5.3) and reads (8).
@@ -172,7 +172,7 @@ choreography! {
         let replicas: [Replica] = leader.(context.list_group());
         leader.(append) -> replicas.append: Append;
         replicas.(self.accept_append(append, context))? -> leader.acknowledgements: join ()
-            until majority or timeout (self.quorum_timeout);
+            until majority or timeout (self.get_round_timeout(context));
         if leader.(acknowledgements.is_met()) {
             leader.{ self.commit_round(round, context); }
         }
@@ -180,7 +180,7 @@ choreography! {
 
     /// Applies the committed entries that did not fit into the step that learned of them.
     on condition apply_entries at replica: Replica when (self.has_unapplied_entries(context))
-        interval (Duration::from_millis(1))
+        interval (self.get_apply_interval())
     {
         replica.{ self.apply_entries(context); }
     }

@@ -59,6 +59,11 @@ impl Node {
         self.environment.now = self.environment.now.max(now);
     }
 
+    /// Sets the result of `Context::get_sync_delay`.
+    pub fn set_sync_delay(&mut self, delay: Duration) {
+        self.environment.sync_delay = delay;
+    }
+
     /// Runs the conditions, timers and timeouts that are due. Call it after each batch of inputs.
     pub fn run_ready(&mut self) {
         for _ in 0..ROUND_COUNT {

@@ -132,6 +132,7 @@ impl Server {
             self.stop_time = Some(self.now);
         }
         self.poll_storage()?;
+        self.node.set_sync_delay(self.storage.get_sync_delay());
         self.read_connections();
         self.connections.expire_connections();
         self.handle_failures();

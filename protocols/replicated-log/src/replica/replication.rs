@@ -4,6 +4,9 @@ use crate::Replica;
 use crate::messages::{Append, get_entry_bytes};
 use pavane::prelude::*;
 
+/// With more unapplied entries, a replica that won an election could not serve at once.
+const MAX_CANDIDATE_UNAPPLIED_COUNT: u64 = 256;
+
 impl Replica {
     /// Handles a message of a leader, and replies if this replica counts toward its majority.
     pub(crate) fn accept_append(&mut self, append: Append, context: &mut Context) -> Option<()> {
@@ -39,6 +42,16 @@ impl Replica {
 
     pub(crate) fn has_unapplied_entries(&self, context: &Context) -> bool {
         self.get_next_unapplied_index(context) <= self.commit_index
+    }
+
+    /// Whether the role is far behind the log, as after this node was deposed or restarted.
+    pub(crate) fn is_rebuilding(&self, context: &Context) -> bool {
+        self.get_next_unapplied_index(context) + MAX_CANDIDATE_UNAPPLIED_COUNT <= self.commit_index
+    }
+
+    /// A leader's group waits for it. A follower leaves the disk and the processors to others.
+    pub(crate) fn get_apply_interval(&self) -> Duration {
+        Duration::from_millis(if self.is_elected { 1 } else { 16 })
     }
 
     /// Applies committed entries of about `apply_bytes`, and drops those that a checkpoint replaces.

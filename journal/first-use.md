@@ -1,0 +1,45 @@
+# Installation, bad input and CI
+
+## Following the documents by machine
+
+The tutorial's code blocks are a test, which runs them in a shell outside the checkout. Its first draft failed
+there: it ran `pavane project` after replacing `src/lib.rs` but before replacing the scenarios. Getting a node's
+address needed `jq`, so `pavane cluster address` now prints it.
+
+`cargo package` failed for `two-phase-commit`, because `sequencer = "0.1.0"` resolved to an unrelated crate of
+that name and version 0.1.1 on crates.io. All dependencies within the workspace are now exact. A second run then
+compiled against the archives of the first, which cargo caches by version, so CI packages in a new directory.
+
+## Files as people save them
+
+Each sample was rewritten with other encodings, line endings, spacing, quoting and values, one change at a time.
+
+| File | Variants | Same result | Rejected | Other |
+|---|---|---|---|---|
+| Topology | 28 | 18 | 10 | |
+| Workload | 29 | 17 | 9 | 2 renamed an operation on purpose; 1 failed in the comparing script |
+| Trace | 47 | 31 | 16 | |
+| `mutations.toml` | 25 | 12 | 13 | |
+| Choreography | 23 | 20 | 3 | |
+
+None was misread. One message misled: a mutation named with accents was told to use "letters". It now says ASCII,
+and shows the name.
+
+The larger gap was not in syntax. An unknown node kind had no line. An unknown parameter, or three nodes for a role
+with one member, was found only by each node at its start, after the manifest had been written. Only a node's
+executable knows the protocol, so the command now has one of them check the topology first (`--check-topology`).
+That also works with `--executables`, where no cargo is available.
+
+## CI
+
+`.ci/run` took 811 s on 32 cores with its steps in sequence. Cargo locks a target directory while it builds, so
+running the same steps side by side would have gained little.
+
+| Work | Arrangement |
+|---|---|
+| clippy and rustdoc; `cargo package` | A target directory each. They share no artifacts with the tests anyway |
+| Tests | Built once, then each executable runs as its own job. `cargo test` runs them one at a time |
+| Mutations, each a release build of a protocol | Up to six lanes, each in a copy of the release directory. A copy keeps the modification times, so a lane rebuilds no dependency |
+| Searches and lints | Under `nice`, so that the fault tests keep their processor time |
+
+Below 8 cores everything runs in sequence, in one lane and without copies.

@@ -25,7 +25,7 @@ pub use locks::Locks;
 pub use participant::{Counters, Status};
 pub use reads::{KeyQuery, Page, PageLimit, Reading};
 pub use scenarios::{describe_system, list_scenarios, nodes};
-pub use storage::Store;
+pub use storage::{LegacyParts, Store};
 pub use transaction::Plan;
 pub use types::{
     ClientId, Commit, Condition, Item, Key, LogEntry, LogFragment, Outcome, Value, Write,
@@ -57,15 +57,15 @@ choreography! {
     role Participant[] {
         /// Reports the shard's log and receives its slices.
         include source: sequencer::Source,
-        /// Keys, recent commits and the outcomes of requests.
+        /// Keys, undecided parts of transactions, recent commits and the outcomes of requests.
         durable store: Store,
         /// Versions and the length of the log.
         durable counters: Cell<Counters>,
-        /// The undecided parts of transactions.
-        durable prepared: Table<TransactionId, Attempt>,
-        /// The locks of `prepared`.
+        /// The undecided parts that version 0.1.0 stored. `restore` moves them to `store`.
+        durable prepared: LegacyParts,
+        /// The locks of the undecided parts.
         locks: Locks,
-        /// One timer for each of `prepared`.
+        /// One timer for each undecided part.
         prepare_timers: Timers<TransactionId>,
         /// Recently replaced entries.
         undo_queue: UndoQueue,

@@ -61,13 +61,16 @@ impl<T> Status<T> {
 impl Participant {
     /// Derives the volatile fields from the durable ones.
     pub(crate) fn restore_state(&mut self, context: &mut Context) {
+        for attempt in self.prepared.take_parts() {
+            self.store.prepare_part(attempt);
+        }
         self.source.set_progress(self.counters.progress);
-        self.source.has_prepared = !self.prepared.is_empty();
+        self.source.has_prepared = !self.store.get_parts().is_empty();
         self.undo_queue = UndoQueue::new(
             self.counters.progress.count,
             self.counters.transaction_position,
         );
-        for (&id, attempt) in self.prepared.iter() {
+        for (&id, attempt) in self.store.get_parts() {
             self.locks.acquire_locks(id, &attempt.commit);
             self.prepare_timers.set(id, self.prepare_timeout, context);
         }
@@ -234,7 +237,8 @@ impl Participant {
 
     fn queue_behind(&self, id: TransactionId, attempt: &Attempt) -> Status<Reply> {
         let is_younger = self
-            .prepared
+            .store
+            .get_parts()
             .get(&id)
             .is_some_and(|holder| holder.get_age_key() < attempt.get_age_key());
         if is_younger {
@@ -277,11 +281,10 @@ impl Participant {
         if commit.writes.iter().any(|write| write.value.is_none()) {
             self.deletion_version = version;
         }
-        self.store_commit(Append {
+        self.store_commit(Append::Single {
             commit,
-            write_indices: &[],
+            index,
             version,
-            location: Location::Index(index),
             is_recorded,
         });
         (index, version)
@@ -295,7 +298,7 @@ impl Participant {
     }
 
     fn store_commit(&mut self, append: Append) {
-        let (location, limits) = (append.location, self.get_retry_limits());
+        let (location, limits) = (append.get_location(), self.get_retry_limits());
         self.store.append_commit(append, limits, |previous| {
             self.undo_queue.push(location, previous);
             if self
@@ -309,7 +312,7 @@ impl Participant {
     }
 
     fn prepare_part(&mut self, id: TransactionId, attempt: &Attempt, context: &mut Context) {
-        self.prepared.insert(id, attempt.clone());
+        self.store.prepare_part(attempt.clone());
         self.locks.acquire_locks(id, &attempt.commit);
         self.prepare_timers.set(id, self.prepare_timeout, context);
         self.source.has_prepared = true;
@@ -347,7 +350,7 @@ impl Participant {
     }
 
     fn find_header(&self, id: TransactionId) -> Option<Header> {
-        Some(self.prepared.get(&id)?.get_part()?.header)
+        Some(self.store.get_parts().get(&id)?.get_part()?.header)
     }
 
     /// A participant cannot abort a part that it has voted for. It asks the sequencer to.
@@ -367,26 +370,31 @@ impl Participant {
             .find_header(id)
             .is_some_and(|header| header.coordinator == coordinator)
         {
-            self.remove_part(id, context);
+            self.store.abort_part(id);
+            self.release_part(id, context);
         }
     }
 
     fn abort_parts_below(&mut self, abort_floor: u64, context: &mut Context) {
-        let headers = self.prepared.keys().filter_map(|&id| self.find_header(id));
+        let headers = self
+            .store
+            .get_parts()
+            .keys()
+            .filter_map(|&id| self.find_header(id));
         for header in headers
             .filter(|header| header.base_cut < abort_floor)
             .collect::<Vec<_>>()
         {
-            self.remove_part(header.id, context);
+            self.store.abort_part(header.id);
+            self.release_part(header.id, context);
         }
     }
 
-    fn remove_part(&mut self, id: TransactionId, context: &mut Context) -> Option<Attempt> {
-        let attempt = self.prepared.remove(&id)?;
+    /// Ends the locks and the timer of a part that the store no longer holds.
+    fn release_part(&mut self, id: TransactionId, context: &mut Context) {
         self.locks.release_locks(id, context);
         self.prepare_timers.cancel(&id);
-        self.source.has_prepared = !self.prepared.is_empty();
-        Some(attempt)
+        self.source.has_prepared = !self.store.get_parts().is_empty();
     }
 
     /// Applies the slices that have arrived.
@@ -396,7 +404,10 @@ impl Participant {
             first_position,
             ..
         } = *self.source.applied;
-        while let Some(slice) = self.source.take_slice(|id| self.prepared.contains_key(&id)) {
+        while let Some(slice) = self
+            .source
+            .take_slice(|id| self.store.get_parts().contains_key(&id))
+        {
             for decision in slice.decisions {
                 self.commit_part(decision, context);
             }
@@ -427,29 +438,16 @@ impl Participant {
         }
     }
 
-    fn commit_part(
-        &mut self,
-        Decision {
+    fn commit_part(&mut self, decision: Decision, context: &mut Context) {
+        let Decision {
             id,
             position,
             version,
-        }: Decision,
-        context: &mut Context,
-    ) {
-        let attempt = self
-            .remove_part(id, context)
-            .expect("take_slice checked that it is prepared");
-        let part = attempt.get_part().expect("only parts are prepared");
+        } = decision;
         self.counters.version = self.counters.version.max(version);
         self.counters.transaction_position = position;
-        let (commit, location) = (&attempt.commit, Location::Position(position));
-        self.store_commit(Append {
-            commit,
-            write_indices: &part.write_indices,
-            version,
-            location,
-            is_recorded: part.is_home,
-        });
+        self.store_commit(Append::Part(decision));
+        self.release_part(id, context);
         context.notify_level(TRANSACTION_APPLIED, position);
     }
 }

@@ -178,7 +178,7 @@ fn create_restart_scenario(name: &str, kind_name: &str) -> Scenario {
             "every prepared part is decided",
             |node| {
                 node.get_role::<Participant>()
-                    .map(|shard| shard.prepared.len())
+                    .map(|shard| shard.store.get_parts().len())
             },
             |part_counts: &[usize]| part_counts.iter().all(|&part_count| part_count == 0),
         )
@@ -234,7 +234,8 @@ fn get_view(node: &NodeView) -> Option<View> {
             .collect(),
         prepared: Some(
             shard
-                .prepared
+                .store
+                .get_parts()
                 .values()
                 .map(|attempt| attempt.commit.request_id)
                 .collect(),
@@ -276,7 +277,7 @@ fn create_scenario(
         )
         .add_node_invariant("a shard prepares one writer of a key at a time", |node| {
             node.get_role::<Participant>()
-                .is_none_or(|shard| shard.prepared.len() <= 1)
+                .is_none_or(|shard| shard.store.get_parts().len() <= 1)
         })
         .require_linearizability(
             SequentialModel::new(Model::default())

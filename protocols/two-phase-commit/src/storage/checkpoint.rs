@@ -1,15 +1,17 @@
 //! The encodings of a [`Store`]'s contents: in chunks for checkpoints, and whole for the checker.
 //!
-//! Passes are phased. Each writes the entries of one phase, and that of phase 0 also everything else.
+//! Passes are phased. Each writes the parts and the entries of one phase, and that of phase 0 also everything else.
 
 use super::clients::ClientRecord;
 use super::forgotten::{Block, Floors};
 use super::history::{History, iter_pairs};
+use super::parts::{read_part, write_part};
 use super::record::convert_legacy_payload;
 use super::{Contents, Entry, Store};
 use crate::Key;
 use borsh::{BorshDeserialize, BorshSerialize};
 use pavane::{PHASE_COUNT, decode, encode, encode_into, read_slice};
+use sequencer::TransactionId;
 use std::{fmt, io};
 
 /// Queues are written at this fraction of the speed of the rest of a pass. A rebuild gets their newer
@@ -29,6 +31,7 @@ const GROUP_LENGTH: usize = 512;
 /// What the next chunk writes. Clients follow the outcomes, which change them when they expire.
 #[pavane::data]
 enum Stage {
+    Parts { start: TransactionId },
     Entries { start: Key },
     Transactions,
     Singles,
@@ -84,6 +87,9 @@ enum Element {
     Entry,
     /// The rest of the pass restores all but the entries from their defaults.
     Reset,
+    /// A part follows.
+    Part,
+    PartsEnd,
 }
 
 fn convert_legacy_segment(bytes: &[u8]) -> io::Result<Vec<u8>> {
@@ -103,18 +109,9 @@ impl Contents {
     ) -> bool {
         let byte_limit = byte_limit.max(1);
         let mut next = if cursor.is_empty() {
-            if self.phase == 0 {
-                encode_into(&Element::Reset, output);
-            }
-            Cursor {
-                stage: Stage::Entries {
-                    start: Key::default(),
-                },
-                transaction_end: self.transactions.get_end(),
-                single_end: self.singles.get_end(),
-                outcome_end: self.outcomes.queue.get_range().end,
-                delay_bytes: 0,
-            }
+            self.create_cursor(Stage::Parts {
+                start: TransactionId::default(),
+            })
         } else {
             decode(cursor).expect("write_chunk encoded the cursor")
         };
@@ -130,6 +127,8 @@ impl Contents {
                 let start_length = output.len();
                 self.write_queue_element(&mut next, output);
                 next.delay_bytes = (output.len() - start_length) * (QUEUE_SLOWDOWN - 1);
+            } else if let Stage::Parts { start } = next.stage {
+                next = self.create_cursor(self.write_next_part(start, output));
             } else if let Stage::Entries { start } = &next.stage {
                 match self.write_entries(start, end_length - output.len(), output) {
                     Some(start) => {
@@ -153,6 +152,35 @@ impl Contents {
         }
         *cursor = encode(&next);
         false
+    }
+
+    fn create_cursor(&self, stage: Stage) -> Cursor {
+        Cursor {
+            stage,
+            transaction_end: self.transactions.get_end(),
+            single_end: self.singles.get_end(),
+            outcome_end: self.outcomes.queue.get_range().end,
+            delay_bytes: 0,
+        }
+    }
+
+    /// Writes the first part from the id `start` on, and returns the stage after it.
+    fn write_next_part(&self, start: TransactionId, output: &mut Vec<u8>) -> Stage {
+        let mut parts = self.parts.range(start..);
+        if let Some((_, attempt)) = parts.next() {
+            encode_into(&Element::Part, output);
+            write_part(attempt, output);
+        }
+        if let Some((&start, _)) = parts.next() {
+            return Stage::Parts { start };
+        }
+        encode_into(&Element::PartsEnd, output);
+        if self.phase == 0 {
+            encode_into(&Element::Reset, output);
+        }
+        Stage::Entries {
+            start: Key::default(),
+        }
     }
 
     fn get_due_phase(&self) -> u8 {
@@ -221,7 +249,9 @@ impl Contents {
     fn write_elements(&self, stage: Stage, output: &mut Vec<u8>) -> Option<Stage> {
         let clients = &self.outcomes.clients;
         Some(match stage {
-            Stage::Entries { .. } => unreachable!("write_entries writes this stage"),
+            Stage::Parts { .. } | Stage::Entries { .. } => {
+                unreachable!("write_chunk handles these stages")
+            }
             Stage::Transactions => Stage::Singles,
             Stage::Singles => Stage::Outcomes,
             Stage::Outcomes => {
@@ -252,7 +282,12 @@ impl Contents {
     pub(super) fn apply_chunk(&mut self, mut chunk: &[u8]) -> io::Result<()> {
         let input = &mut chunk;
         while !input.is_empty() {
-            match Element::deserialize(input)? {
+            let element = Element::deserialize(input)?;
+            // The passes of version 0.1.0 have neither parts nor their end.
+            self.is_restoring_parts &= element == Element::Part;
+            match element {
+                Element::Part => self.parts.extend([read_part(input)?]),
+                Element::PartsEnd => {}
                 // It gets the phase that it has on a replica that applied its change.
                 Element::LegacyEntry => {
                     self.table
@@ -329,7 +364,8 @@ impl BorshSerialize for Store {
             &contents.outcomes.clients.forgotten,
         )
             .serialize(writer)?;
-        (&contents.singles, &contents.transactions, contents.phase).serialize(writer)
+        (&contents.singles, &contents.transactions, contents.phase).serialize(writer)?;
+        (&contents.parts, contents.is_restoring_parts).serialize(writer)
     }
 }
 
@@ -356,6 +392,8 @@ impl BorshDeserialize for Store {
         contents.outcomes.clients.forgotten = BorshDeserialize::deserialize_reader(reader)?;
         (contents.singles, contents.transactions, contents.phase) =
             BorshDeserialize::deserialize_reader(reader)?;
+        (contents.parts, contents.is_restoring_parts) =
+            BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self {
             contents,
             changes: Vec::new(),
@@ -369,6 +407,7 @@ impl fmt::Debug for Store {
         formatter
             .debug_struct("Store")
             .field("entries", &Vec::from_iter(entries))
+            .field("parts", &self.contents.parts)
             .field("singles", &self.contents.singles)
             .field("transactions", &self.contents.transactions)
             .field("outcomes", &self.contents.outcomes.queue)

@@ -1,6 +1,6 @@
 //! One version of one key.
 
-use crate::{ByteString, Item};
+use crate::{ByteString, Item, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use pavane::read_slice;
 use std::{fmt, io};
@@ -20,6 +20,15 @@ impl<'a> Entry<'a> {
             version: 0,
             key,
             value: &[],
+        }
+    }
+
+    /// Returns the entry that `write` will create, with an arbitrary version.
+    pub fn predict_entry(write: &'a Write) -> Self {
+        Self {
+            version: write.value.is_some().into(),
+            key: &write.key,
+            value: write.value.as_deref().unwrap_or_default(),
         }
     }
 

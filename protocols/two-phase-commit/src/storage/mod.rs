@@ -1,8 +1,9 @@
-//! The durable contents of a shard: keys, recent commits and the outcomes of requests.
+//! The durable contents of a shard: keys, undecided parts, recent commits and the outcomes of requests.
 //!
-//! They form one [`Durable`] value, so that a commit is logged once and changes all three. The
+//! They form one [`Durable`] value, so that a commit is logged once and changes them all. The
 //! leader encodes a record and then applies those bytes, as a follower does.
 
+mod apply;
 mod arena;
 mod checkpoint;
 mod clients;
@@ -14,6 +15,7 @@ mod key_table;
 mod outcome_queue;
 mod outcomes;
 mod partition;
+mod parts;
 mod prefetch;
 mod record;
 #[cfg(test)]
@@ -22,14 +24,16 @@ mod tests;
 pub(crate) use entry::Entry;
 pub(crate) use history::History;
 pub(crate) use outcomes::RequestStatus;
+pub use parts::LegacyParts;
 pub(crate) use record::Payload;
 
-use crate::{ClientId, Commit, Key};
-use key_table::{KeyTable, PREFETCH_KEY_COUNT};
-use outcomes::{Link, Outcomes, RecordedOutcome};
+use crate::{Attempt, ClientId, Commit, Key};
+use key_table::KeyTable;
+use outcomes::{Link, Outcomes};
 use pavane::{Durable, encode_into};
-use record::{Change, Record, read_change, write_commit, write_payload};
-use std::io;
+use record::{Change, Record, read_change, write_commit, write_decision, write_payload};
+use sequencer::{Decision, TransactionId};
+use std::{collections::BTreeMap, io};
 
 /// The most outcomes that are forgotten in one step.
 const EXPIRY_STEP_COUNT: u64 = 1024;
@@ -52,13 +56,26 @@ pub(crate) struct RetryLimits {
 }
 
 /// A commit that is about to be stored.
-pub(crate) struct Append<'a> {
-    pub commit: &'a Commit,
-    pub write_indices: &'a [u32],
-    pub version: u64,
-    pub location: Location,
-    /// Whether this shard records its outcome.
-    pub is_recorded: bool,
+pub(crate) enum Append<'a> {
+    /// A commit on this shard alone.
+    Single {
+        commit: &'a Commit,
+        index: u64,
+        version: u64,
+        /// Whether its outcome is recorded.
+        is_recorded: bool,
+    },
+    /// A prepared part. Its outcome is recorded if this shard is its home.
+    Part(Decision),
+}
+
+impl Append<'_> {
+    pub fn get_location(&self) -> Location {
+        match *self {
+            Self::Single { index, .. } => Location::Index(index),
+            Self::Part(decision) => Location::Position(decision.position),
+        }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -69,6 +86,10 @@ struct Contents {
     /// By [`Location::Position`].
     transactions: History,
     outcomes: Outcomes,
+    parts: BTreeMap<TransactionId, Attempt>,
+    /// Whether a rebuild has yet to get all parts. A decision may name one that is missing, so until
+    /// then only the parts follow the changes, and the passes restore the rest.
+    is_restoring_parts: bool,
     /// The phase of changes, and of the current or next checkpoint pass.
     phase: u8,
 }
@@ -78,89 +99,6 @@ struct Contents {
 pub struct Store {
     contents: Contents,
     changes: Vec<u8>,
-}
-
-impl Contents {
-    /// Applies a change, and passes each entry that it replaces to `observe`.
-    #[inline]
-    fn apply_change(&mut self, change: Change, mut observe: impl FnMut(Entry)) -> io::Result<()> {
-        match change {
-            Change::Commit {
-                location,
-                link,
-                payload,
-            } => {
-                for entry in payload.iter_writes() {
-                    self.table.set_entry(entry?, self.phase, &mut observe);
-                }
-                match location {
-                    Location::Index(index) => self.singles.push(index, payload.bytes),
-                    Location::Position(position) => self.transactions.push(position, payload.bytes),
-                }
-                if let Some(link) = link {
-                    let outcome = RecordedOutcome {
-                        request_id: payload.request_id,
-                        location: Some(location),
-                        version: payload.version,
-                    };
-                    self.outcomes.add_outcome(link, outcome);
-                }
-            }
-            Change::Converted(bytes) => self.apply_changes(&bytes)?,
-            Change::Other(record) => self.apply_record(record),
-        }
-        Ok(())
-    }
-
-    fn apply_record(&mut self, record: Record) {
-        match record {
-            Record::AddConflict { link, request_id } => {
-                let outcome = RecordedOutcome {
-                    request_id,
-                    location: None,
-                    version: 0,
-                };
-                self.outcomes.add_outcome(link, outcome);
-            }
-            Record::AddClient { number, client_id } => {
-                self.outcomes.clients.add_client(number, client_id)
-            }
-            Record::ForgetClients(eviction) => self.outcomes.clients.apply_eviction(*eviction),
-            Record::TrimOutcomes { start } => self.outcomes.drop_prefix(start),
-            Record::TrimHistory { index, position } => {
-                self.singles.drop_prefix(index);
-                self.transactions.drop_prefix(position);
-            }
-            Record::Commit | Record::LegacyCommit { .. } => {
-                unreachable!("read_change decodes commits")
-            }
-        }
-    }
-
-    /// Applies encoded changes in groups, and overlaps the cache misses of each group.
-    fn apply_changes(&mut self, mut input: &[u8]) -> io::Result<()> {
-        let mut group = Vec::with_capacity(PREFETCH_KEY_COUNT);
-        while !input.is_empty() {
-            while !input.is_empty() && group.len() < PREFETCH_KEY_COUNT {
-                group.push(read_change(&mut input)?);
-            }
-            let payloads = group.iter().filter_map(|change| {
-                let Change::Commit { link, payload, .. } = change else {
-                    return None;
-                };
-                if let Some(link) = link {
-                    self.outcomes.clients.prefetch_record(link.client_number);
-                }
-                Some(payload)
-            });
-            self.table
-                .prefetch_entries(payloads.flat_map(Payload::iter_writes).flatten());
-            for change in group.drain(..) {
-                self.apply_change(change, |_| ())?;
-            }
-        }
-        Ok(())
-    }
 }
 
 impl Store {
@@ -184,14 +122,7 @@ impl Store {
         let writes = commits
             .iter()
             .flat_map(|commit| &commit.writes)
-            .map(|write| match &write.value {
-                Some(value) => Entry {
-                    version: u64::MAX,
-                    key: &write.key,
-                    value,
-                },
-                None => Entry::create_absent(&write.key),
-            });
+            .map(Entry::predict_entry);
         self.contents
             .table
             .prefetch_entries(read_keys.map(|key| Entry::create_absent(key)).chain(writes));
@@ -232,23 +163,50 @@ impl Store {
         limits: RetryLimits,
         observe: impl FnMut(Entry),
     ) {
-        let Append {
-            commit,
-            write_indices,
-            version,
-            location,
-            is_recorded,
-        } = append;
-        let link = is_recorded.then(|| self.create_link(commit, limits));
-        let start = self.changes.len();
-        write_commit(location, link, &mut self.changes, |output| {
-            let ids = (&*commit.client_id, commit.request_id);
-            write_payload(ids, version, &commit.writes, write_indices, output)
-        });
-        read_change(&mut &self.changes[start..])
-            .and_then(|change| self.contents.apply_change(change, observe))
-            .expect("the store encoded the change");
+        let location = append.get_location();
+        match append {
+            Append::Single {
+                commit,
+                version,
+                is_recorded,
+                ..
+            } => {
+                let link = is_recorded.then(|| self.create_link(commit, limits));
+                let start = self.changes.len();
+                write_commit(location, link, &mut self.changes, |output| {
+                    write_payload(commit, version, &[], output)
+                });
+                read_change(&mut &self.changes[start..])
+                    .and_then(|change| self.contents.apply_change(change, observe))
+            }
+            Append::Part(decision) => {
+                let attempt = &self.contents.parts[&decision.id];
+                let ids = attempt.is_home().then(|| attempt.commit.clone_ids());
+                let link = ids.map(|ids| self.create_link(&ids, limits));
+                write_decision(decision, link, &mut self.changes);
+                self.contents
+                    .apply_change(Change::Decision(decision, link), observe)
+            }
+        }
+        .expect("the store encoded the change");
         self.expire_outcomes(limits.outcome_window.into());
+    }
+
+    /// Returns the undecided parts of transactions.
+    pub fn get_parts(&self) -> &BTreeMap<TransactionId, Attempt> {
+        &self.contents.parts
+    }
+
+    /// Stores `attempt`, which must be a prepare, until its decision or its abort.
+    pub(crate) fn prepare_part(&mut self, attempt: Attempt) {
+        let part = attempt.get_part().expect("only parts are prepared");
+        encode_into(&Record::Prepare, &mut self.changes);
+        parts::write_part(&attempt, &mut self.changes);
+        self.contents.parts.insert(part.header.id, attempt);
+    }
+
+    pub(crate) fn abort_part(&mut self, id: TransactionId) {
+        self.log_record(Record::Abort(id));
     }
 
     pub(crate) fn record_conflict(&mut self, commit: &Commit, limits: RetryLimits) {
@@ -327,6 +285,10 @@ impl Durable for Store {
 
     fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
         self.contents.apply_chunk(chunk)
+    }
+
+    fn begin_rebuild(&mut self) {
+        self.contents.is_restoring_parts = true;
     }
 
     fn get_phased_bytes(&self) -> Option<u64> {

@@ -4,10 +4,12 @@
 
 use super::clients::Eviction;
 use super::outcomes::Link;
+use super::parts::{read_id, read_part, write_id};
 use super::{Entry, Location};
-use crate::{ClientId, LogEntry, LogFragment, Write};
+use crate::{Attempt, ClientId, Commit, LogEntry, LogFragment, Write};
 use borsh::BorshDeserialize;
 use pavane::{decode, encode_into, read_slice};
+use sequencer::{Decision, TransactionId};
 use std::io;
 
 const POSITION_FLAG: u8 = 1;
@@ -43,6 +45,11 @@ pub enum Record {
     ForgetClients(Box<Eviction>),
     /// The rest of what [`write_commit`] writes follows.
     Commit,
+    /// What [`write_part`](super::parts::write_part) writes follows.
+    Prepare,
+    /// The rest of what [`write_decision`] writes follows.
+    Decision,
+    Abort(TransactionId),
 }
 
 /// A decoded change.
@@ -53,6 +60,9 @@ pub enum Change<'a> {
         link: Option<Link>,
         payload: Payload<'a>,
     },
+    Prepare(TransactionId, Box<Attempt>),
+    /// Commits a prepared part.
+    Decision(Decision, Option<Link>),
     /// The current encoding of a change that was read in an older one.
     Converted(Vec<u8>),
     Other(Record),
@@ -69,7 +79,7 @@ pub struct Payload<'a> {
     writes: &'a [u8],
 }
 
-fn write_integer(mut value: u64, output: &mut Vec<u8>) {
+pub fn write_integer(mut value: u64, output: &mut Vec<u8>) {
     while value >= 0x80 {
         output.push(value as u8 | 0x80);
         value >>= 7;
@@ -78,7 +88,7 @@ fn write_integer(mut value: u64, output: &mut Vec<u8>) {
 }
 
 #[inline]
-fn read_integer(input: &mut &[u8]) -> io::Result<u64> {
+pub fn read_integer(input: &mut &[u8]) -> io::Result<u64> {
     let mut value = 0;
     for (index, &byte) in input.iter().take(10).enumerate() {
         value |= u64::from(byte & 0x7F) << (7 * index);
@@ -91,23 +101,31 @@ fn read_integer(input: &mut &[u8]) -> io::Result<u64> {
 }
 
 #[inline]
-fn read_bytes<'a>(length: u64, input: &mut &'a [u8]) -> io::Result<&'a [u8]> {
+pub fn read_bytes<'a>(length: u64, input: &mut &'a [u8]) -> io::Result<&'a [u8]> {
     let bytes = input.split_off(..length as usize);
     bytes.ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
 }
 
-/// Appends a [`Payload`]. `ids` are the client id and the request id.
-pub fn write_payload(
-    ids: (&[u8], u64),
-    version: u64,
-    writes: &[Write],
-    write_indices: &[u32],
-    output: &mut Vec<u8>,
-) {
-    let (client_id, request_id) = ids;
+/// Appends what `write` appends, after its length.
+pub fn write_with_length(output: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    let start = output.len() + size_of::<u32>();
+    output.resize(start, 0);
+    write(output);
+    let length = (output.len() - start) as u32;
+    output[start - size_of::<u32>()..start].copy_from_slice(&length.to_le_bytes());
+}
+
+/// Appends a [`Payload`].
+pub fn write_payload(commit: &Commit, version: u64, write_indices: &[u32], output: &mut Vec<u8>) {
+    let Commit {
+        client_id,
+        request_id,
+        writes,
+        ..
+    } = commit;
     write_integer(client_id.len() as u64, output);
     output.extend_from_slice(client_id);
-    for value in [request_id, version, writes.len() as u64] {
+    for value in [*request_id, version, writes.len() as u64] {
         write_integer(value, output);
     }
     for Write { key, value } in writes {
@@ -126,39 +144,25 @@ pub fn write_payload(
 
 /// Returns the current encoding of a payload of version 0.1.0.
 pub fn convert_legacy_payload(bytes: &[u8]) -> io::Result<Vec<u8>> {
-    let (client_id, request_id, version, writes, write_indices): (
-        ClientId,
-        u64,
-        u64,
-        Vec<Write>,
-        Vec<u32>,
-    ) = decode(bytes)?;
+    let (client_id, request_id, version, writes, write_indices): (_, _, _, _, Vec<u32>) =
+        decode(bytes)?;
+    let commit = Commit {
+        client_id,
+        request_id,
+        conditions: Vec::new(),
+        writes,
+    };
     let mut output = Vec::new();
-    write_payload(
-        (&client_id, request_id),
-        version,
-        &writes,
-        &write_indices,
-        &mut output,
-    );
+    write_payload(&commit, version, &write_indices, &mut output);
     Ok(output)
 }
 
-/// Appends a commit, whose payload `write` appends.
-pub fn write_commit(
-    location: Location,
-    link: Option<Link>,
-    output: &mut Vec<u8>,
-    write: impl FnOnce(&mut Vec<u8>),
-) {
+fn write_header(record: Record, location: Location, link: Option<Link>, output: &mut Vec<u8>) {
     let (flags, number) = match location {
         Location::Index(index) => (0, index),
         Location::Position(position) => (POSITION_FLAG, position),
     };
-    encode_into(
-        &(Record::Commit, flags | link.map_or(0, |_| LINK_FLAG)),
-        output,
-    );
+    encode_into(&(record, flags | link.map_or(0, |_| LINK_FLAG)), output);
     write_integer(number, output);
     if let Some(link) = link {
         for value in [
@@ -169,11 +173,48 @@ pub fn write_commit(
             write_integer(value, output);
         }
     }
-    let start = output.len() + size_of::<u32>();
-    output.resize(start, 0);
-    write(output);
-    let length = (output.len() - start) as u32;
-    output[start - size_of::<u32>()..start].copy_from_slice(&length.to_le_bytes());
+}
+
+/// Reads what [`write_header`] writes after the record.
+#[inline]
+fn read_header(input: &mut &[u8]) -> io::Result<(Location, Option<Link>)> {
+    let (flags, number) = (u8::deserialize(input)?, read_integer(input)?);
+    let location = match flags & POSITION_FLAG {
+        0 => Location::Index(number),
+        _ => Location::Position(number),
+    };
+    let link = match flags & LINK_FLAG {
+        0 => None,
+        _ => Some(Link::from_chain(
+            read_integer(input)?,
+            read_integer(input)? as u32,
+            read_integer(input)? as u32,
+        )),
+    };
+    Ok((location, link))
+}
+
+/// Appends a commit, whose payload `write` appends.
+pub fn write_commit(
+    location: Location,
+    link: Option<Link>,
+    output: &mut Vec<u8>,
+    write: impl FnOnce(&mut Vec<u8>),
+) {
+    write_header(Record::Commit, location, link, output);
+    write_with_length(output, write);
+}
+
+/// Appends the commit of a prepared part.
+pub fn write_decision(decision: Decision, link: Option<Link>, output: &mut Vec<u8>) {
+    write_header(
+        Record::Decision,
+        Location::Position(decision.position),
+        link,
+        output,
+    );
+    write_id(decision.id, output);
+    write_integer(decision.version, output);
 }
 
 /// Splits the first change off `input`.
@@ -181,25 +222,29 @@ pub fn write_commit(
 pub fn read_change<'a>(input: &mut &'a [u8]) -> io::Result<Change<'a>> {
     Ok(match Record::deserialize(input)? {
         Record::Commit => {
-            let (flags, number) = (u8::deserialize(input)?, read_integer(input)?);
-            let location = match flags & POSITION_FLAG {
-                0 => Location::Index(number),
-                _ => Location::Position(number),
-            };
-            let link = match flags & LINK_FLAG {
-                0 => None,
-                _ => Some(Link::from_chain(
-                    read_integer(input)?,
-                    read_integer(input)? as u32,
-                    read_integer(input)? as u32,
-                )),
-            };
+            let (location, link) = read_header(input)?;
             let payload = Payload::read_payload(read_slice(input)?)?;
             Change::Commit {
                 location,
                 link,
                 payload,
             }
+        }
+        Record::Prepare => {
+            read_part(input).map(|(id, attempt)| Change::Prepare(id, attempt.into()))?
+        }
+        Record::Decision => {
+            let (Location::Position(position) | Location::Index(position), link) =
+                read_header(input)?;
+            let (id, version) = (read_id(input)?, read_integer(input)?);
+            Change::Decision(
+                Decision {
+                    id,
+                    position,
+                    version,
+                },
+                link,
+            )
         }
         Record::LegacyCommit { location, link } => {
             let (payload, mut output) = (convert_legacy_payload(read_slice(input)?)?, Vec::new());
@@ -226,7 +271,7 @@ fn read_write<'a>(version: u64, input: &mut &'a [u8]) -> io::Result<Entry<'a>> {
 
 impl<'a> Payload<'a> {
     #[inline]
-    fn read_payload(bytes: &'a [u8]) -> io::Result<Self> {
+    pub fn read_payload(bytes: &'a [u8]) -> io::Result<Self> {
         let input = &mut { bytes };
         Ok(Self {
             bytes,

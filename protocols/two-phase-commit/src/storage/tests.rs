@@ -1,6 +1,6 @@
 use super::forgotten::MIN_TIMESTAMP_ID;
 use super::*;
-use crate::Write;
+use crate::{Action, Condition, Header, Part, Write};
 use pavane::{PHASE_COUNT, decode, encode};
 use proptest::{collection::vec, prelude::*};
 
@@ -19,6 +19,16 @@ enum Operation {
     },
     Conflict {
         client: u8,
+    },
+    Prepare {
+        client: u8,
+        key: u8,
+        is_deletion: bool,
+    },
+    /// Commits or aborts one of the parts.
+    Decide {
+        rank: usize,
+        is_committed: bool,
     },
     Trim {
         kept_count: u64,
@@ -44,6 +54,9 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
             |(client, key, value_length, is_transaction)| Operation::Commit { client, key, value_length, is_transaction }
         ),
         2 => generate_client().prop_map(|client| Operation::Conflict { client }),
+        5 => (generate_client(), 0..24u8, any::<bool>())
+            .prop_map(|(client, key, is_deletion)| Operation::Prepare { client, key, is_deletion }),
+        4 => (0..9usize, any::<bool>()).prop_map(|(rank, is_committed)| Operation::Decide { rank, is_committed }),
         1 => (0..40u64).prop_map(|kept_count| Operation::Trim { kept_count }),
     ]
 }
@@ -54,6 +67,35 @@ fn create_commit(client: u8, request_id: u64, writes: Vec<Write>) -> Commit {
         request_id,
         conditions: Vec::new(),
         writes,
+    }
+}
+
+fn prepare_part(store: &mut Store, commit: Commit, number: u64) -> TransactionId {
+    let id = TransactionId {
+        boot_nonce: number % 3,
+        number,
+        request_hash: !number,
+    };
+    let header = Header {
+        id,
+        coordinator: pavane::Member::from_node(1),
+        base_cut: number,
+        start_cut: 1,
+    };
+    let part = Part {
+        write_indices: Vec::new(),
+        is_home: commit.conditions.is_empty() || number.is_multiple_of(2),
+        header,
+    };
+    store.prepare_part(Attempt::new(commit, Action::Prepare(part)));
+    id
+}
+
+fn create_decision(id: TransactionId, number: u64) -> Decision {
+    Decision {
+        id,
+        position: number,
+        version: number,
     }
 }
 
@@ -69,21 +111,51 @@ fn apply_operation(store: &mut Store, operation: &Operation, number: u64) {
                 key: vec![key].into(),
                 value: value_length.map(|length| vec![key; length].into()),
             };
-            let location = if is_transaction {
-                Location::Position(number)
+            let commit = create_commit(client, create_request_id(client, number), vec![write]);
+            let append = if is_transaction {
+                Append::Part(create_decision(
+                    prepare_part(store, commit.clone(), number),
+                    number,
+                ))
             } else {
-                Location::Index(number)
-            };
-            let commit = &create_commit(client, create_request_id(client, number), vec![write]);
-            let append = Append {
-                commit,
-                write_indices: &[],
-                version: number,
-                location,
-                is_recorded: true,
+                Append::Single {
+                    commit: &commit,
+                    index: number,
+                    version: number,
+                    is_recorded: true,
+                }
             };
             store.append_commit(append, LIMITS, |_| ());
         }
+        Operation::Prepare {
+            client,
+            key,
+            is_deletion,
+        } => {
+            let write = Write {
+                key: vec![key].into(),
+                value: (!is_deletion).then(|| vec![key; 9].into()),
+            };
+            let mut commit = create_commit(client, create_request_id(client, number), vec![write]);
+            commit.conditions = vec![
+                Condition {
+                    key: vec![key % 12].into(),
+                    version: Some(u64::MAX - number),
+                },
+                Condition {
+                    key: vec![key, key].into(),
+                    version: None,
+                },
+            ];
+            prepare_part(store, commit, number);
+        }
+        Operation::Decide { rank, is_committed } => match store.get_parts().keys().nth(rank) {
+            Some(&id) if is_committed => {
+                store.append_commit(Append::Part(create_decision(id, number)), LIMITS, |_| ())
+            }
+            Some(&id) => store.abort_part(id),
+            None => {}
+        },
         Operation::Conflict { client } => store.record_conflict(
             &create_commit(client, create_request_id(client, number), Vec::new()),
             LIMITS,

@@ -1,0 +1,159 @@
+//! How a change alters a store's contents, on the leader and on a follower.
+
+use super::key_table::PREFETCH_KEY_COUNT;
+use super::outcomes::{Link, RecordedOutcome};
+use super::record::{Change, Payload, Record, read_change, write_payload};
+use super::{Contents, Entry, Location};
+use sequencer::Decision;
+use std::io;
+
+impl Contents {
+    /// Applies encoded changes in groups, and overlaps the cache misses of each group.
+    pub(super) fn apply_changes(&mut self, mut input: &[u8]) -> io::Result<()> {
+        let mut group = Vec::with_capacity(PREFETCH_KEY_COUNT);
+        while !input.is_empty() {
+            while !input.is_empty() && group.len() < PREFETCH_KEY_COUNT {
+                group.push(read_change(&mut input)?);
+            }
+            self.prefetch_changes(&group);
+            for change in group.drain(..) {
+                match self.is_restoring_parts {
+                    true => self.apply_to_parts(change),
+                    false => self.apply_change(change, |_| ())?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn prefetch_changes(&self, changes: &[Change]) {
+        let payloads = changes.iter().filter_map(|change| {
+            let Change::Commit { link, payload, .. } = change else {
+                return None;
+            };
+            if let Some(link) = link {
+                self.outcomes.clients.prefetch_record(link.client_number);
+            }
+            Some(payload)
+        });
+        let attempts = changes.iter().filter_map(|change| match change {
+            Change::Decision(decision, _) => self.parts.get(&decision.id),
+            _ => None,
+        });
+        let single_entries = payloads.flat_map(Payload::iter_writes).flatten();
+        let part_entries = attempts
+            .flat_map(|attempt| &attempt.commit.writes)
+            .map(Entry::predict_entry);
+        self.table
+            .prefetch_entries(single_entries.chain(part_entries));
+    }
+
+    /// Applies only the effect of `change` on the parts.
+    fn apply_to_parts(&mut self, change: Change) {
+        match change {
+            Change::Prepare(id, attempt) => _ = self.parts.insert(id, *attempt),
+            Change::Decision(Decision { id, .. }, _) | Change::Other(Record::Abort(id)) => {
+                _ = self.parts.remove(&id)
+            }
+            _ => {}
+        }
+    }
+
+    /// Applies a change, and passes each entry that it replaces to `observe`.
+    #[inline]
+    pub(super) fn apply_change(
+        &mut self,
+        change: Change,
+        observe: impl FnMut(Entry),
+    ) -> io::Result<()> {
+        match change {
+            Change::Commit {
+                location,
+                link,
+                payload,
+            } => self.apply_commit(location, link, payload, observe)?,
+            Change::Prepare(..) => self.apply_to_parts(change),
+            Change::Decision(decision, link) => self.apply_decision(decision, link, observe)?,
+            Change::Converted(bytes) => self.apply_changes(&bytes)?,
+            Change::Other(record) => self.apply_record(record),
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn apply_commit(
+        &mut self,
+        location: Location,
+        link: Option<Link>,
+        payload: Payload,
+        mut observe: impl FnMut(Entry),
+    ) -> io::Result<()> {
+        for entry in payload.iter_writes() {
+            self.table.set_entry(entry?, self.phase, &mut observe);
+        }
+        match location {
+            Location::Index(index) => self.singles.push(index, payload.bytes),
+            Location::Position(position) => self.transactions.push(position, payload.bytes),
+        }
+        if let Some(link) = link {
+            let outcome = RecordedOutcome {
+                request_id: payload.request_id,
+                location: Some(location),
+                version: payload.version,
+            };
+            self.outcomes.add_outcome(link, outcome);
+        }
+        Ok(())
+    }
+
+    fn apply_decision(
+        &mut self,
+        decision: Decision,
+        link: Option<Link>,
+        observe: impl FnMut(Entry),
+    ) -> io::Result<()> {
+        let Decision {
+            id,
+            position,
+            version,
+        } = decision;
+        let attempt = self.parts.remove(&id).ok_or_else(|| {
+            io::Error::other(format!("the committed part {id:?} is not prepared"))
+        })?;
+        let part = attempt.get_part().expect("only parts are prepared");
+        let mut bytes = Vec::with_capacity(2 * attempt.commit.count_log_bytes() as usize);
+        write_payload(&attempt.commit, version, &part.write_indices, &mut bytes);
+        self.apply_commit(
+            Location::Position(position),
+            link,
+            Payload::read_payload(&bytes)?,
+            observe,
+        )
+    }
+
+    pub(super) fn apply_record(&mut self, record: Record) {
+        match record {
+            Record::AddConflict { link, request_id } => {
+                let outcome = RecordedOutcome {
+                    request_id,
+                    location: None,
+                    version: 0,
+                };
+                self.outcomes.add_outcome(link, outcome);
+            }
+            Record::AddClient { number, client_id } => {
+                self.outcomes.clients.add_client(number, client_id)
+            }
+            Record::ForgetClients(eviction) => self.outcomes.clients.apply_eviction(*eviction),
+            Record::TrimOutcomes { start } => self.outcomes.drop_prefix(start),
+            Record::TrimHistory { index, position } => {
+                self.singles.drop_prefix(index);
+                self.transactions.drop_prefix(position);
+            }
+            Record::Abort(id) => _ = self.parts.remove(&id),
+            Record::Commit | Record::LegacyCommit { .. } | Record::Prepare | Record::Decision => {
+                unreachable!("read_change decodes these")
+            }
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! The undecided parts of transactions, and their encoding.
+//!
+//! They belong to the store so that a part's values are logged once: its commit only names it.
+
+use super::record::{
+    Payload, read_bytes, read_integer, write_integer, write_payload, write_with_length,
+};
+use crate::{Action, Attempt, Commit, Condition, Header, LogEntry, LogFragment, Part};
+use borsh::{BorshDeserialize, BorshSerialize};
+use pavane::{Durable, Table, encode_into, read_slice};
+use sequencer::TransactionId;
+use std::io;
+
+const HOME_FLAG: u8 = 1;
+const RETRY_FLAG: u8 = 2;
+
+const VERSION_FLAG: u8 = 1;
+/// The condition has the key of the write at its own index, which is the common case.
+const WRITTEN_KEY_FLAG: u8 = 2;
+
+pub fn write_id(id: TransactionId, output: &mut Vec<u8>) {
+    encode_into(&(id.boot_nonce, id.request_hash), output);
+    write_integer(id.number, output);
+}
+
+pub fn read_id(input: &mut &[u8]) -> io::Result<TransactionId> {
+    let (boot_nonce, request_hash) = BorshDeserialize::deserialize(input)?;
+    Ok(TransactionId {
+        boot_nonce,
+        number: read_integer(input)?,
+        request_hash,
+    })
+}
+
+/// Appends `attempt`, which must be a prepare.
+pub fn write_part(attempt: &Attempt, output: &mut Vec<u8>) {
+    let Attempt {
+        commit,
+        action: Action::Prepare(part),
+        is_retry,
+    } = attempt
+    else {
+        panic!("only parts are prepared");
+    };
+    let Header {
+        id,
+        coordinator,
+        base_cut,
+        start_cut,
+    } = part.header;
+    write_id(id, output);
+    let flags = (HOME_FLAG * u8::from(part.is_home)) | (RETRY_FLAG * u8::from(*is_retry));
+    encode_into(&(coordinator, flags), output);
+    for value in [base_cut, start_cut, commit.conditions.len() as u64] {
+        write_integer(value, output);
+    }
+    // The version is not yet known, and 0 would mark every write as a deletion.
+    write_with_length(output, |output| {
+        write_payload(commit, 1, &part.write_indices, output)
+    });
+    for (index, Condition { key, version }) in commit.conditions.iter().enumerate() {
+        let is_written = commit
+            .writes
+            .get(index)
+            .is_some_and(|write| write.key == *key);
+        output.push(
+            (VERSION_FLAG * u8::from(version.is_some()))
+                | (WRITTEN_KEY_FLAG * u8::from(is_written)),
+        );
+        if !is_written {
+            write_integer(key.len() as u64, output);
+            output.extend_from_slice(key);
+        }
+        if let Some(version) = *version {
+            write_integer(version, output);
+        }
+    }
+}
+
+pub fn read_part(input: &mut &[u8]) -> io::Result<(TransactionId, Attempt)> {
+    let id = read_id(input)?;
+    let (coordinator, flags): (_, u8) = BorshDeserialize::deserialize(input)?;
+    let header = Header {
+        id,
+        coordinator,
+        base_cut: read_integer(input)?,
+        start_cut: read_integer(input)?,
+    };
+    let condition_count = read_integer(input)? as usize;
+    let LogFragment {
+        entry,
+        write_indices,
+    } = Payload::read_payload(read_slice(input)?)?.to_fragment(0);
+    let LogEntry {
+        client_id,
+        request_id,
+        writes,
+        ..
+    } = entry;
+    let read_condition = |index: usize| {
+        let flags = u8::deserialize(input)?;
+        let key = match writes.get(index).filter(|_| flags & WRITTEN_KEY_FLAG != 0) {
+            Some(write) => write.key.clone(),
+            None => read_bytes(read_integer(input)?, input)?.into(),
+        };
+        let version = (flags & VERSION_FLAG != 0)
+            .then(|| read_integer(input))
+            .transpose()?;
+        Ok(Condition { key, version })
+    };
+    let conditions = (0..condition_count)
+        .map(read_condition)
+        .collect::<io::Result<_>>()?;
+    let attempt = Attempt {
+        commit: Commit {
+            client_id,
+            request_id,
+            conditions,
+            writes,
+        },
+        action: Action::Prepare(Part {
+            write_indices,
+            is_home: flags & HOME_FLAG != 0,
+            header,
+        }),
+        is_retry: flags & RETRY_FLAG != 0,
+    };
+    Ok((id, attempt))
+}
+
+/// The parts that version 0.1.0 stored beside the store.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct LegacyParts(Table<TransactionId, Attempt>);
+
+impl LegacyParts {
+    /// Removes and returns all parts.
+    pub(crate) fn take_parts(&mut self) -> Vec<Attempt> {
+        let attempts = self.0.values().cloned().collect();
+        self.0.retain(|_, _| false);
+        attempts
+    }
+}
+
+impl Durable for LegacyParts {
+    fn has_changes(&self) -> bool {
+        self.0.has_changes()
+    }
+
+    fn take_changes(&mut self, output: &mut Vec<u8>, offset: Option<u64>) {
+        self.0.take_changes(output, offset)
+    }
+
+    fn apply_changes(&mut self, changes: &[u8], offset: Option<u64>) -> io::Result<()> {
+        self.0.apply_changes(changes, offset)
+    }
+
+    fn write_chunk(&self, cursor: &mut Vec<u8>, byte_limit: usize, output: &mut Vec<u8>) -> bool {
+        self.0.write_chunk(cursor, byte_limit, output)
+    }
+
+    fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+        self.0.apply_chunk(chunk)
+    }
+}

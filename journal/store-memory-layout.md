@@ -27,7 +27,7 @@ when value sizes shift, so a class with an eighth of its slots free moves its la
 at each further release. The hash table has 64 partitions, because one rehash of ten million entries
 would stall a leader for longer than an election timeout.
 
-A follower gets a batch of records, and first touches the buckets and entries of 64 of them in two
+At first a follower touched the buckets and entries of 64 of them in two
 short loops, so that their misses overlap. That came together with the arena, and was not measured
 alone. The two together were faster than boxed entries in most alternating runs, but not in all;
 the memory is the certain gain.
@@ -41,7 +41,7 @@ the record into 32 KiB segments. On disk each value is still written once: one r
 table, the log and the outcomes.
 
 A checkpoint writes segments from the newest to the oldest, so the part that is trimmed while it runs
-is never written.
+is never written. Trimmed segments are reused, since the allocator would return their pages to the kernel.
 
 ## Outcomes for retries
 
@@ -55,3 +55,39 @@ A request above its client's highest id needs no search. Otherwise the chain is 
 outcome that was the highest of its time lies below the request, so a search is as long as the
 reordering. An outcome that leaves the queue becomes its client's floor, which keeps an idle client's
 last request answerable.
+
+## Prefetching
+
+The test: 40 leaders and 40 followers in one process, each with 156,250 keys, taking batches of 60 puts
+and 180 reads in turn, mostly on cold keys. An 8-core AMD EPYC virtual machine, two runs before and
+three after, alternating. The times are for one operation, and the changes were measured together.
+
+| | Leader's put | Follower's put | Read | 300 bytes of a pass | Logged bytes |
+|---|---|---|---|---|---|
+| `hashbrown`, with loads as prefetches | 1,186; 1,442 ns | 687; 800 ns | 244; 255 ns | 845; 1,062 ns | 355 |
+| Linear probing, with prefetch instructions and variable-length integers | 1,033; 1,140; 1,060 ns | 678; 766; 738 ns | 149; 163; 153 ns | 268; 246; 200 ns | 313 |
+
+`hashbrown` does not tell where a lookup will read, and its control bytes and buckets are two misses. A
+bucket now holds 24 bits of the hash beside the handle, so a batch can prefetch the bucket, the page's
+address and the slot in three loops, and growth reads no entry. The prefetch instruction is the one
+`unsafe` line of the store.
+
+The follower was expected to gain most, and gained nothing. Its time moved into the prefetch
+instructions themselves. The likely cause is page walks, of which few overlap: a put touches five or six
+pages. These machines have no counters to confirm it. At 0.7 µs, applying costs the fleet's followers 0.6 of their 5 cores
+at 200,000 commits a second, so the rest was left alone.
+
+## Bytes of a transaction
+
+A part was logged whole when it was prepared (a `Table` of attempts) and again when it committed. One
+durable field cannot refer to another, so the parts moved into the store, and a decision now only names
+its part. A rebuild may meet a decision whose prepare precedes it.
+
+| Option | Against |
+|---|---|
+| Write all parts in the first chunk of each pass | Parts pile up while the sequencer is down, and the chunk would have no bound |
+| Log the values again if a pass has begun since the prepare | The store is not told when a pass begins |
+| Number the parts, to save 17 bytes of each decision | The numbers depend on the order of prepares, which would multiply the checker's states |
+| Write the parts first, and until then apply only the changes of parts (chosen) | The rebuild has one more state |
+
+The skipped changes are no loss: the rest of the cycle of passes restores what they wrote.

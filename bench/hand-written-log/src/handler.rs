@@ -6,7 +6,7 @@ use std::{fmt, io};
 
 use pavane_core::{
     Arrival, Codec, Context, Data, Frame, Member, PartId, PartInfo, PointInfo, ProcedureInfo,
-    Readiness, Role, SiteInfo, SiteKind, TriggerInfo, TriggerKind, Wait, Wake, decode,
+    Readiness, Role, SchemaHash, SiteInfo, SiteKind, TriggerInfo, TriggerKind, Wait, Wake, decode,
 };
 
 pub const PROTOCOL_NAME: &str = "HandWrittenLog";
@@ -103,7 +103,9 @@ static PROCEDURE: ProcedureInfo = ProcedureInfo {
     name: "handler",
     file: file!(),
     fingerprint: 0,
+    schema: SchemaHash::new(|_| ()),
     is_durable: false,
+    has_regions: false,
     sites: &[SiteInfo {
         kind: SiteKind::Statement,
         line: line!(),

@@ -29,13 +29,23 @@ impl<'a> Recorder<'a> {
         }
     }
 
-    pub fn record_initial_state(&mut self, state: &GlobalState) {
-        for (layout, &id) in self.transitions.get_layout().nodes.iter().zip(&state.nodes) {
+    /// Records the nodes after the setup, even if their state violates a property.
+    pub fn record_nodes(&mut self) {
+        let transitions = self.transitions;
+        let Ok(Ok(initial)) = transitions.run_guarded(0, |machine| machine.create_initial_state())
+        else {
+            return;
+        };
+        for (index, layout) in transitions.get_layout().nodes.iter().enumerate() {
             self.execution.nodes.push(Node {
                 name: layout.name.clone(),
-                fields: self.list_fields(id),
+                fields: self.describe_fields(Item::State(index, &initial.nodes[index])),
             });
         }
+    }
+
+    /// Records the monitors and messages after the setup.
+    pub fn record_initial_state(&mut self, state: &GlobalState) {
         self.execution.monitors = self.list_monitors(state);
         // The order of ids depends on the search that interned them.
         let mut network = state.network.clone();

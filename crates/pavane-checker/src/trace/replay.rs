@@ -37,6 +37,7 @@ pub struct Replay {
 /// Replays `steps`, and stops at the first that the code does not take as recorded.
 pub fn replay_steps(transitions: &Transitions, steps: &[TraceStep]) -> Replay {
     let mut recorder = Recorder::new(transitions);
+    recorder.record_nodes();
     let end = run_steps(transitions, steps, &mut recorder).unwrap_or_else(ReplayEnd::Violation);
     let mut execution = recorder.execution;
     execution.is_violation = matches!(end, ReplayEnd::Violation(_));

@@ -29,6 +29,7 @@ mod role;
 mod schema;
 mod settings;
 mod signal;
+mod slots;
 mod storage;
 mod system;
 mod timer;
@@ -58,6 +59,8 @@ pub use request::{Call, Refusal, RefusalKind, RequestInfo};
 pub use role::{Family, Field, Ordered, Protocol, ProtocolInfo, Role, RoleInfo, RoleState};
 pub use schema::{OpaqueType, Schema, SchemaHash, SchemaHasher, TypeProbe};
 pub use signal::{Condition, Signal};
+#[doc(hidden)]
+pub use slots::{Slots, prefetch_bytes, prefetch_value};
 pub use system::{HostedRole, KindInfo, NodeKind, RoleProgram, System};
 pub use timer::{Timer, TimerSource, Timers};
 pub use {borsh, bytes, serde};

@@ -9,10 +9,11 @@
 //!
 //! The runtime knows no protocol. It moves the messages and records of a [`pavane_core::Node`].
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 #![warn(missing_docs)]
 
 mod admin;
+mod allocator;
 mod channel;
 pub mod client;
 pub mod config;
@@ -26,7 +27,8 @@ mod storage;
 pub mod tls;
 mod wire;
 
+pub use allocator::Allocator;
 pub use embedded::EmbeddedNode;
 pub use error::NodeError;
-pub use memory::{Allocator, defer_huge_pages};
+pub use memory::defer_huge_pages;
 pub use process::run_main;

@@ -1,12 +1,9 @@
-//! The allocator of node executables, and when it uses transparent huge pages.
+//! When node executables use transparent huge pages.
 //!
 //! Huge pages save a loaded node most of its page faults and TLB misses, but would triple the
 //! memory of an idle one. So a node process starts without them, and gets them once it is large.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-
-/// The allocator that `pavane build` links into node executables.
-pub use mimalloc::MiMalloc as Allocator;
 
 const LARGE_RESIDENT_BYTES: usize = 16 << 20;
 

@@ -1,9 +1,9 @@
 //! The table of a role's frames, with what the node keeps beside each.
 
 use super::{services::AwaitedGroups, waiters::Registration};
+use crate::Slots;
 use crate::{Frame, FrameId, Message, PartInfo, Readiness, Wait};
 use hashbrown::HashTable;
-use slab::Slab;
 use smallvec::SmallVec;
 use std::{collections::BTreeMap, hash::BuildHasher, time::Duration};
 
@@ -139,7 +139,7 @@ fn hash_id(id: FrameId) -> u64 {
 
 #[derive(Default)]
 pub(super) struct Entries {
-    pub slots: Slab<Entry>,
+    pub slots: Slots<Entry>,
     /// The slots of the frames that messages can reach. It holds no ids, so that it fits the cache.
     by_id: HashTable<u32>,
     by_key: BTreeMap<Vec<u8>, usize>,
@@ -174,7 +174,8 @@ impl Entries {
     #[inline]
     pub fn insert(&mut self, mut entry: Entry) -> usize {
         if let Some(key) = entry.get_key() {
-            self.by_key.insert(key.clone(), self.slots.vacant_key());
+            self.by_key
+                .insert(key.clone(), self.slots.get_vacant_slot());
         }
         self.last_generation = self.last_generation.wrapping_add(1);
         entry.generation = self.last_generation;

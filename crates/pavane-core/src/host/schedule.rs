@@ -2,7 +2,7 @@
 
 use super::services::AwaitedGroups;
 use super::{Host, Surroundings};
-use crate::{Member, Readiness, TriggerKind, Wait, Wake};
+use crate::{Member, Readiness, TriggerKind, Wait, Wake, prefetch_value};
 use std::time::Duration;
 
 /// The least time between two scans for expired timeouts, per frame. Most timeouts are cancelled,
@@ -10,11 +10,29 @@ use std::time::Duration;
 const SCAN_PAUSE_PER_FRAME: Duration = Duration::from_nanos(200);
 /// The number of expired keys of one timer field that start in one round.
 const TIMER_BATCH_SIZE: usize = 256;
+/// The number of queued frames whose entries are loaded ahead.
+const PREFETCH_DISTANCE: usize = 6;
 
 impl Host {
     /// Runs the frames whose condition was notified or whose buffered message has become ready.
     pub fn run_woken_frames(&mut self, surroundings: &mut Surroundings) {
-        while let Some(slot) = self.services.waiters.ready.pop_front() {
+        // The frames before these indices in the queue have had their entries, and states, prefetched.
+        let (mut entry_count, mut state_count) = (0, 0);
+        while !self.services.waiters.ready.is_empty() {
+            let (ready, slots) = (&mut self.services.waiters.ready, &self.entries.slots);
+            while entry_count < ready.len().min(PREFETCH_DISTANCE) {
+                slots.prefetch_slot(ready[entry_count]);
+                entry_count += 1;
+            }
+            while state_count < ready.len().min(PREFETCH_DISTANCE / 2) {
+                let entry = slots.get(ready[state_count]);
+                if let Some(frame) = entry.and_then(|entry| entry.frame.as_deref()) {
+                    prefetch_value(frame);
+                }
+                state_count += 1;
+            }
+            let slot = ready.pop_front().expect("a frame is queued");
+            (entry_count, state_count) = (entry_count - 1, state_count - 1);
             if !self.entries.slots.contains(slot) {
                 continue;
             }
@@ -72,7 +90,7 @@ impl Host {
             self.next_scan = now + SCAN_PAUSE_PER_FRAME * self.entries.slots.len() as u32;
             self.next_timeout = Duration::MAX;
             let mut expired_slots = Vec::new();
-            for (slot, entry) in &self.entries.slots {
+            for (slot, entry) in self.entries.slots.iter() {
                 match entry.get_deadline() {
                     deadline if deadline <= now => expired_slots.push((deadline, slot)),
                     deadline => self.next_timeout = self.next_timeout.min(deadline),
@@ -139,7 +157,7 @@ impl Host {
     /// Expires the innermost timeout of each frame that waits for an answer from `group`.
     pub fn expire_timeouts_for(&mut self, group: Member, now: Duration) {
         self.services.channels.next_retransmission = Some(now);
-        for (_, entry) in &mut self.entries.slots {
+        for entry in self.entries.slots.values_mut() {
             let is_awaiting =
                 [AwaitedGroups::One(group), AwaitedGroups::Several].contains(&entry.awaited_groups);
             if let Some(timeout) = entry

@@ -2,13 +2,15 @@
 //!
 //! Frames are named by slot. A queued slot may be stale, so its frame is examined before it runs.
 
-use crate::Signal;
+use crate::{Signal, prefetch_value};
 use std::cmp::Reverse;
 use std::collections::hash_map::{Entry, HashMap};
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 
 /// Emptied queues that are kept for reuse, and cancelled waits that are tolerated in any case.
 const SLACK_COUNT: usize = 256;
+/// The first waits of a notified queue, whose tickets are loaded together.
+const PREFETCH_COUNT: usize = 32;
 
 /// A frame's entry in [`Waiters`].
 #[derive(Clone, Copy, Default)]
@@ -47,6 +49,9 @@ impl Waiters {
             return;
         };
         let queue = entry.get_mut();
+        for &Reverse((_, _, slot)) in queue.iter().take(PREFETCH_COUNT) {
+            prefetch_value(&self.tickets[slot]);
+        }
         while let Some(&Reverse((_, ticket, slot))) = queue.peek().filter(|wait| wait.0.0 <= level)
         {
             queue.pop();

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use pavane_core::{Refusal, RefusalKind, RequestInfo};
-use slab::Slab;
+use pavane_core::{Refusal, RefusalKind, RequestInfo, Slots, prefetch_value};
 
 use super::Server;
 use super::http::{self, HttpError, JSON_CONTENT_TYPE, Parsed};
@@ -48,8 +47,9 @@ pub(super) struct Clients {
     /// In the order of `Node::list_requests`.
     pub procedures: Vec<Procedure>,
     /// Indexed by the token that the node returns with the response.
-    pending: Slab<PendingRequest>,
+    pending: Slots<PendingRequest>,
     pending_bytes: usize,
+    responses: Vec<(u64, Result<Bytes, Refusal>)>,
     /// Whether the connection that is being read has waited longer than `max_queue_delay`.
     pub is_shedding: bool,
     max_queue_bytes: usize,
@@ -64,8 +64,9 @@ impl Clients {
         };
         Self {
             procedures: requests.iter().map(create_procedure).collect(),
-            pending: Slab::new(),
+            pending: Slots::default(),
             pending_bytes: 0,
+            responses: Vec::new(),
             is_shedding: false,
             max_queue_bytes: settings.max_queue_bytes,
         }
@@ -116,7 +117,21 @@ impl Clients {
             })
     }
 
-    pub fn complete_request(
+    /// Queues a response until [`Self::send_responses`], and starts to load its request meanwhile.
+    pub fn queue_response(&mut self, token: u64, result: Result<Bytes, Refusal>) {
+        self.pending.prefetch_slot(token as usize);
+        self.responses.push((token, result));
+    }
+
+    pub fn send_responses(&mut self, connections: &mut Connections, now: Duration) {
+        let mut responses = std::mem::take(&mut self.responses);
+        for (token, result) in responses.drain(..) {
+            self.complete_request(connections, token, result, now);
+        }
+        self.responses = responses;
+    }
+
+    fn complete_request(
         &mut self,
         connections: &mut Connections,
         token: u64,
@@ -217,6 +232,8 @@ fn send_packet_result(
         Ok(payload) => encode_packet(channel.get_output(), &Packet::Response { id }, &payload),
         Err(refusal) => encode_packet(channel.get_output(), &Packet::Refusal { id, refusal }, &[]),
     }
+    // The responses to many connections interleave, so the processor detects no sequential access.
+    prefetch_value(channel.get_output().spare_capacity_mut());
 }
 
 /// A content type and a body.

@@ -200,10 +200,7 @@ impl Server {
         while let Some(output) = self.node.poll_output() {
             match output {
                 Output::Message(message) => self.send_message(message),
-                Output::Response { token, result } => {
-                    self.clients
-                        .complete_request(&mut self.connections, token, result, self.now)
-                }
+                Output::Response { token, result } => self.clients.queue_response(token, result),
                 Output::Event(event) => {
                     tracing::debug!(event = %event.type_name, "emitted");
                     if let Some(events) = &self.events {
@@ -212,6 +209,7 @@ impl Server {
                 }
             }
         }
+        self.clients.send_responses(&mut self.connections, self.now);
     }
 
     /// Until the log takes the replicated role's next batch, whatever a message causes waits for

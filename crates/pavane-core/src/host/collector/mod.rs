@@ -253,7 +253,7 @@ impl Host {
         let in_flight = messages.flat_map(list_message_references);
         let mut rooted: BTreeSet<_> = in_flight.filter(is_probed).collect();
         let mut edges = BTreeSet::new();
-        for (_, entry) in &self.entries.slots {
+        for (_, entry) in self.entries.slots.iter() {
             // A stored frame contains its own id, its links, its variables and its mailbox.
             let Some(bytes) = self.stored_frames.get(&entry.id) else {
                 continue;

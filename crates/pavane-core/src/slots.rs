@@ -1,0 +1,138 @@
+//! A slab whose slots can be prefetched.
+//!
+//! The state of a request has left the cache by the time its answer arrives. A miss costs as much
+//! as a thousand instructions, unless it overlaps with others (journal/request-cost.md).
+
+use std::ops::{Index, IndexMut};
+
+const CACHE_LINE_BYTES: usize = 64;
+/// Beyond this length, the processor detects the sequential access by itself.
+const MAX_PREFETCH_BYTES: usize = 4 * CACHE_LINE_BYTES;
+
+/// Starts to load `byte_count` bytes at `address` into the cache. The address need not be valid.
+#[inline]
+pub fn prefetch_bytes(address: *const u8, byte_count: usize) {
+    let end = address.addr() % CACHE_LINE_BYTES + byte_count.min(MAX_PREFETCH_BYTES);
+    for offset in (0..end).step_by(CACHE_LINE_BYTES) {
+        let _line = address.wrapping_add(offset);
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: every x86-64 processor has SSE, and a prefetch does not access memory.
+        unsafe {
+            std::arch::x86_64::_mm_prefetch(_line.cast(), std::arch::x86_64::_MM_HINT_T0);
+        }
+    }
+}
+
+/// Starts to load `value`, without what it points to, into the cache.
+#[inline]
+pub fn prefetch_value<T: ?Sized>(value: &T) {
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// Values by slot number. An insertion takes the slot that was freed last.
+pub struct Slots<T> {
+    values: Vec<Option<T>>,
+    free_slots: Vec<u32>,
+}
+
+impl<T> Slots<T> {
+    /// Returns the number of values.
+    pub fn len(&self) -> usize {
+        self.values.len() - self.free_slots.len()
+    }
+
+    /// Whether there are no values.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Returns the value at `slot`, if it has one.
+    #[inline]
+    pub fn get(&self, slot: usize) -> Option<&T> {
+        self.values.get(slot)?.as_ref()
+    }
+
+    /// Whether `slot` has a value.
+    #[inline]
+    pub fn contains(&self, slot: usize) -> bool {
+        self.get(slot).is_some()
+    }
+
+    /// Starts to load `slot` into the cache.
+    #[inline]
+    pub fn prefetch_slot(&self, slot: usize) {
+        self.values.get(slot).map(prefetch_value);
+    }
+
+    /// Returns the slot of the next insertion.
+    #[inline]
+    pub fn get_vacant_slot(&self) -> usize {
+        let free_slot = self.free_slots.last();
+        free_slot.map_or(self.values.len(), |&slot| slot as usize)
+    }
+
+    /// Stores `value`, and returns its slot.
+    #[inline]
+    pub fn insert(&mut self, value: T) -> usize {
+        let slot = self.get_vacant_slot();
+        match self.free_slots.pop() {
+            Some(_) => self.values[slot] = Some(value),
+            None => self.values.push(Some(value)),
+        }
+        self.prefetch_slot(self.get_vacant_slot());
+        slot
+    }
+
+    /// Removes the value at `slot`.
+    ///
+    /// # Panics
+    /// If it has none.
+    #[inline]
+    pub fn remove(&mut self, slot: usize) -> T {
+        let value = self.values[slot].take().expect("the slot has a value");
+        self.free_slots.push(slot as u32);
+        value
+    }
+
+    /// Removes all values.
+    pub fn clear(&mut self) {
+        self.values.clear();
+        self.free_slots.clear();
+    }
+
+    /// Iterates over the slots and their values.
+    pub fn iter(&self) -> impl Iterator<Item = (usize, &T)> {
+        let values = self.values.iter().enumerate();
+        values.filter_map(|(slot, value)| Some((slot, value.as_ref()?)))
+    }
+
+    /// Iterates over the values, mutably.
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.values.iter_mut().flatten()
+    }
+}
+
+impl<T> Default for Slots<T> {
+    fn default() -> Self {
+        Self {
+            values: Vec::new(),
+            free_slots: Vec::new(),
+        }
+    }
+}
+
+impl<T> Index<usize> for Slots<T> {
+    type Output = T;
+
+    #[inline]
+    fn index(&self, slot: usize) -> &T {
+        self.get(slot).expect("the slot has a value")
+    }
+}
+
+impl<T> IndexMut<usize> for Slots<T> {
+    #[inline]
+    fn index_mut(&mut self, slot: usize) -> &mut T {
+        self.values[slot].as_mut().expect("the slot has a value")
+    }
+}

@@ -1,0 +1,186 @@
+//! The allocator of node executables: mimalloc, behind a stack of freed blocks for each size.
+//!
+//! mimalloc reuses a freed block only after the other free blocks of its page, so a short-lived
+//! allocation usually misses the cache. A stack returns the block that was used last
+//! (journal/request-cost.md).
+
+#![allow(unsafe_code, reason = "`GlobalAlloc` is an unsafe trait")]
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
+
+use mimalloc::MiMalloc;
+
+/// The alignment of cached blocks, and the step between their sizes.
+const CLASS_BYTES: usize = 16;
+const CLASS_COUNT: usize = 64;
+/// The size of the blocks in one stack.
+const MAX_STACK_BYTES: usize = 32 << 10;
+
+/// The allocator that `pavane build` links into node executables.
+pub struct Allocator;
+
+/// Each block starts with the address of the next one.
+struct Stack {
+    top: Cell<*mut u8>,
+    byte_count: Cell<usize>,
+}
+
+struct Stacks([Stack; CLASS_COUNT]);
+
+thread_local! {
+    static STACKS: Stacks = const {
+        Stacks([const {
+            Stack {
+                top: Cell::new(std::ptr::null_mut()),
+                byte_count: Cell::new(0),
+            }
+        }; CLASS_COUNT])
+    };
+}
+
+impl Stacks {
+    #[inline]
+    fn pop_block(&self, class: usize) -> Option<*mut u8> {
+        let (stack, size) = (&self.0[class], get_class_layout(class).size());
+        let block = Some(stack.top.get()).filter(|block| !block.is_null())?;
+        // SAFETY: `push_block` wrote the address.
+        stack.top.set(unsafe { block.cast::<*mut u8>().read() });
+        stack.byte_count.set(stack.byte_count.get() - size);
+        pavane_core::prefetch_bytes(stack.top.get(), 1);
+        Some(block)
+    }
+
+    /// Returns false if the stack is full.
+    ///
+    /// # Safety
+    /// `block` is a free block of `class`.
+    #[inline]
+    unsafe fn push_block(&self, class: usize, block: *mut u8) -> bool {
+        let stack = &self.0[class];
+        let byte_count = stack.byte_count.get() + get_class_layout(class).size();
+        if byte_count > MAX_STACK_BYTES {
+            return false;
+        }
+        unsafe { block.cast::<*mut u8>().write(stack.top.replace(block)) };
+        stack.byte_count.set(byte_count);
+        true
+    }
+}
+
+impl Drop for Stacks {
+    fn drop(&mut self) {
+        for class in 0..CLASS_COUNT {
+            while let Some(block) = self.pop_block(class) {
+                // SAFETY: a stack owns its blocks, which have the layout of its class.
+                unsafe { MiMalloc.dealloc(block, get_class_layout(class)) };
+            }
+        }
+    }
+}
+
+#[inline]
+fn find_class(layout: Layout) -> Option<usize> {
+    let class = layout.size().wrapping_sub(1) / CLASS_BYTES;
+    (class < CLASS_COUNT && layout.align() <= CLASS_BYTES).then_some(class)
+}
+
+#[inline]
+fn get_class_layout(class: usize) -> Layout {
+    // SAFETY: the alignment is a power of two, and the size is small.
+    unsafe { Layout::from_size_align_unchecked((class + 1) * CLASS_BYTES, CLASS_BYTES) }
+}
+
+// SAFETY: every block comes from `MiMalloc`, with the layout of its class if it has one, and so
+// fits every layout of that class. A block is in at most one stack, and only while it is free.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let Some(class) = find_class(layout) else {
+            return unsafe { MiMalloc.alloc(layout) };
+        };
+        match STACKS.try_with(|stacks| stacks.pop_block(class)) {
+            Ok(Some(block)) => block,
+            _ => unsafe { MiMalloc.alloc(get_class_layout(class)) },
+        }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        let Some(class) = find_class(layout) else {
+            return unsafe { MiMalloc.dealloc(block, layout) };
+        };
+        if STACKS.try_with(|stacks| unsafe { stacks.push_block(class, block) }) != Ok(true) {
+            unsafe { MiMalloc.dealloc(block, get_class_layout(class)) }
+        }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe { MiMalloc.alloc_zeroed(find_class(layout).map_or(layout, get_class_layout)) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        let new_layout = unsafe { Layout::from_size_align_unchecked(new_size, layout.align()) };
+        match (find_class(layout), find_class(new_layout)) {
+            (None, None) => unsafe { MiMalloc.realloc(block, layout, new_size) },
+            (old_class, new_class) if old_class == new_class => block,
+            _ => unsafe {
+                let new_block = self.alloc(new_layout);
+                if !new_block.is_null() {
+                    new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
+                    self.dealloc(block, layout);
+                }
+                new_block
+            },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// Each block is filled with its index, so an overlap or a short copy changes a byte.
+        #[test]
+        fn blocks_are_aligned_and_keep_their_contents(
+            operations in prop::collection::vec((0..64_u8, 1..1500_usize, 0..7_u32, any::<bool>()), 0..500),
+        ) {
+            let mut blocks = [None::<(*mut u8, Layout)>; 64];
+            let is_filled = |block: *mut u8, length, byte| {
+                unsafe { std::slice::from_raw_parts(block, length) }.iter().all(|&other| other == byte)
+            };
+            for (index, size, shift, is_replaced) in operations {
+                let mut layout = Layout::from_size_align(size, 1 << shift).unwrap();
+                let block = match blocks[usize::from(index)] {
+                    None => {
+                        let block = unsafe { Allocator.alloc_zeroed(layout) };
+                        prop_assert!(is_filled(block, size, 0));
+                        block
+                    }
+                    Some((old_block, old_layout)) if is_replaced => {
+                        prop_assert!(is_filled(old_block, old_layout.size(), index));
+                        unsafe { Allocator.dealloc(old_block, old_layout) };
+                        unsafe { Allocator.alloc(layout) }
+                    }
+                    Some((old_block, old_layout)) => {
+                        layout = Layout::from_size_align(size, old_layout.align()).unwrap();
+                        let block = unsafe { Allocator.realloc(old_block, old_layout, size) };
+                        prop_assert!(is_filled(block, size.min(old_layout.size()), index));
+                        block
+                    }
+                };
+                prop_assert_eq!(block.addr() % layout.align(), 0);
+                unsafe { block.write_bytes(index, size) };
+                blocks[usize::from(index)] = Some((block, layout));
+            }
+            for (block, layout) in blocks.into_iter().flatten() {
+                unsafe { Allocator.dealloc(block, layout) };
+            }
+        }
+    }
+}

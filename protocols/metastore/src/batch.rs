@@ -33,7 +33,7 @@ enum Stage {
 #[pavane::data]
 #[derive(Copy)]
 pub struct BatchId {
-    shard_index: usize,
+    pub shard_index: usize,
     number: u64,
 }
 

@@ -4,8 +4,10 @@
 //! depends on the placement of keys: routing, reads at a cut, and the requests that clients send to
 //! any gateway.
 
+mod backlog;
 mod batch;
 pub mod limits;
+mod log_page;
 mod query;
 mod responses;
 mod routing;
@@ -13,6 +15,7 @@ mod scenarios;
 mod storage_node;
 
 pub use lease::{LEASE_PREFIX, get_lease_key};
+pub use log_page::LogEntries;
 pub use responses::{
     CommitResponse, HolderStatistics, LeaseDescription, LeaseResponse, LogResponse, ReadResponse,
     ScanResponse, StoreDescription,
@@ -21,13 +24,14 @@ pub use routing::compute_shard_index;
 pub use scenarios::list_scenarios;
 pub use two_phase_commit::{ByteString, ClientId, Condition, Item, Key, LogEntry, Value, Write};
 
+use backlog::Backlog;
 use batch::{BatchId, Batches, Ticket};
 use lease::{Terms, Transfer};
-use limits::{refuse_as_invalid, validate_commit, validate_key, validate_keys, validate_transfer};
+use limits::{refuse_as_invalid, validate_key, validate_transfer};
 use pavane::prelude::*;
 use query::{Answer, Answers, Query, ShardQuery, clamp_length};
 use responses::{convert_lease_outcome, convert_outcome, refuse_as_unavailable};
-use routing::{Route, find_shard, find_shard_index, route_commit};
+use routing::{ReadRoute, Route, find_shard, plan_commit};
 use sequencer::Snapshot;
 use std::collections::BTreeMap;
 use storage_node::{Instruction, Policy, Rotation, get_successor, sum_statistics};
@@ -53,6 +57,10 @@ choreography! {
         include coordinator: two_phase_commit::Coordinator,
         /// The single-key reads and single-shard commits in progress.
         batches: Batches,
+        /// The commits in progress, by shard.
+        commit_backlog: Backlog,
+        /// The same for reads.
+        read_backlog: Backlog,
         /// The number of commits, and of reads, in progress at which further ones are refused.
         parameter request_limit: usize = 16_384,
         /// The same for scans and for log reads, whose responses can be large.
@@ -86,12 +94,10 @@ choreography! {
         #[serde(default)] writes: Vec<Write>,
     ) -> CommitResponse at gateway: Gateway limit (self.request_limit) {
         let commit: Commit = gateway.(Commit { client_id, request_id, conditions, writes });
-        if let Err(refusal) = gateway.(validate_commit(&commit)) {
-            refuse gateway.(refusal);
-        }
         let mut outcome: Outcome = gateway.(Outcome::Unknown);
-        match gateway.(route_commit(commit, context)) {
-            Route::OneShard(shard_index, commit) => {
+        match gateway.(self.admit_commit(commit, context)) {
+            Err(refusal) => { refuse gateway.(refusal); }
+            Ok(Route::OneShard(shard_index, commit)) => {
                 let ticket: Ticket = gateway.(self.batches.queue_commit(shard_index, commit));
                 if gateway.(ticket.is_first) { spawn run_batch(ticket.id) at gateway; }
                 wait gateway.(self.batches.is_commit_done(ticket));
@@ -104,10 +110,13 @@ choreography! {
                         gateway.{ outcome = result; }
                     }
                 }
+                gateway.{ self.commit_backlog.remove_request(&[ticket.id.shard_index]); }
             }
-            Route::SeveralShards(plan) => {
-                let result: Outcome = call two_phase_commit::commit_across_shards(*plan) at gateway;
-                gateway.{ outcome = result; }
+            Ok(Route::SeveralShards(indices, commit)) => {
+                let shard_indices: Vec<usize> = gateway.(indices);
+                let result: Outcome =
+                    call two_phase_commit::commit_across_shards(plan_commit(commit, context)) at gateway;
+                gateway.{ outcome = result; self.commit_backlog.remove_request(&shard_indices); }
             }
         }
         match gateway.(convert_outcome(outcome)) {
@@ -118,31 +127,39 @@ choreography! {
 
     /// Returns the items of `keys` from one point of the log, which is not before the request.
     on request read(keys: Vec<Key>) -> ReadResponse at gateway: Gateway limit (self.request_limit) {
-        if let Err(refusal) = gateway.(validate_keys(&keys)) {
-            refuse gateway.(refusal);
-        }
-        if gateway.(keys.len() == 1) {
-            let key: Key = gateway.({ keys }.remove(0));
-            let ticket: Ticket = gateway.(self.batches.queue_read(find_shard_index(&key, context), key));
-            if gateway.(ticket.is_first) { spawn run_batch(ticket.id) at gateway; }
-            wait gateway.(self.batches.is_read_done(ticket));
-            let shard: Member = gateway.(ticket.id.get_shard(context));
-            match gateway.(self.batches.take_item(ticket, shard, &self.coordinator)) {
-                Ok(item) => { return gateway.(ReadResponse { items: vec![item] }); }
-                // The key was locked, or a message was lost.
-                Err(unread_key) => {
-                    let result: Option<Item> = call two_phase_commit::read_key(shard, unread_key) at gateway;
-                    match gateway.(result) {
-                        Some(item) => { return gateway.(ReadResponse { items: vec![item] }); }
-                        None => { refuse gateway.(refuse_as_unavailable()); }
+        match gateway.(self.admit_read(keys, context)) {
+            Err(refusal) => { refuse gateway.(refusal); }
+            Ok(ReadRoute::OneKey(shard_index, key)) => {
+                let ticket: Ticket = gateway.(self.batches.queue_read(shard_index, key));
+                if gateway.(ticket.is_first) { spawn run_batch(ticket.id) at gateway; }
+                wait gateway.(self.batches.is_read_done(ticket));
+                let shard: Member = gateway.(ticket.id.get_shard(context));
+                match gateway.(self.batches.take_item(ticket, shard, &self.coordinator)) {
+                    Ok(item) => {
+                        gateway.{ self.read_backlog.remove_request(&[ticket.id.shard_index]); }
+                        return gateway.(ReadResponse { items: vec![item] });
+                    }
+                    // The key was locked, or a message was lost.
+                    Err(unread_key) => {
+                        let result: Option<Item> = call two_phase_commit::read_key(shard, unread_key) at gateway;
+                        gateway.{ self.read_backlog.remove_request(&[ticket.id.shard_index]); }
+                        match gateway.(result) {
+                            Some(item) => { return gateway.(ReadResponse { items: vec![item] }); }
+                            None => { refuse gateway.(refuse_as_unavailable()); }
+                        }
                     }
                 }
             }
-        }
-        let answers: Result<Answers, Refusal> = call query_snapshot(Query::Keys(keys.clone())) at gateway;
-        match gateway.(answers.and_then(|answers| answers.merge_keys(&keys, context))) {
-            Ok(response) => { return gateway.(response); }
-            Err(refusal) => { refuse gateway.(refusal); }
+            Ok(ReadRoute::SeveralKeys(indices, routed_keys)) => {
+                let shard_indices: Vec<usize> = gateway.(indices);
+                let keys: Vec<Key> = gateway.(routed_keys);
+                let answers: Result<Answers, Refusal> = call query_snapshot(Query::Keys(keys.clone())) at gateway;
+                gateway.{ self.read_backlog.remove_request(&shard_indices); }
+                match gateway.(answers.and_then(|answers| answers.merge_keys(&keys, context))) {
+                    Ok(response) => { return gateway.(response); }
+                    Err(refusal) => { refuse gateway.(refusal); }
+                }
+            }
         }
     }
 

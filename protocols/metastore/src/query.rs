@@ -1,11 +1,12 @@
 //! Reads at a cut: how a query is split over the shards, answered, and put together again.
 
 use crate::limits::{MAX_PAGE_LENGTH, MAX_RESPONSE_BYTES, refuse_as_invalid};
+use crate::log_page::{LogEntries, LogPage};
 use crate::routing::{find_shard, find_tag};
 use crate::{LogResponse, ReadResponse, ScanResponse, Shard};
 use pavane::prelude::*;
 use sequencer::{Frontier, Snapshot};
-use two_phase_commit::{Item, Key, LogEntry, LogFragment, Page, PageLimit, Write};
+use two_phase_commit::{Item, Key, Page, PageLimit};
 
 /// Each shard may return this multiple of an even share of a page.
 const SHARE_FACTOR: usize = 2;
@@ -41,7 +42,7 @@ pub enum Answer {
     /// To `Keys` and `Range`.
     Items(Page<Item>),
     /// To `Log`.
-    Fragments(Page<LogFragment>),
+    Fragments(LogPage),
 }
 
 /// The answers of all shards at one cut.
@@ -175,7 +176,7 @@ impl Shard {
                 participant.apply_slices(context);
                 participant
                     .read_log(from..from + length as u64, get_limit(length))
-                    .map(Answer::Fragments)
+                    .map(|page| Answer::Fragments(LogPage::new(page)))
             }
         }
     }
@@ -280,56 +281,18 @@ impl Answers {
             );
             return Err(Refusal::new(RefusalKind::Expired, message));
         }
-        let mut end = next_position.clamp(from, from.saturating_add(clamp_length(limit) as u64));
-        let mut fragments = Vec::new();
-        for (shard, answer) in answers.into_iter_ordered::<Shard>() {
-            let Answer::Fragments(page) = answer else {
-                panic!("{shard:?} answered a query for the log with keys");
-            };
-            if let Some(last) = page.elements.last().filter(|_| page.is_truncated) {
-                end = end.min(last.entry.position + 1);
-            }
-            fragments.push(page.elements);
-        }
-        let mut entries = join_fragments(fragments.into_iter().flatten(), from, end);
-        let get_size = |entry: &LogEntry| entry.writes.iter().map(Write::count_bytes).sum();
-        entries.truncate(count_fitting_elements(entries.iter().map(get_size)));
+        let end = next_position.clamp(from, from.saturating_add(clamp_length(limit) as u64));
+        let pages = answers
+            .into_iter_ordered::<Shard>()
+            .map(|(shard, answer)| match answer {
+                Answer::Fragments(page) => page,
+                Answer::Items(_) => panic!("{shard:?} answered a query for the log with keys"),
+            });
+        let entries = LogEntries::merge_pages(&Vec::from_iter(pages), from, end);
         Ok(LogResponse {
             entries,
             first_position,
             next_position,
         })
     }
-}
-
-/// Returns the entries at `from..end`, with each transaction's writes in their original order.
-fn join_fragments(
-    fragments: impl Iterator<Item = LogFragment>,
-    from: u64,
-    end: u64,
-) -> Vec<LogEntry> {
-    let mut slots: Vec<Option<LogFragment>> = (from..end).map(|_| None).collect();
-    for mut fragment in fragments {
-        match slots.get_mut((fragment.entry.position - from) as usize) {
-            Some(Some(joined)) => {
-                joined.entry.writes.append(&mut fragment.entry.writes);
-                joined.write_indices.append(&mut fragment.write_indices);
-            }
-            Some(slot) => *slot = Some(fragment),
-            None => {}
-        }
-    }
-    let finish_entry = |slot: Option<LogFragment>| {
-        let LogFragment {
-            mut entry,
-            write_indices,
-        } = slot.expect("every position belongs to a shard");
-        if !write_indices.is_sorted() {
-            let mut writes: Vec<_> = write_indices.into_iter().zip(entry.writes).collect();
-            writes.sort_by_key(|pair| pair.0);
-            entry.writes = writes.into_iter().map(|pair| pair.1).collect();
-        }
-        entry
-    };
-    slots.into_iter().map(finish_entry).collect()
 }

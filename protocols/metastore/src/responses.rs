@@ -1,8 +1,9 @@
 //! The results of requests.
 
+use crate::LogEntries;
 use lease::Terms;
 use pavane::prelude::*;
-use two_phase_commit::{ByteString, Item, LogEntry, Outcome};
+use two_phase_commit::{ByteString, Item, Outcome};
 
 /// The result of `commit`.
 #[pavane::data(json)]
@@ -40,7 +41,7 @@ pub struct ScanResponse {
 #[pavane::data(json)]
 pub struct LogResponse {
     /// Consecutive entries, from the requested position.
-    pub entries: Vec<LogEntry>,
+    pub entries: LogEntries,
     /// The oldest retained position.
     pub first_position: u64,
     /// The position after the end of the log.

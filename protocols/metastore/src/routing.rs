@@ -1,8 +1,9 @@
 //! Which shard holds a key.
 
-use crate::Shard;
+use crate::limits::{validate_commit, validate_keys};
+use crate::{Gateway, Shard};
 use pavane::prelude::*;
-use two_phase_commit::{Commit, Plan};
+use two_phase_commit::{Commit, Key, Plan};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Part of the stored format. It differs from the seed of a shard's own hash table.
@@ -21,7 +22,7 @@ pub fn compute_shard_index(key: &[u8], shard_count: usize) -> usize {
     ((u128::from(hash) * shard_count as u128) >> 64) as usize
 }
 
-pub(crate) fn find_shard_index(key: &[u8], context: &Context) -> usize {
+fn find_shard_index(key: &[u8], context: &Context) -> usize {
     compute_shard_index(key, context.count_members::<Shard>())
 }
 
@@ -29,28 +30,72 @@ pub(crate) fn find_shard(key: &[u8], context: &Context) -> Member {
     context.get_member_at::<Shard>(find_shard_index(key, context))
 }
 
-/// The shards of a commit.
-pub(crate) enum Route {
-    /// With the index of the shard.
-    OneShard(usize, Commit),
-    SeveralShards(Box<Plan>),
+/// Lists the distinct shards of `keys`.
+fn list_shard_indices<'a>(keys: impl Iterator<Item = &'a Key>, context: &Context) -> Vec<usize> {
+    let mut indices = Vec::from_iter(keys.map(|key| find_shard_index(key, context)));
+    indices.sort_unstable();
+    indices.dedup();
+    indices
 }
 
-/// The shard of the first key is the commit's home, which records its outcome.
-pub(crate) fn route_commit(commit: Commit, context: &Context) -> Route {
-    let (home_index, is_local) = {
-        let mut indices = commit.iter_keys().map(|key| find_shard_index(key, context));
-        let home_index = indices
-            .next()
-            .unwrap_or_else(|| find_shard_index(&[], context));
-        (home_index, indices.all(|index| index == home_index))
-    };
-    if is_local {
-        return Route::OneShard(home_index, commit);
+/// Returns the index of the shard that records the outcome of `commit`: that of its first key.
+fn find_home_index(commit: &Commit, context: &Context) -> usize {
+    find_shard_index(commit.iter_keys().next().map_or(&[], |key| key), context)
+}
+
+pub(crate) fn plan_commit(commit: Commit, context: &Context) -> Plan {
+    let home = context.get_member_at::<Shard>(find_home_index(&commit, context));
+    Plan::new(commit, home, |key| find_shard(key, context))
+}
+
+/// A commit, with the indices of its shards.
+pub(crate) enum Route {
+    OneShard(usize, Commit),
+    SeveralShards(Vec<usize>, Commit),
+}
+
+/// The keys of a read, with the indices of their shards.
+pub(crate) enum ReadRoute {
+    OneKey(usize, Key),
+    SeveralKeys(Vec<usize>, Vec<Key>),
+}
+
+impl Gateway {
+    /// Validates `commit`, and adds it to `commit_backlog`.
+    pub(crate) fn admit_commit(
+        &mut self,
+        commit: Commit,
+        context: &Context,
+    ) -> Result<Route, Refusal> {
+        validate_commit(&commit)?;
+        let (backlog, home_index) = (&mut self.commit_backlog, find_home_index(&commit, context));
+        let is_at_home = |key: &Key| find_shard_index(key, context) == home_index;
+        if commit.iter_keys().skip(1).all(is_at_home) {
+            backlog.add_request(&[home_index], self.request_limit)?;
+            return Ok(Route::OneShard(home_index, commit));
+        }
+        let indices = list_shard_indices(commit.iter_keys(), context);
+        backlog.add_request(&indices, self.request_limit)?;
+        Ok(Route::SeveralShards(indices, commit))
     }
-    let home = context.get_member_at::<Shard>(home_index);
-    let plan = Plan::new(commit, home, |key| find_shard(key, context));
-    Route::SeveralShards(Box::new(plan))
+
+    /// Validates a read of `keys`, and adds it to `read_backlog`.
+    pub(crate) fn admit_read(
+        &mut self,
+        mut keys: Vec<Key>,
+        context: &Context,
+    ) -> Result<ReadRoute, Refusal> {
+        validate_keys(&keys)?;
+        let backlog = &mut self.read_backlog;
+        if let [key] = &keys[..] {
+            let index = find_shard_index(key, context);
+            backlog.add_request(&[index], self.request_limit)?;
+            return Ok(ReadRoute::OneKey(index, keys.remove(0)));
+        }
+        let indices = list_shard_indices(keys.iter(), context);
+        backlog.add_request(&indices, self.request_limit)?;
+        Ok(ReadRoute::SeveralKeys(indices, keys))
+    }
 }
 
 #[cfg(test)]

@@ -53,7 +53,7 @@ pub async fn follow_log(
         let end = response.next_position;
         ensure!(end >= from, LostEntry(from - 1));
         from += response.entries.len() as u64;
-        handle_entries(response.entries);
+        handle_entries(response.entries.into());
         // Each page is a task, so that pages are decoded in parallel.
         let pages = (from..end).step_by(page_length as usize).map(|start| {
             let positions = start..end.min(start + page_length);
@@ -77,7 +77,7 @@ async fn read_range(client: Arc<StoreClient>, positions: Range<u64>) -> Result<V
     let mut entries = Vec::new();
     let mut from = positions.start;
     while from < positions.end {
-        let mut response = client
+        let response = client
             .call(&read_log::Request {
                 from,
                 limit: (positions.end - from) as u32,
@@ -85,7 +85,7 @@ async fn read_range(client: Arc<StoreClient>, positions: Range<u64>) -> Result<V
             .await?;
         ensure!(!response.entries.is_empty(), LostEntry(from));
         from += response.entries.len() as u64;
-        entries.append(&mut response.entries);
+        entries.extend(response.entries);
     }
     Ok(entries)
 }

@@ -3,7 +3,7 @@
 use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT};
 use crate::{add_condition, create_put};
 use metastore::limits::{MAX_RESPONSE_BYTES, MAX_VALUE_BYTES};
-use metastore::{CommitResponse, Key, commit, read, read_log, scan};
+use metastore::{CommitResponse, Key, commit, compute_shard_index, read, read_log, scan};
 use pavane::RefusalKind;
 use std::time::Duration;
 
@@ -292,4 +292,35 @@ fn overlapping_retries_of_a_transaction_do_not_abort_each_other() {
             );
         }
     }
+}
+
+#[test]
+fn requests_for_a_stopped_shard_leave_capacity_for_the_others() {
+    let mut cluster = Cluster::start(0, &[("request_limit", 36)]);
+    let find_key = |shard_index| {
+        let mut keys = (0..).map(|number| format!("key{number}"));
+        keys.find(|key| compute_shard_index(key.as_bytes(), SHARD_COUNT) == shard_index)
+    };
+    let [stopped_key, served_key] = [0, 1].map(|index| find_key(index).unwrap());
+    let create_read = |key: &str| read::Request {
+        keys: vec![key.into()],
+    };
+    cluster.kill_node(0);
+    for request_id in 1..=200 {
+        cluster.send_request(&create_put(request_id, &[(&stopped_key, "value")]));
+        cluster.send_request(&create_read(&stopped_key));
+    }
+    // Repeating them shows that finished requests return their share.
+    for request_id in 201..=250 {
+        let put = create_put(request_id, &[(&served_key, "value")]);
+        assert!(cluster.call(&put).is_ok());
+        assert!(cluster.call(&create_read(&served_key)).is_ok());
+    }
+    let refusal = cluster.call(&create_read(&stopped_key)).unwrap_err();
+    assert_eq!(refusal.kind, RefusalKind::Overloaded);
+    assert!(refusal.message.contains("32 requests wait"), "{refusal}");
+
+    cluster.restart_node(0);
+    cluster.run_for(Duration::from_secs(5));
+    assert!(cluster.call(&create_read(&stopped_key)).is_ok());
 }

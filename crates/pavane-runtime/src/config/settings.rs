@@ -64,9 +64,8 @@ declare_settings! {
     /// Zero leaves every sync to the log's thread.
     max_inline_sync_bytes: usize = 256 << 10,
     /// The longest time for which a loaded node leaves input unread, if that is more than
-    /// `max_flush_interval`. It is off by default, because it delays requests. Set it to the batch
-    /// interval of a replicated kind: its requests wait for the next batch anyway, so the leader then
-    /// wakes once for each batch (journal/fleet-on-one-machine.md).
+    /// `max_flush_interval`. It is off by default, because it delays requests. Set it where CPU time
+    /// matters more. A leader reads once for each batch without it (journal/batch-schedule.md).
     #[serde(with = "humantime_serde")]
     max_read_interval: Duration = Duration::ZERO,
     /// The time for which a leader holds its output to the replicas beyond a majority, so that they

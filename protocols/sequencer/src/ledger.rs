@@ -56,7 +56,7 @@ impl SourceRecord {
         }
         if let Some(decision) = slice.decisions.last() {
             self.frontier.transaction_position = decision.position;
-            self.frontier.end_position = decision.position + 1;
+            self.frontier.end_position = decision.position.saturating_add(1);
         }
         self.byte_count = slice.byte_count;
         self.abort_floor = slice.abort_floor;

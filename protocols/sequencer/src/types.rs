@@ -80,12 +80,12 @@ pub struct Run {
 impl Run {
     /// Returns the index after the last entry.
     pub fn get_end_index(&self) -> u64 {
-        self.first_index + self.length
+        self.first_index.saturating_add(self.length)
     }
 
     /// Returns the position after the last entry.
     pub fn get_end_position(&self) -> u64 {
-        self.first_position + self.length
+        self.first_position.saturating_add(self.length)
     }
 
     /// Returns the position of the entry at `index`, if the run contains it.

@@ -40,7 +40,8 @@ impl Contents {
             Change::Decision(decision, _) => self.parts.get(&decision.id),
             _ => None,
         });
-        let single_entries = payloads.flat_map(Payload::iter_writes).flatten();
+        let single_entries =
+            payloads.flat_map(|payload| payload.iter_writes().map_while(Result::ok));
         let part_entries = attempts
             .flat_map(|attempt| &attempt.commit.writes)
             .map(Entry::predict_entry);
@@ -120,7 +121,9 @@ impl Contents {
         let attempt = self.parts.remove(&id).ok_or_else(|| {
             io::Error::other(format!("the committed part {id:?} is not prepared"))
         })?;
-        let part = attempt.get_part().expect("only parts are prepared");
+        let part = (attempt.get_part()).ok_or_else(|| {
+            io::Error::other(format!("the prepared attempt {id:?} is not a part"))
+        })?;
         let mut bytes = Vec::with_capacity(2 * attempt.commit.count_log_bytes() as usize);
         write_payload(&attempt.commit, version, &part.write_indices, &mut bytes);
         self.apply_commit(

@@ -7,7 +7,7 @@ use super::forgotten::{Block, Floors};
 use super::history::{History, iter_pairs};
 use super::parts::{read_part, write_part};
 use super::record::convert_legacy_payload;
-use super::{Contents, Entry, Store};
+use super::{Contents, Entry, Payload, Store};
 use crate::Key;
 use borsh::{BorshDeserialize, BorshSerialize};
 use pavane::{PHASE_COUNT, decode, encode, encode_into, read_slice};
@@ -98,6 +98,16 @@ fn convert_legacy_segment(bytes: &[u8]) -> io::Result<Vec<u8>> {
         encode_into(&(number, convert_legacy_payload(payload)?), &mut output);
     }
     Ok(output)
+}
+
+/// Splits a segment of a history off `input`. Readers of the history trust its payloads.
+fn read_segment<'a>(input: &mut &'a [u8]) -> io::Result<&'a [u8]> {
+    let bytes = read_slice(input)?;
+    for (_, payload) in iter_pairs(bytes) {
+        let mut writes = Payload::read_payload(payload)?.iter_writes();
+        writes.try_for_each(|entry| entry.map(drop))?;
+    }
+    Ok(bytes)
 }
 
 impl Contents {
@@ -318,12 +328,9 @@ impl Contents {
                     .clients
                     .restore_record(number, ClientRecord::deserialize(input)?),
                 Element::Filter { index } => {
-                    for (block, index) in Vec::<Block>::deserialize(input)?
-                        .into_iter()
-                        .zip(index as usize..)
-                    {
-                        self.outcomes.clients.forgotten.merge_block(index, block);
-                    }
+                    let blocks = Vec::<Block>::deserialize(input)?;
+                    let forgotten = &mut self.outcomes.clients.forgotten;
+                    forgotten.restore_blocks(index as usize, &blocks)?;
                 }
                 Element::Floors(floors) => self.outcomes.clients.forgotten.floors = floors,
                 Element::LegacyTransactions => self
@@ -332,8 +339,8 @@ impl Contents {
                 Element::LegacySingles => self
                     .singles
                     .restore_segment(&convert_legacy_segment(read_slice(input)?)?),
-                Element::Transactions => self.transactions.restore_segment(read_slice(input)?),
-                Element::Singles => self.singles.restore_segment(read_slice(input)?),
+                Element::Transactions => self.transactions.restore_segment(read_segment(input)?),
+                Element::Singles => self.singles.restore_segment(read_segment(input)?),
                 Element::HistoryStart { index, position } => {
                     self.singles.drop_prefix(index);
                     self.transactions.drop_prefix(position);

@@ -5,11 +5,14 @@ use super::outcomes::RecordedOutcome;
 use super::prefetch::prefetch_value;
 use crate::ClientId;
 use hashbrown::HashTable;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Clients are forgotten in steps of this fraction of the limit, since each step reads all records.
 const EVICTION_STEP_COUNT: usize = 8;
+
+/// The most placeholders that one number creates, so that a stored number cannot size an allocation.
+const MAX_PLACEHOLDER_COUNT: usize = 64;
 
 /// What a shard knows of one client. The default marks a vacant number.
 #[pavane::data]
@@ -38,6 +41,8 @@ pub struct Eviction {
 #[derive(Clone, Default)]
 pub struct Clients {
     records: Vec<ClientRecord>,
+    /// During a rebuild, the records that lie too far past the end of `records`.
+    distant_records: BTreeMap<u32, ClientRecord>,
     numbers: HashTable<u32>,
     vacant_numbers: BTreeSet<u32>,
     pub forgotten: ForgottenClients,
@@ -74,11 +79,19 @@ impl Clients {
     }
 
     pub fn get_record_mut(&mut self, number: u32) -> &mut ClientRecord {
-        if self.records.len() <= number as usize {
-            self.records
-                .resize_with(number as usize + 1, ClientRecord::default);
+        if self.records.len() + MAX_PLACEHOLDER_COUNT < number as usize {
+            return self.distant_records.entry(number).or_default();
+        }
+        while self.records.len() <= number as usize || self.has_next_distant_record() {
+            let record = self.distant_records.remove(&(self.records.len() as u32));
+            self.records.push(record.unwrap_or_default());
         }
         &mut self.records[number as usize]
+    }
+
+    fn has_next_distant_record(&self) -> bool {
+        let first = self.distant_records.first_key_value();
+        first.is_some_and(|(&number, _)| number as usize == self.records.len())
     }
 
     /// Gives `number` to a client. Its first outcome must follow in the same step.
@@ -87,7 +100,12 @@ impl Clients {
         self.vacant_numbers.remove(&number);
         self.numbers
             .insert_unique(xxh3_64(&client_id), number, |&number| {
-                xxh3_64(&self.records[number as usize].client_id)
+                let record = self.records.get(number as usize);
+                xxh3_64(
+                    &record
+                        .unwrap_or_else(|| &self.distant_records[&number])
+                        .client_id,
+                )
             });
         self.get_record_mut(number).client_id = client_id;
     }
@@ -110,7 +128,7 @@ impl Clients {
             self.vacate_number(number);
         } else {
             self.add_client(number, record.client_id.clone());
-            self.records[number as usize] = record;
+            *self.get_record_mut(number) = record;
         }
     }
 
@@ -169,5 +187,27 @@ impl Clients {
             self.forgotten.insert_hash(hash);
         }
         self.forgotten.floors = eviction.floors;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn distant_numbers_take_no_memory_until_the_records_reach_them() {
+        let mut clients = Clients::default();
+        for number in [u32::MAX, 1000, 1001] {
+            clients.add_client(number, number.to_string().into());
+        }
+        assert!(clients.list_records().is_empty());
+        for number in 0..1000 {
+            clients.add_client(number, number.to_string().into());
+        }
+        assert_eq!(clients.get_next_number(), 1002);
+        for number in 0..1002 {
+            let client_id = number.to_string();
+            assert_eq!(clients.find_number(client_id.as_bytes()), Some(number));
+        }
     }
 }

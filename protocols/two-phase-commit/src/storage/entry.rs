@@ -14,6 +14,15 @@ pub struct Entry<'a> {
     pub value: &'a [u8],
 }
 
+/// Refuses a stored key whose length the table cannot represent.
+#[inline]
+pub fn check_key(key: &[u8]) -> io::Result<&[u8]> {
+    match u16::try_from(key.len()) {
+        Ok(_) => Ok(key),
+        Err(_) => Err(io::Error::other(format!("a key has {} bytes", key.len()))),
+    }
+}
+
 impl<'a> Entry<'a> {
     pub fn create_absent(key: &'a [u8]) -> Self {
         Self {
@@ -36,7 +45,7 @@ impl<'a> Entry<'a> {
     pub fn read_entry(input: &mut &'a [u8]) -> io::Result<Self> {
         Ok(Self {
             version: u64::deserialize(input)?,
-            key: read_slice(input)?,
+            key: check_key(read_slice(input)?)?,
             value: read_slice(input)?,
         })
     }

@@ -1,6 +1,7 @@
 //! What a shard keeps of the clients that it has forgotten: enough to refuse all of their requests,
 //! in bounded memory. See journal/forgetting-clients.md.
 
+use std::io;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Request ids from here on count as timestamps. In microseconds since 1970, it lies in 2005.
@@ -71,8 +72,22 @@ impl ForgottenClients {
         &self.filter
     }
 
+    /// Restores the elements of [`Self::list_blocks`] from `first_index` on.
+    pub fn restore_blocks(&mut self, first_index: usize, blocks: &[Block]) -> io::Result<()> {
+        if first_index + blocks.len() > BLOCK_COUNT {
+            return Err(io::Error::other(format!(
+                "{} blocks from index {first_index} exceed the filter's {BLOCK_COUNT}",
+                blocks.len()
+            )));
+        }
+        for (index, &block) in (first_index..).zip(blocks) {
+            self.merge_block(index, block);
+        }
+        Ok(())
+    }
+
     /// Sets `bits` in the block at `index`.
-    pub fn merge_block(&mut self, index: usize, bits: Block) {
+    fn merge_block(&mut self, index: usize, bits: Block) {
         self.filter.resize(BLOCK_COUNT, Block::default());
         for (word, bit) in self.filter[index].iter_mut().zip(bits) {
             *word |= bit;

@@ -64,7 +64,7 @@ pub struct OutcomeQueue {
 
 impl OutcomeQueue {
     pub fn get_range(&self) -> Range<u64> {
-        self.start..self.start + self.elements.len() as u64
+        self.start..self.start.saturating_add(self.elements.len() as u64)
     }
 
     pub fn get(&self, index: u64) -> Option<&Element> {

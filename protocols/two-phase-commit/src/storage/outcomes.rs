@@ -135,7 +135,7 @@ impl Outcomes {
         let element = Element::new(outcome, link.client_number, link.get_chain());
         self.queue.push(link.index, element);
         let client = self.clients.get_record_mut(link.client_number);
-        client.end_index = link.index + 1;
+        client.end_index = link.index.saturating_add(1);
         client.has_counter_id |= outcome.request_id < MIN_TIMESTAMP_ID;
         if link.is_highest {
             client.highest_request_id = outcome.request_id;

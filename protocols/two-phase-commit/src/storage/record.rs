@@ -3,6 +3,7 @@
 //! Every replica receives, writes and keeps each commit, so its integers have a variable length (LEB128).
 
 use super::clients::Eviction;
+use super::entry::check_key;
 use super::outcomes::Link;
 use super::parts::{read_id, read_part, write_id};
 use super::{Entry, Location};
@@ -258,7 +259,7 @@ pub fn read_change<'a>(input: &mut &'a [u8]) -> io::Result<Change<'a>> {
 /// Splits one write of a payload off `input`. A deletion gives an absent entry.
 #[inline]
 fn read_write<'a>(version: u64, input: &mut &'a [u8]) -> io::Result<Entry<'a>> {
-    let key = read_bytes(read_integer(input)?, input)?;
+    let key = check_key(read_bytes(read_integer(input)?, input)?)?;
     Ok(match read_integer(input)?.checked_sub(1) {
         Some(length) => Entry {
             version,

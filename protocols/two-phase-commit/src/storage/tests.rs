@@ -380,3 +380,25 @@ fn changes_and_chunks_of_version_0_1_0_rebuild_the_store() {
         "{rebuilt:?} != {expected:?}"
     );
 }
+
+#[test]
+fn malformed_changes_and_chunks_are_refused() {
+    let create_commit = |payload: &[u8]| {
+        let mut changes = Vec::new();
+        record::write_commit(Location::Index(0), None, &mut changes, |output| {
+            output.extend(payload)
+        });
+        changes
+    };
+    // An empty client id, a request id and a version, then a count of writes and their bytes.
+    let endless_writes = [&[0, 1, 1][..], &[0xFF; 9], &[1]].concat();
+    let long_key = [&[0, 1, 1, 1, 0x80, 0x80, 4][..], &[0; 1 << 16], &[1]].concat();
+    for payload in [&endless_writes, &long_key] {
+        let result = Store::default().apply_changes(&create_commit(payload), None);
+        assert!(result.is_err());
+    }
+    const FILTER_TAG: u8 = 7;
+    let chunk = pavane::encode(&(FILTER_TAG, u32::MAX, vec![[0_u64; 8]]));
+    let error = Store::default().apply_chunk(&chunk).unwrap_err();
+    assert!(error.to_string().contains("exceed the filter"), "{error}");
+}

@@ -104,8 +104,7 @@ fn convert_legacy_segment(bytes: &[u8]) -> io::Result<Vec<u8>> {
 fn read_segment<'a>(input: &mut &'a [u8]) -> io::Result<&'a [u8]> {
     let bytes = read_slice(input)?;
     for (_, payload) in iter_pairs(bytes) {
-        let mut writes = Payload::read_payload(payload)?.iter_writes();
-        writes.try_for_each(|entry| entry.map(drop))?;
+        Payload::read_checked_payload(payload)?;
     }
     Ok(bytes)
 }

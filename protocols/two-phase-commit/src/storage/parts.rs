@@ -90,7 +90,7 @@ pub fn read_part(input: &mut &[u8]) -> io::Result<(TransactionId, Attempt)> {
     let LogFragment {
         entry,
         write_indices,
-    } = Payload::read_payload(read_slice(input)?)?.to_fragment(0);
+    } = Payload::read_checked_payload(read_slice(input)?)?.to_fragment(0);
     let LogEntry {
         client_id,
         request_id,

@@ -284,6 +284,15 @@ impl<'a> Payload<'a> {
         })
     }
 
+    /// Also checks the writes, as [`Self::to_fragment`] requires.
+    pub fn read_checked_payload(bytes: &'a [u8]) -> io::Result<Self> {
+        let payload = Self::read_payload(bytes)?;
+        payload
+            .iter_writes()
+            .try_for_each(|entry| entry.map(drop))?;
+        Ok(payload)
+    }
+
     /// Reads a payload from the history of a store.
     pub fn from_history(bytes: &'a [u8]) -> Self {
         Self::read_payload(bytes).expect("the store encoded the payload")

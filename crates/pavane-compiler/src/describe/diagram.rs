@@ -1,10 +1,14 @@
 //! The Mermaid sequence diagram of a protocol. Dotted arrows are the projection's own messages.
 
 use super::statement::format_arm;
-use crate::program::{ActionKind, BodyId, MessageKind, NameId, Procedure};
+use crate::program::{
+    ActionId, ActionKind, BodyId, Jump, MessageKind, NameId, Procedure, Statement,
+};
 use crate::project::{Graph, NodeKind, Projection};
-use std::collections::BTreeSet;
+use crate::source_text::format_tokens;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
+use syn::ext::IdentExt;
 
 /// Replaces the characters that end or escape a Mermaid statement.
 fn escape_text(text: &str) -> String {
@@ -34,15 +38,24 @@ pub(super) fn format_diagram(projections: &[Projection]) -> String {
                 } else {
                     role.to_string()
                 };
-                output += &format!("    participant {id} as {}: {role}\n", name.ident);
+                let title = escape_text(&format!("{}: {role}", name.ident));
+                output += &format!("    participant {id} as {title}\n");
             }
         }
         let initiator = format_participant(procedure, Procedure::INITIATOR);
         lines.push((
             1,
-            format!("Note over {initiator}: {}", procedure.header.name),
+            format!(
+                "Note over {initiator}: procedure {}",
+                procedure.header.name.unraw()
+            ),
         ));
+        let mut jumps = HashMap::new();
+        for body in &procedure.bodies {
+            collect_jumps(&body.statements, &mut jumps);
+        }
         let mut writer = Writer {
+            jumps,
             projection,
             lines: &mut lines,
             drawn_bodies: BTreeSet::new(),
@@ -60,12 +73,28 @@ pub(super) fn format_diagram(projections: &[Projection]) -> String {
 fn format_participant(procedure: &Procedure, name: NameId) -> String {
     format!(
         "{}_{}",
-        procedure[name].get_role_name(),
-        syn::ext::IdentExt::unraw(&procedure[name].ident)
+        procedure[name].get_role_name().unraw(),
+        procedure[name].ident.unraw()
     )
 }
 
+/// Adds the keyword of the jump that ends `block` and each block inside it, by its first action.
+fn collect_jumps(block: &[Statement], jumps: &mut HashMap<ActionId, &'static str>) {
+    if let [Statement::Action(first), .., Statement::Jump(jump)] = block {
+        let keyword = match jump {
+            Jump::Break(_) => "break",
+            Jump::Continue(_) => "continue",
+            Jump::Return => "return",
+        };
+        jumps.insert(*first, keyword);
+    }
+    for inner in block.iter().flat_map(Statement::list_blocks) {
+        collect_jumps(inner, jumps);
+    }
+}
+
 struct Writer<'a> {
+    jumps: HashMap<ActionId, &'static str>,
     projection: &'a Projection,
     lines: &'a mut Vec<(usize, String)>,
     drawn_bodies: BTreeSet<BodyId>,
@@ -129,13 +158,25 @@ impl Writer<'_> {
                 }
             }
             self.write_box(sections, depth, |writer, nodes| {
-                writer.write_nodes(graph, nodes, depth + 1)
+                let first = graph.get_action(nodes.start);
+                writer.write_nodes(graph, nodes, depth + 1);
+                writer.write_jump(first, depth + 1);
             });
             index = end;
         }
     }
 
-    fn write_action(&mut self, action: crate::program::ActionId, depth: usize) {
+    /// Notes the jump that ends the block which starts with `first`.
+    fn write_jump(&mut self, first: Option<ActionId>, depth: usize) {
+        if let Some((&first, keyword)) = first.and_then(|first| self.jumps.get_key_value(&first)) {
+            let procedure = &self.projection.procedure;
+            let name = format_participant(procedure, procedure[first].name);
+            self.lines
+                .push((depth, format!("Note over {name}: {keyword}")));
+        }
+    }
+
+    fn write_action(&mut self, action: ActionId, depth: usize) {
         let procedure = &self.projection.procedure;
         let action = &procedure[action];
         let name = format_participant(procedure, action.name);
@@ -143,16 +184,17 @@ impl Writer<'_> {
             ActionKind::Send { message, .. } => {
                 let message = &procedure[*message];
                 let (arrow, text) = match message.kind {
-                    MessageKind::Label => ("-->>", "label"),
+                    MessageKind::Label => ("-->>", "label".into()),
                     MessageKind::Activation | MessageKind::Binding => {
-                        ("-->>", message.name.as_str())
+                        ("-->>", message.name.clone())
                     }
-                    _ => ("->>", message.name.as_str()),
+                    _ if message.name == "_" => ("->>", format_tokens(&message.ty)),
+                    _ => ("->>", message.name.clone()),
                 };
                 let receiver = format_participant(procedure, message.receiver);
                 self.lines.push((
                     depth,
-                    format!("{name}{arrow}{receiver}: {}", escape_text(text)),
+                    format!("{name}{arrow}{receiver}: {}", escape_text(&text)),
                 ));
             }
             ActionKind::Call(crate::program::Call { index: 0, .. }) | ActionKind::Spawn { .. } => {

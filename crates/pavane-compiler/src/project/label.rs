@@ -11,6 +11,13 @@ use crate::diagnostic::Diagnostics;
 use crate::program::{Action, ActionKind, BodyId, Message, MessageKind, NameId, Procedure, SiteId};
 use std::collections::HashSet;
 
+/// The rounds that add one binding each, which keeps their number minimal. Later rounds add all
+/// that are missing, because a round analyses the whole body.
+const MINIMAL_ROUND_COUNT: usize = 64;
+
+/// The greatest number of rounds for one body.
+const MAX_ROUND_COUNT: usize = 128;
+
 /// A message to add.
 struct Insertion {
     anchor: Anchor,
@@ -31,8 +38,7 @@ pub(super) fn insert_messages(
     let mut insertions = Insertions::new();
     let mut inserted = HashSet::new();
     // A new message is an action of its sender and its receiver, so it can make others necessary.
-    // Each anchor gets at most one message for each receiver, which bounds the number of rounds.
-    loop {
+    for round in 0..MAX_ROUND_COUNT {
         let graph = Graph::build(procedure, body, &insertions);
         let names = graph.scopes.keys().copied();
         let mut additions = Vec::from_iter(
@@ -62,12 +68,16 @@ pub(super) fn insert_messages(
             };
             let unknown_names = list_unknown_names(procedure, &graph, dataflow.list_demands());
             // Meeting one demand can meet others, so those of the earliest binding come first.
-            let mut bindings = unknown_names
+            let bindings = unknown_names
                 .into_iter()
-                .filter_map(|(name, user)| create_binding(procedure, &graph, name, user));
-            additions.extend(
-                bindings.find(|binding| inserted.insert((binding.anchor, binding.receiver))),
-            );
+                .filter_map(|(name, user)| create_binding(procedure, &graph, name, user))
+                .filter(|binding| inserted.insert((binding.anchor, binding.receiver)));
+            let limit = if round < MINIMAL_ROUND_COUNT {
+                1
+            } else {
+                usize::MAX
+            };
+            additions.extend(bindings.take(limit));
         }
         if additions.is_empty() {
             return Some(graph);
@@ -76,6 +86,13 @@ pub(super) fn insert_messages(
             add_message(procedure, addition, &mut insertions);
         }
     }
+    let name = &procedure.header.name;
+    let message = format!(
+        "the labels and bindings of `{name}` need each other in a chain longer than {MAX_ROUND_COUNT}"
+    );
+    let error = diagnostics.add_error(name.span(), message);
+    error.set_hint("split it into several procedures");
+    None
 }
 
 /// Returns a message that brings the binding of `name` closer to `user`.

@@ -120,3 +120,12 @@ fn the_number_of_names_is_bounded() {
     assert_eq!(list_messages(create_body(MAX_PART_COUNT - 3)), [""; 0]);
     assert_refused(create_body(MAX_PART_COUNT - 2), "more than 256 names");
 }
+
+#[test]
+fn more_bindings_than_rounds_are_added_together() {
+    // Each `n` needs a binding message that brings it the later `m`.
+    let pair =
+        "let n: C = a.(member); a.(1) -> n._: u32; let m: C = a.(member); n.(1) -> m._: u32;";
+    let compilation = compile_source(&wrap_body(&pair.repeat(80)));
+    assert_eq!(compilation.projection["procedures"][0]["binding_count"], 80);
+}

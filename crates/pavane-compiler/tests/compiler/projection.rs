@@ -116,12 +116,13 @@ sequenceDiagram
     participant A_a as a: A
     participant B_b as b: B
     participant C_c as c: C
-    Note over A_a: run
+    Note over A_a: procedure run
     loop
         alt while a.(x #60; 3) =#62; true
             A_a->>B_b: item
         else false
             A_a-->>B_b: label
+            Note over A_a: break
         end
     end
 ";

@@ -98,6 +98,12 @@ impl fmt::Debug for ByteString {
     }
 }
 
+impl pavane::Schema for ByteString {
+    fn describe_schema(hasher: &mut pavane::SchemaHasher) {
+        hasher.add_text("bytes");
+    }
+}
+
 impl BorshSerialize for ByteString {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         BorshSerialize::serialize(&**self, writer)

@@ -30,3 +30,17 @@ All mutations of a crate use one copy, under a lock, and only changed files are 
 A pid with its start time from `/proc` survives pid reuse, but `cluster down` on a copy of a data directory
 would then stop the original cluster. Instead, a node's standard input is its locked pid file. The lock ends
 exactly with the process, and is not copied. Signals go through a pidfd that is opened between two checks of the lock.
+
+## From an edit to the first checked state
+
+Four fifths of the rebuild of the log is LLVM optimizing the whole crate again. The checker's build now
+compiles the protocol crate incrementally, and nothing else. These are seconds of user CPU time from
+`bench/measure_edit_latency.sh`, on a loaded 32-core AMD EPYC virtual machine, three edits each.
+
+| Edit | Whole crate | Incremental |
+|---|---|---|
+| Local code | 13.9 to 14.2 | 5.7 to 6.6 |
+| A new line with a new message | 13.5 to 14.3 | 7.3 to 10.5 |
+
+Three of the log's quick scenarios took 12.1 to 14.6 s of CPU time with the whole-crate build, and 10.7 to
+13.9 s with the incremental one, so the smaller codegen units cost the search nothing measurable.

@@ -96,11 +96,13 @@ pub fn build_checker(
     output_path: &Path,
 ) -> Result<()> {
     let harness = Harness::generate(package, overlay)?;
-    // The checker reports a panic as a violation, so it needs unwinding.
-    let cargo_arguments = [format!(
-        "--config=profile.{}.panic='unwind'",
-        package.profile
-    )];
+    let (profile, name) = (&package.profile, &package.name);
+    let cargo_arguments = [
+        // The checker reports a panic as a violation, so it needs unwinding.
+        format!("--config=profile.{profile}.panic='unwind'"),
+        // An edit then optimizes only the code that it changed (journal/harness-crate.md).
+        format!("--config=profile.{profile}.package.{name}.incremental=true"),
+    ];
     let call = format!(
         "let scenarios = protocol::list_scenarios(); // A protocol crate exports this function.\n    \
          pavane::checker::run_main({:?}, protocol::describe_system(), scenarios)",

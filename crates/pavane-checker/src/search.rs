@@ -54,6 +54,8 @@ pub struct Reductions {
     pub counted_quorums: bool,
     /// Keeps an answered message while it has no effect, so that fewer configurations are maximal.
     pub answered_messages: bool,
+    /// Keeps both outcomes of a silent end of a gather in one decoupled state.
+    pub optional_ends: bool,
     /// Treats each group of replicas as one member of a decoupled state, if there are several.
     pub merged_groups: bool,
 }
@@ -78,6 +80,7 @@ impl Reductions {
             held_replies: is_on,
             counted_quorums: is_on,
             answered_messages: is_on,
+            optional_ends: is_on,
             merged_groups: is_on,
         }
     }

@@ -6,6 +6,7 @@
 
 use super::interner::Interner;
 use super::model::{LOCAL_LABEL, LocalId, Model, Move, Moves, SessionId};
+use super::optional_ends::OptionalEnd;
 use super::settings::Fallback;
 use crate::machine::{BudgetMask, Readiness};
 use crate::semantics::Input;
@@ -43,6 +44,7 @@ pub struct Accumulators {
     subsets: Memo<(LocalId, Vec<Offer>, bool), Vec<Subset>>,
     moves: Memo<(LocalId, SequenceId, GatherEnd), Moves>,
     joins: Memo<(MessageId, MessageId), MessageId>,
+    uniform_sequences: Memo<OptionalEnd, SequenceId>,
 }
 
 impl Accumulators {
@@ -54,6 +56,7 @@ impl Accumulators {
             subsets: Memo::new(12),
             moves: Memo::new(16),
             joins: Memo::new(10),
+            uniform_sequences: Memo::new(12),
         }
     }
 }
@@ -82,6 +85,18 @@ impl Model<'_> {
             .joins
             .get_or_insert(&(left, right), compute_join)
             .1
+    }
+
+    /// Returns `count` copies of `value`. The join is idempotent, so they stand for the replies of
+    /// any quorum with that join.
+    pub fn get_sequence(&self, end: OptionalEnd) -> SequenceId {
+        let Accumulators {
+            sequences,
+            uniform_sequences,
+            ..
+        } = &self.accumulators;
+        let intern = || sequences.intern_value(vec![end.value; end.count.into()]);
+        *uniform_sequences.get_or_insert(&end, intern).1
     }
 
     fn is_ready(&self, state: LocalId, reply: MessageId) -> bool {

@@ -1,7 +1,8 @@
 //! The configuration of one member, its steps, and the closure under local steps.
 
 use super::accumulators::{GatherEnd, SequenceId};
-use super::model::{LocalId, Model, Move};
+use super::model::{LOCAL_LABEL, LocalId, Model, Move};
+use super::optional_ends::OptionalEnd;
 use super::settings::{Fallback, has_defect};
 use crate::machine::BudgetMask;
 use crate::transitions::MessageId;
@@ -25,6 +26,9 @@ pub enum Item {
     Quorum(MessageId),
     /// The member could have contributed this value to the join of a gather.
     Witness(MessageId),
+    /// The member has not taken the optional end of the gather with this join and threshold, so the
+    /// constraint on its quorum is waived.
+    Waiver(MessageId, u8),
 }
 
 impl Item {
@@ -36,6 +40,7 @@ impl Item {
             Self::Reply(message) => (2, message),
             Self::Quorum(message) => (3, message),
             Self::Witness(message) => (4, message),
+            Self::Waiver(message, count) => (5 + u64::from(count), message),
         };
         kind << 32 | u64::from(message.0)
     }
@@ -196,6 +201,35 @@ impl Configuration {
         result
     }
 
+    /// Calls `visit` with each local move that changes `self`, its result, and the optional end that
+    /// it takes.
+    fn visit_local_changes(
+        &self,
+        model: &Model,
+        mut visit: impl FnMut(&Move, Self, Option<OptionalEnd>),
+    ) {
+        self.visit_moves(model, Cause::FREE, |next, consumed| {
+            if next.is_local_change() {
+                visit(next, self.apply_move(model, next, consumed), None);
+            }
+        });
+        for &item in self.items.iter().rev() {
+            let Item::Waiver(value, count) = item else {
+                break;
+            };
+            let end = OptionalEnd { value, count };
+            let moves =
+                model.list_gather_moves(self.state, model.get_sequence(end), GatherEnd::Reply);
+            for next in moves.iter().filter(|next| next.label == LOCAL_LABEL) {
+                let mut result = self.apply_move(model, next, None);
+                if !has_defect!(model, UnconditionalEnds) {
+                    result.remove_item(item);
+                }
+                visit(next, result, Some(end));
+            }
+        }
+    }
+
     /// Drops the messages that can have no effect. `is_open` decides for a reply to another member.
     pub fn remove_dead_items(
         &mut self,
@@ -211,7 +245,7 @@ impl Configuration {
         self.items.retain(|item| match *item {
             Item::Message(message) | Item::Answered(message) => !model.is_dead(state, message),
             Item::Reply(reply) => is_live(reply),
-            Item::Quorum(_) | Item::Witness(_) => true,
+            Item::Quorum(_) | Item::Witness(_) | Item::Waiver(..) => true,
         });
         for &item in &self.items {
             if let Item::Answered(message) = item
@@ -259,13 +293,13 @@ impl Antichain {
     }
 
     /// Adds every local future of the configurations from `first_index` on. `record` receives the
-    /// source index and the move of each insertion.
+    /// source index, the move and the optional end of each insertion.
     pub fn compute_closure(
         &mut self,
         model: &Model,
         first_index: usize,
         is_open: &mut impl FnMut(MessageId) -> bool,
-        mut record: impl FnMut(usize, &Move),
+        mut record: impl FnMut(usize, &Move, Option<OptionalEnd>),
     ) {
         let mut index = first_index;
         while index < self.configurations.len() {
@@ -274,13 +308,10 @@ impl Antichain {
             }
             if self.is_maximal[index] {
                 let source = self.configurations[index].clone();
-                source.visit_moves(model, Cause::FREE, |next, consumed| {
-                    if next.is_local_change() {
-                        let mut result = source.apply_move(model, next, consumed);
-                        result.remove_dead_items(model, is_open);
-                        if self.insert_configuration(result) {
-                            record(index, next);
-                        }
+                source.visit_local_changes(model, |next, mut result, end| {
+                    result.remove_dead_items(model, is_open);
+                    if self.insert_configuration(result) {
+                        record(index, next, end);
                     }
                 });
             }

@@ -1,15 +1,16 @@
 //! Quorum constraints: their satisfiability and their simplification.
 
-use super::configuration::{Configuration, Item};
+use super::configuration::Configuration;
 use super::interner::Interner;
-use super::multicover::{Mask, retain_maximal_masks, solve_multicover};
+use super::multicover::{Mask, WAIVER_SHIFT, retain_maximal_masks, solve_multicover};
+use super::optional_ends::{find_waiver, remove_waived_constraint};
 use super::sets::{SetId, SetStore, Transform};
 use super::settings::has_defect;
 use super::state::{Constraint, State};
 use crate::transitions::Memo;
 use smallvec::SmallVec;
 
-pub const MAX_CONSTRAINT_COUNT: usize = Mask::BITS as usize;
+pub const MAX_CONSTRAINT_COUNT: usize = WAIVER_SHIFT;
 
 /// The id of the maximal masks that the configurations of one set have.
 pub type MaskListId = u32;
@@ -18,7 +19,7 @@ pub type MaskListId = u32;
 type Problem = (Box<[MaskListId]>, Box<[u8]>);
 
 pub struct ConstraintSolver {
-    token_lists: Interner<Vec<Item>>,
+    token_lists: Interner<Vec<Constraint>>,
     mask_lists: Interner<Vec<Mask>>,
     set_masks: Memo<(SetId, u32), MaskListId>,
     verdicts: Memo<Problem, bool>,
@@ -59,12 +60,7 @@ impl ConstraintSolver {
     /// Returns the mask list of each member.
     pub fn list_mask_lists(&self, sets: &SetStore, state: &State) -> Vec<MaskListId> {
         let constraints = &state.center.constraints;
-        let tokens = self.token_lists.intern_value(
-            constraints
-                .iter()
-                .map(|constraint| constraint.token)
-                .collect(),
-        );
+        let tokens = self.token_lists.intern_value(constraints.clone());
         let mask_lists = state.members.iter().map(|&set| {
             let compute =
                 || self.intern_mask_list(sets.get_set(set).list_configurations(), constraints);
@@ -88,18 +84,24 @@ impl ConstraintSolver {
         mut mask_lists: Vec<MaskListId>,
         constraints: &[Constraint],
     ) -> bool {
-        mask_lists.sort_unstable_by_key(|&id| (self.mask_lists.get_value(id).len(), id));
+        mask_lists.sort_unstable();
         let counts: Box<[u8]> = constraints
             .iter()
             .map(|constraint| constraint.count)
             .collect();
         let key = (mask_lists.into_boxed_slice(), counts);
         let solve = || {
-            let options: Vec<_> = key
+            let mut options: Vec<_> = key
                 .0
                 .iter()
                 .map(|&id| self.mask_lists.get_value(id).as_slice())
                 .collect();
+            options.sort_by_key(|masks| {
+                (
+                    masks.iter().all(|mask| mask >> WAIVER_SHIFT == 0),
+                    masks.len(),
+                )
+            });
             solve_multicover(&options, &key.1).is_some()
         };
         *self.verdicts.get_or_insert(&key, solve).1
@@ -108,9 +110,12 @@ impl ConstraintSolver {
 
 /// Returns the constraints that `configuration` counts toward.
 pub fn compute_mask(configuration: &Configuration, constraints: &[Constraint]) -> Mask {
-    let bits = constraints.iter().enumerate();
-    bits.map(|(index, constraint)| Mask::from(configuration.has_item(constraint.token)) << index)
-        .sum()
+    let get_bits = |constraint: &Constraint| match constraint.get_waiver() {
+        Some(waiver) if configuration.has_item(waiver) => 1 << WAIVER_SHIFT | 1,
+        _ => Mask::from(configuration.has_item(constraint.token)),
+    };
+    let bits = constraints.iter().map(get_bits).enumerate();
+    bits.map(|(index, bits)| bits << index).sum()
 }
 
 /// Removes the constraints that the sets can express alone, without changing what `state` denotes.
@@ -118,15 +123,24 @@ pub fn compute_mask(configuration: &Configuration, constraints: &[Constraint]) -
 ///
 /// A constraint is *implied* if enough members hold its token in every configuration, and *tight*
 /// if it needs every member that can hold the token. A gather from all members is always tight.
+/// One that some configuration waives is dropped only if all of that member do.
 pub fn simplify_constraints(sets: &SetStore, state: &mut State) -> Option<()> {
     let mut index = 0;
-    while let Some(&Constraint { token, count }) = state.center.constraints.get(index) {
-        let can_hold = |&member: &usize| {
-            sets.get_set(state.members[member])
-                .list_items()
-                .binary_search(&token)
-                .is_ok()
-        };
+    while let Some(&constraint) = state.center.constraints.get(index) {
+        let Constraint { token, count } = constraint;
+        if let Some((member, waiver)) = find_waiver(sets, state, constraint) {
+            if sets
+                .get_set(state.members[member])
+                .is_item_universal(waiver)
+            {
+                remove_waived_constraint(sets, state, constraint);
+                index = 0;
+            } else {
+                index += 1;
+            }
+            continue;
+        }
+        let can_hold = |&member: &usize| sets.get_set(state.members[member]).has_item(token);
         let candidates: SmallVec<[usize; 16]> = (0..state.members.len()).filter(can_hold).collect();
         let slack = candidates.len().checked_sub(count.into())?;
         let is_optional =

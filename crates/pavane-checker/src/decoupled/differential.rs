@@ -1,6 +1,7 @@
 //! Expands the states of a decoupled search and compares them with those of an unreduced search.
 
 use super::constraints::compute_mask;
+use super::multicover::subtract_mask;
 use super::run_passes;
 use super::search::Search;
 use super::settings::Settings;
@@ -296,7 +297,7 @@ impl Reference {
                 for (mut nodes, mut counts) in sources.iter().cloned() {
                     nodes.extend(&choice);
                     for (index, count) in counts.iter_mut().enumerate() {
-                        *count = count.saturating_sub((mask >> index & 1) as u8);
+                        *count = subtract_mask(*count, mask, index);
                     }
                     prefixes.insert((nodes, counts));
                 }

@@ -7,6 +7,7 @@ use super::accumulators::{GatherEnd, Offer, Subset};
 use super::configuration::{Cause, Item};
 use super::constraints::MAX_CONSTRAINT_COUNT;
 use super::model::{Model, SessionId};
+use super::optional_ends::OptionalEnd;
 use super::sets::{Selection, Transform};
 use super::settings::has_defect;
 use super::state::{Draft, State};
@@ -112,21 +113,26 @@ impl Engine<'_> {
             {
                 continue;
             }
+            let end = OptionalEnd {
+                value: selection.result,
+                count,
+            };
+            let is_optional = values.len() == 1 && self.includes_end(&source.state, actor, end);
+            if is_optional && self.is_end_silent(source.state.members[actor], end) {
+                continue;
+            }
             let mut draft = source.clone();
+            self.remove_optional_end(&mut draft.state, selection.result);
+            expansion.skips_silent_step = is_optional;
             let constraints = &mut draft.state.center.constraints;
             constraints.extend(selection.list_constraints(count));
             constraints.sort_unstable();
-            // The join is idempotent, so copies of its result stand for the replies of any quorum.
-            let sequence = model
-                .accumulators
-                .sequences
-                .intern_value(vec![selection.result; count.into()]);
             let selection = model.selections.intern_value(selection);
             for holder in holders {
                 let set = &mut draft.state.members[holder.member];
                 *set = sets.apply_total_transform(*set, Transform::CountReplies(selection));
             }
-            let cause = Cause::Gather(sequence, GatherEnd::Reply);
+            let cause = Cause::Gather(model.get_sequence(end), GatherEnd::Reply);
             self.add_steps(
                 expansion,
                 &draft,

@@ -189,7 +189,7 @@ impl<'a> Groups<'a> {
             let site = transition.site;
             let (step, state) = match successor.draft {
                 Some(draft) => (
-                    GroupStep::Edge((transition, draft.origins)),
+                    GroupStep::Edge(Edge::new(transition, &draft)),
                     self.intern_state(group, draft.state),
                 ),
                 None => (GroupStep::Violation(Ending::Step(transition)), source),

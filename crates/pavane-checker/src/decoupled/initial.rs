@@ -94,7 +94,10 @@ impl Engine<'_> {
         if model.members.get_group(0).is_none() {
             self.send_messages(&mut state, &renamed.network);
         }
-        Draft { state, origins }
+        Draft {
+            origins,
+            ..Draft::new(state)
+        }
     }
 
     pub fn rename_concrete_state(

@@ -16,6 +16,7 @@ mod interner;
 mod members;
 mod model;
 mod multicover;
+mod optional_ends;
 mod packed_set;
 mod paths;
 mod properties;
@@ -126,6 +127,10 @@ fn list_reductions(model: &model::Model) -> Vec<&'static str> {
         (
             "answered-messages",
             settings.held_replies && settings.answered_messages,
+        ),
+        (
+            "optional-ends",
+            settings.held_replies && settings.counted_quorums && settings.optional_ends,
         ),
         ("merged-groups", model.groups.is_some()),
     ];

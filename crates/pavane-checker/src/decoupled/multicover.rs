@@ -2,11 +2,15 @@
 
 use foldhash::HashSet;
 
-/// Bit `index` is set if a configuration counts towards the constraint at `index`.
-pub type Mask = u64;
+/// Bit `index` is set if a configuration counts towards the constraint at `index`, and bit
+/// `WAIVER_SHIFT + index` as well if it satisfies that constraint by itself.
+pub type Mask = u128;
+
+pub const WAIVER_SHIFT: usize = 64;
 
 /// Picks one mask from each `options[member]` so that bit `index` is set in at least
-/// `counts[index]` of them. Members with equal options should be adjacent and last.
+/// `counts[index]` of them, or one waives it. Members with waivers should be first, and members with
+/// equal options adjacent and last.
 pub fn solve_multicover(options: &[&[Mask]], counts: &[u8]) -> Option<Vec<Mask>> {
     let mut solver = Solver {
         options,
@@ -47,22 +51,29 @@ impl Solver<'_> {
         }
         let key = (member, remaining);
         let remaining = &key.1;
-        if self.failures.contains(&key) || !self.has_capacity(remaining, unmet_mask) {
+        let later_masks = self.options[member..].iter().copied().flatten();
+        let waivable = later_masks.fold(0, |bits, mask| bits | mask >> WAIVER_SHIFT);
+        if self.failures.contains(&key) || !self.has_capacity(remaining, unmet_mask & !waivable) {
             return false;
         }
         let mut masks = retain_maximal_masks(
             self.options[member]
                 .iter()
-                .map(|mask| mask & unmet_mask)
+                .map(|mask| mask & (unmet_mask | unmet_mask << WAIVER_SHIFT))
                 .collect(),
         );
-        masks.sort_by_cached_key(|&mask| -sum_counts(remaining, mask));
+        masks.sort_by_cached_key(|&mask| {
+            (
+                -sum_counts(remaining, mask >> WAIVER_SHIFT),
+                -sum_counts(remaining, mask & unmet_mask),
+            )
+        });
         for mask in masks {
             self.chosen.push(mask);
             let next = remaining
                 .iter()
                 .enumerate()
-                .map(|(index, count)| count - (mask >> index & 1) as u8);
+                .map(|(index, &count)| subtract_mask(count, mask, index));
             if self.assign_members(next.collect()) {
                 return true;
             }
@@ -82,13 +93,21 @@ impl Solver<'_> {
             });
             sum_counts(remaining, subset) <= capacity.sum()
         };
-        let unmet = || (0..remaining.len()).filter(|&index| remaining[index] > 0);
+        let unmet = || (0..remaining.len()).filter(|&index| unmet_mask >> index & 1 == 1);
         is_within_bound(unmet_mask)
             && unmet().all(|a| {
                 unmet()
                     .take_while(|&b| b <= a)
                     .all(|b| is_within_bound(1 << a | 1 << b))
             })
+    }
+}
+
+/// Returns what remains of `count`, for the constraint at `index`, after a member with `mask`.
+pub fn subtract_mask(count: u8, mask: Mask, index: usize) -> u8 {
+    match mask >> (WAIVER_SHIFT + index) & 1 {
+        0 => count.saturating_sub((mask >> index & 1) as u8),
+        _ => 0,
     }
 }
 
@@ -113,7 +132,7 @@ mod tests {
             let remaining = counts
                 .iter()
                 .enumerate()
-                .map(|(index, count)| count.saturating_sub((mask >> index & 1) as u8));
+                .map(|(index, count)| subtract_mask(*count, *mask, index));
             solve_exhaustively(others, &remaining.collect::<Vec<_>>())
         })
     }
@@ -126,7 +145,12 @@ mod tests {
             (seed >> 33) % bound
         };
         for _ in 0..5000 {
-            let lists: [[Mask; 3]; 3] = [(); 3].map(|_| [(); 3].map(|_| draw_number(32) as Mask));
+            let lists: [[Mask; 3]; 3] = [(); 3].map(|_| {
+                [(); 3].map(|_| {
+                    let waivers = (draw_number(32) & draw_number(32) & draw_number(32)) as Mask;
+                    draw_number(32) as Mask | waivers | waivers << WAIVER_SHIFT
+                })
+            });
             let options = [0, 1, 2, 2, 2, 2, 2].map(|index| &lists[index][..]);
             let counts = [(); 5].map(|_| draw_number(6) as u8);
             let expected = solve_exhaustively(&options, &counts);

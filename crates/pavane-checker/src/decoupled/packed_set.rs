@@ -85,13 +85,22 @@ impl PackedSet {
         })
     }
 
+    /// Whether some configuration holds `item`.
+    pub fn has_item(&self, item: Item) -> bool {
+        self.dictionary.binary_search(&item).is_ok()
+    }
+
+    /// Lists for each configuration whether it holds `item`.
+    pub fn list_holdings(&self, item: Item) -> impl Iterator<Item = bool> {
+        let index = self.dictionary.partition_point(|&other| other < item);
+        let is_known = self.dictionary.get(index) == Some(&item);
+        self.list_rows()
+            .map(move |row| is_known && row[1 + index / WORD_BITS] >> (index % WORD_BITS) & 1 == 1)
+    }
+
     /// Whether every configuration holds `item`.
     pub fn is_item_universal(&self, item: Item) -> bool {
-        let index = self.dictionary.partition_point(|&other| other < item);
-        self.dictionary.get(index) == Some(&item)
-            && self
-                .list_rows()
-                .all(|row| row[1 + index / WORD_BITS] >> (index % WORD_BITS) & 1 == 1)
+        self.list_holdings(item).all(|is_held| is_held)
     }
 
     /// Whether every configuration is dominated by one of `other`.

@@ -1,13 +1,28 @@
 //! How each state was reached. A path names no set, so it outlives the states along it.
 
 use super::interner::Interner;
-use super::state::Origins;
+use super::state::{Draft, MarkedEnds, Origins};
 use super::successors::Transition;
 
 pub type PathId = u32;
 
-/// A global step, and the index in its source state of each member of its target.
-pub type Edge = (Transition, Origins);
+/// A global step, with what [`Draft`] recorded about its target.
+#[derive(PartialEq, Eq, Hash)]
+pub struct Edge {
+    pub transition: Transition,
+    pub origins: Origins,
+    pub marked_ends: MarkedEnds,
+}
+
+impl Edge {
+    pub fn new(transition: Transition, target: &Draft) -> Self {
+        Self {
+            transition,
+            origins: target.origins.clone(),
+            marked_ends: target.marked_ends.clone(),
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Paths {

@@ -110,7 +110,8 @@ impl Model<'_> {
         | Item::Answered(message)
         | Item::Reply(message)
         | Item::Quorum(message)
-        | Item::Witness(message)) = &mut item;
+        | Item::Witness(message)
+        | Item::Waiver(message, _)) = &mut item;
         *message = self.rename_message(*message, permutation);
         item
     }

@@ -7,7 +7,7 @@ use super::frontier::{Frontier, InclusionCache, StateId};
 use super::groups::Groups;
 use super::initial::ConcreteState;
 use super::model::Model;
-use super::paths::{PathId, Paths};
+use super::paths::{Edge, PathId, Paths};
 use super::report::PEAK_CANDIDATE_COUNT;
 use super::settings::Settings;
 use super::state::State;
@@ -228,10 +228,8 @@ impl<'a> Search<'a> {
                     .dropped_states
                     .contains(&draft.state.compute_fingerprint(&engine.sets))
             {
-                let extend_path = || {
-                    self.paths
-                        .extend_path(path, (successor.transition, draft.origins))
-                };
+                let edge = Edge::new(successor.transition, &draft);
+                let extend_path = || self.paths.extend_path(path, edge);
                 worker.next_states.extend(self.frontier.insert_state(
                     engine,
                     &mut worker.cache,

@@ -49,7 +49,12 @@ impl Selection {
 pub enum Transform {
     /// Replaces the replies of a gather by the tokens that they earn.
     CountReplies(SelectionId),
+    /// Gives the quorum token of this value to the configurations whose reply has it.
+    MarkReplies(MessageId),
     DropReplies(SessionId),
+    AddItem(Item),
+    /// Keeps the configurations that hold the item. The result is not closed.
+    RequireItem(Item),
     /// Keeps the configurations that hold the item, and removes it.
     TakeItem(Item),
     DropItem(Item),
@@ -209,7 +214,7 @@ impl<'a> SetStore<'a> {
                     budget_masks.extend(model.get_route(message).duplicate_budgets)
                 }
                 Item::Reply(reply) => sessions.push(model.get_session(reply)),
-                Item::Answered(_) | Item::Quorum(_) | Item::Witness(_) => {}
+                Item::Answered(_) | Item::Quorum(_) | Item::Witness(_) | Item::Waiver(..) => {}
             }
         }
         budget_masks.sort_unstable();
@@ -328,7 +333,7 @@ impl<'a> SetStore<'a> {
 
     /// Whether local steps lead to where the silent end `next` of a gather does. That is so if the
     /// gather is stale and can time out without a budget.
-    fn is_end_dominated(
+    pub fn is_end_dominated(
         &self,
         set: &[Configuration],
         source: &Configuration,
@@ -339,7 +344,9 @@ impl<'a> SetStore<'a> {
         let mut image = source.apply_move(model, next, None);
         let session = model.get_session(model.accumulators.sequences.get_value(sequence)[0]);
         image.items.retain(|item| match *item {
-            Item::Quorum(token) | Item::Witness(token) => model.get_session(token) != session,
+            Item::Reply(token) | Item::Quorum(token) | Item::Witness(token) => {
+                model.get_session(token) != session
+            }
             _ => true,
         });
         set.iter().any(|other| image.is_dominated_by(other))
@@ -371,6 +378,10 @@ impl<'a> SetStore<'a> {
         match transform {
             Transform::CountReplies(selection) => {
                 let selection = self.model.selections.get_value(selection);
+                // The gather ends here, and not at its optional end.
+                configuration.items.retain(|item| {
+                    !matches!(*item, Item::Quorum(value) | Item::Waiver(value, _) if value == selection.result)
+                });
                 if let Some(reply) = self.take_reply(&mut configuration, selection.session) {
                     let value = model
                         .get_join_value(reply)
@@ -382,6 +393,15 @@ impl<'a> SetStore<'a> {
                         configuration.add_item(Item::Witness(value));
                     }
                 }
+            }
+            Transform::MarkReplies(value) => {
+                if self.find_unmarked_reply(&configuration, value).is_some() {
+                    configuration.add_item(Item::Quorum(value));
+                }
+            }
+            Transform::AddItem(item) => configuration.add_item(item),
+            Transform::RequireItem(item) => {
+                return configuration.has_item(item).then_some(configuration);
             }
             Transform::DropReplies(session) => {
                 while self.take_reply(&mut configuration, session).is_some() {}
@@ -399,6 +419,19 @@ impl<'a> SetStore<'a> {
             }
         }
         Some(configuration)
+    }
+
+    /// Returns the reply with `value` that `configuration` holds, unless it has the token for it.
+    pub fn find_unmarked_reply(
+        &self,
+        configuration: &Configuration,
+        value: MessageId,
+    ) -> Option<MessageId> {
+        let reply = configuration.items.iter().find_map(|item| match *item {
+            Item::Reply(reply) if self.model.get_join_value(reply) == Some(value) => Some(reply),
+            _ => None,
+        });
+        reply.filter(|_| !configuration.has_item(Item::Quorum(value)))
     }
 
     /// Removes the reply to `session` that `configuration` holds.
@@ -502,7 +535,7 @@ impl<'a> SetStore<'a> {
             seed.remove_dead_items(model, is_open);
             antichain.insert_configuration(seed);
         }
-        antichain.compute_closure(model, first_index, is_open, |_, _| {});
+        antichain.compute_closure(model, first_index, is_open, |_, _, _| {});
         self.intern_antichain(antichain)
     }
 }

@@ -92,6 +92,12 @@ pub enum Defect {
     IgnoredConstraints,
     /// An answered message is assumed to have no effect, without a check.
     UncheckedAnswers,
+    /// An optional end needs no quorum.
+    UnconditionalEnds,
+    /// A later reply counts toward an optional end that something has already depended on.
+    LateMarks,
+    /// The optional end stands for the global one even if it lacks a later reply.
+    StaleMarks,
 }
 
 /// Whether the settings plant the named [`Defect`]. Constant outside tests.

@@ -2,17 +2,28 @@
 
 use super::configuration::Item;
 use super::model::LabelId;
+use super::optional_ends::OptionalEnd;
 use super::sets::{SetId, SetStore};
 use crate::transitions::{MessageId, ObserverId};
 use smallvec::SmallVec;
 use std::hash::Hash;
 use xxhash_rust::xxh3::Xxh3;
 
-/// At least `count` members hold `token`.
+/// At least `count` members hold `token`, or one holds the waiver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Constraint {
     pub token: Item,
     pub count: u8,
+}
+
+impl Constraint {
+    /// Returns the item that satisfies the constraint by itself.
+    pub fn get_waiver(self) -> Option<Item> {
+        match self.token {
+            Item::Quorum(value) => Some(Item::Waiver(value, self.count)),
+            _ => None,
+        }
+    }
 }
 
 /// The part of a state that belongs to no member.
@@ -87,7 +98,11 @@ pub struct Draft {
     pub state: State,
     /// The index in the parent of each member.
     pub origins: Origins,
+    /// The optional ends whose replies were marked after the step, in that order.
+    pub marked_ends: MarkedEnds,
 }
+
+pub type MarkedEnds = SmallVec<[OptionalEnd; 2]>;
 
 pub type Origins = SmallVec<[u8; 16]>;
 
@@ -95,6 +110,7 @@ impl Draft {
     pub fn new(state: State) -> Self {
         Self {
             origins: (0..state.members.len() as u8).collect(),
+            marked_ends: MarkedEnds::new(),
             state,
         }
     }

@@ -2,7 +2,8 @@
 
 use super::configuration::{Cause, Configuration};
 use super::constraints::{ConstraintSolver, simplify_constraints};
-use super::model::{LabelId, Model, Route, SessionId};
+use super::model::{LOCAL_LABEL, LabelId, Model, Route, SessionId};
+use super::optional_ends::EndSummaries;
 use super::properties::ViewChecker;
 use super::sets::{SelectionId, SetId, SetStore, Transform};
 use super::settings::Fallback;
@@ -20,6 +21,7 @@ pub struct Engine<'a> {
     pub symmetry: Symmetry,
     pub solver: ConstraintSolver,
     pub views: ViewChecker,
+    pub ends: EndSummaries,
 }
 
 /// The members whose held replies a step takes.
@@ -66,6 +68,8 @@ pub struct Expansion {
     pub successors: Vec<Successor>,
     /// The exhausted budgets that disabled a step.
     pub cutoffs: BudgetMask,
+    /// Whether the state already includes the silent step of the next cause.
+    pub skips_silent_step: bool,
     exhausted: BudgetMask,
     scope: Option<Scope>,
 }
@@ -86,6 +90,7 @@ impl<'a> Engine<'a> {
             symmetry,
             solver: ConstraintSolver::new(),
             views: ViewChecker::new(),
+            ends: EndSummaries::new(16),
         }
     }
 
@@ -109,13 +114,7 @@ impl<'a> Engine<'a> {
         let State {
             center, members, ..
         } = &source.state;
-        let mut sessions: Vec<_> = members
-            .iter()
-            .flat_map(|&set| &sets.get_summary(set).sessions)
-            .copied()
-            .collect();
-        sessions.sort_unstable();
-        sessions.dedup();
+        let sessions = self.list_sessions(&source.state);
         for (member, &set) in members.iter().enumerate() {
             let actor = self
                 .symmetry
@@ -182,6 +181,16 @@ impl<'a> Engine<'a> {
         expansion
     }
 
+    /// Lists the gathers to which some member holds a reply.
+    pub fn list_sessions(&self, state: &State) -> SmallVec<[SessionId; 16]> {
+        let sets = state.members.chunk_by(SetId::eq);
+        let sessions = sets.flat_map(|twins| &self.sets.get_summary(twins[0]).sessions);
+        let mut sessions: SmallVec<[_; 16]> = sessions.copied().collect();
+        sessions.sort_unstable();
+        sessions.dedup();
+        sessions
+    }
+
     /// Whether a held reply concerns an anonymous member other than its sender.
     fn has_asymmetric_reply(&self, state: &State) -> bool {
         let State {
@@ -213,6 +222,7 @@ impl<'a> Engine<'a> {
         cause: Cause,
         repliers: &Repliers,
     ) {
+        let skips_silent_step = std::mem::take(&mut expansion.skips_silent_step);
         let steps = self.sets.list_steps(source.state.members[actor], cause);
         if steps
             .new_coverage
@@ -224,6 +234,7 @@ impl<'a> Engine<'a> {
         for step in &steps.global_steps {
             let budgets = self.sets.model.labels.get_value(step.label).budgets;
             if !expansion.check_budgets(budgets)
+                || skips_silent_step && step.label == LOCAL_LABEL
                 || expansion
                     .scope
                     .is_some_and(|scope| scope.budgets != budgets)
@@ -339,6 +350,7 @@ impl<'a> Engine<'a> {
             .copied()
             .filter(|&message| !model.is_external(step.actor, message));
         self.send_messages(state, &SmallVec::<[_; 16]>::from_iter(messages));
+        self.add_optional_ends(&mut draft);
         self.symmetry.sort_members(&mut draft);
         Some(draft)
     }
@@ -351,13 +363,8 @@ impl<'a> Engine<'a> {
             })
     }
 
-    fn is_session_open(&self, state: &State, session: SessionId) -> bool {
-        let initiator = self
-            .sets
-            .model
-            .get_route(session)
-            .member
-            .expect("a session has one initiator");
+    pub fn is_session_open(&self, state: &State, session: SessionId) -> bool {
+        let initiator = self.get_initiator(session);
         self.symmetry
             .get_representative(&state.center, initiator)
             .is_some()

@@ -9,6 +9,7 @@ use super::constraints::{MAX_CONSTRAINT_COUNT, compute_mask};
 use super::initial::ConcreteState;
 use super::model::{LabelId, SessionId};
 use super::multicover::{retain_maximal_masks, solve_multicover};
+use super::optional_ends::OptionalEnd;
 use super::paths::Edge;
 use super::properties::{ViewTarget, get_member_view};
 use super::renaming::{Permutation, PermutationId};
@@ -27,6 +28,13 @@ pub enum Ending {
     Step(Transition),
 }
 
+/// What begins an epoch, under concrete ids.
+enum Epoch {
+    Step(ConcreteStep),
+    /// The replies that are held now count toward this optional end.
+    Marking(OptionalEnd),
+}
+
 /// A global step under concrete ids.
 struct ConcreteStep {
     actor: usize,
@@ -41,7 +49,9 @@ enum Record {
     Local(Step),
     /// The global step of the epoch.
     Global(Step),
-    /// The member held this reply when the counted gather of the epoch ended.
+    /// A local step that takes an optional end.
+    End(Step, OptionalEnd),
+    /// The member held this reply when the epoch counted or marked its gather.
     Reply(MessageId),
 }
 
@@ -68,10 +78,15 @@ fn extend_history(
 
 /// Returns whether `constraint` holds for every choice from `candidates`, after filtering them if it
 /// is tight. The search drops such constraints, so a path can have more than a mask has bits.
-fn enforce_constraint(
-    Constraint { token, count }: Constraint,
-    candidates: &mut [Vec<Candidate>],
-) -> bool {
+fn enforce_constraint(constraint: Constraint, candidates: &mut [Vec<Candidate>]) -> bool {
+    let Constraint { token, count } = constraint;
+    if let Some(waiver) = constraint.get_waiver()
+        && let Some(member) = candidates
+            .iter()
+            .find(|member| member.iter().any(|candidate| candidate.0.has_item(waiver)))
+    {
+        return member.iter().all(|candidate| candidate.0.has_item(waiver));
+    }
     let has_token = |candidate: &Candidate| candidate.0.has_item(token);
     let mut holders: Vec<_> = candidates
         .iter_mut()
@@ -106,9 +121,19 @@ impl Engine<'_> {
         };
         let mut ids = self.create_initial_draft(initial).origins;
         let mut steps = Vec::new();
-        for (transition, origins) in path {
+        for Edge {
+            transition,
+            origins,
+            marked_ends,
+        } in path
+        {
             steps.push(self.rename_transition(transition, compose(&ids, &transition.origins)));
             ids = compose(&ids, origins);
+            let permutation = model.intern_permutation(ids.clone());
+            steps.extend(marked_ends.iter().map(|&end| {
+                let value = model.rename_message(end.value, permutation);
+                Epoch::Marking(OptionalEnd { value, ..end })
+            }));
         }
         if let Ending::Step(transition) = ending {
             steps.push(self.rename_transition(transition, compose(&ids, &transition.origins)));
@@ -135,7 +160,7 @@ impl Engine<'_> {
         }
     }
 
-    fn rename_transition(&self, transition: &Transition, ids: Permutation) -> ConcreteStep {
+    fn rename_transition(&self, transition: &Transition, ids: Permutation) -> Epoch {
         let model = &self.sets.model;
         let permutation = model.intern_permutation(ids.clone());
         let rename = |message| model.rename_message(message, permutation);
@@ -171,12 +196,12 @@ impl Engine<'_> {
                 count,
             },
         };
-        ConcreteStep {
+        Epoch::Step(ConcreteStep {
             actor: ids[transition.actor].into(),
             cause,
             label: model.rename_label(transition.label, permutation),
             repliers,
-        }
+        })
     }
 
     fn rename_selection(&self, selection: u32, permutation: PermutationId) -> u32 {
@@ -194,7 +219,7 @@ impl Engine<'_> {
     }
 
     /// Returns the configurations that each member can have after `steps`.
-    fn follow_steps(&self, initial: &ConcreteState, steps: &[ConcreteStep]) -> Vec<Vec<Candidate>> {
+    fn follow_steps(&self, initial: &ConcreteState, steps: &[Epoch]) -> Vec<Vec<Candidate>> {
         let model = &self.sets.model;
         let mut members: Vec<_> = initial
             .members
@@ -205,18 +230,29 @@ impl Engine<'_> {
         let mut messages = initial.network.clone();
         messages.retain(|_| model.members.get_group(0).is_none());
         for epoch in 0..=steps.len() {
-            if let Some(step) = epoch.checked_sub(1).map(|index| &steps[index]) {
-                self.take_global_step(&mut members, step, epoch);
-                messages.clone_from(&model.labels.get_value(step.label).messages);
-                messages.retain(|&message| !model.is_external(step.actor, message));
+            match epoch.checked_sub(1).map(|index| &steps[index]) {
+                Some(Epoch::Step(step)) => {
+                    self.take_global_step(&mut members, step, epoch);
+                    messages.clone_from(&model.labels.get_value(step.label).messages);
+                    messages.retain(|&message| !model.is_external(step.actor, message));
+                }
+                Some(&Epoch::Marking(end)) => {
+                    self.mark_candidates(&mut members, end, epoch);
+                    messages.clear();
+                }
+                None => {}
             }
             let needed_sessions: Vec<SessionId> = steps[epoch..]
                 .iter()
-                .filter_map(|step| match step.cause {
-                    Cause::Gather(sequence, _) => {
+                .filter_map(|step| match *step {
+                    Epoch::Step(ConcreteStep {
+                        cause: Cause::Gather(sequence, _),
+                        ..
+                    }) => {
                         Some(model.get_session(model.accumulators.sequences.get_value(sequence)[0]))
                     }
-                    _ => None,
+                    Epoch::Marking(end) => Some(model.get_session(end.value)),
+                    Epoch::Step(_) => None,
                 })
                 .collect();
             for (member, candidates) in members.iter_mut().enumerate() {
@@ -235,6 +271,25 @@ impl Engine<'_> {
         members
     }
 
+    /// The candidates that took `end` earlier are dropped: they must not count the later replies.
+    fn mark_candidates(&self, members: &mut [Vec<Candidate>], end: OptionalEnd, epoch: usize) {
+        let actor = &mut members[self.get_initiator(end.value)];
+        let has_waiver = |candidate: &Candidate| candidate.0.has_item(end.get_waiver());
+        if actor.iter().any(has_waiver) {
+            actor.retain(has_waiver);
+        } else {
+            for (configuration, _) in actor {
+                configuration.add_item(end.get_waiver());
+            }
+        }
+        for (configuration, history) in members.iter_mut().flatten() {
+            if let Some(reply) = self.sets.find_unmarked_reply(configuration, end.value) {
+                *history = extend_history(history, epoch, Record::Reply(reply));
+                configuration.add_item(Item::Quorum(end.value));
+            }
+        }
+    }
+
     fn take_global_step(&self, members: &mut [Vec<Candidate>], step: &ConcreteStep, epoch: usize) {
         let sets = &self.sets;
         match step.repliers {
@@ -251,12 +306,12 @@ impl Engine<'_> {
                         sets.model.selections.get_value(selection).session,
                     ) {
                         *history = extend_history(history, epoch, Record::Reply(reply));
-                        let counted = sets.transform_configuration(
-                            configuration.clone(),
-                            Transform::CountReplies(selection),
-                        );
-                        *configuration = counted.expect("counting keeps every configuration");
                     }
+                    let counted = sets.transform_configuration(
+                        configuration.clone(),
+                        Transform::CountReplies(selection),
+                    );
+                    *configuration = counted.expect("counting keeps every configuration");
                 }
             }
         }
@@ -287,11 +342,11 @@ impl Engine<'_> {
                 histories.push(history);
             }
         }
-        antichain.compute_closure(model, 0, &mut is_open, |source, next| {
+        antichain.compute_closure(model, 0, &mut is_open, |source, next, end| {
             histories.push(extend_history(
                 &histories[source],
                 epoch,
-                Record::Local(next.step),
+                end.map_or(Record::Local(next.step), |end| Record::End(next.step, end)),
             ));
         });
         antichain
@@ -303,20 +358,24 @@ impl Engine<'_> {
     /// Chooses one candidate for each member so that every counted gather has its quorum.
     fn choose_candidates<'c>(
         &self,
-        steps: &[ConcreteStep],
+        steps: &[Epoch],
         candidates: &'c mut [Vec<Candidate>],
     ) -> Option<Vec<&'c Candidate>> {
-        let mut constraints = Vec::new();
+        let mut constraints: Vec<Constraint> = Vec::new();
         for step in steps {
-            if let Repliers::Counted { selection, count } = step.repliers {
-                constraints.extend(
-                    self.sets
-                        .model
-                        .selections
-                        .get_value(selection)
-                        .list_constraints(count),
-                );
-            }
+            let added = match *step {
+                Epoch::Step(ConcreteStep {
+                    repliers: Repliers::Counted { selection, count },
+                    ..
+                }) => {
+                    let selection = self.sets.model.selections.get_value(selection);
+                    selection.list_constraints(count).collect()
+                }
+                Epoch::Marking(end) => vec![end.get_constraint()],
+                Epoch::Step(_) => continue,
+            };
+            constraints.retain(|old| added.iter().all(|new| new.token != old.token));
+            constraints.extend(added);
         }
         constraints.retain(|&constraint| !enforce_constraint(constraint, candidates));
         if constraints.len() > MAX_CONSTRAINT_COUNT {
@@ -352,7 +411,7 @@ impl Engine<'_> {
         chosen.collect()
     }
 
-    fn merge_histories(&self, steps: &[ConcreteStep], chosen: &[&Candidate]) -> Option<Vec<Step>> {
+    fn merge_histories(&self, steps: &[Epoch], chosen: &[&Candidate]) -> Option<Vec<Step>> {
         let mut records = vec![Vec::new(); steps.len() + 1];
         for (_, history) in chosen {
             for entry in
@@ -361,13 +420,21 @@ impl Engine<'_> {
                 records[entry.epoch].push(entry.record);
             }
         }
-        let mut schedule = Vec::new();
+        let (mut schedule, mut marked_replies) = (Vec::new(), Vec::new());
         for (epoch, records) in records.iter().enumerate() {
+            if epoch > 0 && matches!(steps[epoch - 1], Epoch::Marking(_)) {
+                marked_replies.extend(records.iter().filter_map(|record| match *record {
+                    Record::Reply(reply) => Some(reply),
+                    _ => None,
+                }));
+            }
             if let Some(&Record::Global(last)) = records
                 .iter()
                 .find(|record| matches!(record, Record::Global(_)))
             {
-                let step = &steps[epoch - 1];
+                let Epoch::Step(step) = &steps[epoch - 1] else {
+                    unreachable!("a marking is no step")
+                };
                 let replies = self.list_delivered_replies(step, records)?;
                 schedule.extend(replies.into_iter().map(|reply| Step {
                     input: Input::Deliver(reply),
@@ -381,10 +448,23 @@ impl Engine<'_> {
                     _ => schedule.push(last),
                 }
             }
-            schedule.extend(records.iter().rev().filter_map(|record| match *record {
-                Record::Local(step) => Some(step),
-                _ => None,
-            }));
+            for &record in records.iter().rev() {
+                match record {
+                    Record::Local(step) => schedule.push(step),
+                    Record::End(last, end) => {
+                        let has_value =
+                            |reply| self.sets.model.get_join_value(reply) == Some(end.value);
+                        let replies = marked_replies.iter().filter(|&&reply| has_value(reply));
+                        schedule.extend(replies.take(end.count.into()).map(|&reply| Step {
+                            input: Input::Deliver(reply),
+                            outcome: 0,
+                            ..last
+                        }));
+                        schedule.last_mut()?.outcome = last.outcome;
+                    }
+                    Record::Global(_) | Record::Reply(_) => {}
+                }
+            }
         }
         Some(schedule)
     }

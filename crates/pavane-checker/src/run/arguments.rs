@@ -35,6 +35,8 @@ pub enum Reduction {
     MergedGroups,
     /// Answered messages that stay in a decoupled configuration.
     AnsweredMessages,
+    /// Silent ends of gathers as local steps of a decoupled state.
+    OptionalEnds,
 }
 
 /// The flags of `pavane check`.
@@ -144,6 +146,7 @@ impl CheckArguments {
             held_replies: is_on(Reduction::HeldReplies),
             counted_quorums: is_on(Reduction::CountedQuorums),
             answered_messages: is_on(Reduction::AnsweredMessages),
+            optional_ends: is_on(Reduction::OptionalEnds),
             merged_groups: is_on(Reduction::MergedGroups),
         }
     }

@@ -41,6 +41,7 @@ fn create_settings(mask: u64) -> Settings {
         counted_quorums,
         merged_groups,
         answered_messages,
+        optional_ends,
         ..
     } = &mut *settings;
     for (index, switch) in [
@@ -51,6 +52,7 @@ fn create_settings(mask: u64) -> Settings {
         counted_quorums,
         merged_groups,
         answered_messages,
+        optional_ends,
     ]
     .into_iter()
     .enumerate()
@@ -70,7 +72,10 @@ fn compare_protocols(seeds: impl Iterator<Item = u64>) -> usize {
             cache_bytes: 50_000,
             ..SearchOptions::default()
         };
-        for (mask, options) in [(0, SearchOptions::default()), (seed / 2 % 128, small_cache)] {
+        for (mask, options) in [
+            (0, SearchOptions::default()),
+            (seed / 2 * 37 % 256, small_cache),
+        ] {
             let settings = create_settings(mask);
             if let Err(difference) = reference.compare_search(settings.clone(), &options) {
                 panic!("seed {seed} with {settings:?}: {difference}");
@@ -128,6 +133,9 @@ fn planted_defects_are_detected() {
         Defect::MissingRename,
         Defect::IgnoredConstraints,
         Defect::UncheckedAnswers,
+        Defect::UnconditionalEnds,
+        Defect::LateMarks,
+        Defect::StaleMarks,
     ];
     for reference in (0..1_000).filter_map(explore_reference) {
         defects.retain(|&defect| {

@@ -5,12 +5,14 @@
 //! states in between would outnumber all others.
 
 use super::interner::Interner;
-use super::model::{LOCAL_LABEL, LocalId, Model, Move, Moves, SessionId};
+use super::locals::LocalId;
+use super::model::{LOCAL_LABEL, Model, SessionId};
+use super::moves::{Fact, Move, MoveList, Moves};
 use super::optional_ends::OptionalEnd;
 use super::settings::Fallback;
 use crate::machine::{BudgetMask, Readiness};
 use crate::semantics::Input;
-use crate::transitions::{Memo, MessageId, catch_panic};
+use crate::transitions::{EncodedState, Memo, MessageId, catch_panic};
 use std::collections::BTreeMap;
 
 /// An interned list of replies to one gather.
@@ -39,10 +41,9 @@ pub type Subset = (Vec<(usize, usize)>, GatherEnd);
 /// The tables behind the gather methods of [`Model`].
 pub struct Accumulators {
     pub sequences: Interner<Vec<MessageId>>,
-    probes_by_state: Memo<(LocalId, SessionId), Option<LocalId>>,
     probes_by_frame: Memo<(SessionId, u128), LocalId>,
     subsets: Memo<(LocalId, Vec<Offer>, bool), Vec<Subset>>,
-    moves: Memo<(LocalId, SequenceId, GatherEnd), Moves>,
+    missing_counts: Memo<(LocalId, MessageId), Option<u8>>,
     joins: Memo<(MessageId, MessageId), MessageId>,
     uniform_sequences: Memo<OptionalEnd, SequenceId>,
 }
@@ -51,12 +52,11 @@ impl Accumulators {
     pub fn new() -> Self {
         Self {
             sequences: Interner::default(),
-            probes_by_state: Memo::new(16),
             probes_by_frame: Memo::new(0),
             subsets: Memo::new(12),
-            moves: Memo::new(16),
+            missing_counts: Memo::new(16),
             joins: Memo::new(10),
-            uniform_sequences: Memo::new(12),
+            uniform_sequences: Memo::new(14),
         }
     }
 }
@@ -105,29 +105,26 @@ impl Model<'_> {
 
     /// Returns the probe of the frame that waits for replies to `session`, if `state` has one.
     pub fn find_probe(&self, state: LocalId, session: SessionId) -> Option<LocalId> {
-        let identify_frame = || {
-            let (record, reply) = (
-                self.transitions.get_state(self.get_node_state(state)),
-                self.transitions.get_message(session),
-            );
-            let frame = self.transitions.get_machine().identify_gather(
-                record.node,
-                &record.bytes,
-                &reply.bytes,
-            );
+        let find_probe = || {
+            let frame = self.visit_node_state(state, |state| {
+                let reply = &self.transitions.get_message(session).bytes;
+                self.transitions
+                    .get_machine()
+                    .identify_gather(state.node, state.bytes, reply)
+            });
             *self
                 .accumulators
                 .probes_by_frame
                 .get_or_insert(&(session, frame), || state)
                 .1
         };
-        *self
-            .accumulators
-            .probes_by_state
-            .get_or_insert(&(state, session), || {
-                self.is_ready(state, session).then(identify_frame)
-            })
-            .1
+        let probe = self.get_fact(state, Fact::Probe(session), || {
+            match self.is_ready(state, session) {
+                true => find_probe(),
+                false => LocalId::MAX,
+            }
+        });
+        (probe != LocalId::MAX).then_some(probe)
     }
 
     /// Lists the budgets of the actions of `state` that can read the accumulator of `session`.
@@ -137,22 +134,17 @@ impl Model<'_> {
         session: SessionId,
     ) -> impl Iterator<Item = BudgetMask> {
         let gather = self.transitions.get_message(session).info.gather;
-        let actions = self
-            .transitions
-            .get_details(self.get_node_state(state))
-            .actions
-            .iter();
+        let actions = self.get_info(state).actions.iter();
         actions
-            .filter(move |action| action.gather == gather)
-            .map(|action| action.budgets)
+            .filter(move |action| action.1 == gather)
+            .map(|action| action.0)
     }
 
     /// Returns the probe after `reply`, if its delivery only fills the accumulator.
     fn store_reply(&self, probe: LocalId, reply: MessageId) -> Option<LocalId> {
-        match self.list_delivery_moves(probe, reply) {
-            [next] if next.is_partial && next.label == LOCAL_LABEL => Some(next.state),
-            _ => None,
-        }
+        let mut moves = self.list_delivery_moves(probe, reply);
+        let next = moves.next().filter(|_| moves.next().is_none())?;
+        (next.is_partial && next.label == LOCAL_LABEL).then_some(next.state)
     }
 
     fn is_last_reply(&self, probe: LocalId, reply: MessageId) -> bool {
@@ -161,11 +153,17 @@ impl Model<'_> {
 
     /// Returns the number of replies that the join gather of `value` lacks.
     pub fn count_missing_replies(&self, probe: LocalId, value: MessageId) -> Option<u8> {
-        let probes = std::iter::successors(Some(probe), |&probe| self.store_reply(probe, value));
-        let index = probes
-            .take(self.members.count_members())
-            .position(|probe| self.is_last_reply(probe, value))?;
-        Some(index as u8 + 1)
+        let count = || {
+            let probes =
+                std::iter::successors(Some(probe), |&probe| self.store_reply(probe, value));
+            let mut probes = probes.take(self.members.count_members());
+            Some(probes.position(|probe| self.is_last_reply(probe, value))? as u8 + 1)
+        };
+        *self
+            .accumulators
+            .missing_counts
+            .get_or_insert(&(probe, value), count)
+            .1
     }
 
     /// Lists the subsets of `offers` that end the gather, up to the exchange of twins.
@@ -191,15 +189,12 @@ impl Model<'_> {
         state: LocalId,
         sequence: SequenceId,
         end: GatherEnd,
-    ) -> &[Move] {
-        let create_moves = || {
-            self.create_gather_moves(state, self.accumulators.sequences.get_value(sequence), end)
+    ) -> Moves<'_> {
+        self.get_moves(state, Fact::Gather(sequence, end), || {
+            let replies = self.accumulators.sequences.get_value(sequence);
+            self.create_gather_moves(state, replies, end)
                 .unwrap_or_default()
-        };
-        self.accumulators
-            .moves
-            .get_or_insert(&(state, sequence, end), create_moves)
-            .1
+        })
     }
 
     fn create_gather_moves(
@@ -207,50 +202,56 @@ impl Model<'_> {
         state: LocalId,
         replies: &[MessageId],
         end: GatherEnd,
-    ) -> Option<Moves> {
+    ) -> Option<MoveList> {
         let last = *replies.last()?;
         let stored = &replies[..replies.len() - usize::from(end == GatherEnd::Reply)];
         let probe = self.find_probe(state, self.get_session(last))?;
         let probe = stored
             .iter()
             .try_fold(probe, |probe, &reply| self.store_reply(probe, reply))?;
+        (end == GatherEnd::Timeout || self.is_last_reply(probe, last)).then_some(())?;
+        let bytes = self.store_replies(state, stored)?;
+        let filled = EncodedState::new(self.members.get_node(self.get_member(state)), &bytes);
         if end == GatherEnd::Timeout {
             let gather = self.transitions.get_message(last).info.gather;
-            return Some(
-                self.create_action_moves(self.store_replies(state, stored)?, |action| {
-                    action.gather == gather
-                }),
-            );
+            let actions = self.transitions.inspect_encoded(filled).actions.into_iter();
+            let timeouts = actions
+                .enumerate()
+                .filter(|(_, action)| action.gather == gather);
+            let moves = timeouts.flat_map(|(index, action)| {
+                self.create_node_moves(state, filled, Input::Action(index as u32), action.budgets)
+            });
+            return Some(moves.collect());
         }
-        self.is_last_reply(probe, last).then_some(())?;
-        let moves =
-            self.create_message_moves(self.store_replies(state, stored)?, Input::Deliver(last), 0);
+        (self.transitions.classify_encoded(filled, last) == Readiness::Ready).then_some(())?;
+        let moves = self.create_node_moves(state, filled, Input::Deliver(last), 0);
         // Counting discards the other replies, so nothing may take them afterwards.
-        let takes_more = |next: &Move| {
+        let takes_more = |next: Move| {
             !self.labels.get_value(next.label).is_violation && self.is_ready(next.state, last)
         };
-        if self.get_join_value(last).is_some() && moves.iter().any(takes_more) {
+        if self.get_join_value(last).is_some() && self.iterate_moves(&moves).any(takes_more) {
             self.request_fallback(Fallback::SentReplies);
         }
         Some(moves)
     }
 
-    /// Returns the state after `replies`, which its probe has stored.
-    fn store_replies(&self, state: LocalId, replies: &[MessageId]) -> Option<LocalId> {
+    /// Returns the encoding of `state` after `replies`, which its probe has stored.
+    fn store_replies(&self, state: LocalId, replies: &[MessageId]) -> Option<Vec<u8>> {
         let transitions = self.transitions;
-        let record = transitions.get_state(self.get_node_state(state));
         let replies: Vec<_> = replies
             .iter()
             .map(|&reply| &*transitions.get_message(reply).bytes)
             .collect();
-        let stored = transitions.run_guarded(!record.fingerprint, |machine| {
-            machine.store_replies(record.node, &record.bytes, &replies)
+        let stored = self.visit_node_state(state, |state| {
+            transitions.run_guarded(!state.fingerprint, |machine| {
+                machine.store_replies(state.node, state.bytes, &replies)
+            })
         });
-        let Ok(Some(bytes)) = stored else {
+        let stored = stored.ok().flatten();
+        if stored.is_none() {
             self.request_fallback(Fallback::SentReplies);
-            return None;
-        };
-        Some(self.intern_local(transitions.intern_state(record.node, &bytes)))
+        }
+        stored
     }
 }
 

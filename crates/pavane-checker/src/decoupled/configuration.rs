@@ -1,12 +1,12 @@
-//! The configuration of one member, its steps, and the closure under local steps.
+//! The configuration of one member, and its steps.
 
 use super::accumulators::{GatherEnd, SequenceId};
-use super::model::{LOCAL_LABEL, LocalId, Model, Move};
-use super::optional_ends::OptionalEnd;
-use super::settings::{Fallback, has_defect};
+use super::bits::Bits;
+use super::locals::LocalId;
+use super::model::{Model, SessionId};
+use super::moves::{Move, Moves};
 use crate::machine::BudgetMask;
 use crate::transitions::MessageId;
-use foldhash::HashMap;
 use smallvec::SmallVec;
 
 /// Something that a configuration holds. An additional item never disables a step.
@@ -64,266 +64,219 @@ impl Cause {
     pub const FREE: Self = Self::Budgets(0);
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// A state and a multiset of items.
+///
+/// A configuration is dominated by one with the same state and a superset of its items, which can
+/// take every step that it can.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Configuration {
     pub state: LocalId,
-    /// A sorted multiset.
-    pub items: SmallVec<[Item; 12]>,
+    /// Indices into the [`Dictionary`] of the set.
+    pub items: Bits,
 }
 
 impl Configuration {
     pub fn new(state: LocalId) -> Self {
         Self {
             state,
-            items: SmallVec::new(),
+            items: Bits::default(),
         }
     }
+}
 
-    pub fn has_item(&self, item: Item) -> bool {
-        self.items.contains(&item)
+/// The items of the configurations of one set. It only grows, so their indices stay valid.
+///
+/// An item is repeated as often as one configuration holds it, and a configuration holds the first
+/// copies.
+#[derive(Clone, Default)]
+pub struct Dictionary(Vec<Item>);
+
+impl Dictionary {
+    pub fn new(items: &[Item]) -> Self {
+        let mut extensible = Vec::with_capacity(items.len() + 8);
+        extensible.extend_from_slice(items);
+        Self(extensible)
     }
 
-    pub fn add_item(&mut self, item: Item) {
-        self.items
-            .insert(self.items.partition_point(|&other| other < item), item);
+    #[inline]
+    pub fn get_item(&self, index: usize) -> Item {
+        self.0[index]
+    }
+
+    pub fn list_items(&self) -> &[Item] {
+        &self.0
+    }
+
+    pub fn select_items(&self, is_selected: impl Fn(Item) -> bool) -> Bits {
+        (0..self.0.len())
+            .filter(|&index| is_selected(self.0[index]))
+            .collect()
+    }
+
+    /// Lists the replies to `session`, with their indices.
+    pub fn list_replies(
+        &self,
+        model: &Model,
+        session: SessionId,
+    ) -> SmallVec<[(usize, MessageId); 2]> {
+        let items = self.0.iter().enumerate();
+        let replies = items.filter_map(|(index, item)| match *item {
+            Item::Reply(reply) if model.get_session(reply) == session => Some((index, reply)),
+            _ => None,
+        });
+        replies.collect()
+    }
+
+    /// `rename` must be injective.
+    pub fn rename_items(&mut self, rename: impl Fn(Item) -> Item) {
+        self.0.iter_mut().for_each(|item| *item = rename(*item));
+    }
+
+    #[inline]
+    fn list_copies(&self, item: Item) -> impl DoubleEndedIterator<Item = usize> {
+        let items = self.0.iter().enumerate();
+        items.filter_map(move |(index, &other)| (other == item).then_some(index))
+    }
+
+    fn append_item(&mut self, item: Item) -> usize {
+        self.0.push(item);
+        self.0.len() - 1
+    }
+
+    /// Returns the index of the first copy of `item`, which it adds if necessary.
+    pub fn get_index(&mut self, item: Item) -> usize {
+        let index = self.list_copies(item).next();
+        index.unwrap_or_else(|| self.append_item(item))
+    }
+
+    #[inline]
+    pub fn has_item(&self, configuration: &Configuration, item: Item) -> bool {
+        let index = self.list_copies(item).next();
+        index.is_some_and(|index| configuration.items.contains(index))
+    }
+
+    #[inline]
+    pub fn add_item(&mut self, configuration: &mut Configuration, item: Item) {
+        let index = self
+            .list_copies(item)
+            .find(|&index| !configuration.items.contains(index));
+        configuration
+            .items
+            .insert(index.unwrap_or_else(|| self.append_item(item)));
     }
 
     /// Removes one copy of `item`, and returns whether there was one.
-    pub fn remove_item(&mut self, item: Item) -> bool {
-        self.items
-            .binary_search(&item)
-            .map(|index| self.items.remove(index))
-            .is_ok()
-    }
-
-    /// The simulation preorder: `other` can take every step that `self` can.
-    pub fn is_dominated_by(&self, other: &Self) -> bool {
-        let mut remaining = other.items.iter();
-        self.state == other.state
-            && self.items.len() <= other.items.len()
-            && self
-                .items
-                .iter()
-                .all(|item| remaining.find(|other| *other >= item) == Some(item))
+    #[inline]
+    pub fn remove_item(&self, configuration: &mut Configuration, item: Item) -> bool {
+        let index = self
+            .list_copies(item)
+            .rfind(|&index| configuration.items.contains(index));
+        index
+            .inspect(|&index| configuration.items.remove(index))
+            .is_some()
     }
 
     /// Whether the only copy of `message` is that of [`Item::Answered`].
-    fn is_answered(&self, message: MessageId) -> bool {
-        self.has_item(Item::Answered(message))
-            && self
-                .items
-                .iter()
-                .filter(|&&item| item == Item::Message(message))
-                .count()
-                == 1
+    fn is_answered(&self, configuration: &Configuration, message: MessageId) -> bool {
+        let mut copies = self.list_copies(Item::Message(message));
+        self.has_item(configuration, Item::Answered(message))
+            && copies
+                .nth(1)
+                .is_none_or(|index| !configuration.items.contains(index))
     }
 
     /// Whether delivering `message` would only repeat a held reply, or send one that `is_live` denies.
-    fn is_redundant(
+    pub fn is_redundant(
         &self,
         model: &Model,
+        configuration: &Configuration,
         message: MessageId,
-        is_live: &mut impl FnMut(MessageId) -> bool,
+        mut is_live: impl FnMut(MessageId) -> bool,
     ) -> bool {
         let mut is_useless = |item| match item {
-            Item::Reply(reply) => self.has_item(item) || !is_live(reply),
+            Item::Reply(reply) => self.has_item(configuration, item) || !is_live(reply),
             _ => false,
         };
-        let mut moves = model.list_delivery_moves(self.state, message).iter();
+        let mut moves = model.list_delivery_moves(configuration.state, message);
         moves.all(|next| next.is_stutter && next.items.iter().copied().all(&mut is_useless))
     }
 
-    /// Keeps `message`, which `next` has just delivered, if it was answered and is now redundant.
-    fn keep_answered_message(&mut self, model: &Model, next: &Move, message: MessageId) {
+    /// Calls `visit` with each move for `cause`, and the message that the move takes from `source`.
+    /// Of the messages of `source`, only those in `messages` are delivered.
+    #[inline]
+    pub fn visit_moves<'m>(
+        &mut self,
+        model: &'m Model,
+        source: &Configuration,
+        cause: Cause,
+        messages: &Bits,
+        mut visit: impl FnMut(&mut Self, Move<'m>, Option<MessageId>),
+    ) {
+        let state = source.state;
+        let mut visit_all = |dictionary: &mut Self, moves: Moves<'m>, consumed| {
+            moves.for_each(|next| visit(dictionary, next, consumed));
+        };
+        let moves = match cause {
+            Cause::Budgets(budgets) => model.list_action_moves(state, budgets),
+            Cause::SharedMessage(message) => model.list_delivery_moves(state, message),
+            Cause::SharedDuplicate(message, budgets) => {
+                model.list_duplicate_moves(state, message, budgets)
+            }
+            Cause::Gather(sequence, end) => model.list_gather_moves(state, sequence, end),
+        };
+        visit_all(self, moves, None);
+        let Cause::Budgets(budgets) = cause else {
+            return;
+        };
+        for index in source.items.intersect(messages).iterate() {
+            match self.0[index] {
+                Item::Message(message) if self.is_answered(source, message) => {}
+                Item::Message(message) if budgets == 0 => {
+                    visit_all(
+                        self,
+                        model.list_delivery_moves(state, message),
+                        Some(message),
+                    );
+                }
+                Item::Message(message) => visit_all(
+                    self,
+                    model.list_duplicate_moves(state, message, budgets),
+                    None,
+                ),
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns the configuration after `next`, which takes the message `consumed` from `source`. It
+    /// keeps that message if it was answered and is now redundant.
+    #[inline]
+    pub fn apply_move(
+        &mut self,
+        model: &Model,
+        source: &Configuration,
+        next: Move,
+        consumed: Option<MessageId>,
+    ) -> Configuration {
+        let mut result = Configuration {
+            state: next.state,
+            items: source.items.clone(),
+        };
+        next.items
+            .iter()
+            .for_each(|&item| self.add_item(&mut result, item));
+        let Some(message) = consumed else {
+            return result;
+        };
         if next.items.iter().any(|item| matches!(item, Item::Reply(_)))
             && model.get_route(message).is_kept_after_answer
-            && !self.has_item(Item::Answered(message))
-            && self.is_redundant(model, message, &mut |_| true)
+            && !self.has_item(&result, Item::Answered(message))
+            && self.is_redundant(model, &result, message, |_| true)
         {
-            self.add_item(Item::Message(message));
-            self.add_item(Item::Answered(message));
-        }
-    }
-
-    /// Calls `visit` with each move for `cause`, and the message that the move takes from `self`.
-    pub fn visit_moves<'m>(
-        &self,
-        model: &'m Model,
-        cause: Cause,
-        mut visit: impl FnMut(&'m Move, Option<MessageId>),
-    ) {
-        let mut visit_all =
-            |moves: &'m [Move], consumed| moves.iter().for_each(|next| visit(next, consumed));
-        match cause {
-            Cause::Budgets(budgets) => {
-                visit_all(model.list_action_moves(self.state, budgets), None);
-                for &item in &self.items {
-                    let Item::Message(message) = item else { break };
-                    if self.is_answered(message) {
-                        continue;
-                    } else if budgets == 0 {
-                        visit_all(
-                            model.list_delivery_moves(self.state, message),
-                            Some(message),
-                        );
-                    } else {
-                        visit_all(
-                            model.list_duplicate_moves(self.state, message, budgets),
-                            None,
-                        );
-                    }
-                }
-            }
-            Cause::SharedMessage(message) => {
-                visit_all(model.list_delivery_moves(self.state, message), None)
-            }
-            Cause::SharedDuplicate(message, budgets) => visit_all(
-                model.list_duplicate_moves(self.state, message, budgets),
-                None,
-            ),
-            Cause::Gather(sequence, end) => {
-                visit_all(model.list_gather_moves(self.state, sequence, end), None)
-            }
-        }
-    }
-
-    /// Returns the configuration after `next`, which takes the message `consumed` from `self`.
-    pub fn apply_move(&self, model: &Model, next: &Move, consumed: Option<MessageId>) -> Self {
-        let mut result = Self {
-            state: next.state,
-            items: SmallVec::from_slice(&self.items),
-        };
-        next.items.iter().for_each(|&item| result.add_item(item));
-        if let Some(message) = consumed {
-            result.remove_item(Item::Message(message));
-            result.keep_answered_message(model, next, message);
+            self.add_item(&mut result, Item::Answered(message));
+        } else {
+            self.remove_item(&mut result, Item::Message(message));
         }
         result
-    }
-
-    /// Calls `visit` with each local move that changes `self`, its result, and the optional end that
-    /// it takes.
-    fn visit_local_changes(
-        &self,
-        model: &Model,
-        mut visit: impl FnMut(&Move, Self, Option<OptionalEnd>),
-    ) {
-        self.visit_moves(model, Cause::FREE, |next, consumed| {
-            if next.is_local_change() {
-                visit(next, self.apply_move(model, next, consumed), None);
-            }
-        });
-        for &item in self.items.iter().rev() {
-            let Item::Waiver(value, count) = item else {
-                break;
-            };
-            let end = OptionalEnd { value, count };
-            let moves =
-                model.list_gather_moves(self.state, model.get_sequence(end), GatherEnd::Reply);
-            for next in moves.iter().filter(|next| next.label == LOCAL_LABEL) {
-                let mut result = self.apply_move(model, next, None);
-                if !has_defect!(model, UnconditionalEnds) {
-                    result.remove_item(item);
-                }
-                visit(next, result, Some(end));
-            }
-        }
-    }
-
-    /// Drops the messages that can have no effect. `is_open` decides for a reply to another member.
-    pub fn remove_dead_items(
-        &mut self,
-        model: &Model,
-        is_open: &mut impl FnMut(MessageId) -> bool,
-    ) {
-        let state = self.state;
-        let mut is_live =
-            |reply| match model.get_route(reply).member == Some(model.get_member(state)) {
-                true => !model.is_dead(state, reply),
-                false => is_open(reply),
-            };
-        self.items.retain(|item| match *item {
-            Item::Message(message) | Item::Answered(message) => !model.is_dead(state, message),
-            Item::Reply(reply) => is_live(reply),
-            Item::Quorum(_) | Item::Witness(_) | Item::Waiver(..) => true,
-        });
-        for &item in &self.items {
-            if let Item::Answered(message) = item
-                && !self.is_redundant(model, message, &mut is_live)
-                && !has_defect!(model, UncheckedAnswers)
-            {
-                model.request_fallback(Fallback::ConsumedMessages(model.get_point(message)));
-            }
-        }
-    }
-}
-
-/// The maximal configurations among those inserted. Indices are stable.
-#[derive(Default)]
-pub struct Antichain {
-    configurations: Vec<Configuration>,
-    is_maximal: Vec<bool>,
-    indices_by_state: HashMap<LocalId, SmallVec<[u32; 4]>>,
-}
-
-impl Antichain {
-    /// Returns the number of accepted insertions, which is the index of the next one.
-    pub fn count_insertions(&self) -> usize {
-        self.configurations.len()
-    }
-
-    /// Returns `false` if `candidate` is dominated.
-    pub fn insert_configuration(&mut self, candidate: Configuration) -> bool {
-        let indices = self.indices_by_state.entry(candidate.state).or_default();
-        if indices
-            .iter()
-            .any(|&index| candidate.is_dominated_by(&self.configurations[index as usize]))
-        {
-            return false;
-        }
-        indices.retain(|&mut index| {
-            let is_maximal = !self.configurations[index as usize].is_dominated_by(&candidate);
-            self.is_maximal[index as usize] = is_maximal;
-            is_maximal
-        });
-        indices.push(self.configurations.len() as u32);
-        self.configurations.push(candidate);
-        self.is_maximal.push(true);
-        true
-    }
-
-    /// Adds every local future of the configurations from `first_index` on. `record` receives the
-    /// source index, the move and the optional end of each insertion.
-    pub fn compute_closure(
-        &mut self,
-        model: &Model,
-        first_index: usize,
-        is_open: &mut impl FnMut(MessageId) -> bool,
-        mut record: impl FnMut(usize, &Move, Option<OptionalEnd>),
-    ) {
-        let mut index = first_index;
-        while index < self.configurations.len() {
-            if !model.check_closure_size(index, self.configurations[index].state) {
-                return;
-            }
-            if self.is_maximal[index] {
-                let source = self.configurations[index].clone();
-                source.visit_local_changes(model, |next, mut result, end| {
-                    result.remove_dead_items(model, is_open);
-                    if self.insert_configuration(result) {
-                        record(index, next, end);
-                    }
-                });
-            }
-            index += 1;
-        }
-    }
-
-    /// Lists the maximal configurations with their indices.
-    pub fn list_maximal(self) -> impl Iterator<Item = (usize, Configuration)> {
-        self.configurations
-            .into_iter()
-            .enumerate()
-            .filter(move |(index, _)| self.is_maximal[*index])
     }
 }

@@ -1,12 +1,13 @@
 //! Quorum constraints: their satisfiability and their simplification.
 
-use super::configuration::Configuration;
+use super::configuration::{Configuration, Item};
 use super::interner::Interner;
 use super::multicover::{Mask, WAIVER_SHIFT, retain_maximal_masks, solve_multicover};
 use super::optional_ends::{find_waiver, remove_waived_constraint};
-use super::sets::{SetId, SetStore, Transform};
+use super::sets::{SetId, SetStore};
 use super::settings::has_defect;
 use super::state::{Constraint, State};
+use super::transforms::Transform;
 use crate::transitions::Memo;
 use smallvec::SmallVec;
 
@@ -35,19 +36,19 @@ impl ConstraintSolver {
         }
     }
 
-    /// Whether `state` denotes a concrete state in which `member` has one of `configurations`.
+    /// Whether `state` denotes a concrete state in which `member` has `configuration`.
     pub fn is_possible(
         &self,
         sets: &SetStore,
         state: &State,
         member: usize,
-        configurations: impl Iterator<Item = Configuration>,
+        configuration: &Configuration,
     ) -> bool {
         let constraints = &state.center.constraints;
+        let items = sets.get_set(state.members[member]).list_items();
         let mut mask_lists = self.list_mask_lists(sets, state);
-        mask_lists[member] = self.intern_mask_list(configurations, constraints);
-        !self.mask_lists.get_value(mask_lists[member]).is_empty()
-            && self.solve_mask_lists(mask_lists, constraints)
+        mask_lists[member] = self.intern_mask_list(items, [configuration.clone()], constraints);
+        self.solve_mask_lists(mask_lists, constraints)
     }
 
     pub fn is_satisfiable(&self, sets: &SetStore, state: &State) -> bool {
@@ -62,19 +63,30 @@ impl ConstraintSolver {
         let constraints = &state.center.constraints;
         let tokens = self.token_lists.intern_value(constraints.clone());
         let mask_lists = state.members.iter().map(|&set| {
-            let compute =
-                || self.intern_mask_list(sets.get_set(set).list_configurations(), constraints);
+            let packed = sets.get_set(set);
+            let compute = || {
+                self.intern_mask_list(
+                    packed.list_items(),
+                    packed.list_configurations(),
+                    constraints,
+                )
+            };
             *self.set_masks.get_or_insert(&(set, tokens), compute).1
         });
         mask_lists.collect()
     }
 
+    /// `items` is the dictionary of `configurations`.
     pub fn intern_mask_list(
         &self,
-        configurations: impl Iterator<Item = Configuration>,
+        items: &[Item],
+        configurations: impl IntoIterator<Item = Configuration>,
         constraints: &[Constraint],
     ) -> MaskListId {
-        let masks = configurations.map(|configuration| compute_mask(&configuration, constraints));
+        let table = MaskTable::new(items, constraints);
+        let masks = configurations
+            .into_iter()
+            .map(|configuration| table.compute_mask(&configuration));
         self.mask_lists
             .intern_value(retain_maximal_masks(masks.collect()))
     }
@@ -108,14 +120,29 @@ impl ConstraintSolver {
     }
 }
 
-/// Returns the constraints that `configuration` counts toward.
-pub fn compute_mask(configuration: &Configuration, constraints: &[Constraint]) -> Mask {
-    let get_bits = |constraint: &Constraint| match constraint.get_waiver() {
-        Some(waiver) if configuration.has_item(waiver) => 1 << WAIVER_SHIFT | 1,
-        _ => Mask::from(configuration.has_item(constraint.token)),
-    };
-    let bits = constraints.iter().map(get_bits).enumerate();
-    bits.map(|(index, bits)| bits << index).sum()
+/// The indices in one dictionary of the items that count toward constraints, with their masks.
+pub struct MaskTable(SmallVec<[(usize, Mask); 16]>);
+
+impl MaskTable {
+    pub fn new(items: &[Item], constraints: &[Constraint]) -> Self {
+        let mut table = SmallVec::new();
+        for (bit, constraint) in constraints.iter().enumerate() {
+            let find_index = |item| items.iter().position(|&other| other == item);
+            table.extend(find_index(constraint.token).map(|index| (index, 1 << bit)));
+            let waiver = constraint.get_waiver().and_then(find_index);
+            table.extend(waiver.map(|index| (index, (1 << WAIVER_SHIFT | 1) << bit)));
+        }
+        Self(table)
+    }
+
+    /// Returns the constraints that `configuration` counts toward or waives.
+    pub fn compute_mask(&self, configuration: &Configuration) -> Mask {
+        let held = self
+            .0
+            .iter()
+            .filter(|pair| configuration.items.contains(pair.0));
+        held.fold(0, |mask, pair| mask | pair.1)
+    }
 }
 
 /// Removes the constraints that the sets can express alone, without changing what `state` denotes.

@@ -1,6 +1,6 @@
 //! Expands the states of a decoupled search and compares them with those of an unreduced search.
 
-use super::constraints::compute_mask;
+use super::constraints::MaskTable;
 use super::multicover::subtract_mask;
 use super::run_passes;
 use super::search::Search;
@@ -270,6 +270,7 @@ impl Reference {
                     .get_representative(center, member)
                     .unwrap_or(member),
             );
+            let table = MaskTable::new(engine.sets.get_set(set).list_items(), &center.constraints);
             let options =
                 engine
                     .sets
@@ -278,18 +279,18 @@ impl Reference {
                     .flat_map(|configuration| {
                         let choices = if let Some(groups) = &model.groups {
                             let (group, state) =
-                                groups.get_state(model.get_node_state(configuration.state));
+                                groups.get_state(model.locals.get_group_state(configuration.state));
                             self.list_node_states(&groups.engine, state, Some(*group))
                         } else {
-                            let record = model.transitions.get_state(
-                                model.get_node_state(model.rename_state(configuration.state, swap)),
-                            );
-                            vec![BTreeMap::from([(
-                                record.node,
-                                self.transitions.intern_state(record.node, &record.bytes),
-                            )])]
+                            model.visit_node_state(
+                                model.rename_state(configuration.state, swap),
+                                |state| {
+                                    let id = self.transitions.intern_state(state.node, state.bytes);
+                                    vec![BTreeMap::from([(state.node, id)])]
+                                },
+                            )
                         };
-                        let mask = compute_mask(&configuration, &center.constraints);
+                        let mask = table.compute_mask(&configuration);
                         choices.into_iter().map(move |choice| (choice, mask))
                     });
             let sources = std::mem::take(&mut prefixes);

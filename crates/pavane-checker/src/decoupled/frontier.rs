@@ -5,7 +5,7 @@
 //! a trie with one level for each named member, so one failed inclusion excludes a whole subtree.
 
 use super::interner::Interner;
-use super::model::LocalId;
+use super::locals::LocalId;
 use super::paths::PathId;
 use super::sets::{SetId, SetStore};
 use super::state::{Center, SortKey, State};

@@ -8,10 +8,10 @@ use super::configuration::{Cause, Item};
 use super::constraints::MAX_CONSTRAINT_COUNT;
 use super::model::{Model, SessionId};
 use super::optional_ends::OptionalEnd;
-use super::sets::{Selection, Transform};
 use super::settings::has_defect;
 use super::state::{Draft, State};
 use super::successors::{Engine, Expansion, Repliers};
+use super::transforms::{Selection, Transform};
 use crate::transitions::MessageId;
 use std::collections::BTreeSet;
 

@@ -58,11 +58,12 @@ impl<'a> Groups<'a> {
     pub fn create_initial_state(&self, group: usize) -> StateId {
         let model = &self.engine.sets.model;
         for (member, &state) in self.initial.members.iter().enumerate() {
-            let record = model.transitions.get_state(model.get_node_state(state));
-            self.check_mentions(
-                Item::State(record.node, &record.bytes),
-                model.members.get_group(member),
-            );
+            model.visit_node_state(state, |state| {
+                self.check_mentions(
+                    Item::State(state.node, state.bytes),
+                    model.members.get_group(member),
+                );
+            });
         }
         self.check_mentions(
             Item::Observer(&model.transitions.get_value(self.initial.observer.0).bytes),

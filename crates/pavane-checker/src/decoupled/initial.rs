@@ -1,8 +1,9 @@
 //! The first state of the search.
 
-use super::configuration::Configuration;
-use super::model::LocalId;
+use super::configuration::{Configuration, Dictionary};
+use super::locals::LocalId;
 use super::renaming::{Permutation, PermutationId, invert_permutation};
+use super::sets::Change;
 use super::state::{Center, Draft, SortKey, State};
 use super::successors::Engine;
 use super::symmetry::find_largest_class;
@@ -23,8 +24,15 @@ impl Engine<'_> {
     pub fn convert_state(&self, state: &GlobalState) -> ConcreteState {
         let model = &self.sets.model;
         let intern_member = |member| match &model.groups {
-            Some(groups) => model.intern_local(groups.create_initial_state(member)),
-            None => model.intern_local(state.nodes[model.members.get_node(member)]),
+            Some(groups) => model
+                .locals
+                .intern_group_state(member, groups.create_initial_state(member)),
+            None => {
+                let record = model
+                    .transitions
+                    .get_state(state.nodes[model.members.get_node(member)]);
+                model.intern_node_state(record.node, &record.bytes)
+            }
         };
         let members = (0..model.members.count_members())
             .map(intern_member)
@@ -75,8 +83,7 @@ impl Engine<'_> {
                 .get_representative(&center, member)
                 .unwrap_or(member)];
             self.sets
-                .intern_configurations([Configuration::new(state)])
-                .expect("the set has one configuration")
+                .intern_configurations(&Dictionary::default(), vec![Configuration::new(state)])
         });
         let get_key = |member| {
             self.symmetry
@@ -89,7 +96,7 @@ impl Engine<'_> {
             center,
         };
         for member in 0..state.members.len() {
-            state.members[member] = self.close_member(&state, member, &[]);
+            state.members[member] = self.close_member(&state, member, Change::None);
         }
         if model.members.get_group(0).is_none() {
             self.send_messages(&mut state, &renamed.network);

@@ -5,6 +5,8 @@
 //! `docs/decoupled-search.md` gives the argument for each reduction.
 
 mod accumulators;
+mod bits;
+mod closure;
 mod configuration;
 mod constraints;
 mod differential;
@@ -13,8 +15,10 @@ mod gathers;
 mod groups;
 mod initial;
 mod interner;
+mod locals;
 mod members;
 mod model;
+mod moves;
 mod multicover;
 mod optional_ends;
 mod packed_set;
@@ -30,6 +34,7 @@ mod successors;
 mod symmetry;
 #[cfg(test)]
 mod tests;
+mod transforms;
 mod witness;
 
 pub use self::differential::compare_with_reference;

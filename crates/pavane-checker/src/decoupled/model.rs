@@ -1,23 +1,20 @@
-//! The transition layer, seen by member: which steps are local, and what the others show.
+//! The transition layer, seen by member: routes, labels and coverage.
 
 use super::accumulators::Accumulators;
-use super::configuration::Item;
-use super::groups::{GroupMove, Groups};
+use super::groups::Groups;
 use super::interner::Interner;
+use super::locals::{LocalId, LocalInfo, Locals};
 use super::members::Members;
+use super::moves::MoveStore;
 use super::renaming::Renamings;
-use super::sets::Selection;
-use super::settings::{Fallback, Settings, has_defect};
-use crate::machine::{ActionInfo, BudgetMask, GoalMask, Readiness};
+use super::settings::{Fallback, Settings};
+use super::transforms::Selection;
+use crate::machine::{BudgetMask, GoalMask};
 use crate::search::Progress;
-use crate::semantics::{Input, Step};
-use crate::transitions::{EventId, Memo, MessageId, StateId, Transitions};
-use smallvec::SmallVec;
+use crate::transitions::{EncodedState, EventId, Memo, MessageId, Transitions};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-/// An interned state of one member.
-pub type LocalId = u32;
 pub type LabelId = u32;
 /// An interned pair of coverage sites and `sometimes` properties.
 pub type CoverageId = u32;
@@ -40,52 +37,6 @@ pub struct Label {
     pub messages: Vec<MessageId>,
     pub events: Vec<EventId>,
     pub is_violation: bool,
-}
-
-/// A step of one member.
-pub struct Move {
-    pub step: Step,
-    /// The state that takes `step`. In a gather it has stored the earlier replies.
-    source: StateId,
-    pub state: LocalId,
-    pub label: LabelId,
-    pub coverage: CoverageId,
-    /// See [`crate::machine::Outcome::is_partial`].
-    pub is_partial: bool,
-    /// Whether the step is local, keeps the state and satisfies no further `sometimes` property.
-    pub is_stutter: bool,
-    /// The messages that stay with the member: those to itself, and held replies.
-    pub items: SmallVec<[Item; 2]>,
-}
-
-impl Move {
-    /// Whether the move is local, and its result is not dominated by its source.
-    pub fn is_local_change(&self) -> bool {
-        self.label == LOCAL_LABEL && !(self.is_stutter && self.items.is_empty())
-    }
-}
-
-pub type Moves = Box<[Move]>;
-
-/// The moves of the actions that spend the same budgets.
-type ActionMoves = (BudgetMask, OnceLock<Moves>);
-
-struct LocalRecord {
-    member: usize,
-    /// The state of a node, or of a merged group.
-    state: StateId,
-    /// The first entry spends no budget.
-    actions: OnceLock<Box<[ActionMoves]>>,
-}
-
-struct Delivery {
-    is_dead: bool,
-    moves: OnceLock<Moves>,
-}
-
-struct Coverage {
-    last_site: Option<u64>,
-    is_reached: AtomicBool,
 }
 
 /// Where a message goes.
@@ -114,12 +65,11 @@ pub struct Model<'a> {
     max_set_size: AtomicUsize,
     pub progress: &'a Progress,
     fallback: OnceLock<Fallback>,
-    locals: Memo<StateId, LocalRecord>,
-    deliveries: Memo<(LocalId, MessageId), Delivery>,
-    duplicates: Memo<(LocalId, MessageId), Moves>,
+    pub locals: Locals,
+    pub moves: MoveStore,
     routes: Memo<MessageId, Route>,
     sessions: Memo<(usize, GatherKey), SessionId>,
-    coverage: Memo<(Box<[u64]>, GoalMask), Coverage>,
+    coverage: Memo<(Box<[u64]>, GoalMask), AtomicBool>,
 }
 
 impl<'a> Model<'a> {
@@ -140,14 +90,9 @@ impl<'a> Model<'a> {
             max_set_size: AtomicUsize::new(0),
             progress,
             fallback: OnceLock::new(),
-            locals: Memo::new(12),
-            deliveries: Memo::new(if transitions.get_layout().nodes.len() > 5 {
-                22
-            } else {
-                16
-            }),
-            duplicates: Memo::new(0),
-            routes: Memo::new(14),
+            locals: Locals::default(),
+            moves: MoveStore::default(),
+            routes: Memo::new(18),
             sessions: Memo::new(0),
             coverage: Memo::new(10),
         }
@@ -209,34 +154,49 @@ impl<'a> Model<'a> {
         self.max_set_size.load(Ordering::Relaxed)
     }
 
-    pub fn intern_local(&self, state: StateId) -> LocalId {
-        let get_member = || match &self.groups {
-            Some(groups) => groups.get_state(state).0,
-            None => self
-                .members
-                .get_member(self.transitions.get_state(state).node),
-        };
-        self.locals
-            .get_or_insert(&state, || LocalRecord {
-                member: get_member(),
-                state,
-                actions: OnceLock::new(),
-            })
-            .0
+    pub fn intern_node_state(&self, node: usize, bytes: &[u8]) -> LocalId {
+        self.locals.intern_node_state(
+            self.members.get_member(node),
+            EncodedState::new(node, bytes),
+        )
     }
 
-    pub fn count_locals(&self) -> usize {
-        self.locals.count_entries()
-    }
-
+    #[inline]
     pub fn get_member(&self, state: LocalId) -> usize {
-        self.locals.get(state).member
+        self.locals.get_local(state).member as usize
     }
 
-    pub fn get_node_state(&self, state: LocalId) -> StateId {
-        self.locals.get(state).state
+    /// Lends the encoding of `state`, which belongs to a node, to `visit`.
+    pub fn visit_node_state<R>(
+        &self,
+        state: LocalId,
+        visit: impl FnOnce(EncodedState<'_>) -> R,
+    ) -> R {
+        let node = self.members.get_node(self.get_member(state));
+        visit(EncodedState::new(node, &self.locals.get_bytes(state)))
     }
 
+    #[inline]
+    pub fn get_info(&self, state: LocalId) -> &LocalInfo {
+        self.locals.get_info(state, || match &self.groups {
+            Some(groups) => LocalInfo {
+                budget_masks: groups
+                    .list_budget_masks(self.locals.get_group_state(state))
+                    .collect(),
+                ..LocalInfo::default()
+            },
+            None => self.visit_node_state(state, |state| {
+                LocalInfo::from_node_state(self.transitions, state)
+            }),
+        })
+    }
+
+    /// Whether the member of `state` is the initiator of the gather of `reply`.
+    pub fn is_own_reply(&self, state: LocalId, reply: MessageId) -> bool {
+        self.get_route(reply).member == Some(self.get_member(state))
+    }
+
+    #[inline]
     pub fn get_route(&self, message: MessageId) -> &Route {
         self.routes
             .get_or_insert(&message, || self.compute_route(message))
@@ -309,258 +269,28 @@ impl<'a> Model<'a> {
         })
     }
 
-    fn get_actions(&self, state: LocalId) -> &[ActionMoves] {
-        let record = self.locals.get(state);
-        record.actions.get_or_init(|| {
-            let mut masks = vec![0];
-            match &self.groups {
-                Some(groups) => masks.extend(groups.list_budget_masks(record.state)),
-                None => masks.extend(
-                    self.transitions
-                        .get_details(record.state)
-                        .actions
-                        .iter()
-                        .map(|action| action.budgets),
-                ),
-            }
-            masks.sort_unstable();
-            masks.dedup();
-            masks
-                .into_iter()
-                .map(|budgets| (budgets, OnceLock::new()))
-                .collect()
-        })
-    }
-
-    /// Lists the distinct budgets of the actions that spend some.
-    pub fn list_budget_masks(&self, state: LocalId) -> impl Iterator<Item = BudgetMask> {
-        self.get_actions(state)[1..].iter().map(|entry| entry.0)
-    }
-
-    /// Lists the moves of the actions that spend exactly `budgets`.
-    pub fn list_action_moves(&self, state: LocalId, budgets: BudgetMask) -> &[Move] {
-        let Some((_, moves)) = self
-            .get_actions(state)
-            .iter()
-            .find(|entry| entry.0 == budgets)
-        else {
-            return &[];
-        };
-        moves.get_or_init(|| match &self.groups {
-            Some(groups) => self.convert_group_moves(
-                state,
-                Input::Action(0),
-                groups.list_moves(self.get_node_state(state), None, budgets),
-            ),
-            None => self.create_action_moves(state, |action| action.budgets == budgets),
-        })
-    }
-
-    pub fn create_action_moves(
-        &self,
-        state: LocalId,
-        is_selected: impl Fn(&ActionInfo) -> bool,
-    ) -> Moves {
-        let actions = self
-            .transitions
-            .get_details(self.get_node_state(state))
-            .actions
-            .iter()
-            .enumerate();
-        let selected = actions.filter(|(_, action)| is_selected(action));
-        selected
-            .flat_map(|(index, action)| {
-                self.create_node_moves(state, Input::Action(index as u32), action.budgets)
-            })
-            .collect()
-    }
-
-    /// Classifies `message` at the node of `state`, which need not be a destination.
-    pub fn classify_message(&self, state: LocalId, message: MessageId) -> Readiness {
-        let (transitions, state) = (self.transitions, self.get_node_state(state));
-        match transitions
-            .get_message(message)
-            .info
-            .destinations
-            .contains(&transitions.get_state(state).node)
-        {
-            true => transitions.compute_readiness(state, message),
-            false => Readiness::Never,
-        }
-    }
-
-    fn get_delivery(&self, state: LocalId, message: MessageId) -> &Delivery {
-        let is_dead = || match &self.groups {
-            Some(groups) => groups.is_dead(self.get_node_state(state), message),
-            None => match self.classify_message(state, message) {
-                Readiness::Ready => false,
-                Readiness::Later => has_defect!(self, EarlyMessageDrop),
-                Readiness::Never => self.settings.dead_messages,
-            },
-        };
-        self.deliveries
-            .get_or_insert(&(state, message), || Delivery {
-                is_dead: is_dead(),
-                moves: OnceLock::new(),
-            })
-            .1
-    }
-
-    /// Whether the member can take `message` in no future of `state`.
-    pub fn is_dead(&self, state: LocalId, message: MessageId) -> bool {
-        self.get_delivery(state, message).is_dead
-    }
-
-    pub fn list_delivery_moves(&self, state: LocalId, message: MessageId) -> &[Move] {
-        self.get_delivery(state, message)
-            .moves
-            .get_or_init(|| self.create_message_moves(state, Input::Deliver(message), 0))
-    }
-
-    /// Lists the moves that leave a copy of `message` in flight, and spend exactly `budgets`.
-    pub fn list_duplicate_moves(
-        &self,
-        state: LocalId,
-        message: MessageId,
-        budgets: BudgetMask,
-    ) -> &[Move] {
-        if self.get_route(message).duplicate_budgets != Some(budgets) {
-            return &[];
-        }
-        let create_moves = || self.create_message_moves(state, Input::Duplicate(message), budgets);
-        self.duplicates
-            .get_or_insert(&(state, message), create_moves)
-            .1
-    }
-
-    pub fn create_message_moves(&self, state: LocalId, input: Input, budgets: BudgetMask) -> Moves {
-        let message = input.get_message().expect("the input is a delivery");
-        match &self.groups {
-            Some(groups) => self.convert_group_moves(
-                state,
-                input,
-                groups.list_moves(self.get_node_state(state), Some(message), budgets),
-            ),
-            None if self.classify_message(state, message) == Readiness::Ready => {
-                self.create_node_moves(state, input, budgets).collect()
-            }
-            None => Moves::default(),
-        }
-    }
-
-    fn intern_coverage(&self, sites: Box<[u64]>, goals: GoalMask) -> CoverageId {
-        let last_site = sites.last().copied();
+    pub fn intern_coverage(&self, sites: Box<[u64]>, goals: GoalMask) -> CoverageId {
         // The inner search records the coverage of a merged group.
-        let is_reached = AtomicBool::new(self.groups.is_some());
-        self.coverage
-            .get_or_insert(&(sites, goals), || Coverage {
-                last_site,
-                is_reached,
-            })
-            .0
+        let is_reached = || AtomicBool::new(self.groups.is_some());
+        self.coverage.get_or_insert(&(sites, goals), is_reached).0
     }
 
-    /// The transition layer stores none of these steps: a move is a third of the size.
-    fn create_node_moves(
-        &self,
-        source: LocalId,
-        input: Input,
-        budgets: BudgetMask,
-    ) -> impl Iterator<Item = Move> {
-        let &LocalRecord { member, state, .. } = self.locals.get(source);
-        let outcomes = self
-            .transitions
-            .compute_transitions(state, input.get_cause().expect("a loss is no move"));
-        outcomes
-            .into_iter()
-            .enumerate()
-            .map(move |(outcome, transition)| {
-                let mut label = Label {
-                    budgets,
-                    messages: Vec::new(),
-                    events: transition.events.to_vec(),
-                    is_violation: transition.violation.is_some(),
-                };
-                let mut items = SmallVec::new();
-                for &message in &transition.messages {
-                    let route = self.get_route(message);
-                    if route.session.is_some() && !self.is_external(member, message) {
-                        items.push(Item::Reply(message));
-                    } else if route.member == Some(member) {
-                        items.push(Item::Message(message));
-                    } else {
-                        label.messages.push(message);
-                    }
-                }
-                label.messages.sort_unstable();
-                Move {
-                    step: Step {
-                        node: self.members.get_node(member) as u32,
-                        input,
-                        outcome: outcome as u32,
-                    },
-                    source: state,
-                    is_partial: transition.is_partial,
-                    state: self.intern_local(transition.state),
-                    coverage: self.intern_coverage(transition.sites, transition.goals),
-                    is_stutter: transition.state == state
-                        && label == Label::default()
-                        && transition.goals == self.transitions.get_details(state).goals,
-                    label: self.labels.intern_value(label),
-                    items,
-                }
-            })
-            .filter(|next| {
-                !(next.is_stutter && next.items.is_empty() && self.is_covered(next.coverage))
-            })
-    }
-
-    fn convert_group_moves(&self, source: LocalId, input: Input, moves: Vec<GroupMove>) -> Moves {
-        let convert_move = |GroupMove {
-                                id,
-                                state,
-                                label,
-                                site,
-                            }| Move {
-            step: Step {
-                node: self.get_member(source) as u32,
-                input,
-                outcome: id,
-            },
-            source: self.get_node_state(source),
-            is_partial: false,
-            state: self.intern_local(state),
-            coverage: self.intern_coverage(site.into_iter().collect(), 0),
-            is_stutter: false,
-            label: self.labels.intern_value(label),
-            items: SmallVec::new(),
-        };
-        moves.into_iter().map(convert_move).collect()
-    }
-
-    /// Returns the last statement that `next` runs.
-    pub fn get_site(&self, next: &Move) -> Option<u64> {
-        self.coverage.get(next.coverage).last_site
+    /// Returns the last statement of a move with this coverage.
+    pub fn get_site(&self, coverage: CoverageId) -> Option<u64> {
+        self.coverage.get_key(coverage).0.last().copied()
     }
 
     /// Whether a reachable state is known to take a move with this coverage.
+    #[inline]
     pub fn is_covered(&self, coverage: CoverageId) -> bool {
-        self.coverage
-            .get(coverage)
-            .is_reached
-            .load(Ordering::Relaxed)
+        self.coverage.get(coverage).load(Ordering::Relaxed)
     }
 
-    /// Records that a reachable state takes `next`.
-    pub fn record_move(&self, next: &Move) {
-        let cause = next.step.input.get_cause().expect("a loss is no move");
-        let outcomes = self.transitions.list_transitions(next.source, cause);
-        outcomes
-            .get(next.step.outcome as usize)
-            .inspect(|transition| self.transitions.record_transition(transition));
-        self.coverage
-            .get(next.coverage)
-            .is_reached
-            .store(true, Ordering::Relaxed);
+    /// Records that a reachable state takes a move with this coverage.
+    pub fn record_coverage(&self, coverage: CoverageId) {
+        let (sites, goals) = self.coverage.get_key(coverage);
+        self.transitions.record_goals(*goals);
+        self.transitions.record_sites(sites.iter().copied());
+        self.coverage.get(coverage).store(true, Ordering::Relaxed);
     }
 }

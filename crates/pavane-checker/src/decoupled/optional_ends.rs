@@ -6,13 +6,14 @@
 //! ending the gather is then a local step.
 
 use super::accumulators::{GatherEnd, SequenceId};
-use super::configuration::{Cause, Item};
+use super::configuration::Item;
 use super::constraints::MAX_CONSTRAINT_COUNT;
 use super::model::{CoverageId, LOCAL_LABEL, SessionId};
-use super::sets::{SetId, SetStore, Transform};
+use super::sets::{Change, SetId, SetStore};
 use super::settings::has_defect;
 use super::state::{Constraint, Draft, State};
 use super::successors::Engine;
+use super::transforms::Transform;
 use crate::transitions::{Memo, MessageId};
 use smallvec::SmallVec;
 
@@ -117,24 +118,26 @@ impl Engine<'_> {
         let compute = || {
             let mut summary = EndSummary::default();
             let sources: Vec<_> = sets.get_set(set).list_configurations().collect();
+            let mut dictionary = sets.get_set(set).create_dictionary();
             for source in &sources {
-                source.visit_moves(
-                    model,
-                    Cause::Gather(sequence, GatherEnd::Reply),
-                    |next, _| {
-                        if !model.is_covered(next.coverage)
-                            && !summary.new_coverage.contains(&next.coverage)
-                        {
-                            summary.new_coverage.push(next.coverage);
-                        }
-                        if next.label != LOCAL_LABEL {
-                            summary.has_global_move = true;
-                        } else if !summary.has_silent_move {
-                            summary.has_silent_move =
-                                !sets.is_end_dominated(&sources, source, next, sequence);
-                        }
-                    },
-                );
+                for next in model.list_gather_moves(source.state, sequence, GatherEnd::Reply) {
+                    if !model.is_covered(next.coverage)
+                        && !summary.new_coverage.contains(&next.coverage)
+                    {
+                        summary.new_coverage.push(next.coverage);
+                    }
+                    if next.label != LOCAL_LABEL {
+                        summary.has_global_move = true;
+                    } else if !summary.has_silent_move {
+                        summary.has_silent_move = !sets.is_end_dominated(
+                            &mut dictionary,
+                            &sources,
+                            source,
+                            next,
+                            sequence,
+                        );
+                    }
+                }
             }
             summary
         };
@@ -215,44 +218,33 @@ impl Engine<'_> {
     fn mark_replies(&self, state: &mut State, end: OptionalEnd) -> bool {
         let (sets, actor) = (&self.sets, self.get_initiator(end.value));
         let (set, constraint) = (state.members[actor], end.get_constraint());
-        let mark = |set| sets.apply_total_transform(set, Transform::MarkReplies(end.value));
-        let close = |set| sets.close_set(set, &[], |session| self.is_session_open(state, session));
         let constraints = &state.center.constraints;
-        let actor_set = if sets.get_set(set).has_item(end.get_waiver()) {
-            if !self.has_unmarked_reply(state, end.value) {
-                return false;
+        let is_new = !sets.get_set(set).has_item(end.get_waiver());
+        let is_needed = match is_new {
+            true => {
+                constraints.len() < MAX_CONSTRAINT_COUNT / 2
+                    && constraints
+                        .iter()
+                        .all(|other| other.token != constraint.token)
+                    && self.summarize_end(set, end).has_silent_move
             }
-            // A new reply may be a consequence of the end. It can count only if the end can be
-            // postponed until now, that is, if the configurations after it can be derived again.
-            let before_end = sets.apply_transform(set, Transform::RequireItem(end.get_waiver()));
-            let derived = close(mark(before_end.expect("a configuration holds the waiver")));
-            if sets.get_set(set).is_included_in(sets.get_set(derived)) {
-                derived
-            } else if has_defect!(sets.model, LateMarks) {
-                close(mark(set))
-            } else {
-                return false;
-            }
-        } else {
-            if constraints.len() >= MAX_CONSTRAINT_COUNT / 2
-                || constraints
-                    .iter()
-                    .any(|other| other.token == constraint.token)
-                || !self.summarize_end(set, end).has_silent_move
-            {
-                return false;
-            }
-            close(mark(sets.apply_total_transform(
-                set,
-                Transform::AddItem(end.get_waiver()),
-            )))
+            false => self.has_unmarked_reply(state, end.value),
         };
+        if !is_needed {
+            return false;
+        }
+        // A new reply may be a consequence of the end. It can count only if the end can be postponed
+        // until now, that is, if the configurations after it can be derived again.
+        let actor_set = self.close_member(state, actor, Change::Marking(end));
+        if !is_new && !sets.get_set(set).is_included_in(sets.get_set(actor_set)) {
+            return false;
+        }
         let session = sets.model.get_session(end.value);
         for (member, set) in state.members.iter_mut().enumerate() {
             if member == actor {
                 *set = actor_set;
             } else if sets.get_summary(*set).sessions.contains(&session) {
-                *set = mark(*set);
+                *set = sets.apply_total_transform(*set, Transform::MarkReplies(end.value));
             }
         }
         if let Err(index) = state.center.constraints.binary_search(&constraint) {

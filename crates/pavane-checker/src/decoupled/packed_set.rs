@@ -3,14 +3,13 @@
 //! The configurations of one set share a few items, so the set lists them once, in a dictionary,
 //! and each configuration is a state and a bit mask over that dictionary.
 
-use super::configuration::{Configuration, Item};
-use super::model::LocalId;
+use super::bits::Bits;
+use super::configuration::{Configuration, Dictionary, Item};
+use super::locals::LocalId;
 use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 const WORD_BITS: usize = u32::BITS as usize;
-
-type Row = SmallVec<[u32; 4]>;
 
 pub struct PackedSet {
     /// A 128-bit hash of the other fields, which are canonical.
@@ -22,25 +21,47 @@ pub struct PackedSet {
 }
 
 impl PackedSet {
-    pub fn pack_configurations(configurations: &[Configuration]) -> Self {
-        let mut dictionary = Vec::new();
-        for configuration in configurations {
-            extend_dictionary(&mut dictionary, &configuration.items);
-        }
-        let width = get_row_width(dictionary.len());
-        let mut rows: Vec<Row> = Vec::with_capacity(configurations.len());
-        for configuration in configurations {
-            let mut row: Row = smallvec![0; width];
-            row[0] = configuration.state;
-            let indices = locate_items(&configuration.items, &dictionary);
-            for index in indices.expect("the dictionary holds every item") {
-                set_bit(&mut row[1..], index);
+    /// Packs the maximal elements of `configurations`.
+    pub fn pack_configurations(
+        dictionary: &Dictionary,
+        mut configurations: Vec<Configuration>,
+    ) -> Self {
+        let mut used = Bits::default();
+        configurations
+            .iter()
+            .for_each(|configuration| used.insert_all(&configuration.items));
+        let mut order: SmallVec<[usize; 64]> = used.iterate().collect();
+        order.sort_by_key(|&index| dictionary.get_item(index));
+        if order.iter().copied().ne(0..order.len()) {
+            let mut new_indices: SmallVec<[usize; 64]> =
+                smallvec![0; dictionary.list_items().len()];
+            order
+                .iter()
+                .enumerate()
+                .for_each(|(new, &old)| new_indices[old] = new);
+            for Configuration { items, .. } in &mut configurations {
+                *items = items.iterate().map(|index| new_indices[index]).collect();
             }
-            rows.push(row);
         }
-        rows.sort_unstable();
-        rows.dedup();
-        let words = rows.concat();
+        let dictionary: Vec<_> = order
+            .iter()
+            .map(|&index| dictionary.get_item(index))
+            .collect();
+        let width = get_row_width(dictionary.len());
+        let mut words = Vec::with_capacity(width * configurations.len() + 1);
+        // A superset sorts after its subsets.
+        configurations.sort_unstable();
+        for peers in configurations.chunk_by(|left, right| left.state == right.state) {
+            for (index, Configuration { state, items }) in peers.iter().enumerate() {
+                if !peers[index + 1..]
+                    .iter()
+                    .any(|other| items.is_subset(&other.items))
+                {
+                    words.push(*state);
+                    items.write_words(width - 1, &mut words);
+                }
+            }
+        }
         let mut bytes = Vec::with_capacity(8 * dictionary.len() + 4 * words.len());
         bytes.extend(
             dictionary
@@ -76,12 +97,15 @@ impl PackedSet {
         states
     }
 
+    pub fn create_dictionary(&self) -> Dictionary {
+        Dictionary::new(&self.dictionary)
+    }
+
+    /// Lists the configurations, sorted, in terms of [`Self::list_items`].
     pub fn list_configurations(&self) -> impl ExactSizeIterator<Item = Configuration> {
         self.list_rows().map(|row| Configuration {
             state: row[0],
-            items: list_bits(&row[1..])
-                .map(|index| self.dictionary[index])
-                .collect(),
+            items: Bits::from_words(&row[1..]),
         })
     }
 
@@ -110,22 +134,17 @@ impl PackedSet {
         };
         let width = get_row_width(other.dictionary.len());
         let mut remaining = &other.words[..];
-        let mut mask: Row = smallvec![0; width - 1];
-        self.list_rows().all(|row| {
-            while remaining.first().is_some_and(|&state| state < row[0]) {
-                remaining = &remaining[width..];
-            }
-            mask.fill(0);
-            list_bits(&row[1..]).for_each(|index| set_bit(&mut mask, indices[index]));
-            let mut candidates = remaining
-                .chunks_exact(width)
-                .take_while(|other| other[0] == row[0]);
-            candidates.any(|other| {
-                mask.iter()
-                    .zip(&other[1..])
-                    .all(|(left, right)| left & !right == 0)
+        self.list_configurations()
+            .all(|Configuration { state, items }| {
+                while remaining.first().is_some_and(|&other| other < state) {
+                    remaining = &remaining[width..];
+                }
+                let items = Bits::from_iter(items.iterate().map(|index| indices[index]));
+                let mut candidates = remaining
+                    .chunks_exact(width)
+                    .take_while(|other| other[0] == state);
+                candidates.any(|other| items.is_subset(&Bits::from_words(&other[1..])))
             })
-        })
     }
 
     fn list_rows(&self) -> impl ExactSizeIterator<Item = &[u32]> {
@@ -136,34 +155,6 @@ impl PackedSet {
 
 fn get_row_width(item_count: usize) -> usize {
     1 + item_count.div_ceil(WORD_BITS)
-}
-
-fn set_bit(mask: &mut [u32], index: usize) {
-    mask[index / WORD_BITS] |= 1 << (index % WORD_BITS);
-}
-
-fn list_bits(mask: &[u32]) -> impl Iterator<Item = usize> {
-    mask.iter().enumerate().flat_map(|(word_index, &word)| {
-        let suffixes = std::iter::successors(Some(word), |word| Some(word & word.wrapping_sub(1)));
-        let bits = suffixes
-            .take_while(|&word| word != 0)
-            .map(u32::trailing_zeros);
-        bits.map(move |bit| word_index * WORD_BITS + bit as usize)
-    })
-}
-
-/// Makes the sorted multiset `dictionary` its union with the sorted multiset `items`.
-fn extend_dictionary(dictionary: &mut Vec<Item>, items: &[Item]) {
-    let mut index = 0;
-    for &item in items {
-        while dictionary.get(index).is_some_and(|&other| other < item) {
-            index += 1;
-        }
-        if dictionary.get(index) != Some(&item) {
-            dictionary.insert(index, item);
-        }
-        index += 1;
-    }
 }
 
 /// Returns the index of each item. Repeated items take consecutive indices from the first.
@@ -181,35 +172,56 @@ mod tests {
     use super::*;
     use crate::transitions::MessageId;
     use proptest::prelude::*;
+    use std::collections::{BTreeMap, BTreeSet};
 
-    fn generate_configurations() -> impl Strategy<Value = Vec<Configuration>> {
+    /// A state and the number of copies of each message.
+    type Model = (LocalId, BTreeMap<u32, usize>);
+
+    fn generate_models() -> impl Strategy<Value = Vec<Model>> {
         let items = prop_oneof![
-            prop::collection::vec(0..3u32, 0..4),
-            prop::collection::vec(0..90u32, 0..60)
+            prop::collection::btree_map(0..3u32, 1..3usize, 0..3),
+            prop::collection::btree_map(0..90u32, 1..3usize, 0..60)
         ];
-        let configuration = (0..2u32, items).prop_map(|(state, messages)| {
-            let mut configuration = Configuration::new(state);
-            messages
-                .into_iter()
-                .for_each(|message| configuration.add_item(Item::Message(MessageId(message))));
+        prop::collection::vec((0..2u32, items), 1..4)
+    }
+
+    fn is_dominated(left: &Model, right: &Model) -> bool {
+        left.0 == right.0
+            && left
+                .1
+                .iter()
+                .all(|(message, count)| right.1.get(message) >= Some(count))
+    }
+
+    fn pack_models(models: &[Model]) -> PackedSet {
+        let mut dictionary = Dictionary::default();
+        let configurations = models.iter().map(|(state, counts)| {
+            let mut configuration = Configuration::new(*state);
+            for (&message, &count) in counts {
+                (0..count).for_each(|_| {
+                    dictionary.add_item(&mut configuration, Item::Message(MessageId(message)))
+                });
+            }
             configuration
         });
-        prop::collection::vec(configuration, 1..4)
+        let configurations = configurations.collect();
+        PackedSet::pack_configurations(&dictionary, configurations)
     }
 
     proptest! {
         #[test]
-        fn unpack_returns_the_packed_configurations(configurations in generate_configurations()) {
-            let actual: Vec<_> = PackedSet::pack_configurations(&configurations).list_configurations().collect();
-            prop_assert!(actual.iter().all(|configuration| configurations.contains(configuration)));
-            prop_assert!(configurations.iter().all(|configuration| actual.contains(configuration)));
+        fn packed_set_depends_only_on_the_maximal_configurations(models in generate_models()) {
+            let is_maximal = |left: &&Model| models.iter().all(|right| *left == right || !is_dominated(left, right));
+            let maximal = BTreeSet::from_iter(models.iter().filter(is_maximal).cloned());
+            let set = pack_models(&models);
+            prop_assert_eq!(set.list_configurations().len(), maximal.len());
+            prop_assert_eq!(set.get_fingerprint(), pack_models(&Vec::from_iter(maximal)).get_fingerprint());
         }
 
         #[test]
-        fn inclusion_matches_dominance(left in generate_configurations(), right in generate_configurations()) {
-            let expected = left.iter().all(|left| right.iter().any(|right| left.is_dominated_by(right)));
-            let actual = PackedSet::pack_configurations(&left).is_included_in(&PackedSet::pack_configurations(&right));
-            prop_assert_eq!(actual, expected);
+        fn inclusion_matches_dominance(left in generate_models(), right in generate_models()) {
+            let expected = left.iter().all(|left| right.iter().any(|right| is_dominated(left, right)));
+            prop_assert_eq!(pack_models(&left).is_included_in(&pack_models(&right)), expected);
         }
     }
 }

@@ -7,7 +7,7 @@ use super::successors::Transition;
 pub type PathId = u32;
 
 /// A global step, with what [`Draft`] recorded about its target.
-#[derive(PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Edge {
     pub transition: Transition,
     pub origins: Origins,

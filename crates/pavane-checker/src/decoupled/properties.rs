@@ -2,7 +2,8 @@
 
 use super::constraints::MaskListId;
 use super::interner::Interner;
-use super::model::{LocalId, Model};
+use super::locals::LocalId;
+use super::model::Model;
 use super::renaming::PermutationId;
 use super::sets::SetId;
 use super::state::State;
@@ -51,10 +52,7 @@ impl ViewChecker {
 }
 
 pub fn get_member_view(model: &Model, state: LocalId, property: usize) -> MemberView {
-    model
-        .transitions
-        .get_details(model.get_node_state(state))
-        .views[property]
+    model.get_info(state).views[property]
 }
 
 /// Whether the views violate an invariant, or satisfy a `sometimes` property. A panic violates both.
@@ -210,16 +208,14 @@ impl Engine<'_> {
                 .zip(&views.examples)
                 .map(|(view, &example)| {
                     let stored_view = get_member_view(model, example, property);
-                    let configurations = self
-                        .sets
-                        .get_set(state.members[member])
-                        .list_configurations();
-                    let configurations = configurations.filter(|configuration| {
+                    let set = self.sets.get_set(state.members[member]);
+                    let configurations = set.list_configurations().filter(|configuration| {
                         get_member_view(model, configuration.state, property) == stored_view
                     });
                     (
                         view,
-                        self.solver.intern_mask_list(configurations, constraints),
+                        self.solver
+                            .intern_mask_list(set.list_items(), configurations, constraints),
                     )
                 });
             options.collect()

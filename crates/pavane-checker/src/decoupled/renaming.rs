@@ -1,7 +1,9 @@
 //! Memoised permutations of the member ids inside states, messages and labels.
 
 use super::configuration::Item;
-use super::model::{Label, LabelId, LocalId, Model};
+use super::locals::LocalId;
+use super::model::{Label, LabelId, Model};
+use super::moves::Fact;
 use crate::machine;
 use crate::transitions::{EventId, Memo, MessageId, ObserverId};
 use smallvec::SmallVec;
@@ -14,7 +16,6 @@ pub type Permutation = SmallVec<[u8; 16]>;
 pub struct Renamings {
     /// The values permute nodes.
     permutations: Memo<Permutation, Vec<usize>>,
-    states: Memo<(LocalId, PermutationId), LocalId>,
     messages: Memo<(MessageId, PermutationId), MessageId>,
     labels: Memo<(LabelId, PermutationId), LabelId>,
     observers: Memo<(ObserverId, PermutationId), ObserverId>,
@@ -24,8 +25,7 @@ impl Renamings {
     pub fn new() -> Self {
         Self {
             permutations: Memo::new(10),
-            states: Memo::new(14),
-            messages: Memo::new(14),
+            messages: Memo::new(18),
             labels: Memo::new(12),
             observers: Memo::new(10),
         }
@@ -54,17 +54,17 @@ impl Model<'_> {
     }
 
     pub fn rename_state(&self, state: LocalId, permutation: PermutationId) -> LocalId {
-        let rename = || {
-            self.intern_local(self.transitions.rename_state(
-                self.get_node_state(state),
-                self.get_node_permutation(permutation),
-            ))
-        };
-        *self
-            .renamings
-            .states
-            .get_or_insert(&(state, permutation), rename)
-            .1
+        self.get_fact(state, Fact::Renaming(permutation), || {
+            let permutation = self.get_node_permutation(permutation);
+            self.visit_node_state(state, |state| {
+                let item = machine::Item::State(state.node, state.bytes);
+                let bytes = self
+                    .transitions
+                    .get_machine()
+                    .rename_item(item, permutation);
+                self.intern_node_state(permutation[state.node], &bytes)
+            })
+        })
     }
 
     pub fn rename_message(&self, message: MessageId, permutation: PermutationId) -> MessageId {

@@ -92,7 +92,7 @@ impl Search<'_> {
             "each state stands for a product of sets: {} sets of at most {} configurations, over {} member states",
             self.dropped_set_count + sets.count_sets(),
             sets.model.get_max_set_size(),
-            sets.model.count_locals()
+            sets.model.locals.count_states()
         ));
         let count_steps = |site| {
             workers

@@ -1,12 +1,16 @@
 //! Interned sets of configurations, and the memoised operations on them.
 
 use super::accumulators::SequenceId;
-use super::configuration::{Antichain, Cause, Configuration, Item};
-use super::model::{CoverageId, LOCAL_LABEL, LabelId, LocalId, Model, Move, SessionId};
+use super::bits::Bits;
+use super::closure::Closure;
+use super::configuration::{Cause, Configuration, Dictionary, Item};
+use super::locals::LocalId;
+use super::model::{CoverageId, LOCAL_LABEL, LabelId, Model, SessionId};
+use super::moves::Move;
+use super::optional_ends::OptionalEnd;
 use super::packed_set::PackedSet;
-use super::renaming::PermutationId;
 use super::settings::{Fallback, has_defect};
-use super::state::Constraint;
+use super::transforms::{Rewrite, Transform};
 use crate::machine::BudgetMask;
 use crate::transitions::{Memo, MessageId};
 use dashmap::DashMap;
@@ -17,49 +21,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 pub type SetId = u32;
-pub type SelectionId = u32;
-
-/// The quorums of one join gather whose replies join to `result`. Values are replies without a sender.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Selection {
-    pub session: SessionId,
-    pub result: MessageId,
-    /// The values that `result` absorbs. Every member of the quorum sent one.
-    pub allowed: Vec<MessageId>,
-    /// Values whose join is `result`; each occurs in the quorum. Empty if that is implied.
-    pub witnesses: Vec<MessageId>,
-}
-
-impl Selection {
-    /// Lists the constraints under which a quorum of `count` members has this selection.
-    pub fn list_constraints(&self, count: u8) -> impl Iterator<Item = Constraint> {
-        let witnesses = self.witnesses.iter().map(|&value| Constraint {
-            token: Item::Witness(value),
-            count: 1,
-        });
-        witnesses.chain([Constraint {
-            token: Item::Quorum(self.result),
-            count,
-        }])
-    }
-}
-
-/// A function on single configurations that maps a closed set to a closed set.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Transform {
-    /// Replaces the replies of a gather by the tokens that they earn.
-    CountReplies(SelectionId),
-    /// Gives the quorum token of this value to the configurations whose reply has it.
-    MarkReplies(MessageId),
-    DropReplies(SessionId),
-    AddItem(Item),
-    /// Keeps the configurations that hold the item. The result is not closed.
-    RequireItem(Item),
-    /// Keeps the configurations that hold the item, and removes it.
-    TakeItem(Item),
-    DropItem(Item),
-    Rename(PermutationId),
-}
 
 /// Facts that are derived once for each set.
 pub struct Summary {
@@ -97,8 +58,16 @@ pub struct GlobalStep {
     pub site: Option<u64>,
 }
 
-/// The messages to add to every configuration before the closure.
-type ClosureKey = (SetId, SmallVec<[MessageId; 2]>);
+/// What happens to a set before its closure.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub enum Change {
+    None,
+    /// Each configuration of a closed set receives these messages.
+    Messages(SmallVec<[MessageId; 2]>),
+    /// The configurations from before the optional end remain, with its waiver and their own reply marked.
+    Marking(OptionalEnd),
+}
+
 /// A closure, with the answers about open gathers that it depends on.
 type ClosureEntry = (Box<[(SessionId, bool)]>, SetId);
 
@@ -114,7 +83,7 @@ pub struct SetStore<'a> {
     pub model: Arc<Model<'a>>,
     sets: Memo<[u64; 2], SetRecord>,
     transforms: Memo<(SetId, Transform), Option<SetId>>,
-    closures: DashMap<ClosureKey, SmallVec<[ClosureEntry; 1]>, RandomState>,
+    closures: DashMap<(SetId, Change), SmallVec<[ClosureEntry; 1]>, RandomState>,
     steps: Memo<(SetId, Cause), Steps>,
     live_messages: Memo<(SetId, MessageId), bool>,
     waiting: Memo<(SetId, SessionId), Waiting>,
@@ -168,29 +137,20 @@ impl<'a> SetStore<'a> {
         self.sets.get_or_insert(&fingerprint, create_record).0
     }
 
-    /// Interns the maximal elements of `configurations`, unless there are none.
+    /// Interns the maximal elements of `configurations`, which must not be empty.
     pub fn intern_configurations(
         &self,
-        configurations: impl IntoIterator<Item = Configuration>,
-    ) -> Option<SetId> {
-        let mut antichain = Antichain::default();
-        for configuration in configurations {
-            antichain.insert_configuration(configuration);
-        }
-        (antichain.count_insertions() > 0).then(|| self.intern_antichain(antichain))
-    }
-
-    fn intern_antichain(&self, antichain: Antichain) -> SetId {
-        let mut configurations: Vec<_> = antichain
-            .list_maximal()
-            .map(|(_, configuration)| configuration)
-            .collect();
+        dictionary: &Dictionary,
+        mut configurations: Vec<Configuration>,
+    ) -> SetId {
         if has_defect!(self.model, IgnoredItems) {
             configurations.sort_by_key(|configuration| configuration.state);
             configurations.dedup_by_key(|configuration| configuration.state);
         }
-        self.model.record_set_size(configurations.len());
-        self.intern_set(Arc::new(PackedSet::pack_configurations(&configurations)))
+        let packed = PackedSet::pack_configurations(dictionary, configurations);
+        self.model
+            .record_set_size(packed.list_configurations().len());
+        self.intern_set(Arc::new(packed))
     }
 
     pub fn get_summary(&self, set: SetId) -> &Summary {
@@ -203,10 +163,13 @@ impl<'a> SetStore<'a> {
     fn compute_summary(&self, set: SetId) -> Summary {
         let (model, packed) = (&self.model, self.get_set(set));
         let states = packed.list_states();
-        let mut budget_masks: Vec<_> = states
-            .iter()
-            .flat_map(|&state| model.list_budget_masks(state))
-            .collect();
+        let mut budget_masks = Vec::new();
+        for &state in &states {
+            let masks = model.get_info(state).budget_masks.iter();
+            masks.for_each(|mask| {
+                budget_masks.extend((!budget_masks.contains(mask)).then_some(*mask))
+            });
+        }
         let mut sessions = Vec::new();
         for &item in packed.list_items() {
             match item {
@@ -222,19 +185,22 @@ impl<'a> SetStore<'a> {
         let reply_count = sessions.len();
         sessions.sort_unstable();
         sessions.dedup();
-        let mut max_message_count = 0;
-        for mut configuration in packed.list_configurations() {
-            let is_message = |item: &&Item| matches!(item, Item::Message(_) | Item::Reply(_));
-            max_message_count =
-                max_message_count.max(configuration.items.iter().filter(is_message).count());
-            for &session in sessions.iter().filter(|_| sessions.len() < reply_count) {
-                if self.take_reply(&mut configuration, session).is_some()
-                    && self.take_reply(&mut configuration, session).is_some()
-                {
-                    model.request_fallback(Fallback::SentReplies);
-                }
+        let dictionary = packed.create_dictionary();
+        let count_most = |items: Bits| {
+            let configurations = packed.list_configurations();
+            let counts = configurations
+                .map(|configuration| configuration.items.intersect(&items).iterate().count());
+            counts.max().unwrap_or(0)
+        };
+        for &session in sessions.iter().filter(|_| sessions.len() < reply_count) {
+            let replies = dictionary.list_replies(model, session).into_iter();
+            if count_most(replies.map(|reply| reply.0).collect()) > 1 {
+                model.request_fallback(Fallback::SentReplies);
             }
         }
+        let max_message_count = count_most(
+            dictionary.select_items(|item| matches!(item, Item::Message(_) | Item::Reply(_))),
+        );
         Summary {
             features: states
                 .iter()
@@ -292,39 +258,72 @@ impl<'a> SetStore<'a> {
     }
 
     fn compute_steps(&self, set: SetId, cause: Cause) -> Steps {
+        let (model, packed) = (&self.model, self.get_set(set));
         let mut images = BTreeMap::<LabelId, (Option<u64>, Vec<Configuration>)>::new();
         let mut new_coverage = Vec::new();
-        let sources: Vec<_> = self.get_set(set).list_configurations().collect();
-        for source in &sources {
-            source.visit_moves(&self.model, cause, |next, consumed| {
-                if !self.model.is_covered(next.coverage) && !new_coverage.contains(&next.coverage) {
-                    new_coverage.push(next.coverage);
-                }
-                let is_redundant = next.label == LOCAL_LABEL
-                    && match cause {
-                        Cause::Budgets(_) => true,
-                        Cause::SharedMessage(_) | Cause::SharedDuplicate(..) => {
-                            !next.is_local_change()
-                        }
-                        Cause::Gather(sequence, _) => {
-                            self.is_end_dominated(&sources, source, next, sequence)
-                        }
-                    };
-                if !is_redundant {
-                    let entry = images
-                        .entry(next.label)
-                        .or_insert_with(|| (self.model.get_site(next), Vec::new()));
-                    entry.1.push(source.apply_move(&self.model, next, consumed));
-                }
-            });
-        }
-        let global_steps = images.into_iter().filter_map(|(label, (site, images))| {
-            Some(GlobalStep {
-                label,
-                images: self.intern_configurations(images)?,
-                site,
-            })
+        let mut dictionary = packed.create_dictionary();
+        let sources: Vec<_> = packed.list_configurations().collect();
+        let messages = dictionary.select_items(|item| match (item, cause) {
+            (Item::Message(_), Cause::FREE) => true,
+            (Item::Message(message), Cause::Budgets(budgets)) => {
+                model.get_route(message).duplicate_budgets == Some(budgets)
+            }
+            _ => false,
         });
+        for peers in sources.chunk_by(|left, right| left.state == right.state) {
+            let mut held = Bits::default();
+            peers
+                .iter()
+                .for_each(|source| held.insert_all(&source.items));
+            // Most deliveries are local, and the closure has taken those.
+            let is_notable = |&index: &usize| match (dictionary.get_item(index), cause) {
+                (Item::Message(message), Cause::FREE) => {
+                    let mut moves = model.list_delivery_moves(peers[0].state, message);
+                    moves.any(|next| next.label != LOCAL_LABEL || !model.is_covered(next.coverage))
+                }
+                _ => true,
+            };
+            let notable = Bits::from_iter(held.intersect(&messages).iterate().filter(is_notable));
+            for source in peers {
+                dictionary.visit_moves(
+                    model,
+                    source,
+                    cause,
+                    &notable,
+                    |dictionary, next, consumed| {
+                        if !model.is_covered(next.coverage)
+                            && !new_coverage.contains(&next.coverage)
+                        {
+                            new_coverage.push(next.coverage);
+                        }
+                        let is_redundant = next.label == LOCAL_LABEL
+                            && match cause {
+                                Cause::Budgets(_) => true,
+                                Cause::SharedMessage(_) | Cause::SharedDuplicate(..) => {
+                                    !next.is_local_change()
+                                }
+                                Cause::Gather(sequence, _) => self
+                                    .is_end_dominated(dictionary, &sources, source, next, sequence),
+                            };
+                        if !is_redundant {
+                            let entry = images
+                                .entry(next.label)
+                                .or_insert_with(|| (model.get_site(next.coverage), Vec::new()));
+                            entry
+                                .1
+                                .push(dictionary.apply_move(model, source, next, consumed));
+                        }
+                    },
+                );
+            }
+        }
+        let global_steps = images
+            .into_iter()
+            .map(|(label, (site, images))| GlobalStep {
+                label,
+                images: self.intern_configurations(&dictionary, images),
+                site,
+            });
         Steps {
             global_steps: global_steps.collect(),
             new_coverage: new_coverage.into(),
@@ -332,33 +331,45 @@ impl<'a> SetStore<'a> {
     }
 
     /// Whether local steps lead to where the silent end `next` of a gather does. That is so if the
-    /// gather is stale and can time out without a budget.
+    /// gather is stale and can time out without a budget. `set` is sorted.
     pub fn is_end_dominated(
         &self,
+        dictionary: &mut Dictionary,
         set: &[Configuration],
         source: &Configuration,
-        next: &Move,
+        next: Move,
         sequence: SequenceId,
     ) -> bool {
         let model = &self.model;
-        let mut image = source.apply_move(model, next, None);
         let session = model.get_session(model.accumulators.sequences.get_value(sequence)[0]);
-        image.items.retain(|item| match *item {
+        let image = dictionary.apply_move(model, source, next, None);
+        let is_of_gather = |index| match dictionary.get_item(index) {
             Item::Reply(token) | Item::Quorum(token) | Item::Witness(token) => {
-                model.get_session(token) != session
+                model.get_session(token) == session
             }
-            _ => true,
-        });
-        set.iter().any(|other| image.is_dominated_by(other))
+            _ => false,
+        };
+        let peers = set[set.partition_point(|other| other.state < image.state)..].iter();
+        let mut peers = peers.take_while(|other| other.state == image.state);
+        peers.any(|other| {
+            image
+                .items
+                .subtract(&other.items)
+                .iterate()
+                .all(is_of_gather)
+        })
     }
 
     /// Returns `None` if no configuration remains.
     pub fn apply_transform(&self, set: SetId, transform: Transform) -> Option<SetId> {
         let compute = || {
-            let configurations = self.get_set(set).list_configurations();
-            self.intern_configurations(
-                configurations.filter_map(|source| self.transform_configuration(source, transform)),
-            )
+            let packed = self.get_set(set);
+            let mut dictionary = packed.create_dictionary();
+            let rewrite = Rewrite::new(&self.model, &mut dictionary, transform);
+            let mut configurations = Vec::from_iter(packed.list_configurations());
+            configurations.retain_mut(|configuration| rewrite.apply_to(&self.model, configuration));
+            (!configurations.is_empty())
+                .then(|| self.intern_configurations(&dictionary, configurations))
         };
         *self.transforms.get_or_insert(&(set, transform), compute).1
     }
@@ -369,95 +380,15 @@ impl<'a> SetStore<'a> {
             .expect("the transform keeps every configuration")
     }
 
-    pub fn transform_configuration(
-        &self,
-        mut configuration: Configuration,
-        transform: Transform,
-    ) -> Option<Configuration> {
-        let model = &self.model;
-        match transform {
-            Transform::CountReplies(selection) => {
-                let selection = self.model.selections.get_value(selection);
-                // The gather ends here, and not at its optional end.
-                configuration.items.retain(|item| {
-                    !matches!(*item, Item::Quorum(value) | Item::Waiver(value, _) if value == selection.result)
-                });
-                if let Some(reply) = self.take_reply(&mut configuration, selection.session) {
-                    let value = model
-                        .get_join_value(reply)
-                        .expect("a counted gather has a join");
-                    if selection.allowed.contains(&value) {
-                        configuration.add_item(Item::Quorum(selection.result));
-                    }
-                    if selection.witnesses.contains(&value) {
-                        configuration.add_item(Item::Witness(value));
-                    }
-                }
-            }
-            Transform::MarkReplies(value) => {
-                if self.find_unmarked_reply(&configuration, value).is_some() {
-                    configuration.add_item(Item::Quorum(value));
-                }
-            }
-            Transform::AddItem(item) => configuration.add_item(item),
-            Transform::RequireItem(item) => {
-                return configuration.has_item(item).then_some(configuration);
-            }
-            Transform::DropReplies(session) => {
-                while self.take_reply(&mut configuration, session).is_some() {}
-            }
-            Transform::TakeItem(item) => {
-                return configuration.remove_item(item).then_some(configuration);
-            }
-            Transform::DropItem(item) => drop(configuration.remove_item(item)),
-            Transform::Rename(permutation) => {
-                configuration.state = model.rename_state(configuration.state, permutation);
-                for item in &mut configuration.items {
-                    *item = model.rename_item(*item, permutation);
-                }
-                configuration.items.sort_unstable();
-            }
-        }
-        Some(configuration)
-    }
-
-    /// Returns the reply with `value` that `configuration` holds, unless it has the token for it.
-    pub fn find_unmarked_reply(
-        &self,
-        configuration: &Configuration,
-        value: MessageId,
-    ) -> Option<MessageId> {
-        let reply = configuration.items.iter().find_map(|item| match *item {
-            Item::Reply(reply) if self.model.get_join_value(reply) == Some(value) => Some(reply),
-            _ => None,
-        });
-        reply.filter(|_| !configuration.has_item(Item::Quorum(value)))
-    }
-
-    /// Removes the reply to `session` that `configuration` holds.
-    pub fn take_reply(
-        &self,
-        configuration: &mut Configuration,
-        session: SessionId,
-    ) -> Option<MessageId> {
-        let reply = configuration.items.iter().find_map(|item| match *item {
-            Item::Reply(reply) if self.model.get_session(reply) == session => Some(reply),
-            _ => None,
-        })?;
-        configuration
-            .remove_item(Item::Reply(reply))
-            .then_some(reply)
-    }
-
-    /// Returns the closure of `set` under local steps. With `messages`, `set` must be closed, and
-    /// they are added to each configuration first. `is_open` says whether a gather takes replies.
+    /// Returns the closure of `set` under local steps after `change`. `is_open` says whether a gather
+    /// takes replies.
     pub fn close_set(
         &self,
         set: SetId,
-        messages: &[MessageId],
+        change: Change,
         is_open: impl Fn(SessionId) -> bool,
     ) -> SetId {
-        let key = (set, SmallVec::from_slice(messages));
+        let key = (set, change);
         if let Some(entries) = self.closures.get(&key) {
             let is_valid = |entry: &&ClosureEntry| {
                 entry
@@ -471,7 +402,7 @@ impl<'a> SetStore<'a> {
         }
         let mut answers: Vec<(MessageId, bool)> = Vec::new();
         let get_session = |reply| self.model.get_session(reply);
-        let result = self.compute_closure(set, messages, &mut |reply| match answers
+        let result = self.compute_closure(set, &key.1, &mut |reply| match answers
             .iter()
             .find(|pair| pair.0 == reply)
         {
@@ -497,46 +428,68 @@ impl<'a> SetStore<'a> {
     fn compute_closure(
         &self,
         set: SetId,
-        messages: &[MessageId],
-        is_open: &mut impl FnMut(MessageId) -> bool,
+        change: &Change,
+        is_open: &mut dyn FnMut(MessageId) -> bool,
     ) -> SetId {
-        let model = &self.model;
-        let (mut antichain, mut seeds) = (Antichain::default(), Vec::new());
-        for mut configuration in self.get_set(set).list_configurations() {
-            if messages.is_empty() {
-                configuration.remove_dead_items(model, is_open);
+        let (model, packed) = (&self.model, self.get_set(set));
+        let sources = packed.list_configurations();
+        let mut closure = Closure::new(
+            model,
+            packed.create_dictionary(),
+            2 * sources.len(),
+            is_open,
+        );
+        let (mut seeds, mut first_index) = (Vec::new(), 0);
+        match *change {
+            Change::None => seeds.extend(sources),
+            Change::Marking(end) => {
+                let waiver = closure.dictionary.get_index(end.get_waiver());
+                let keeps_all = !packed.has_item(end.get_waiver()) || has_defect!(model, LateMarks);
+                let marking = Rewrite::new(
+                    model,
+                    &mut closure.dictionary,
+                    Transform::MarkReplies(end.value),
+                );
+                for mut source in
+                    sources.filter(|source| keeps_all || source.items.contains(waiver))
+                {
+                    if !packed.has_item(end.get_waiver()) {
+                        source.items.insert(waiver);
+                    }
+                    marking.apply_to(model, &mut source);
+                    seeds.push(source);
+                }
             }
             // The earlier local steps of a closed set commute with the arrival of a message, so
             // only its deliveries lead to configurations that are not in the set.
-            let state = configuration.state;
-            for &message in messages
-                .iter()
-                .filter(|&&message| !model.is_dead(state, message))
-            {
-                configuration.add_item(Item::Message(message));
+            Change::Messages(ref messages) => {
+                for mut source in sources {
+                    let (state, dictionary) = (source.state, &mut closure.dictionary);
+                    for &message in messages
+                        .iter()
+                        .filter(|&&message| !model.is_dead(state, message))
+                    {
+                        dictionary.add_item(&mut source, Item::Message(message));
+                    }
+                    for &message in messages {
+                        let moves = model
+                            .list_delivery_moves(state, message)
+                            .filter(Move::is_local_change);
+                        seeds.extend(moves.map(|next| {
+                            dictionary.apply_move(model, &source, next, Some(message))
+                        }));
+                    }
+                    closure.insert_live(source);
+                }
+                first_index = closure.count_insertions();
             }
-            for &message in messages {
-                let local_moves = model
-                    .list_delivery_moves(state, message)
-                    .iter()
-                    .filter(|next| next.is_local_change());
-                seeds.extend(
-                    local_moves.map(|next| configuration.apply_move(model, next, Some(message))),
-                );
-            }
-            antichain.insert_configuration(configuration);
         }
-        let first_index = if messages.is_empty() {
-            0
-        } else {
-            antichain.count_insertions()
-        };
-        for mut seed in seeds {
-            seed.remove_dead_items(model, is_open);
-            antichain.insert_configuration(seed);
+        for seed in seeds {
+            closure.insert_configuration(seed);
         }
-        antichain.compute_closure(model, first_index, is_open, |_, _, _| {});
-        self.intern_antichain(antichain)
+        closure.add_local_futures(first_index, |_, _, _| {});
+        let (dictionary, maximal) = closure.into_maximal();
+        self.intern_configurations(&dictionary, maximal.map(|pair| pair.1).collect())
     }
 }
 

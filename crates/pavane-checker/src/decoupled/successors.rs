@@ -1,14 +1,15 @@
 //! The global steps of a state.
 
-use super::configuration::{Cause, Configuration};
+use super::configuration::Cause;
 use super::constraints::{ConstraintSolver, simplify_constraints};
 use super::model::{LOCAL_LABEL, LabelId, Model, Route, SessionId};
 use super::optional_ends::EndSummaries;
 use super::properties::ViewChecker;
-use super::sets::{SelectionId, SetId, SetStore, Transform};
+use super::sets::{Change, SetId, SetStore};
 use super::settings::Fallback;
 use super::state::{Center, Draft, Origins, State};
 use super::symmetry::{PendingStep, Symmetry};
+use super::transforms::{SelectionId, Transform};
 use crate::machine::BudgetMask;
 use crate::symmetry::iterate_bits;
 use crate::transitions::MessageId;
@@ -286,26 +287,17 @@ impl<'a> Engine<'a> {
     /// Records the moves for `cause` that some concrete state of `state` can take.
     fn record_coverage(&self, state: &State, actor: usize, cause: Cause, exhausted: BudgetMask) {
         let model = &self.sets.model;
-        for source in self
-            .sets
-            .get_set(state.members[actor])
-            .list_configurations()
-        {
+        let set = self.sets.get_set(state.members[actor]);
+        let mut dictionary = set.create_dictionary();
+        for source in set.list_configurations() {
             let mut is_possible = None;
-            source.visit_moves(model, cause, |next, _| {
-                let check_source = || {
-                    self.solver.is_possible(
-                        &self.sets,
-                        state,
-                        actor,
-                        std::iter::once(Configuration::clone(&source)),
-                    )
-                };
+            dictionary.visit_moves(model, &source, cause, &source.items, |_, next, _| {
+                let check_source = || self.solver.is_possible(&self.sets, state, actor, &source);
                 if !model.is_covered(next.coverage)
                     && model.labels.get_value(next.label).budgets & exhausted == 0
                     && *is_possible.get_or_insert_with(check_source)
                 {
-                    model.record_move(next);
+                    model.record_coverage(next.coverage);
                 }
             });
         }
@@ -342,7 +334,7 @@ impl<'a> Engine<'a> {
         }
         state.members[step.actor] = step.images;
         simplify_constraints(&self.sets, state).expect("the constraints are satisfiable");
-        state.members[step.actor] = self.close_member(state, step.actor, &[]);
+        state.members[step.actor] = self.close_member(state, step.actor, Change::None);
         self.drop_dead_replies(state);
         let messages = label
             .messages
@@ -355,10 +347,10 @@ impl<'a> Engine<'a> {
         Some(draft)
     }
 
-    /// Returns the closure of the set of `member`, with `messages` as in [`SetStore::close_set`].
-    pub fn close_member(&self, state: &State, member: usize, messages: &[MessageId]) -> SetId {
+    /// Returns the closure of the set of `member`, after `change`.
+    pub fn close_member(&self, state: &State, member: usize, change: Change) -> SetId {
         self.sets
-            .close_set(state.members[member], messages, |session| {
+            .close_set(state.members[member], change, |session| {
                 self.is_session_open(state, session)
             })
     }
@@ -419,7 +411,7 @@ impl<'a> Engine<'a> {
             state.members[member] = match previous {
                 Some((source, result)) if source == set => result,
                 _ if inbox.is_empty() => set,
-                _ => self.close_member(state, member, &inbox),
+                _ => self.close_member(state, member, Change::Messages(inbox)),
             };
             previous = Some((set, state.members[member]));
         }

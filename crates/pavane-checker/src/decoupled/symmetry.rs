@@ -5,9 +5,10 @@
 
 use super::model::LabelId;
 use super::renaming::{Permutation, PermutationId, invert_permutation};
-use super::sets::{SetId, SetStore, Transform};
+use super::sets::{SetId, SetStore};
 use super::settings::has_defect;
 use super::state::{Center, Draft};
+use super::transforms::Transform;
 use crate::transitions::{Memo, MessageId};
 use smallvec::SmallVec;
 use std::ops::Range;

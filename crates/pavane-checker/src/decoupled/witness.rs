@@ -4,18 +4,19 @@
 //! configurations. One configuration for each member that satisfies all quorums then gives the steps.
 
 use super::accumulators::GatherEnd;
-use super::configuration::{Antichain, Cause, Configuration, Item};
-use super::constraints::{MAX_CONSTRAINT_COUNT, compute_mask};
+use super::closure::Closure;
+use super::configuration::{Cause, Configuration, Dictionary, Item};
+use super::constraints::{MAX_CONSTRAINT_COUNT, MaskTable};
 use super::initial::ConcreteState;
-use super::model::{LabelId, SessionId};
+use super::model::{LabelId, Model, SessionId};
 use super::multicover::{retain_maximal_masks, solve_multicover};
 use super::optional_ends::OptionalEnd;
 use super::paths::Edge;
 use super::properties::{ViewTarget, get_member_view};
 use super::renaming::{Permutation, PermutationId};
-use super::sets::{Selection, Transform};
 use super::state::Constraint;
 use super::successors::{Engine, Repliers, Transition};
+use super::transforms::{Rewrite, Selection, Transform};
 use crate::semantics::{Input, Step};
 use crate::transitions::MessageId;
 use std::rc::Rc;
@@ -64,6 +65,60 @@ struct History {
 
 type Candidate = (Configuration, Option<Rc<History>>);
 
+/// The configurations that one member can have, each with one way to reach it.
+struct Candidates {
+    dictionary: Dictionary,
+    list: Vec<Candidate>,
+}
+
+impl Candidates {
+    /// Lists for each candidate whether it holds `item`.
+    fn list_holdings(&self, item: Item) -> impl Iterator<Item = bool> {
+        self.list
+            .iter()
+            .map(move |candidate| self.dictionary.has_item(&candidate.0, item))
+    }
+
+    fn has_item(&self, item: Item) -> bool {
+        self.list_holdings(item).any(|is_held| is_held)
+    }
+
+    fn is_item_universal(&self, item: Item) -> bool {
+        self.list_holdings(item).all(|is_held| is_held)
+    }
+
+    fn require_item(&mut self, item: Item) {
+        self.list
+            .retain(|candidate| self.dictionary.has_item(&candidate.0, item));
+    }
+
+    fn add_item(&mut self, item: Item) {
+        for (configuration, _) in &mut self.list {
+            self.dictionary.add_item(configuration, item);
+        }
+    }
+
+    /// Applies `transform`, and records each reply to `session` that it counts or marks.
+    fn count_replies(
+        &mut self,
+        model: &Model,
+        session: SessionId,
+        transform: Transform,
+        epoch: usize,
+    ) {
+        let replies = self.dictionary.list_replies(model, session);
+        let rewrite = Rewrite::new(model, &mut self.dictionary, transform);
+        for (configuration, history) in &mut self.list {
+            let before = configuration.items.clone();
+            rewrite.apply_to(model, configuration);
+            let reply = replies.iter().find(|reply| before.contains(reply.0));
+            if let Some(&(_, reply)) = reply.filter(|_| configuration.items != before) {
+                *history = extend_history(history, epoch, Record::Reply(reply));
+            }
+        }
+    }
+}
+
 fn extend_history(
     previous: &Option<Rc<History>>,
     epoch: usize,
@@ -78,28 +133,22 @@ fn extend_history(
 
 /// Returns whether `constraint` holds for every choice from `candidates`, after filtering them if it
 /// is tight. The search drops such constraints, so a path can have more than a mask has bits.
-fn enforce_constraint(constraint: Constraint, candidates: &mut [Vec<Candidate>]) -> bool {
+fn enforce_constraint(constraint: Constraint, members: &mut [Candidates]) -> bool {
     let Constraint { token, count } = constraint;
     if let Some(waiver) = constraint.get_waiver()
-        && let Some(member) = candidates
-            .iter()
-            .find(|member| member.iter().any(|candidate| candidate.0.has_item(waiver)))
+        && let Some(member) = members.iter().find(|member| member.has_item(waiver))
     {
-        return member.iter().all(|candidate| candidate.0.has_item(waiver));
+        return member.is_item_universal(waiver);
     }
-    let has_token = |candidate: &Candidate| candidate.0.has_item(token);
-    let mut holders: Vec<_> = candidates
-        .iter_mut()
-        .filter(|member| member.iter().any(has_token))
-        .collect();
+    let mut holders = Vec::from_iter(members.iter_mut().filter(|member| member.has_item(token)));
     if holders.len() == usize::from(count) {
         holders
             .iter_mut()
-            .for_each(|member| member.retain(has_token));
+            .for_each(|member| member.require_item(token));
     }
     holders
         .iter()
-        .filter(|member| member.iter().all(has_token))
+        .filter(|member| member.is_item_universal(token))
         .count()
         >= usize::from(count)
 }
@@ -147,9 +196,11 @@ impl Engine<'_> {
                     model.rename_state(state, permutation),
                     target.property,
                 );
-                candidates[usize::from(ids[member])].retain(|candidate| {
-                    get_member_view(model, candidate.0.state, target.property) == expected
-                });
+                candidates[usize::from(ids[member])]
+                    .list
+                    .retain(|candidate| {
+                        get_member_view(model, candidate.0.state, target.property) == expected
+                    });
             }
         }
         let schedule =
@@ -219,12 +270,15 @@ impl Engine<'_> {
     }
 
     /// Returns the configurations that each member can have after `steps`.
-    fn follow_steps(&self, initial: &ConcreteState, steps: &[Epoch]) -> Vec<Vec<Candidate>> {
+    fn follow_steps(&self, initial: &ConcreteState, steps: &[Epoch]) -> Vec<Candidates> {
         let model = &self.sets.model;
         let mut members: Vec<_> = initial
             .members
             .iter()
-            .map(|&state| vec![(Configuration::new(state), None)])
+            .map(|&state| Candidates {
+                dictionary: Dictionary::default(),
+                list: vec![(Configuration::new(state), None)],
+            })
             .collect();
         // A message from outside a merged group is taken by a global step, like a shared one.
         let mut messages = initial.network.clone();
@@ -260,106 +314,102 @@ impl Engine<'_> {
                     .iter()
                     .filter(|&&message| model.get_route(message).member == Some(member))
                 {
-                    candidates
-                        .iter_mut()
-                        .for_each(|candidate| candidate.0.add_item(Item::Message(message)));
+                    candidates.add_item(Item::Message(message));
                 }
-                *candidates =
-                    self.close_candidates(std::mem::take(candidates), epoch, &needed_sessions);
+                self.close_candidates(candidates, epoch, &needed_sessions);
             }
         }
         members
     }
 
     /// The candidates that took `end` earlier are dropped: they must not count the later replies.
-    fn mark_candidates(&self, members: &mut [Vec<Candidate>], end: OptionalEnd, epoch: usize) {
+    fn mark_candidates(&self, members: &mut [Candidates], end: OptionalEnd, epoch: usize) {
+        let model = &self.sets.model;
         let actor = &mut members[self.get_initiator(end.value)];
-        let has_waiver = |candidate: &Candidate| candidate.0.has_item(end.get_waiver());
-        if actor.iter().any(has_waiver) {
-            actor.retain(has_waiver);
-        } else {
-            for (configuration, _) in actor {
-                configuration.add_item(end.get_waiver());
-            }
+        match actor.has_item(end.get_waiver()) {
+            true => actor.require_item(end.get_waiver()),
+            false => actor.add_item(end.get_waiver()),
         }
-        for (configuration, history) in members.iter_mut().flatten() {
-            if let Some(reply) = self.sets.find_unmarked_reply(configuration, end.value) {
-                *history = extend_history(history, epoch, Record::Reply(reply));
-                configuration.add_item(Item::Quorum(end.value));
-            }
+        for member in members {
+            member.count_replies(
+                model,
+                model.get_session(end.value),
+                Transform::MarkReplies(end.value),
+                epoch,
+            );
         }
     }
 
-    fn take_global_step(&self, members: &mut [Vec<Candidate>], step: &ConcreteStep, epoch: usize) {
-        let sets = &self.sets;
+    fn take_global_step(&self, members: &mut [Candidates], step: &ConcreteStep, epoch: usize) {
+        let model = &self.sets.model;
         match step.repliers {
             Repliers::Listed(ref pairs) => {
                 for &(member, reply) in pairs {
-                    members[member]
-                        .retain_mut(|candidate| candidate.0.remove_item(Item::Reply(reply)));
+                    let Candidates { dictionary, list } = &mut members[member];
+                    list.retain_mut(|candidate| {
+                        dictionary.remove_item(&mut candidate.0, Item::Reply(reply))
+                    });
                 }
             }
             Repliers::Counted { selection, .. } => {
-                for (configuration, history) in members.iter_mut().flatten() {
-                    if let Some(reply) = sets.take_reply(
-                        &mut configuration.clone(),
-                        sets.model.selections.get_value(selection).session,
-                    ) {
-                        *history = extend_history(history, epoch, Record::Reply(reply));
-                    }
-                    let counted = sets.transform_configuration(
-                        configuration.clone(),
-                        Transform::CountReplies(selection),
-                    );
-                    *configuration = counted.expect("counting keeps every configuration");
+                let session = model.selections.get_value(selection).session;
+                for member in members.iter_mut() {
+                    member.count_replies(model, session, Transform::CountReplies(selection), epoch);
                 }
             }
         }
-        for (source, history) in std::mem::take(&mut members[step.actor]) {
-            source.visit_moves(&sets.model, step.cause, |next, consumed| {
-                if next.label == step.label {
-                    members[step.actor].push((
-                        source.apply_move(&sets.model, next, consumed),
-                        extend_history(&history, epoch, Record::Global(next.step)),
-                    ));
-                }
-            });
+        let Candidates { dictionary, list } = &mut members[step.actor];
+        for (source, history) in std::mem::take(list) {
+            dictionary.visit_moves(
+                model,
+                &source,
+                step.cause,
+                &source.items,
+                |dictionary, next, consumed| {
+                    if next.label == step.label {
+                        list.push((
+                            dictionary.apply_move(model, &source, next, consumed),
+                            extend_history(&history, epoch, Record::Global(next.step)),
+                        ));
+                    }
+                },
+            );
         }
     }
 
     fn close_candidates(
         &self,
-        candidates: Vec<Candidate>,
+        candidates: &mut Candidates,
         epoch: usize,
         needed_sessions: &[SessionId],
-    ) -> Vec<Candidate> {
+    ) {
         let model = &self.sets.model;
         let mut is_open = |reply| needed_sessions.contains(&model.get_session(reply));
-        let (mut antichain, mut histories) = (Antichain::default(), Vec::new());
-        for (mut configuration, history) in candidates {
-            configuration.remove_dead_items(model, &mut is_open);
-            if antichain.insert_configuration(configuration) {
+        let dictionary = std::mem::take(&mut candidates.dictionary);
+        let mut closure = Closure::new(model, dictionary, candidates.list.len(), &mut is_open);
+        let mut histories = Vec::new();
+        for (configuration, history) in candidates.list.drain(..) {
+            if closure.insert_configuration(configuration) {
                 histories.push(history);
             }
         }
-        antichain.compute_closure(model, 0, &mut is_open, |source, next, end| {
-            histories.push(extend_history(
-                &histories[source],
-                epoch,
-                end.map_or(Record::Local(next.step), |end| Record::End(next.step, end)),
-            ));
+        closure.add_local_futures(0, |source, next, end| {
+            let record = end.map_or(Record::Local(next.step), |end| Record::End(next.step, end));
+            histories.push(extend_history(&histories[source], epoch, record));
         });
-        antichain
-            .list_maximal()
-            .map(|(index, configuration)| (configuration, histories[index].clone()))
-            .collect()
+        let (dictionary, maximal) = closure.into_maximal();
+        let list = maximal.map(|(index, configuration)| (configuration, histories[index].clone()));
+        *candidates = Candidates {
+            dictionary,
+            list: list.collect(),
+        };
     }
 
     /// Chooses one candidate for each member so that every counted gather has its quorum.
     fn choose_candidates<'c>(
         &self,
         steps: &[Epoch],
-        candidates: &'c mut [Vec<Candidate>],
+        candidates: &'c mut [Candidates],
     ) -> Option<Vec<&'c Candidate>> {
         let mut constraints: Vec<Constraint> = Vec::new();
         for step in steps {
@@ -381,32 +431,34 @@ impl Engine<'_> {
         if constraints.len() > MAX_CONSTRAINT_COUNT {
             return None;
         }
-        let get_mask = |candidate: &Candidate| compute_mask(&candidate.0, &constraints);
-        let mask_lists: Vec<_> = candidates
-            .iter()
-            .map(|member| retain_maximal_masks(member.iter().map(get_mask).collect()))
-            .collect();
+        let create_table =
+            |member: &Candidates| MaskTable::new(member.dictionary.list_items(), &constraints);
+        let list_masks = |member: &Candidates| {
+            let table = create_table(member);
+            retain_maximal_masks(
+                member
+                    .list
+                    .iter()
+                    .map(|candidate| table.compute_mask(&candidate.0))
+                    .collect(),
+            )
+        };
+        let mask_lists: Vec<_> = candidates.iter().map(list_masks).collect();
         let options: Vec<_> = mask_lists.iter().map(Vec::as_slice).collect();
         let counts: Vec<_> = constraints
             .iter()
             .map(|constraint: &Constraint| constraint.count)
             .collect();
         let masks = solve_multicover(&options, &counts)?;
-        // The candidate with the most undelivered messages took the fewest steps.
-        let count_messages = |candidate: &&Candidate| {
-            candidate
-                .0
-                .items
-                .iter()
-                .filter(|item| matches!(item, Item::Message(_)))
-                .count()
-        };
         let chosen = candidates.iter().zip(masks).map(|(member, mask)| {
-            member
-                .iter()
-                .rev()
-                .filter(|candidate| mask & !get_mask(candidate) == 0)
-                .max_by_key(count_messages)
+            let table = create_table(member);
+            // The candidate with the most undelivered messages took the fewest steps.
+            let messages = member
+                .dictionary
+                .select_items(|item| matches!(item, Item::Message(_)));
+            let list = member.list.iter().rev();
+            list.filter(|candidate| mask & !table.compute_mask(&candidate.0) == 0)
+                .max_by_key(|candidate| candidate.0.items.intersect(&messages).iterate().count())
         });
         chosen.collect()
     }

@@ -61,6 +61,12 @@ impl<K: Clone + Eq + Hash, V> Memo<K, V> {
         &self.entries[index as usize].1
     }
 
+    /// Returns the key at `index`.
+    #[inline]
+    pub(crate) fn get_key(&self, index: u32) -> &K {
+        &self.entries[index as usize].0
+    }
+
     /// Returns the number of entries.
     pub(crate) fn count_entries(&self) -> usize {
         self.entries.count()

@@ -115,7 +115,7 @@ impl Transitions {
 
     /// Interns a state of `node`.
     pub fn intern_state(&self, node: usize, bytes: &[u8]) -> StateId {
-        let fingerprint = xxh3_128_with_seed(bytes, node as u64);
+        let fingerprint = EncodedState::new(node, bytes).fingerprint;
         let create_record = || {
             self.state_bytes.fetch_add(bytes.len(), Ordering::Relaxed);
             StateRecord {
@@ -184,14 +184,19 @@ impl Transitions {
         record.details.get_or_init(|| self.inspect_state(record))
     }
 
-    fn inspect_state(&self, record: &StateRecord) -> StateDetails {
-        let inspect = |machine: &dyn Machine| machine.inspect_state(record.node, &record.bytes);
-        let result = self.run_guarded(record.fingerprint, inspect);
-        let info = result.unwrap_or_else(|violation| StateInfo {
+    /// Describes a state that need not be interned.
+    pub(crate) fn inspect_encoded(&self, state: EncodedState<'_>) -> StateInfo {
+        let inspect = |machine: &dyn Machine| machine.inspect_state(state.node, state.bytes);
+        let result = self.run_guarded(state.fingerprint, inspect);
+        result.unwrap_or_else(|violation| StateInfo {
             views: vec![None; self.layout.view_properties.len()],
             violation: Some(violation),
             ..StateInfo::default()
-        });
+        })
+    }
+
+    fn inspect_state(&self, record: &StateRecord) -> StateDetails {
+        let info = self.inspect_encoded(record.into());
         let intern_view = |view: &Option<Vec<u8>>| Some(ViewId(self.intern_value(view.as_ref()?)));
         let group = self.layout.nodes[record.node].group;
         let views = borsh::to_vec(&info.views).expect("writing to a vector succeeds");
@@ -209,9 +214,17 @@ impl Transitions {
 
     /// Like [`Self::classify_message`], without storing the result.
     pub(crate) fn compute_readiness(&self, state: StateId, message: MessageId) -> Readiness {
-        let (record, message) = (self.get_state(state), self.get_message(message));
-        let machine = &self.machine;
-        let classify = || machine.classify_message(record.node, &record.bytes, &message.bytes);
+        self.classify_encoded(self.get_state(state).into(), message)
+    }
+
+    /// Classifies `message` in a state that need not be interned.
+    pub(crate) fn classify_encoded(
+        &self,
+        state: EncodedState<'_>,
+        message: MessageId,
+    ) -> Readiness {
+        let (machine, message) = (&self.machine, self.get_message(message));
+        let classify = || machine.classify_message(state.node, state.bytes, &message.bytes);
         // The delivery repeats a panic of the classification and reports it with a trace.
         catch_panic(classify).unwrap_or(Readiness::Ready)
     }
@@ -255,7 +268,19 @@ impl Transitions {
 
     /// Like [`Self::list_transitions`], without storing the result.
     pub(crate) fn compute_transitions(&self, state: StateId, cause: Cause) -> Box<[Transition]> {
-        let record = self.get_state(state);
+        let outcomes = self.run_encoded(self.get_state(state).into(), cause, true);
+        let intern = |outcome| self.intern_outcome(state, outcome);
+        outcomes.into_iter().map(intern).collect()
+    }
+
+    /// Runs a step of a state that need not be interned. With `is_repeated`, it tests that the
+    /// step is deterministic.
+    pub(crate) fn run_encoded(
+        &self,
+        record: EncodedState<'_>,
+        cause: Cause,
+        is_repeated: bool,
+    ) -> Vec<Outcome> {
         let (input, input_key) = match cause {
             Cause::Action(action) => (NodeInput::Action(action), action as u128 + 1),
             Cause::Message(message) => {
@@ -263,26 +288,24 @@ impl Transitions {
                 (NodeInput::Message(&message.bytes), message.fingerprint)
             }
         };
-        let run = |machine: &dyn Machine| machine.run_input(record.node, &record.bytes, input);
+        let run = |machine: &dyn Machine| machine.run_input(record.node, record.bytes, input);
         let key = record.fingerprint.wrapping_add(input_key);
         let result = self.run_guarded(key, run).and_then(|outcomes| {
             let differs = |_| self.run_guarded(key, run).as_ref() != Ok(&outcomes);
-            if (0..self.repeat_count).any(differs) {
+            if is_repeated && (0..self.repeat_count).any(differs) {
                 let message = "two runs of this step gave different results; local code must not \
                                read a clock or a global variable, or iterate over a hash table";
                 return Err(Violation::new(ViolationKind::Nondeterminism, message));
             }
             Ok(outcomes)
         });
-        let outcomes = result.unwrap_or_else(|violation| {
+        result.unwrap_or_else(|violation| {
             let violation = Some(violation);
             vec![Outcome {
                 violation,
                 ..Outcome::default()
             }]
-        });
-        let intern = |outcome| self.intern_outcome(state, outcome);
-        outcomes.into_iter().map(intern).collect()
+        })
     }
 
     fn intern_outcome(&self, source: StateId, outcome: Outcome) -> Transition {
@@ -467,7 +490,11 @@ impl Transitions {
     /// Adds the reached sites and `sometimes` properties of another layer over the same machine.
     pub fn import_coverage(&self, other: &Self) {
         self.record_goals(other.get_reached_goals());
-        let sites = other.list_reached_sites();
+        self.record_sites(other.list_reached_sites());
+    }
+
+    /// Records that a reachable state takes a step that runs `sites`.
+    pub(crate) fn record_sites(&self, sites: impl IntoIterator<Item = u64>) {
         self.imported_sites
             .lock()
             .expect("no thread panics under this lock")

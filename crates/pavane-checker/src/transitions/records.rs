@@ -42,6 +42,35 @@ pub struct StateRecord {
     pub(crate) shape: OnceLock<Shape>,
 }
 
+/// A state of one node, interned or not.
+#[derive(Clone, Copy)]
+pub(crate) struct EncodedState<'a> {
+    pub node: usize,
+    /// A hash of `node` and `bytes`.
+    pub fingerprint: u128,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> EncodedState<'a> {
+    pub fn new(node: usize, bytes: &'a [u8]) -> Self {
+        Self {
+            node,
+            fingerprint: xxhash_rust::xxh3::xxh3_128_with_seed(bytes, node as u64),
+            bytes,
+        }
+    }
+}
+
+impl<'a> From<&'a StateRecord> for EncodedState<'a> {
+    fn from(record: &'a StateRecord) -> Self {
+        Self {
+            node: record.node,
+            fingerprint: record.fingerprint,
+            bytes: &record.bytes,
+        }
+    }
+}
+
 /// The interned form of [`crate::machine::StateInfo`].
 pub struct StateDetails {
     /// The actions of the state.

@@ -178,7 +178,7 @@ impl Reference {
         let (projections, has_schedules) = (Mutex::new(HashSet::default()), AtomicBool::new(true));
         let exploration = run_passes(&transitions, &options, settings, &|search, state, path| {
             let expanded = self.expand_state(search, state);
-            let is_sampled = path.is_power_of_two() || path % 50 == 7;
+            let is_sampled = path < 16 || path.is_power_of_two() || path % 50 == 7;
             let is_real = !is_sampled || search.replay_path(path, &Ending::Traffic).is_some();
             // A pass that is being abandoned has partial sets.
             if !search.engine.sets.model.is_stopped() {

@@ -100,9 +100,9 @@ impl Replica {
         (self.can_vote(ballot) && !self.has_leader()).then_some(())
     }
 
-    /// Whether no term and no leader has appeared since the pre-vote for `ballot` began.
+    /// Whether no term, leader or entry has appeared since the pre-vote for `ballot` began.
     pub(crate) fn can_campaign(&self, ballot: Ballot) -> bool {
-        ballot.term > *self.term && !self.has_leader()
+        ballot.term > *self.term && !self.has_leader() && ballot.last == self.get_last()
     }
 
     /// Votes for this replica, and returns the ballot with the present end of its log.

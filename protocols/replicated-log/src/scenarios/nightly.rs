@@ -8,16 +8,15 @@ use super::bounds::{
 };
 use pavane::checker::prelude::*;
 
+/// A restarted replica does not rejoin here, so its disk cannot affect the others.
 #[rustfmt::skip]
-const MANY_ELECTIONS: Bounds = Bounds { elections: 4, use_pre_vote: false, writes: 3, ..NONE };
-#[rustfmt::skip]
-const MIXED: Bounds = Bounds {
-    elections: 2, use_pre_vote: false, writes: 2, reads: 1, catch_ups: 1, can_all_restart: true, ..NONE
+const MANY_ELECTIONS: Bounds = Bounds {
+    elections: 4, writes: 3, can_all_restart: true, disks: &[Disk::Intact], ..NONE
 };
 #[rustfmt::skip]
-const RESTARTS: Bounds = Bounds {
-    elections: 2, use_pre_vote: false, writes: 1, can_all_restart: true, rejoins: 1, ..NONE
-};
+const MIXED: Bounds = Bounds { elections: 2, writes: 2, reads: 1, catch_ups: 1, can_all_restart: true, ..NONE };
+#[rustfmt::skip]
+const RESTARTS: Bounds = Bounds { elections: 2, writes: 1, can_all_restart: true, rejoins: 1, ..NONE };
 
 /// Groups of every size up to 14.
 #[rustfmt::skip]
@@ -33,9 +32,12 @@ fn list_sizes() -> Vec<Scenario> {
     }
     for size in [13, 14] {
         let cold = Bounds { writes: 1, can_all_restart: true, disks: &[Disk::Intact], ..NONE };
+        // The even size also checks the log with `use_pre_vote` turned off.
+        let use_pre_vote = size == 13;
         scenarios.extend([
-            create_scenario("many-elections", size, MANY_ELECTIONS),
-            create_scenario("mixed", size, MIXED),
+            create_scenario("many-elections", size, Bounds { use_pre_vote, ..MANY_ELECTIONS }),
+            create_scenario("mixed", size, Bounds { use_pre_vote, ..MIXED }),
+            create_scenario("two-rejoins", size, Bounds { use_pre_vote, rejoins: 2, ..RESTARTS }),
             create_scenario("bootstrap", size, Bounds { has_leader: false, recoveries: 2, ..cold }),
             create_scenario("cold-restart", size, Bounds { recoveries: 1, reads: 1, ..cold }),
         ]);
@@ -43,16 +45,19 @@ fn list_sizes() -> Vec<Scenario> {
     scenarios
 }
 
+/// Figure 8 of the Raft paper. The heartbeat tells the followers of the first commit.
+#[rustfmt::skip]
+fn create_figure_8(size: usize) -> Scenario {
+    let bounds = Bounds { elections: 3, use_pre_vote: false, writes: 1, heartbeats: 1, catch_ups: 1, ..NONE };
+    create_scenario("figure-8", size, bounds).add_setup(Setup::start("send_heartbeat", KIND))
+}
+
 /// Small groups with the budgets that particular bugs need.
 #[rustfmt::skip]
 fn list_small_groups() -> Vec<Scenario> {
     vec![
         create_scenario("elections", 3, Bounds { elections: 3, use_pre_vote: false, writes: 2, ..NONE }),
-        // Figure 8 of the Raft paper. The heartbeat tells the followers of the first commit.
-        create_scenario("figure-8", 3, Bounds {
-            elections: 3, use_pre_vote: false, writes: 1, heartbeats: 1, catch_ups: 1, ..NONE
-        })
-            .add_setup(Setup::start("send_heartbeat", KIND)),
+        create_figure_8(3),
         create_scenario("rejoin", 5, Bounds {
             elections: 1, writes: 1, can_all_restart: true, rejoins: 1, catch_ups: 1, ..NONE
         }),
@@ -76,9 +81,9 @@ fn list_extended() -> Vec<Scenario> {
     vec![
         create_scenario("election", 63, Bounds { elections: 2, writes: 1, ..NONE }),
         create_scenario("restarts", 63, RESTARTS),
-        create_scenario("two-rejoins", 13, Bounds { can_all_restart: false, restarts: 2, rejoins: 2, ..RESTARTS }),
+        create_figure_8(13),
         create_scenario("mixed-with-rejoin", 13, Bounds { rejoins: 1, ..MIXED }),
-        create_scenario("all-budgets", 13, Bounds { elections: 4, use_pre_vote: true, writes: 3, rejoins: 2, ..MIXED }),
+        create_scenario("all-budgets", 13, Bounds { elections: 4, writes: 3, rejoins: 2, ..MIXED }),
     ]
 }
 

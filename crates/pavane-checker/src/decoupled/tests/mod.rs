@@ -1,8 +1,10 @@
 //! Differential tests: decoupled search must denote exactly the reachable states.
 
+mod late_reply_machine;
 mod log_machine;
 mod quorum_machine;
 
+use self::late_reply_machine::create_late_reply_machine;
 use self::log_machine::create_log_machine;
 use self::quorum_machine::create_quorum_machine;
 use super::differential::Reference;
@@ -94,6 +96,16 @@ fn random_protocols_match_the_reference() {
     );
 }
 
+fn explore_late_reply() -> Reference {
+    Reference::explore_machine(Arc::new(create_late_reply_machine()), STATE_LIMIT).unwrap()
+}
+
+#[test]
+fn reply_that_follows_an_optional_end_does_not_count_toward_it() {
+    let result = explore_late_reply().compare_search(create_settings(0), &SearchOptions::default());
+    assert_eq!(result, Ok(()));
+}
+
 #[test]
 fn shared_message_without_an_effect_is_no_step() {
     assert_eq!(compare_protocols([11_460, 15_500].into_iter()), 2);
@@ -137,7 +149,8 @@ fn planted_defects_are_detected() {
         Defect::LateMarks,
         Defect::StaleMarks,
     ];
-    for reference in (0..1_000).filter_map(explore_reference) {
+    let references = (0..1_000).filter_map(explore_reference);
+    for reference in [explore_late_reply()].into_iter().chain(references) {
         defects.retain(|&defect| {
             let mut settings = create_settings(0);
             settings.defect = Some(defect);

@@ -168,6 +168,11 @@ impl QuorumProtocol {
         self.draw_number(name, &[], one_in) == 0
     }
 
+    /// Only a gather whose replies have one value gets an optional end.
+    fn has_unit_votes(&self) -> bool {
+        self.has_feature("unit votes", 2)
+    }
+
     fn list_nodes(&self) -> std::ops::Range<u8> {
         0..self.layout.nodes.len() as u8
     }
@@ -345,10 +350,12 @@ impl TypedMachine for QuorumProtocol {
     }
 
     fn classify_message(&self, _: u8, state: &QuorumState, message: &QuorumMessage) -> Readiness {
+        // A blocked query is answered after a later message, and so after an optional end.
+        let blocked_one_in = if self.has_unit_votes() { 4 } else { 8 };
         match message.body {
             Body::Reply { gather, .. } if !state.gathers.contains_key(&gather) => Readiness::Never,
             Body::Query { tag, .. }
-                if self.draw_number("is blocked", &[tag, state.value], 8) == 0 =>
+                if self.draw_number("is blocked", &[tag, state.value], blocked_one_in) == 0 =>
             {
                 Readiness::Later
             }
@@ -409,7 +416,7 @@ impl TypedMachine for QuorumProtocol {
                 let named = [Some(node), state.peer, None][usize::from(draw("named", 3))]
                     .filter(|_| self.has_feature("names", 4));
                 let vote = Vote {
-                    bits: draw("bits", 4),
+                    bits: draw("bits", if self.has_unit_votes() { 1 } else { 4 }),
                     members: named.into_iter().collect(),
                 };
                 let reply = QuorumMessage {

@@ -7,7 +7,7 @@ use super::bits::Bits;
 use super::configuration::{Configuration, Dictionary, Item};
 use super::locals::LocalId;
 use smallvec::{SmallVec, smallvec};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use xxhash_rust::xxh3::xxh3_128;
 
 const WORD_BITS: usize = u32::BITS as usize;
 
@@ -62,14 +62,15 @@ impl PackedSet {
                 }
             }
         }
-        let mut bytes = Vec::with_capacity(8 * dictionary.len() + 4 * words.len());
+        let mut bytes = Vec::with_capacity(8 * dictionary.len() + 4 * words.len() + 4);
         bytes.extend(
             dictionary
                 .iter()
                 .flat_map(|item| item.to_bits().to_le_bytes()),
         );
         bytes.extend(words.iter().flat_map(|word| word.to_le_bytes()));
-        let hash = xxh3_128_with_seed(&bytes, dictionary.len() as u64);
+        bytes.extend((dictionary.len() as u32).to_le_bytes());
+        let hash = xxh3_128(&bytes);
         Self {
             fingerprint: [hash as u64, (hash >> 64) as u64],
             dictionary: dictionary.into(),

@@ -53,9 +53,12 @@ pub(crate) struct EncodedState<'a> {
 
 impl<'a> EncodedState<'a> {
     pub fn new(node: usize, bytes: &'a [u8]) -> Self {
+        // XXH3 adds its seed to the key that it XORs into a short input, so with adjacent seeds two
+        // states that differ in a low bit would collide.
+        let seed = (node as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15);
         Self {
             node,
-            fingerprint: xxhash_rust::xxh3::xxh3_128_with_seed(bytes, node as u64),
+            fingerprint: xxhash_rust::xxh3::xxh3_128_with_seed(bytes, seed),
             bytes,
         }
     }

@@ -42,4 +42,8 @@ running the same steps side by side would have gained little.
 | Mutations, each a release build of a protocol | Up to six lanes, each in a copy of the release directory. A copy keeps the modification times, so a lane rebuilds no dependency |
 | Searches and lints | Under `nice`, so that the fault tests keep their processor time |
 
+With many clusters on one machine, a test once failed because its node's port was taken between the choice and the
+start. Each cluster had begun its search for free ports at a random one, and a port looks free until its node listens.
+Clusters now take consecutive blocks from a counter. One network namespace for each test would need root.
+
 Below 8 cores everything runs in sequence, in one lane and without copies.

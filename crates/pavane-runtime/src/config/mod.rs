@@ -3,6 +3,7 @@
 mod directory;
 mod manifest;
 mod placement;
+mod port_counter;
 mod settings;
 mod topology;
 mod validation;

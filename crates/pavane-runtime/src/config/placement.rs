@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, Ipv6Addr, TcpListener};
 use std::ops::RangeInclusive;
 
+use super::port_counter::reserve_port_block;
 use super::{ConfigError, MachineSpec, NodeEntry, Topology};
 
 const DEFAULT_FIRST_PORT: u16 = 7000;
@@ -62,12 +63,15 @@ fn read_ephemeral_ports() -> RangeInclusive<u16> {
     range.unwrap_or(DEFAULT_EPHEMERAL_PORTS)
 }
 
-/// Lists loopback ports from a random one on. `ephemeral_ports` come last, because an outgoing
+/// Lists loopback ports from index `start_index` on. `ephemeral_ports` come last, because an outgoing
 /// connection could take the port of a node that is down or has yet to start.
-fn list_candidate_ports(ephemeral_ports: RangeInclusive<u16>) -> impl Iterator<Item = u16> {
+fn list_candidate_ports(
+    ephemeral_ports: RangeInclusive<u16>,
+    start_index: usize,
+) -> impl Iterator<Item = u16> {
     let (last, mut first): (Vec<_>, Vec<_>) =
         LOOPBACK_PORTS.partition(|port| ephemeral_ports.contains(port));
-    let rotation = rand::random_range(0..=first.len());
+    let rotation = start_index % first.len().max(1);
     first.rotate_left(rotation);
     first.into_iter().chain(last)
 }
@@ -112,7 +116,8 @@ pub(super) fn assign_addresses(
     previous_nodes: &[NodeEntry],
 ) -> Result<(), ConfigError> {
     let create_error = |message: String| ConfigError::from_message(&topology.path, message);
-    let mut free_ports = list_candidate_ports(read_ephemeral_ports())
+    let start_index = reserve_port_block(nodes.len().saturating_sub(previous_nodes.len()));
+    let mut free_ports = list_candidate_ports(read_ephemeral_ports(), start_index)
         .filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
     let mut port_counts = vec![0_u16; topology.machines.len()];
     let mut addresses = BTreeSet::new();
@@ -164,7 +169,7 @@ mod tests {
 
     #[test]
     fn ephemeral_ports_are_the_last_candidates() {
-        let ports = Vec::from_iter(list_candidate_ports(16_384..=32_767));
+        let ports = Vec::from_iter(list_candidate_ports(16_384..=32_767, 50_000));
         assert_eq!(ports.len(), LOOPBACK_PORTS.len());
         assert!(ports.ends_with(&Vec::from_iter(16_384..=32_767)));
     }

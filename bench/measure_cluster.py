@@ -110,9 +110,11 @@ def take_sample(classes: dict[int, str], probes: list[dict[str, Any]], directory
     for pid, name in classes.items():
         try:
             fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+            wait_ns = int(Path(f"/proc/{pid}/schedstat").read_text().split()[1])
         except (FileNotFoundError, ProcessLookupError):
             continue  # The workload's fault schedule has killed the node.
         sample.counters[f"cores_{name}"] += int(fields[11]) + int(fields[12])
+        sample.counters[f"wait_{name}"] += wait_ns
         sample.resident_bytes[name] += int(fields[21]) * PAGE_BYTES
     ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
     sample.counters["cores_user"] = ticks[0] + ticks[1]
@@ -164,6 +166,12 @@ def measure_rate(directory: Path, arguments: list[str], duration: float) -> dict
         for name, rate in rates.items()
         if name.startswith("cores_")
     }
+    # The mean number of event loops that could run and have no core.
+    report["waiting"] = {
+        name.removeprefix("wait_"): round(rate / 1e9, 1)
+        for name, rate in rates.items()
+        if name.startswith("wait_")
+    }
     report["node_activity"] = {
         name: describe_metrics(rates, name, node_count)
         for name, node_count in Counter(map(classify_node, probes)).items()
@@ -194,7 +202,10 @@ def format_report(report: dict[str, Any]) -> str:
             f"log_error={report['log_error']}" if report["log_error"] else "",
             f"disk={report['disk_writes_per_second']}/s,{report['disk_mb_per_second']}MB/s",
             f"stored={report['stored_mib']}MiB",
-            "cores:" + ",".join(f"{name}={n}" for name, n in report["cores"].items() if n > 0),
+            *(
+                f"{key}:" + ",".join(f"{name}={n}" for name, n in report[key].items() if n > 0)
+                for key in ("cores", "waiting")
+            ),
             *(f"{name}:{text}" for name, text in report["node_activity"].items()),
         ]
     )

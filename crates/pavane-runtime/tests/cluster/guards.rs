@@ -259,10 +259,12 @@ pub async fn tls_node_refuses_clients_without_its_certificate() {
 
     let plain = Cluster::start("", &[FRONT]).await;
     get_connect_error(&config, &plain).await;
-    assert_contains(
-        &plain.read_log(FRONT),
-        "uses TLS, but this cluster does not",
-    );
+    wait_until(async || {
+        plain
+            .read_log(FRONT)
+            .contains("uses TLS, but this cluster does not")
+    })
+    .await;
 }
 
 pub async fn client_certificate_cannot_act_as_a_peer() {

@@ -14,6 +14,16 @@ pub struct BatchSchedule {
     pub period: Duration,
 }
 
+impl BatchSchedule {
+    /// No input, output or timer is held for longer.
+    pub const MAX_DELAY: Duration = Duration::from_millis(50);
+
+    /// Returns the time until which the role's inputs and timers can wait, if it is after `now`.
+    pub fn find_wake_time(&self, now: Duration) -> Option<Duration> {
+        (self.next_time > now).then(|| self.next_time.min(now + Self::MAX_DELAY))
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Pacing {
     pub schedule: BatchSchedule,

@@ -12,6 +12,9 @@ const RUN_LIMIT: usize = 256;
 impl Subscriber {
     /// Holds once the first `count` entries of `source` are known to have positions.
     pub fn is_covered(&self, source: Member, count: u64) -> Condition {
+        if count == 0 {
+            return Condition::Ready;
+        }
         let covered_count = self
             .runs
             .get(source)
@@ -45,10 +48,10 @@ impl Subscriber {
         self.cut_number = self.cut_number.max(notice.cut);
         for &(source, run) in &notice.runs {
             let runs = self.runs.get_or_default(source);
-            runs.insert(
-                runs.partition_point(|other| other.first_index < run.first_index),
-                run,
-            );
+            // Notices rarely overtake each other.
+            let later_runs = runs.iter().rev();
+            let later_runs = later_runs.take_while(|other| other.first_index >= run.first_index);
+            runs.insert(runs.len() - later_runs.count(), run);
             if runs.len() > RUN_LIMIT {
                 runs.pop_front();
             }

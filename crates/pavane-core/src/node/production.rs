@@ -70,9 +70,20 @@ impl Node {
             // The replicated role goes first. Otherwise its log would take a batch without the steps
             // that its last input enabled, and their outputs would wait for one more round.
             let host_count = self.hosts.len();
-            let deadlines = (host_count..self.count_hosts())
-                .chain(0..host_count)
-                .map(|host_index| self.run_input(host_index, Host::run_round));
+            let deadlines =
+                (host_count..self.count_hosts())
+                    .chain(0..host_count)
+                    .map(|host_index| {
+                        let deadline = self.run_input(host_index, Host::run_round);
+                        let (now, schedule) = (self.environment.now, self.get_batch_schedule());
+                        // What a timer of the replicated role causes waits for the next batch anyway.
+                        match schedule.find_wake_time(now) {
+                            Some(time) if host_index == host_count && deadline > now => {
+                                deadline.max(time)
+                            }
+                            _ => deadline,
+                        }
+                    });
             self.production.next_deadline = deadlines.fold(Duration::MAX, Duration::min);
             if self.production.next_deadline > self.environment.now {
                 return;

@@ -104,6 +104,8 @@ pub(crate) struct CallCounts {
 pub(crate) struct Connections {
     poll: Poll,
     events: Events,
+    /// Whether the last wait ended without looking at the paced connections.
+    is_poll_skipped: bool,
     waker: Waker,
     listener: TcpListener,
     tls: Option<Arc<rustls::ServerConfig>>,
@@ -163,6 +165,7 @@ impl Connections {
         Ok(Self {
             poll,
             events: Events::with_capacity(1024),
+            is_poll_skipped: false,
             waker,
             listener,
             tls,
@@ -450,6 +453,7 @@ impl Connections {
             if !hold.is_zero() {
                 if self.wait_for_urgent_input(timeout.map_or(hold, |timeout| timeout.min(hold))) {
                     self.events.clear();
+                    self.is_poll_skipped = true;
                     return Ok(());
                 }
                 timeout = Some(Duration::ZERO);
@@ -461,6 +465,19 @@ impl Connections {
                 timeout = Some(Duration::ZERO);
             }
         }
+        self.poll_events(timeout)
+    }
+
+    /// Adds the input on paced connections to the events of a wait that urgent input has ended.
+    pub fn poll_paced_input(&mut self) -> io::Result<()> {
+        if !self.is_poll_skipped {
+            return Ok(());
+        }
+        self.poll_events(Some(Duration::ZERO))
+    }
+
+    fn poll_events(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+        self.is_poll_skipped = false;
         match self.poll.poll(&mut self.events, timeout) {
             Err(error) if error.kind() != ErrorKind::Interrupted => Err(error),
             _ => Ok(()),

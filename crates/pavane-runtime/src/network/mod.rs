@@ -9,5 +9,5 @@ mod waker;
 
 pub(crate) use connections::{Connection, ConnectionId, Connections, Protocol};
 pub(crate) use peers::{Peers, resolve_address};
-pub(crate) use schedule::{Announcement, MAX_BATCH_DELAY};
+pub(crate) use schedule::Announcement;
 pub(crate) use waker::Waker;

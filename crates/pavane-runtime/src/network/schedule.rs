@@ -10,8 +10,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use pavane_core::BatchSchedule;
 
-/// Neither input nor output is held for a batch that is further away.
-pub(crate) const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
 /// The estimate of a clock offset moves toward a higher sample by the inverse of this.
 const OFFSET_SMOOTHING: i64 = 128;
 
@@ -27,10 +25,10 @@ pub(crate) struct Announcement {
 }
 
 impl Announcement {
-    /// Returns `None` unless the next batch is between `now` and [`MAX_BATCH_DELAY`] later.
+    /// Returns `None` unless the next batch is between `now` and [`BatchSchedule::MAX_DELAY`] later.
     pub fn new(schedule: BatchSchedule, now: Duration) -> Option<Self> {
         let convert = |duration: Duration| {
-            (duration <= MAX_BATCH_DELAY).then_some(duration.as_micros() as u16)
+            (duration <= BatchSchedule::MAX_DELAY).then_some(duration.as_micros() as u16)
         };
         Some(Self {
             time_us: now.as_micros() as u64,
@@ -55,6 +53,9 @@ pub(crate) struct Schedules {
     /// By node index, and at most one for each group.
     leaders: HashMap<usize, Leader>,
     next_deadline: Option<Duration>,
+    last_update: Duration,
+    /// The longest recent time between two updates. A busy node's turns exceed its pacing interval.
+    longest_gap: Duration,
 }
 
 impl Schedules {
@@ -63,6 +64,8 @@ impl Schedules {
             lead_time,
             leaders: HashMap::default(),
             next_deadline: None,
+            last_update: Duration::ZERO,
+            longest_gap: Duration::ZERO,
         }
     }
 
@@ -105,6 +108,9 @@ impl Schedules {
         turn_interval: Duration,
         mut report: impl FnMut(usize, bool),
     ) {
+        let gap = now - std::mem::replace(&mut self.last_update, now);
+        self.longest_gap = gap.min(3 * turn_interval).max(self.longest_gap * 7 / 8);
+        let next_turn = now + turn_interval.max(self.longest_gap);
         self.next_deadline = None;
         for leader in self.leaders.values_mut() {
             let schedule = &mut leader.schedule;
@@ -113,7 +119,7 @@ impl Schedules {
                 schedule.next_time += std::mem::take(&mut schedule.period);
             }
             let deadline = schedule.next_time.saturating_sub(self.lead_time);
-            let is_held = !turn_interval.is_zero() && now + turn_interval < deadline;
+            let is_held = !turn_interval.is_zero() && next_turn < deadline;
             if is_held {
                 self.next_deadline = Some(self.next_deadline.unwrap_or(deadline).min(deadline));
             }
@@ -158,6 +164,7 @@ mod tests {
     /// Runs a turn each millisecond, and lists the times at which the hold changes.
     fn list_changes(schedules: &mut Schedules, start_ms: u64) -> Vec<(u64, bool)> {
         let mut changes = Vec::new();
+        schedules.last_update = from_ms(start_ms);
         for time_ms in start_ms..start_ms + 100 {
             schedules.update_holds(from_ms(time_ms), from_ms(1), |group_index, is_held| {
                 assert_eq!(group_index, GROUP);
@@ -195,6 +202,16 @@ mod tests {
         announce(&mut schedules, 2, 5, 5, 0);
         assert!(!schedules.is_held(1));
         assert_eq!(list_changes(&mut schedules, 5), [(21, false)]);
+    }
+
+    #[test]
+    fn slow_turns_end_the_hold_earlier() {
+        let mut schedules = Schedules::new(from_ms(3));
+        announce(&mut schedules, 1, 0, 0, 0);
+        for (time_ms, expected) in [(6, true), (12, false)] {
+            schedules.update_holds(from_ms(time_ms), from_ms(2), |_, _| {});
+            assert_eq!(schedules.is_held(1), expected, "at {time_ms} ms");
+        }
     }
 
     #[test]

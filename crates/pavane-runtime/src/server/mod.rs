@@ -25,7 +25,7 @@ use tokio::sync::broadcast;
 
 use crate::NodeError;
 use crate::config::{ClusterId, NodeEntry, Settings};
-use crate::network::{Connections, MAX_BATCH_DELAY, Peers, Waker};
+use crate::network::{Connections, Peers, Waker};
 use crate::storage::Storage;
 use crate::wire::Packet;
 use clients::Clients;
@@ -126,6 +126,12 @@ impl Server {
             crate::memory::update_huge_pages();
         }
         self.node.set_time(self.now);
+        let schedule = self.node.get_batch_schedule();
+        if self.leadership.is_some() && !schedule.period.is_zero() && self.now >= schedule.next_time
+        {
+            // This turn may take the batch, and unread input would wait for a whole period.
+            self.connections.poll_paced_input()?;
+        }
         self.connections.handle_events(self.now);
         if self.stop_time.is_none() && self.control.is_stop_requested.load(Ordering::Relaxed) {
             tracing::info!(node = %self.entry.name, "draining before the stop");
@@ -216,11 +222,11 @@ impl Server {
     /// that batch. The turn that takes it reads first, so waking earlier would gain nothing.
     fn get_read_time(&self) -> Option<Duration> {
         let port = self.node.get_port().filter(|port| port.is_running())?;
-        let batch_time = self.node.get_batch_schedule().next_time;
-        if batch_time > self.now {
-            return Some(batch_time.min(self.now + MAX_BATCH_DELAY));
-        }
-        (port.has_batch()).then(|| self.start_time.elapsed() + self.settings.max_flush_interval)
+        let wake_time = self.node.get_batch_schedule().find_wake_time(self.now);
+        wake_time.or_else(|| {
+            port.has_batch()
+                .then(|| self.start_time.elapsed() + self.settings.max_flush_interval)
+        })
     }
 
     fn update_holds(&mut self) {

@@ -17,7 +17,7 @@ use crate::violation::Violation;
 pub enum Engine {
     /// Parallel breadth-first search with state hashing, symmetry and deferred silent steps.
     Stateful,
-    /// Source-set DPOR with sleep sets, state hashing and symmetry, on one thread.
+    /// Source-set DPOR with sleep sets, state hashing and symmetry.
     Dpor,
     /// Decoupled search, for quorum protocols with many nodes.
     Decoupled,

@@ -1,7 +1,9 @@
 //! The bounded cache of explored states, with their sleep sets and summaries.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
+use dashmap::DashMap;
 use foldhash::fast::FixedState;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -9,8 +11,8 @@ use super::races::{Access, Summary};
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics};
 use crate::symmetry::{Canonicalizer, iterate_bits};
 
-/// An estimate of the size of an entry without its summary.
-const ENTRY_BYTES: usize = 160;
+/// An upper estimate of the size of an entry without its summary, in a table that has just doubled.
+const ENTRY_BYTES: usize = 256;
 
 /// A state and its sleeping steps under the canonical renaming.
 pub(super) struct StateKey {
@@ -28,12 +30,44 @@ pub(super) struct Entry {
     summary: Summary,
 }
 
+/// The states of the current execution. They are never evicted, so every cycle is seen.
+pub(super) type OpenEntries = HashMap<u128, Entry, FixedState>;
+
+/// The states that any thread has explored or, without a summary, is exploring.
+pub(super) struct SharedEntries {
+    entries: DashMap<u128, Entry, FixedState>,
+    entry_count: AtomicUsize,
+    entry_limit: usize,
+    has_several_threads: bool,
+}
+
+impl SharedEntries {
+    pub fn new(byte_limit: usize, node_count: usize, thread_count: usize) -> Self {
+        let shard_count = (thread_count * 64).next_power_of_two();
+        Self {
+            entries: DashMap::with_hasher_and_shard_amount(FixedState::default(), shard_count),
+            entry_count: AtomicUsize::new(0),
+            entry_limit: byte_limit / (ENTRY_BYTES + node_count * size_of::<Access>()),
+            has_several_threads: thread_count > 1,
+        }
+    }
+
+    fn insert_entry(&self, fingerprint: u128, create_entry: impl FnOnce() -> Entry) {
+        if self.entry_limit > 0
+            && self.entries.insert(fingerprint, create_entry()).is_none()
+            && self.entry_count.fetch_add(1, Ordering::Relaxed) == self.entry_limit
+        {
+            self.entries.clear();
+            self.entry_count.store(0, Ordering::Relaxed);
+        }
+    }
+}
+
+/// One thread's view of the cache.
 pub(super) struct Cache<'a> {
     pub canonicalizer: Option<Canonicalizer<'a>>,
-    /// The states of the current execution. They are never evicted, so every cycle is seen.
-    open: HashMap<u128, Entry, FixedState>,
-    finished: HashMap<u128, Entry, FixedState>,
-    entry_limit: usize,
+    pub open: OpenEntries,
+    shared: &'a SharedEntries,
 }
 
 fn rename_summary(summary: &Summary, images: &[usize]) -> Summary {
@@ -51,17 +85,11 @@ fn rename_summary(summary: &Summary, images: &[usize]) -> Summary {
 }
 
 impl<'a> Cache<'a> {
-    pub fn new(
-        canonicalizer: Option<Canonicalizer<'a>>,
-        byte_limit: usize,
-        node_count: usize,
-    ) -> Self {
-        let entry_limit = byte_limit / (ENTRY_BYTES + node_count * size_of::<Access>());
+    pub fn new(canonicalizer: Option<Canonicalizer<'a>>, shared: &'a SharedEntries) -> Self {
         Self {
             canonicalizer,
-            open: HashMap::default(),
-            finished: HashMap::default(),
-            entry_limit,
+            open: OpenEntries::default(),
+            shared,
         }
     }
 
@@ -126,28 +154,34 @@ impl<'a> Cache<'a> {
     }
 
     /// Returns the sleep set and the summary, in the ids of `key`, of an earlier exploration.
-    pub fn find_entry(&self, key: &StateKey) -> Option<(&[u128], Summary)> {
-        let entry = self
-            .open
-            .get(&key.fingerprint)
-            .or_else(|| self.finished.get(&key.fingerprint))?;
-        let mut inverse = vec![0; key.node_images.len()];
-        key.node_images
-            .iter()
-            .enumerate()
-            .for_each(|(node, &image)| inverse[image] = node);
-        Some((&entry.sleep_set, rename_summary(&entry.summary, &inverse)))
+    pub fn find_entry(&self, key: &StateKey) -> Option<(Vec<u128>, Summary)> {
+        let rename_entry = |entry: &Entry| {
+            let mut inverse = vec![0; key.node_images.len()];
+            for (node, &image) in key.node_images.iter().enumerate() {
+                inverse[image] = node;
+            }
+            (
+                entry.sleep_set.clone(),
+                rename_summary(&entry.summary, &inverse),
+            )
+        };
+        match self.open.get(&key.fingerprint) {
+            Some(entry) => Some(rename_entry(entry)),
+            None if self.shared.entry_limit == 0 => None,
+            None => Some(rename_entry(&*self.shared.entries.get(&key.fingerprint)?)),
+        }
     }
 
     /// Marks the state as being explored. Returns the entry that [`Self::close_entry`] restores.
     pub fn open_entry(&mut self, key: &StateKey) -> Option<Entry> {
-        self.open.insert(
-            key.fingerprint,
-            Entry {
-                sleep_set: key.sleep_set.clone(),
-                summary: None,
-            },
-        )
+        let create_entry = || Entry {
+            sleep_set: key.sleep_set.clone(),
+            summary: None,
+        };
+        if self.shared.has_several_threads {
+            self.shared.insert_entry(key.fingerprint, create_entry);
+        }
+        self.open.insert(key.fingerprint, create_entry())
     }
 
     pub fn close_entry(&mut self, key: StateKey, outer: Option<Entry>, summary: &Summary) {
@@ -155,19 +189,10 @@ impl<'a> Cache<'a> {
             Some(outer) => self.open.insert(key.fingerprint, outer),
             None => self.open.remove(&key.fingerprint),
         };
-        if self.finished.len() >= self.entry_limit {
-            self.finished.clear();
-        }
-        if self.entry_limit > 0 {
-            let summary = rename_summary(summary, &key.node_images);
-            self.finished.insert(
-                key.fingerprint,
-                Entry {
-                    sleep_set: key.sleep_set,
-                    summary,
-                },
-            );
-        }
+        self.shared.insert_entry(key.fingerprint, || Entry {
+            summary: rename_summary(summary, &key.node_images),
+            sleep_set: key.sleep_set,
+        });
     }
 }
 

@@ -1,24 +1,32 @@
 //! Dynamic partial-order reduction with source sets and sleep sets (Abdulla et al., 2014).
 //!
-//! The search holds only the current execution, and optionally a bounded cache of explored states.
+//! Each thread holds only its current execution; they can share a bounded cache of explored states.
 //! A cache hit contributes the races of the subtree that it skips through a stored summary (Yang
 //! et al., 2008), and counts only if the stored sleep set is a subset of the current one
 //! (Godefroid, 1996). `docs/reductions.md` has the argument.
 
 mod cache;
 mod races;
+mod tasks;
 
 use std::sync::atomic::Ordering;
 
-use self::cache::Cache;
+use self::cache::{Cache, SharedEntries};
 use self::races::{
     Access, Execution, KeyStep, NodeSet, Summary, are_dependent, is_visible, list_sent,
 };
+use self::tasks::{CloseOnDrop, Task, TaskQueue};
 use crate::quiescence;
 use crate::search::{Exploration, SearchOptions, describe_depth_limit};
 use crate::semantics::{EnabledStep, GlobalState, Semantics, Step, StepList};
 use crate::symmetry::Canonicalizer;
 use crate::transitions::Transitions;
+
+/// The stack of a thread, which recurses once for each step: a base, and a size for each step.
+const STACK_BYTES: [usize; 2] = [16 << 20, 4 << 10];
+const STACK_BYTE_LIMIT: usize = 4 << 30;
+/// The number of states between two updates of the shared progress.
+const PROGRESS_INTERVAL: u64 = 64;
 
 /// A deliberate mistake, by which the tests show that they notice an unsound reduction.
 #[cfg(test)]
@@ -32,7 +40,11 @@ pub(crate) enum PlantedFault {
     VisibleStepsCommute,
 }
 
-struct Search<'a> {
+/// One thread of a search.
+struct Search<'q, 'a> {
+    queue: &'q TaskQueue<'a>,
+    /// Whether the rest of the current task goes to the queue.
+    is_donating: bool,
     semantics: Semantics<'a>,
     options: &'a SearchOptions,
     uses_source_sets: bool,
@@ -44,10 +56,9 @@ struct Search<'a> {
     fault: Option<PlantedFault>,
 }
 
-/// Explores one execution of each class of orderings within the budgets. It recurses once for each
-/// step, so the thread needs about 1 KiB of stack for each step of `options.depth_limit`.
+/// Explores one execution of each class of orderings within the budgets.
 pub fn explore(transitions: &Transitions, options: &SearchOptions) -> Exploration {
-    Search::new(transitions, options).run()
+    run_threads(transitions, options, |_| {})
 }
 
 #[cfg(test)]
@@ -56,11 +67,81 @@ pub(crate) fn explore_with_fault(
     options: &SearchOptions,
     fault: PlantedFault,
 ) -> Exploration {
-    Search {
-        fault: Some(fault),
-        ..Search::new(transitions, options)
+    run_threads(transitions, options, |search| search.fault = Some(fault))
+}
+
+fn create_semantics<'a>(transitions: &'a Transitions, options: &SearchOptions) -> Semantics<'a> {
+    Semantics {
+        drops_dead_messages: options.reductions.dead_messages,
+        records_coverage: true,
+        ..Semantics::new(transitions)
     }
-    .run()
+}
+
+fn run_threads(
+    transitions: &Transitions,
+    options: &SearchOptions,
+    configure: impl Fn(&mut Search<'_, '_>) + Sync,
+) -> Exploration {
+    let root = match create_semantics(transitions, options).create_initial_state() {
+        Ok(state) => Task {
+            state,
+            sleeping: Vec::new(),
+            path: Vec::new(),
+            ancestors: Default::default(),
+        },
+        Err(violation) => return Exploration::from_initial_violation(violation),
+    };
+    let cache_bytes = if options.reductions.hashing {
+        options.cache_bytes
+    } else {
+        0
+    };
+    let entries = SharedEntries::new(cache_bytes, root.state.nodes.len(), options.thread_count);
+    let queue = TaskQueue::new(root, options.thread_count);
+    let run_thread = || {
+        let mut search = Search::new(transitions, options, &entries, &queue);
+        configure(&mut search);
+        search.run_tasks()
+    };
+    let stack_bytes = options
+        .depth_limit
+        .saturating_mul(STACK_BYTES[1])
+        .min(STACK_BYTE_LIMIT)
+        + STACK_BYTES[0];
+    std::thread::scope(|scope| {
+        let _guard = CloseOnDrop(&queue);
+        let spawn_thread = |_| {
+            let builder = std::thread::Builder::new().stack_size(stack_bytes);
+            builder
+                .spawn_scoped(scope, run_thread)
+                .expect("the system can start a thread")
+        };
+        let threads = Vec::from_iter((0..options.thread_count).map(spawn_thread));
+        let results = threads.into_iter().map(|thread| {
+            thread
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        });
+        results
+            .reduce(merge_results)
+            .expect("a search has a thread")
+    })
+}
+
+fn merge_results(mut total: Exploration, other: Exploration) -> Exploration {
+    total.merge_counts(&other);
+    total.execution_count = total
+        .execution_count
+        .zip(other.execution_count)
+        .map(|(left, right)| left + right);
+    total.depth = total.depth.max(other.depth);
+    total.counterexample = total.counterexample.or(other.counterexample);
+    total.incomplete_reason = total.incomplete_reason.or(other.incomplete_reason);
+    if other.peak_in_flight > total.peak_in_flight {
+        (total.peak_in_flight, total.peak_steps) = (other.peak_in_flight, other.peak_steps);
+    }
+    total
 }
 
 fn merge_summary(summary: &mut Summary, other: &Summary) {
@@ -73,8 +154,13 @@ fn merge_summary(summary: &mut Summary, other: &Summary) {
     }
 }
 
-impl<'a> Search<'a> {
-    fn new(transitions: &'a Transitions, options: &'a SearchOptions) -> Self {
+impl<'q, 'a> Search<'q, 'a> {
+    fn new(
+        transitions: &'a Transitions,
+        options: &'a SearchOptions,
+        entries: &'a SharedEntries,
+        queue: &'q TaskQueue<'a>,
+    ) -> Self {
         let (reductions, node_count) = (options.reductions, transitions.get_layout().nodes.len());
         let canonicalizer = (reductions.hashing && reductions.symmetry)
             .then(|| Canonicalizer::new(transitions))
@@ -88,22 +174,12 @@ impl<'a> Search<'a> {
             ("dead-messages", reductions.dead_messages),
         ];
         Self {
-            semantics: Semantics {
-                drops_dead_messages: reductions.dead_messages,
-                records_coverage: true,
-                ..Semantics::new(transitions)
-            },
+            queue,
+            is_donating: false,
+            semantics: create_semantics(transitions, options),
             options,
             uses_source_sets,
-            cache: Cache::new(
-                canonicalizer,
-                if reductions.hashing {
-                    options.cache_bytes
-                } else {
-                    0
-                },
-                node_count,
-            ),
+            cache: Cache::new(canonicalizer, entries),
             execution: Execution::new(transitions),
             path: Vec::new(),
             result: Exploration {
@@ -121,19 +197,40 @@ impl<'a> Search<'a> {
         }
     }
 
-    fn run(mut self) -> Exploration {
-        match self.semantics.create_initial_state() {
-            Ok(state) => drop(self.visit_state(&state, Vec::new())),
-            Err(violation) => return Exploration::from_initial_violation(violation),
+    fn run_tasks(mut self) -> Exploration {
+        let _guard = CloseOnDrop(self.queue);
+        while !self.is_stopped()
+            && let Some(task) = self.queue.take_task()
+        {
+            (self.path, self.cache.open, self.is_donating) = (task.path, task.ancestors, false);
+            self.visit_state(&task.state, task.sleeping);
         }
         self.result
+    }
+
+    /// Like [`Self::visit_state`], unless another thread needs work.
+    fn visit_child(&mut self, state: GlobalState, sleeping: Vec<EnabledStep<'a>>) -> Summary {
+        self.is_donating = self.is_donating || self.queue.take_request();
+        if !self.is_donating {
+            return self.visit_state(&state, sleeping);
+        }
+        let (path, ancestors) = (self.path.clone(), self.cache.open.clone());
+        self.queue.push_task(Task {
+            state,
+            sleeping,
+            path,
+            ancestors,
+        });
+        self.execution.add_summary(&None);
+        None
     }
 
     fn is_stopped(&mut self) -> bool {
         if let Some(reason) = self.options.progress.get_stop_reason() {
             self.result.incomplete_reason = Some(reason.clone());
         }
-        self.result.incomplete_reason.is_some()
+        self.queue.is_closed()
+            || self.result.incomplete_reason.is_some()
             || self.result.counterexample.is_some() && !self.options.collects_outcomes
     }
 
@@ -183,10 +280,10 @@ impl<'a> Search<'a> {
             .execution_count
             .map(|count| count + u64::from(list.steps.is_empty()));
         result.record_cutoffs(list.cutoffs);
-        self.options
-            .progress
-            .state_count
-            .store(result.state_count, Ordering::Relaxed);
+        if result.state_count.is_multiple_of(PROGRESS_INTERVAL) {
+            let state_count = &self.options.progress.state_count;
+            state_count.fetch_add(PROGRESS_INTERVAL, Ordering::Relaxed);
+        }
         let in_flight = self.semantics.count_in_flight(state);
         if in_flight > result.peak_in_flight {
             (result.peak_in_flight, result.peak_steps) = (in_flight, self.path.clone());
@@ -307,7 +404,7 @@ impl<'a> Search<'a> {
                     .filter(|asleep| !are_dependent(asleep, &enabled));
                 merge_summary(
                     &mut summary,
-                    &self.visit_state(&next, independent.copied().collect()),
+                    &self.visit_child(next, independent.copied().collect()),
                 );
             }
         }

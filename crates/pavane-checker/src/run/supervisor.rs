@@ -10,7 +10,7 @@ use crate::search::Progress;
 use crate::transitions::{Transitions, Watchdog};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// The DPOR engine recurses once for each step of an execution.
+/// The analyses of stale messages and of decoupled states recurse over graphs of node states.
 const STACK_BYTES: usize = 512 << 20;
 
 /// What the supervisor enforces and shows.

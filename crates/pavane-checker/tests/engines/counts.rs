@@ -18,7 +18,8 @@ const HASHING: Reductions = Reductions {
 fn count_states(machine: impl Machine + 'static, engine: Engine, reductions: Reductions) -> u64 {
     let options = SearchOptions {
         reductions,
-        thread_count: 2,
+        // Two threads of the DPOR engine can both enter a state before either has stored it.
+        thread_count: if engine == Engine::Dpor { 1 } else { 2 },
         ..SearchOptions::default()
     };
     let result = check_machine(&Transitions::new(Arc::new(machine)), engine, &options);
@@ -93,6 +94,25 @@ fn paxos_has_the_number_of_states_that_tlc_finds() {
         count_states(create_paxos(3, 3), Engine::Stateful, reductions),
         185_369
     );
+}
+
+#[test]
+fn dpor_on_several_threads_runs_each_execution_once() {
+    let options = SearchOptions {
+        reductions: Reductions {
+            source_sets: true,
+            sleep_sets: true,
+            ..Reductions::NONE
+        },
+        thread_count: 4,
+        ..SearchOptions::default()
+    };
+    let result = check_machine(
+        &create_senders(7).create_transitions(),
+        Engine::Dpor,
+        &options,
+    );
+    assert_eq!(result.execution_count, Some((1..=7).product()));
 }
 
 #[test]

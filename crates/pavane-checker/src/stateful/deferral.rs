@@ -6,7 +6,7 @@
 //! one node that ends in a visible step. The invariant is that every reachable state is reachable
 //! from an explored one by silent steps alone. `docs/reductions.md` has the whole argument.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use foldhash::fast::FixedState;
 
@@ -41,6 +41,8 @@ pub(super) struct NodeExpander<'a> {
     /// The steps after the current run, and their results.
     pub list: StepList<'a>,
     pub moves: Pool,
+    /// Whether each reply that was seen belongs to a join gather.
+    pub join_replies: HashMap<MessageId, bool, FixedState>,
     no_ops: Vec<EnabledStep<'a>>,
     seen: HashSet<u128, FixedState>,
     covered_runs: Pool,
@@ -126,6 +128,7 @@ impl<'a> NodeExpander<'a> {
             has_silent_successor: false,
             list: StepList::default(),
             moves: Pool::default(),
+            join_replies: HashMap::default(),
             no_ops: Vec::new(),
             seen: HashSet::default(),
             covered_runs: Pool::default(),

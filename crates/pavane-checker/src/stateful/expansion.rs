@@ -1,5 +1,6 @@
 //! Lists the successors of one state from the memoised moves of its nodes, without building them.
 
+use super::PlantedFault;
 use super::deferral::NodeExpander;
 use super::gathers::Symmetry;
 use super::move_cache::MoveCache;
@@ -207,7 +208,9 @@ impl<'a> Expander<'a> {
             };
             let branch = if moves.has_read_twins && moves.twin_hash != self.twin_hash {
                 self.twin_hash
-            } else if let Some(index) = moves.guards.iter().position(fails) {
+            } else if let Some(index) = moves.guards.iter().position(fails)
+                && !PlantedFault::IgnoredGuards.is_planted()
+            {
                 index as u128 + 1
             } else {
                 return moves;
@@ -332,9 +335,13 @@ impl<'a> Expander<'a> {
     }
 
     #[inline]
-    pub fn consume_stale_messages(&self, state: &mut GlobalState, record_step: impl FnMut(Step)) {
+    pub fn consume_stale_messages(
+        &mut self,
+        state: &mut GlobalState,
+        record_step: impl FnMut(Step),
+    ) {
         if let Some(stale) = self.stale {
-            stale.consume_stale_messages(&self.semantics, state, record_step);
+            stale.consume_stale_messages(&self.semantics, &mut self.summaries, state, record_step);
         }
     }
 

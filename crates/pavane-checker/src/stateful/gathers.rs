@@ -6,11 +6,11 @@ use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 
 use super::deferral::{NodeExpander, is_partial_step};
-use super::runs::Run;
-use crate::machine::{BudgetMask, Readiness};
+use super::runs::{NodeContext, Run};
+use crate::machine::BudgetMask;
 use crate::semantics::{EnabledStep, Input, Step};
 use crate::symmetry::{Canonicalizer, Shape};
-use crate::transitions::{Cause, EventId, MessageId, StateId, Transition, Transitions};
+use crate::transitions::{Cause, EventId, MessageId, StateId, Transition};
 
 /// Replies that are interchangeable, so that only their number matters.
 type ReplyClass = SmallVec<[MessageId; 8]>;
@@ -33,16 +33,19 @@ pub(super) struct Symmetry<'a> {
 }
 
 /// Enumerates the subsets of the replies of one gather.
-struct SubsetSearch<'a> {
-    transitions: &'a Transitions,
-    node: usize,
+struct SubsetSearch<'c, 'a> {
+    context: &'c NodeContext<'a>,
+    nodes: &'c [StateId],
     gather: u64,
     exhausted_budgets: BudgetMask,
-    classes: Vec<ReplyClass>,
+    classes: &'c [ReplyClass],
     /// The number of delivered replies of each class.
     counts: Vec<usize>,
     path: Vec<EnabledStep<'a>>,
     effects: HashSet<Effect<'a>, FixedState>,
+    /// The prefixes of a join gather that were extended: the state, the length, and the class and
+    /// index of the next reply.
+    visited: HashSet<(StateId, [usize; 3]), FixedState>,
     /// The sequences that end in a step that reads the replies.
     sequences: Vec<Vec<EnabledStep<'a>>>,
 }
@@ -85,18 +88,34 @@ impl NodeExpander<'_> {
                     .collect(),
             };
             let is_representative = classes.len() < replies.len();
-            let mut search = SubsetSearch {
-                transitions,
-                node,
+            let is_join = replies.iter().all(|&reply| {
+                let remove_sender = || {
+                    transitions
+                        .get_machine()
+                        .remove_sender(&transitions.get_message(reply).bytes)
+                };
+                *self
+                    .join_replies
+                    .entry(reply)
+                    .or_insert_with(|| remove_sender().is_some())
+            });
+            let create_search = || SubsetSearch {
+                context: &self.context,
+                nodes: &run.state.nodes,
                 gather,
                 exhausted_budgets: semantics.get_exhausted_budgets(&run.state),
+                classes: &classes,
                 counts: vec![0; classes.len()],
-                classes,
                 path: Vec::new(),
                 effects: HashSet::default(),
+                visited: HashSet::default(),
                 sequences: Vec::new(),
             };
-            search.visit_subset(run.state.nodes[node], 0);
+            let mut search = create_search();
+            if !(is_join && search.visit_join(run.state.nodes[node])) {
+                search = create_search();
+                search.visit_subset(run.state.nodes[node], 0);
+            }
             for sequence in search.sequences {
                 let next = self.moves.push_copy(run);
                 next.is_representative |= is_representative;
@@ -163,41 +182,126 @@ fn group_replies(
     classes
 }
 
-impl<'a> SubsetSearch<'a> {
+impl<'a> SubsetSearch<'_, 'a> {
+    fn are_all_dead(&self, state: StateId) -> bool {
+        let mut replies = self.classes.iter().flatten();
+        replies.all(|&reply| self.context.is_dead_after(self.nodes, state, reply))
+    }
+
+    fn list_deliveries(&self, state: StateId, reply: MessageId) -> &'a [Transition] {
+        self.context
+            .semantics
+            .transitions
+            .list_deliveries(state, reply)
+    }
+
+    /// Lists the actions of `state` that end the gather, with their budgets and outcomes.
+    fn list_timeouts(&self, state: StateId) -> impl Iterator<Item = EnabledStep<'a>> + use<'a> {
+        let (transitions, node) = (self.context.semantics.transitions, self.context.node);
+        let (gather, exhausted_budgets) = (self.gather, self.exhausted_budgets);
+        let actions = transitions.get_details(state).actions.iter().enumerate();
+        let enabled = actions.filter(move |(_, action)| {
+            action.gather == Some(gather) && action.budgets & exhausted_budgets == 0
+        });
+        enabled.flat_map(move |(index, action)| {
+            let outcomes = transitions
+                .list_transitions(state, Cause::Action(index))
+                .iter()
+                .enumerate();
+            outcomes.map(move |(outcome, next)| {
+                create_step(
+                    node,
+                    Input::Action(index as u32),
+                    outcome,
+                    next,
+                    action.budgets,
+                )
+            })
+        })
+    }
+
+    /// Enumerates the ends of a join gather, which takes a fixed number of replies in any order and
+    /// ignores them at a timeout. Returns false if an end leaves a reply alive: it then matters
+    /// which ones were taken, not only their join.
+    fn visit_join(&mut self, state: StateId) -> bool {
+        let leaves_reply = |timeout: EnabledStep<'_>| {
+            timeout
+                .transition
+                .is_some_and(|next| !self.are_all_dead(next.state))
+        };
+        if self.list_timeouts(state).any(leaves_reply) {
+            return false;
+        }
+        let mut current = state;
+        for (index, &reply) in self.classes.iter().flatten().enumerate() {
+            match self.list_deliveries(current, reply) {
+                [] => return false,
+                [next] if next.is_partial => current = next.state,
+                _ => return self.visit_quorums(state, 0, index + 1),
+            }
+        }
+        true
+    }
+
+    /// Extends `path`, which leaves the node in `state`, by `missing_count` replies of the classes
+    /// from `first_class` on. The result is that of [`Self::visit_join`].
+    fn visit_quorums(&mut self, state: StateId, first_class: usize, missing_count: usize) -> bool {
+        let unused = self.classes.iter().zip(&self.counts).skip(first_class);
+        let mut available_count: usize = unused.map(|(class, count)| class.len() - count).sum();
+        for class in first_class..self.classes.len() {
+            if available_count < missing_count {
+                break;
+            }
+            let unused = &self.classes[class][self.counts[class]..];
+            available_count -= unused.len();
+            let Some(&reply) = unused.first() else {
+                continue;
+            };
+            if !self
+                .visited
+                .insert((state, [self.path.len(), class, self.counts[class]]))
+            {
+                continue;
+            }
+            self.counts[class] += 1;
+            let outcomes = self.list_deliveries(state, reply);
+            for (outcome, next) in outcomes.iter().enumerate() {
+                let enabled =
+                    create_step(self.context.node, Input::Deliver(reply), outcome, next, 0);
+                if next.is_partial && missing_count > 1 {
+                    self.path.push(enabled);
+                    if !self.visit_quorums(next.state, class, missing_count - 1) {
+                        return false;
+                    }
+                    self.path.pop();
+                } else if !next.is_partial && missing_count == 1 && self.are_all_dead(next.state) {
+                    self.add_sequence(enabled);
+                } else {
+                    return false;
+                }
+            }
+            if outcomes.is_empty() {
+                return false;
+            }
+            self.counts[class] -= 1;
+        }
+        true
+    }
+
     /// Visits the subset in `path`, which leaves the node in `state`, and its extensions by the
     /// classes from `first_class` on.
     fn visit_subset(&mut self, state: StateId, first_class: usize) {
-        let transitions = self.transitions;
-        for (index, action) in transitions.get_details(state).actions.iter().enumerate() {
-            if action.gather == Some(self.gather) && action.budgets & self.exhausted_budgets == 0 {
-                for (outcome, next) in transitions
-                    .list_transitions(state, Cause::Action(index))
-                    .iter()
-                    .enumerate()
-                {
-                    self.add_sequence(self.create_step(
-                        Input::Action(index as u32),
-                        outcome,
-                        next,
-                        action.budgets,
-                    ));
-                }
-            }
+        for timeout in self.list_timeouts(state) {
+            self.add_sequence(timeout);
         }
         for class in 0..self.classes.len() {
             let Some(&reply) = self.classes[class].get(self.counts[class]) else {
                 continue;
             };
-            if transitions.classify_message(state, reply) != Readiness::Ready {
-                continue;
-            }
             self.counts[class] += 1;
-            for (outcome, next) in transitions
-                .list_transitions(state, Cause::Message(reply))
-                .iter()
-                .enumerate()
-            {
-                let enabled = self.create_step(Input::Deliver(reply), outcome, next, 0);
+            for (outcome, next) in self.list_deliveries(state, reply).iter().enumerate() {
+                let enabled =
+                    create_step(self.context.node, Input::Deliver(reply), outcome, next, 0);
                 if !next.is_partial {
                     self.add_sequence(enabled);
                 } else if class >= first_class {
@@ -210,50 +314,46 @@ impl<'a> SubsetSearch<'a> {
         }
     }
 
-    fn create_step(
-        &self,
-        input: Input,
-        outcome: usize,
-        next: &'a Transition,
-        budgets: BudgetMask,
-    ) -> EnabledStep<'a> {
-        let step = Step {
-            node: self.node as u32,
-            input,
-            outcome: outcome as u32,
-        };
-        EnabledStep {
-            step,
-            transition: Some(next),
-            budgets,
-            is_mandatory: false,
-        }
-    }
-
     /// Keeps `path` followed by `last`, unless an earlier sequence has the same result.
     fn add_sequence(&mut self, last: EnabledStep<'a>) {
         let next = last.transition.expect("the last step is not a loss");
         if self.path.is_empty() {
             return;
         }
-        self.transitions.record_transition(next);
-        let undelivered = self
-            .classes
-            .iter()
-            .zip(&self.counts)
-            .flat_map(|(class, &count)| &class[count..]);
-        let is_live = |&&reply: &&MessageId| {
-            self.transitions.classify_message(next.state, reply) != Readiness::Never
-        };
+        self.context.semantics.transitions.record_transition(next);
+        let classes = self.classes.iter().zip(&self.counts);
+        let undelivered = classes.flat_map(|(class, &count)| &class[count..]).copied();
+        let is_live =
+            |&reply: &MessageId| !self.context.is_dead_after(self.nodes, next.state, reply);
         let effect = (
             next.state,
             &*next.messages,
             &*next.events,
             last.budgets,
-            undelivered.filter(is_live).copied().collect(),
+            undelivered.filter(is_live).collect(),
         );
         if next.violation.is_some() || self.effects.insert(effect) {
             self.sequences.push([&self.path[..], &[last]].concat());
         }
+    }
+}
+
+fn create_step(
+    node: usize,
+    input: Input,
+    outcome: usize,
+    next: &Transition,
+    budgets: BudgetMask,
+) -> EnabledStep<'_> {
+    let step = Step {
+        node: node as u32,
+        input,
+        outcome: outcome as u32,
+    };
+    EnabledStep {
+        step,
+        transition: Some(next),
+        budgets,
+        is_mandatory: false,
     }
 }

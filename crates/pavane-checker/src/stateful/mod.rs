@@ -37,6 +37,36 @@ const PASS_LIMIT: u32 = 12;
 /// The memoised moves take at most this fraction of `SearchOptions::cache_bytes`, besides it.
 const MOVE_CACHE_DIVISOR: usize = 8;
 
+/// A deliberate mistake, by which the tests show that they notice an unsound reduction.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PlantedFault {
+    /// The first pass counts, whatever it assumed about stale messages.
+    UnconfirmedStaleMessages,
+    /// Memoised moves apply whatever the other nodes' states are.
+    IgnoredGuards,
+    /// Pair invariants are checked only in explored states.
+    UncheckedDeferredViews,
+    /// The silent runs of two interchangeable nodes are never paired.
+    UnpairedTwins,
+}
+
+#[cfg(test)]
+thread_local! {
+    pub(crate) static PLANTED_FAULT: std::cell::Cell<Option<PlantedFault>> = const { std::cell::Cell::new(None) };
+}
+
+impl PlantedFault {
+    #[cfg(test)]
+    fn is_planted(self) -> bool {
+        PLANTED_FAULT.get() == Some(self)
+    }
+
+    #[cfg(not(test))]
+    fn is_planted(self) -> bool {
+        false
+    }
+}
+
 /// Everything that a checkpoint holds besides the fingerprints and the transition layer.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Snapshot {
@@ -52,6 +82,8 @@ struct Snapshot {
 
 /// One search from the initial state, under one set of assumptions about stale messages.
 struct Pass<'a> {
+    /// It outlives a pass, since moves do not depend on the assumptions.
+    cache: &'a mut MoveCache,
     transitions: &'a Transitions,
     options: &'a SearchOptions,
     stale: Option<&'a Analysis<'a>>,
@@ -62,27 +94,12 @@ struct Pass<'a> {
 
 /// Explores every state within the budgets, up to the reductions of `options`.
 pub fn explore(transitions: &Transitions, options: &SearchOptions) -> Exploration {
-    search_until_confirmed(transitions, options, |earlier, later| {
-        earlier.is_confirmed_by(later, options.thread_count)
-    })
-}
-
-/// The unsound search that trusts its first pass, for the tests to catch.
-#[cfg(test)]
-pub(crate) fn explore_without_confirmation(
-    transitions: &Transitions,
-    options: &SearchOptions,
-) -> Exploration {
-    search_until_confirmed(transitions, options, |_, _| true)
-}
-
-fn search_until_confirmed<'a>(
-    transitions: &'a Transitions,
-    options: &SearchOptions,
-    is_confirmed: impl Fn(&Analysis<'a>, &Analysis<'a>) -> bool,
-) -> Exploration {
     let (reductions, mut notes) = (options.reductions, Vec::new());
     let mut table = FingerprintTable::new(options.cache_bytes);
+    let mut cache = MoveCache::new(
+        options.cache_bytes / MOVE_CACHE_DIVISOR,
+        options.thread_count,
+    );
     let mut snapshot =
         resume_search(transitions, options, &mut table, &mut notes).unwrap_or_else(|| Snapshot {
             assumptions: Assumptions::from_recorded(transitions),
@@ -99,6 +116,7 @@ fn search_until_confirmed<'a>(
             (reductions.stale_messages && reductions.dead_messages && refuted_count < PASS_LIMIT)
                 .then_some(&analysis);
         let mut result = Pass {
+            cache: &mut cache,
             transitions,
             options,
             stale,
@@ -115,7 +133,9 @@ fn search_until_confirmed<'a>(
                 reductions.symmetry,
                 Assumptions::from_recorded(transitions),
             );
-            if !is_confirmed(&analysis, &later) {
+            if !analysis.is_confirmed_by(&later, options.thread_count)
+                && !PlantedFault::UnconfirmedStaleMessages.is_planted()
+            {
                 (analysis, table) = (later, FingerprintTable::new(options.cache_bytes));
                 snapshot = Snapshot {
                     refuted_pass_count: refuted_count + 1,
@@ -137,8 +157,7 @@ fn search_until_confirmed<'a>(
 
 impl Pass<'_> {
     fn run(mut self) -> Exploration {
-        let cache = MoveCache::new(usize::MAX);
-        let mut expander = Expander::new(self.transitions, self.options, self.stale, &cache);
+        let mut expander = Expander::new(self.transitions, self.options, self.stale, self.cache);
         let initial = match expander.semantics.create_initial_state() {
             Ok(state) => state,
             Err(violation) => return Exploration::from_initial_violation(violation),
@@ -156,6 +175,7 @@ impl Pass<'_> {
             frontier.next.push(chunk);
         }
         let failure = self.run_rounds();
+        let mut expander = Expander::new(self.transitions, self.options, self.stale, self.cache);
         let Self {
             snapshot,
             mut result,
@@ -210,7 +230,6 @@ impl Pass<'_> {
                 .map(|checkpoint| Instant::now() + checkpoint.interval)
         };
         let (mut violation, mut deadline) = (None, get_deadline());
-        let mut cache = MoveCache::new(options.cache_bytes / MOVE_CACHE_DIVISOR);
         let mut memories: Vec<WorkerMemory> = Vec::new();
         while !self.snapshot.frontier.is_empty()
             && (violation.is_none() || options.collects_outcomes)
@@ -231,12 +250,12 @@ impl Pass<'_> {
             }
             let snapshot = &mut self.snapshot;
             snapshot.cache_reset_count += u64::from(self.table.grow_or_clear(options.thread_count));
-            cache.grow_or_clear(options.thread_count);
+            self.cache.grow_or_clear();
             let round = Round {
                 transitions: self.transitions,
                 options,
                 table: &self.table,
-                cache: &cache,
+                cache: self.cache,
                 stale: self.stale,
                 deadline,
             };

@@ -24,6 +24,7 @@ struct Entry {
 pub(super) struct MoveCache {
     buckets: Box<[Link]>,
     byte_limit: usize,
+    thread_count: usize,
     entry_count: SharedCounter,
     byte_count: SharedCounter,
 }
@@ -39,10 +40,11 @@ fn get_bucket_index(key: u128, bucket_count: usize) -> usize {
 }
 
 impl MoveCache {
-    pub fn new(byte_limit: usize) -> Self {
+    pub fn new(byte_limit: usize, thread_count: usize) -> Self {
         Self {
             buckets: create_buckets(INITIAL_BUCKET_BITS),
             byte_limit,
+            thread_count,
             entry_count: SharedCounter::default(),
             byte_count: SharedCounter::default(),
         }
@@ -91,18 +93,22 @@ impl MoveCache {
         self.is_full() || self.entry_count.get_count() * 2 > self.buckets.len()
     }
 
+    fn remove_entries(&mut self) {
+        (self.entry_count, self.byte_count) = Default::default();
+        let tasks = self.buckets.chunks_mut(TASK_BUCKET_COUNT);
+        run_tasks(tasks, self.thread_count, |links| links.fill_with(Link::new));
+    }
+
     /// Empties the cache if it is full, or adds buckets if it has fewer than two for each entry.
-    pub fn grow_or_clear(&mut self, thread_count: usize) {
+    pub fn grow_or_clear(&mut self) {
         if self.is_full() {
-            (self.entry_count, self.byte_count) = Default::default();
-            let tasks = self.buckets.chunks_mut(TASK_BUCKET_COUNT);
-            run_tasks(tasks, thread_count, |links| links.fill_with(Link::new));
+            self.remove_entries();
         } else if self.needs_maintenance() {
             let bit_count = self.buckets.len().trailing_zeros() + GROWTH_BITS;
             let mut old = std::mem::replace(&mut self.buckets, create_buckets(bit_count));
             let targets = self.buckets.chunks_mut(TASK_BUCKET_COUNT << GROWTH_BITS);
             let tasks = old.chunks_mut(TASK_BUCKET_COUNT).zip(targets);
-            run_tasks(tasks, thread_count, |(sources, targets)| {
+            run_tasks(tasks, self.thread_count, |(sources, targets)| {
                 for source in sources {
                     while let Some(mut entry) = source.take() {
                         let index = get_bucket_index(entry.key, 1 << bit_count) % targets.len();
@@ -113,5 +119,12 @@ impl MoveCache {
                 }
             });
         }
+    }
+}
+
+impl Drop for MoveCache {
+    /// Freeing the entries on one thread can take a fifth of a parallel search.
+    fn drop(&mut self) {
+        self.remove_entries();
     }
 }

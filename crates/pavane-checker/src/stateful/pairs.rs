@@ -6,6 +6,7 @@
 
 use smallvec::SmallVec;
 
+use super::PlantedFault;
 use super::expansion::Expander;
 use super::moves::NodeMoves;
 use super::table::RecentFingerprints;
@@ -21,7 +22,9 @@ impl<'a> Expander<'a> {
         state: &GlobalState,
         passed: &mut RecentFingerprints,
     ) -> Option<(Violation, Vec<Step>)> {
-        if !self.node_moves.iter().any(|moves| moves.has_deferred_views) {
+        if !self.node_moves.iter().any(|moves| moves.has_deferred_views)
+            || PlantedFault::UncheckedDeferredViews.is_planted()
+        {
             return None;
         }
         let mut nodes = SmallVec::<[&NodeMoves; 32]>::from_slice(&self.node_moves);
@@ -29,6 +32,7 @@ impl<'a> Expander<'a> {
         for index in 0..nodes.len() {
             let node = nodes[index].node as usize;
             if nodes[index].has_deferred_views
+                && !PlantedFault::UnpairedTwins.is_planted()
                 && let Some(twin) =
                     (node + 1..state.nodes.len()).find(|&other| self.twins[other] == node)
             {

@@ -110,11 +110,16 @@ impl NodeContext<'_> {
     /// Like [`Semantics::is_dead`].
     #[inline]
     pub fn is_dead(&self, nodes: &[StateId], message: MessageId) -> bool {
+        self.is_dead_after(nodes, nodes[self.node], message)
+    }
+
+    /// Like [`Self::is_dead`], with the node in `own_state`.
+    #[inline]
+    pub fn is_dead_after(&self, nodes: &[StateId], own_state: StateId, message: MessageId) -> bool {
         let transitions = self.semantics.transitions;
         let record = transitions.get_message(message);
-        let is_dead_at =
-            |node: usize| transitions.classify_message(nodes[node], message) == Readiness::Never;
-        if record.has_destination(self.node) && !is_dead_at(self.node) {
+        let is_dead_at = |state| transitions.classify_message(state, message) == Readiness::Never;
+        if record.has_destination(self.node) && !is_dead_at(own_state) {
             return false;
         }
         let mut others = record
@@ -130,7 +135,7 @@ impl NodeContext<'_> {
             {
                 return guard.is_dead;
             }
-            let is_dead = is_dead_at(node);
+            let is_dead = is_dead_at(nodes[node]);
             guards.push(Guard {
                 destination,
                 message,

@@ -12,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dashmap::DashMap;
 use foldhash::fast::FixedState;
 
+use super::summaries::Summaries;
 use crate::machine::{ActionKind, BudgetMask, MessageKind, Readiness};
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step};
 use crate::symmetry::Canonicalizer;
@@ -95,7 +96,11 @@ pub(super) struct Analysis<'a> {
     results: Memo<Query, (Effects, AtomicBool)>,
 }
 
-fn is_without_effect(transitions: &Transitions, state: StateId, next: &Transition) -> bool {
+pub(super) fn is_without_effect(
+    transitions: &Transitions,
+    state: StateId,
+    next: &Transition,
+) -> bool {
     next.state == state
         && next.violation.is_none()
         && next.events.is_empty()
@@ -200,11 +205,17 @@ impl<'a> Analysis<'a> {
     pub fn consume_stale_messages(
         &self,
         semantics: &Semantics<'_>,
+        summaries: &mut Summaries<'_>,
         state: &mut GlobalState,
         mut record_step: impl FnMut(Step),
     ) {
         for index in (0..state.network.len()).rev() {
-            if let Some(enabled) = self.find_stale_delivery(semantics, state, state.network[index])
+            let message = state.network[index];
+            if let Some(&id) = state
+                .nodes
+                .get(summaries.get_message(message).destination as usize)
+                && summaries.is_without_effect(id, message)
+                && let Some(enabled) = self.find_stale_delivery(semantics, state, message)
             {
                 let result = semantics.apply_step(state, &enabled);
                 debug_assert_eq!(result, Ok(true), "a stale delivery is silent");
@@ -213,7 +224,7 @@ impl<'a> Analysis<'a> {
         }
     }
 
-    #[inline]
+    /// `message` must have no effect on the current state of its destination.
     fn find_stale_delivery(
         &self,
         semantics: &Semantics<'_>,
@@ -232,7 +243,7 @@ impl<'a> Analysis<'a> {
                 .iter()
                 .all(|&output| semantics.is_dead(&state.nodes, output))
         };
-        if !is_without_effect(transitions, id, transition) || !are_dead(&transition.messages) {
+        if !are_dead(&transition.messages) {
             return None;
         }
         let exhausted_budgets = semantics.get_exhausted_budgets(state);

@@ -3,6 +3,7 @@
 //! The shared transition layer reaches them through several pointers. These direct-mapped tables
 //! need one load, and stay in the core's own cache.
 
+use super::stale::is_without_effect;
 use crate::machine::Readiness;
 use crate::transitions::{MessageId, StateId, Transitions};
 
@@ -55,11 +56,19 @@ impl<K: Copy + Eq, V: Copy + Default> Table<K, V> {
     }
 }
 
+/// Returns the key of a state and a message, with its hash.
+#[inline(always)]
+fn pack_delivery(state: StateId, message: MessageId) -> (u64, u32) {
+    let key = u64::from(state.0) << 32 | u64::from(message.0);
+    (key, (key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u32)
+}
+
 pub(super) struct Summaries<'a> {
     pub transitions: &'a Transitions,
     states: Table<u32, StateSummary>,
     messages: Table<u32, MessageSummary>,
     dead_messages: Table<u64, bool>,
+    ineffective_messages: Table<u64, bool>,
 }
 
 impl<'a> Summaries<'a> {
@@ -69,6 +78,7 @@ impl<'a> Summaries<'a> {
             states: Table::new(NO_ID),
             messages: Table::new(NO_ID),
             dead_messages: Table::new(u64::MAX),
+            ineffective_messages: Table::new(u64::MAX),
         })
     }
 
@@ -100,13 +110,21 @@ impl<'a> Summaries<'a> {
     /// Returns whether the node of `state` can never receive `message`.
     #[inline(always)]
     pub fn is_dead(&mut self, state: StateId, message: MessageId) -> bool {
-        let (transitions, key) = (
-            self.transitions,
-            u64::from(state.0) << 32 | u64::from(message.0),
-        );
-        let hash = (key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u32;
+        let (transitions, (key, hash)) = (self.transitions, pack_delivery(state, message));
         self.dead_messages.get_or_insert(key, hash, move || {
             transitions.classify_message(state, message) == Readiness::Never
+        })
+    }
+
+    /// Returns whether `message` is ready in `state`, and its first outcome at most sends messages.
+    #[inline(always)]
+    pub fn is_without_effect(&mut self, state: StateId, message: MessageId) -> bool {
+        let (transitions, (key, hash)) = (self.transitions, pack_delivery(state, message));
+        self.ineffective_messages.get_or_insert(key, hash, move || {
+            let outcomes = transitions.list_deliveries(state, message);
+            outcomes
+                .first()
+                .is_some_and(|next| is_without_effect(transitions, state, next))
         })
     }
 }

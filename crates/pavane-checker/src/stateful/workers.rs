@@ -249,20 +249,46 @@ impl Worker<'_> {
                 self.candidates.push(successor);
                 self.candidates.truncate(length);
             });
-        let has_direct_keys = self.expander.has_direct_keys();
-        for (index, successor) in self.candidates.iter_mut().enumerate().skip(first_index) {
-            if !has_direct_keys {
-                let next = get_buffer(&mut self.results, index);
-                successor.apply_to(&parent.state, next);
-                self.expander.consume_stale_messages(next, |_| {});
-                successor.key = self.expander.compute_key(next, successor.is_closing());
-            }
+        if !self.expander.has_direct_keys() {
+            self.compute_keys(parent, first_index);
+        }
+        for successor in &self.candidates[first_index..] {
             table.prefetch(successor.key);
         }
         while let Some(ordinal) = self.failed_ordinals.pop() {
             self.confirm_failure(parent, ordinal);
         }
         count
+    }
+
+    /// Builds the candidates from `first_index` on, and replaces their keys by those of the table.
+    fn compute_keys(&mut self, parent: &Parent, first_index: usize) {
+        let mut kept_count = first_index;
+        for index in first_index..self.candidates.len() {
+            let mut successor = self.candidates[index];
+            if self.build_state(parent, &successor, kept_count) {
+                let next = &mut self.results[kept_count];
+                self.expander.consume_stale_messages(next, |_| {});
+                successor.key = self.expander.compute_key(next, successor.is_closing());
+                self.candidates[kept_count] = successor;
+                kept_count += 1;
+            } else {
+                self.failed_ordinals.push(successor.ordinal);
+            }
+        }
+        self.candidates.truncate(kept_count);
+    }
+
+    /// Sets the element `index` of `results`. Returns whether its view properties hold.
+    #[inline]
+    fn build_state(&mut self, parent: &Parent, successor: &Successor<'_>, index: usize) -> bool {
+        if self.results.len() <= index {
+            self.results.resize_with(index + 1, GlobalState::default);
+        }
+        let (next, passed) = (&mut self.results[index], &mut self.memory.passed_views);
+        successor.apply_to(&parent.state, next);
+        self.expander
+            .check_views((&parent.state, parent.view_hash), successor, next, passed)
     }
 
     /// Inserts the candidates, and returns the number of new states.
@@ -284,19 +310,15 @@ impl Worker<'_> {
     /// Adds the result of the candidate number `index` to the next level.
     #[inline(never)]
     fn store_state(&mut self, parent: &Parent, index: usize) {
-        let (successor, has_direct_keys) =
-            (&self.candidates[index], self.expander.has_direct_keys());
-        let next = get_buffer(&mut self.results, if has_direct_keys { 0 } else { index });
-        if has_direct_keys {
-            successor.apply_to(&parent.state, next);
-        }
-        let (source, passed) = (
-            (&parent.state, parent.view_hash),
-            &mut self.memory.passed_views,
-        );
-        if !self.expander.check_views(source, successor, next, passed) {
-            return self.confirm_failure(parent, successor.ordinal);
-        }
+        let successor = self.candidates[index];
+        let result_index = match self.expander.has_direct_keys() {
+            true if !self.build_state(parent, &successor, 0) => {
+                return self.confirm_failure(parent, successor.ordinal);
+            }
+            true => 0,
+            false => index,
+        };
+        let next = &self.results[result_index];
         let link = Link {
             parent: parent.position.index,
             ordinal: successor.ordinal,
@@ -334,12 +356,4 @@ impl Worker<'_> {
             steps,
         });
     }
-}
-
-#[inline]
-fn get_buffer(buffers: &mut Vec<GlobalState>, index: usize) -> &mut GlobalState {
-    if buffers.len() <= index {
-        buffers.resize_with(index + 1, GlobalState::default);
-    }
-    &mut buffers[index]
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::differential::{Behaviour, Explore, record_normalized_behaviour};
-use super::random_machine::{create_random_machine, remove_stored_replies};
+use super::{quorum_machine, random_machine};
 use crate::machine::Machine;
 use crate::search::{Exploration, Reductions, SearchOptions};
 use crate::transitions::Transitions;
@@ -25,7 +25,7 @@ pub struct Configuration {
 }
 
 /// Lists every combination of the switches of the stateful and the DPOR engine, each engine
-/// with a cache that is far too small, and the stateful one with threads and little deferral.
+/// with a cache that is far too small, and each with threads.
 pub fn list_configurations() -> Vec<Configuration> {
     let mut configurations = Vec::new();
     let mut add = |name: &str, explore, reductions: Reductions, cache_bytes| {
@@ -84,6 +84,20 @@ pub fn list_configurations() -> Vec<Configuration> {
         depth_limit: 200,
         ..SearchOptions::default()
     };
+    for hashing in [false, true] {
+        configurations.push(Configuration {
+            name: format!("dpor on three threads, with hashing set to {hashing}"),
+            explore: dpor::explore,
+            options: SearchOptions {
+                thread_count: 3,
+                reductions: Reductions {
+                    hashing,
+                    ..Reductions::ALL
+                },
+                ..defaults.clone()
+            },
+        });
+    }
     configurations.push(Configuration {
         name: "stateful on three threads, with two silent runs".to_owned(),
         explore: stateful::explore,
@@ -96,9 +110,12 @@ pub fn list_configurations() -> Vec<Configuration> {
     configurations
 }
 
+/// Empties the open gathers of an encoded node state.
+type NormalizeState = fn(&[u8]) -> Vec<u8>;
+
 /// Runs `explore` on `machine`. Returns `None` if it needs more than `state_limit` states.
 fn record_run(
-    machine: &Arc<dyn Machine>,
+    (machine, normalize_state): &(Arc<dyn Machine>, NormalizeState),
     explore: Explore<'_>,
     options: &SearchOptions,
     state_limit: u64,
@@ -107,31 +124,36 @@ fn record_run(
         progress: Arc::new(crate::search::Progress::with_state_limit(state_limit)),
         ..options.clone()
     };
-    record_normalized_behaviour(machine.clone(), explore, &options, remove_stored_replies)
+    record_normalized_behaviour(machine.clone(), explore, &options, *normalize_state)
 }
 
 /// A random protocol that the oracle has explored.
 pub struct Subject {
-    machine: Arc<dyn Machine>,
+    protocol: (Arc<dyn Machine>, NormalizeState),
     /// What the oracle saw.
     pub expected: Behaviour,
 }
 
 impl Subject {
-    /// Explores the protocol of `seed`. Returns `None` if it is too large or has almost no step.
+    /// Explores the protocol of `seed`, a quorum protocol for two seeds in seven. Returns `None` if
+    /// it is too large or has almost no step.
     pub fn new(seed: u64) -> Option<Self> {
-        Self::from_machine(Arc::new(create_random_machine(seed)))
+        if seed % 7 < 5 {
+            return Self::from_machine(Arc::new(random_machine::create_random_machine(seed)));
+        }
+        let machine = Arc::new(quorum_machine::create_quorum_machine(seed));
+        Self::from_protocol((machine, quorum_machine::remove_stored_replies))
     }
 
-    /// Like [`Self::new`], for a machine with the states of a random protocol.
+    /// Like [`Self::new`], for a machine with the states of a general random protocol.
     pub fn from_machine(machine: Arc<dyn Machine>) -> Option<Self> {
-        let (expected, _) = record_run(
-            &machine,
-            &oracle::explore,
-            &SearchOptions::default(),
-            ORACLE_STATE_LIMIT,
-        )?;
-        (expected.node_states.len() > 2).then_some(Self { machine, expected })
+        Self::from_protocol((machine, random_machine::remove_stored_replies))
+    }
+
+    fn from_protocol(protocol: (Arc<dyn Machine>, NormalizeState)) -> Option<Self> {
+        let options = SearchOptions::default();
+        let (expected, _) = record_run(&protocol, &oracle::explore, &options, ORACLE_STATE_LIMIT)?;
+        (expected.node_states.len() > 2).then_some(Self { protocol, expected })
     }
 
     /// Returns whether the engine finished, or how its result differs from the oracle's.
@@ -141,7 +163,7 @@ impl Subject {
         options: &SearchOptions,
     ) -> Result<bool, String> {
         let Some((actual, exploration)) =
-            record_run(&self.machine, explore, options, ENGINE_STATE_LIMIT)
+            record_run(&self.protocol, explore, options, ENGINE_STATE_LIMIT)
         else {
             return Ok(false);
         };

@@ -48,14 +48,32 @@ fn independence_of_visible_steps_is_caught() {
     assert_dpor_fault_caught(PlantedFault::VisibleStepsCommute);
 }
 
+fn assert_stateful_fault_caught(fault: stateful::PlantedFault) {
+    stateful::PLANTED_FAULT.set(Some(fault));
+    assert_caught(|_, subject| {
+        subject.compare_engine(&stateful::explore, &SearchOptions::default())
+    });
+    stateful::PLANTED_FAULT.set(None);
+}
+
 #[test]
 fn trusting_that_a_no_op_stays_one_is_caught() {
-    assert_caught(|_, subject| {
-        subject.compare_engine(
-            &stateful::explore_without_confirmation,
-            &SearchOptions::default(),
-        )
-    });
+    assert_stateful_fault_caught(stateful::PlantedFault::UnconfirmedStaleMessages);
+}
+
+#[test]
+fn reusing_moves_whose_guards_fail_is_caught() {
+    assert_stateful_fault_caught(stateful::PlantedFault::IgnoredGuards);
+}
+
+#[test]
+fn deferring_views_without_checking_them_is_caught() {
+    assert_stateful_fault_caught(stateful::PlantedFault::UncheckedDeferredViews);
+}
+
+#[test]
+fn checking_the_views_of_only_one_twin_is_caught() {
+    assert_stateful_fault_caught(stateful::PlantedFault::UnpairedTwins);
 }
 
 /// A false claim of a machine, which makes a reduction that trusts it unsound.

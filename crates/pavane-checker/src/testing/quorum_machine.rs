@@ -16,6 +16,7 @@ const TIMEOUTS: BudgetMask = 1 << 1;
 /// Addresses from here on mean any node of a group.
 const FIRST_GROUP_ADDRESS: u8 = 100;
 
+/// A random quorum protocol.
 pub struct QuorumProtocol {
     seed: u64,
     layout: Layout,
@@ -43,6 +44,7 @@ struct Gather {
     has_next_round: bool,
 }
 
+/// The state of a node of a [`QuorumProtocol`].
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct QuorumState {
     value: u8,
@@ -52,6 +54,7 @@ pub struct QuorumState {
     gathers: BTreeMap<u8, Gather>,
 }
 
+/// A message of a [`QuorumProtocol`].
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct QuorumMessage {
     sender: u8,
@@ -105,6 +108,16 @@ impl Value for QuorumMessage {
 
 type Outcomes = Vec<TypedOutcome<QuorumProtocol>>;
 
+/// Empties the open gathers of a state. A reduction may deliver their replies later.
+pub fn remove_stored_replies(state: &[u8]) -> Vec<u8> {
+    let mut state: QuorumState = borsh::from_slice(state).expect("the machine encoded the state");
+    for gather in state.gathers.values_mut() {
+        (gather.reply_count, gather.join) = Default::default();
+    }
+    borsh::to_vec(&state).expect("writing to a vector succeeds")
+}
+
+/// Creates the random quorum protocol of `seed`.
 pub fn create_quorum_machine(seed: u64) -> Encoded<QuorumProtocol> {
     let mut protocol = QuorumProtocol {
         seed,

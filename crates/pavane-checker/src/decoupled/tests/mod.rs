@@ -2,11 +2,9 @@
 
 mod late_reply_machine;
 mod log_machine;
-mod quorum_machine;
 
 use self::late_reply_machine::create_late_reply_machine;
 use self::log_machine::create_log_machine;
-use self::quorum_machine::create_quorum_machine;
 use super::differential::Reference;
 use super::search::Search;
 use super::settings::{Defect, Settings};
@@ -14,6 +12,7 @@ use super::state::State;
 use super::witness::Ending;
 use crate::machine::Machine;
 use crate::search::{Exploration, Reductions, SearchOptions};
+use crate::testing::quorum_machine::create_quorum_machine;
 use crate::testing::random_machine::create_random_machine;
 use crate::transitions::Transitions;
 use std::ops::Range;

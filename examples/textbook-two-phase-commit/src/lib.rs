@@ -78,9 +78,6 @@ fn create_scenario(name: &str, shard_count: usize) -> Scenario {
     Scenario::new(name)
         .add_nodes(nodes::coordinator(), 1)
         .add_nodes(nodes::shard(), shard_count)
-        .add_request("coordinator", commit::Request { transaction: 1 })
-        .add_request("coordinator", commit::Request { transaction: 2 })
-        .limit_timeouts(1)
         .allow_restarts("shard", 1, &[Disk::Intact])
         .add_pair_invariant(
             "shards agree on each outcome",
@@ -99,10 +96,30 @@ fn create_scenario(name: &str, shard_count: usize) -> Scenario {
         })
 }
 
+/// Two concurrent transactions with one timeout. A shard and the coordinator may each restart.
+fn create_race(name: &str, shard_count: usize) -> Scenario {
+    create_scenario(name, shard_count)
+        .add_request("coordinator", commit::Request { transaction: 1 })
+        .add_request("coordinator", commit::Request { transaction: 2 })
+        .limit_timeouts(1)
+        .allow_restarts("coordinator", 1, &[Disk::Intact])
+}
+
+/// One client's transactions on 13 shards. The messages of earlier ones may still be in flight.
+fn create_sequence(name: &str, transaction_count: u64, timeout_count: usize) -> Scenario {
+    let client = (1..=transaction_count).fold(Client::new(), |client, transaction| {
+        client.send("coordinator", commit::Request { transaction })
+    });
+    create_scenario(name, 13)
+        .add_client(client)
+        .limit_timeouts(timeout_count)
+}
+
 /// Lists the scenarios that `pavane check` explores.
 pub fn list_scenarios() -> Vec<Scenario> {
     vec![
-        create_scenario("three-shards", 3).allow_restarts("coordinator", 1, &[Disk::Intact]),
-        create_scenario("thirteen-shards", 13).set_suite(Suite::Nightly),
+        create_race("three-shards", 3),
+        create_race("thirteen-shards", 13).set_suite(Suite::Nightly),
+        create_sequence("two-timeouts", 3, 2).set_suite(Suite::Nightly),
     ]
 }

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::parallel::run_tasks;
 use crate::machine::{COUNTED_BUDGET_LIMIT, Layout};
 use crate::semantics::GlobalState;
 use crate::transitions::{MessageId, ObserverId, StateId};
@@ -20,7 +21,8 @@ pub(super) struct Link {
 /// A batch of states of one level.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Chunk {
-    words: Vec<u32>,
+    /// See [`Packing::push_state`].
+    words: Vec<u16>,
     /// One for each state, until the level begins and they move into the tree.
     pub links: Vec<Link>,
     /// The [`Position::index`] of the first state.
@@ -31,7 +33,53 @@ pub(super) struct Chunk {
 #[derive(Clone, Copy)]
 pub(super) struct Packing {
     node_count: usize,
-    budget_word_count: usize,
+    budget_count: usize,
+}
+
+const CLOSING_FLAG: u32 = 1;
+const WIDE_NODES_FLAG: u32 = 2;
+const WIDE_NETWORK_FLAG: u32 = 4;
+const FLAG_BIT_COUNT: u32 = 3;
+
+#[inline]
+fn is_wide(ids: impl Iterator<Item = u32>) -> bool {
+    ids.fold(0, |all, id| all | id) > u16::MAX.into()
+}
+
+#[inline]
+fn split_word(value: u32) -> [u16; 2] {
+    [value as u16, (value >> 16) as u16]
+}
+
+#[inline]
+fn join_words(&[low, high]: &[u16; 2]) -> u32 {
+    u32::from(high) << 16 | u32::from(low)
+}
+
+#[inline]
+fn push_ids(words: &mut Vec<u16>, ids: impl Iterator<Item = u32>, is_wide: bool) {
+    match is_wide {
+        true => words.extend(ids.flat_map(split_word)),
+        false => words.extend(ids.map(|id| id as u16)),
+    }
+}
+
+/// Replaces `ids` by the first `count` ids of `words`, and returns the other words.
+#[inline]
+fn read_ids<'a, T>(
+    words: &'a [u16],
+    count: usize,
+    is_wide: bool,
+    ids: &mut Vec<T>,
+    create_id: impl Fn(u32) -> T,
+) -> &'a [u16] {
+    let (own, rest) = words.split_at(count << usize::from(is_wide));
+    ids.clear();
+    match is_wide {
+        true => ids.extend(own.as_chunks().0.iter().map(join_words).map(create_id)),
+        false => ids.extend(own.iter().map(|&id| create_id(id.into()))),
+    }
+    rest
 }
 
 impl Packing {
@@ -42,10 +90,12 @@ impl Packing {
             .map_or(0, |last| last + 1);
         Self {
             node_count: layout.nodes.len(),
-            budget_word_count: budget_count.div_ceil(2),
+            budget_count,
         }
     }
 
+    /// Appends a header with the length of the network and the flags, the observer, the budgets,
+    /// the nodes and the network. The ids of a list take two words only if one of them needs that.
     #[inline]
     pub(super) fn push_state(
         self,
@@ -54,15 +104,21 @@ impl Packing {
         is_closing: bool,
         link: Link,
     ) {
+        let (nodes, network) = (
+            state.nodes.iter().map(|id| id.0),
+            state.network.iter().map(|id| id.0),
+        );
+        let has_wide_nodes = is_wide(nodes.clone());
+        let has_wide_network = is_wide(network.clone().next_back().into_iter());
+        let header = (state.network.len() as u32) << FLAG_BIT_COUNT
+            | (u32::from(is_closing) * CLOSING_FLAG)
+            | (u32::from(has_wide_nodes) * WIDE_NODES_FLAG)
+            | (u32::from(has_wide_network) * WIDE_NETWORK_FLAG);
         let words = &mut chunk.words;
-        words.extend([
-            (state.network.len() as u32) << 1 | u32::from(is_closing),
-            state.observer.0,
-        ]);
-        let pairs = state.spent.chunks_exact(2).take(self.budget_word_count);
-        words.extend(pairs.map(|pair| u32::from(pair[0]) << 16 | u32::from(pair[1])));
-        words.extend(state.nodes.iter().map(|id| id.0));
-        words.extend(state.network.iter().map(|id| id.0));
+        words.extend_from_slice([header, state.observer.0].map(split_word).as_flattened());
+        words.extend_from_slice(&state.spent[..self.budget_count]);
+        push_ids(words, nodes, has_wide_nodes);
+        push_ids(words, network, has_wide_network);
         chunk.links.push(link);
     }
 
@@ -74,22 +130,28 @@ impl Packing {
         offset: &mut usize,
         state: &mut GlobalState,
     ) -> Option<bool> {
-        let (&[header, observer], rest) = chunk.words[*offset..].split_first_chunk()?;
-        let (budgets, rest) = rest.split_at(self.budget_word_count);
-        let (nodes, rest) = rest.split_at(self.node_count);
-        let network = &rest[..header as usize >> 1];
-        for (pair, &word) in state.spent.chunks_exact_mut(2).zip(budgets) {
-            pair.copy_from_slice(&[(word >> 16) as u16, word as u16]);
-        }
-        state.observer = ObserverId(observer);
-        state.nodes.clear();
-        state.nodes.extend(nodes.iter().map(|&id| StateId(id)));
-        state.network.clear();
-        state
-            .network
-            .extend(network.iter().map(|&id| MessageId(id)));
-        *offset += 2 + budgets.len() + nodes.len() + network.len();
-        Some(header & 1 == 1)
+        let (header, rest) = chunk.words[*offset..].split_first_chunk()?;
+        let (observer, rest) = rest.split_first_chunk()?;
+        let (header, (budgets, rest)) = (join_words(header), rest.split_at(self.budget_count));
+        state.observer = ObserverId(join_words(observer));
+        state.spent[..self.budget_count].copy_from_slice(budgets);
+        let rest = read_ids(
+            rest,
+            self.node_count,
+            header & WIDE_NODES_FLAG != 0,
+            &mut state.nodes,
+            StateId,
+        );
+        let message_count = (header >> FLAG_BIT_COUNT) as usize;
+        let rest = read_ids(
+            rest,
+            message_count,
+            header & WIDE_NETWORK_FLAG != 0,
+            &mut state.network,
+            MessageId,
+        );
+        *offset = chunk.words.len() - rest.len();
+        Some(header & CLOSING_FLAG != 0)
     }
 }
 
@@ -150,6 +212,12 @@ impl Frontier {
         true
     }
 
+    /// Frees the tree on `thread_count` threads.
+    pub(super) fn free_tree(self, thread_count: usize) {
+        let large_levels = Vec::from_iter(self.tree.into_iter().filter(|level| level.len() > 1024));
+        run_tasks(large_levels.into_iter(), thread_count, drop);
+    }
+
     /// Lists the successor indices that lead from the initial state to `position`.
     pub(super) fn list_ordinals(&self, position: Position) -> Vec<u32> {
         let (mut ordinals, mut index) = (Vec::new(), position.index as usize);
@@ -160,5 +228,44 @@ impl Frontier {
         }
         ordinals.reverse();
         ordinals
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn states_with_narrow_and_wide_ids_are_read_back() {
+        let packing = Packing {
+            node_count: 2,
+            budget_count: 3,
+        };
+        let create_state = |(node, message): (u32, u32)| GlobalState {
+            nodes: vec![StateId(node), StateId(7)],
+            network: vec![MessageId(0), MessageId(message)],
+            observer: ObserverId(node ^ message),
+            spent: std::array::from_fn(|index| if index < 3 { u16::MAX } else { 0 }),
+        };
+        let ids = [
+            (1, 2),
+            (65_535, 65_536),
+            (65_536, 65_535),
+            (u32::MAX, 1 << 20),
+        ];
+        let states = ids.map(create_state);
+        let mut chunk = Chunk::default();
+        for (index, state) in states.iter().enumerate() {
+            packing.push_state(&mut chunk, state, index == 1, Link::default());
+        }
+        let (mut actual, mut offset) = (GlobalState::default(), 0);
+        for (index, expected) in states.iter().enumerate() {
+            assert_eq!(
+                packing.read_state(&chunk, &mut offset, &mut actual),
+                Some(index == 1)
+            );
+            assert_eq!(&actual, expected);
+        }
+        assert_eq!(packing.read_state(&chunk, &mut offset, &mut actual), None);
     }
 }

@@ -208,6 +208,7 @@ impl Pass<'_> {
                 (result.peak_in_flight, result.peak_steps) = (peak, steps);
             }
         }
+        snapshot.frontier.free_tree(self.options.thread_count);
         result
     }
 

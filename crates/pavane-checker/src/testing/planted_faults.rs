@@ -50,8 +50,10 @@ fn independence_of_visible_steps_is_caught() {
 
 fn assert_stateful_fault_caught(fault: stateful::PlantedFault) {
     stateful::PLANTED_FAULT.set(Some(fault));
+    // The engine may also notice the fault itself, when it rebuilds a trace.
     assert_caught(|_, subject| {
-        subject.compare_engine(&stateful::explore, &SearchOptions::default())
+        let compare = || subject.compare_engine(&stateful::explore, &SearchOptions::default());
+        crate::transitions::catch_panic(compare).map_err(|violation| violation.message)?
     });
     stateful::PLANTED_FAULT.set(None);
 }

@@ -1,5 +1,6 @@
 //! What the checker explores: the store's requests on plain crashing roles, and the whole store.
 
+mod fleet;
 mod leases;
 mod whole_store;
 
@@ -20,6 +21,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         list_plain_scenarios(),
         leases::list_scenarios(),
         whole_store::list_scenarios(),
+        vec![fleet::create_scenario()],
     ];
     groups.into_iter().flatten().collect()
 }

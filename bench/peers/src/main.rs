@@ -57,11 +57,12 @@ struct Arguments {
     /// The length of each measurement, in seconds.
     #[arg(long, default_value_t = 10)]
     duration: u64,
-    /// Unmeasured load before the first measurement, in seconds. The JVM needs it.
+    /// Unmeasured load of the same kind before each measurement, in seconds. The JVM needs it, and so
+    /// does Pavane's log, which prepares its next segments for the recent size of its batches.
     #[arg(long, default_value_t = 10)]
     warmup: u64,
     /// The counts of outstanding puts to measure. 1 gives the unloaded latency.
-    #[arg(long, value_delimiter = ',', default_value = "1024,1", value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, value_delimiter = ',', default_value = "4096,1024,1", value_parser = clap::value_parser!(u16).range(1..))]
     outstanding: Vec<u16>,
     /// The count of connections, each with its own thread.
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
@@ -159,11 +160,11 @@ fn measure_system(
         connection_count: arguments.connections.into(),
     };
     driver.preload_keys(PRELOAD_OUTSTANDING_COUNT)?;
-    driver.measure_puts(
-        PRELOAD_OUTSTANDING_COUNT,
-        Duration::from_secs(arguments.warmup),
-    )?;
     for &outstanding_count in &arguments.outstanding {
+        driver.measure_puts(
+            outstanding_count.into(),
+            Duration::from_secs(arguments.warmup),
+        )?;
         let (start, start_cpu_time) = (Instant::now(), cluster.read_cpu_time()?);
         let latencies = driver.measure_puts(
             outstanding_count.into(),

@@ -10,10 +10,25 @@ use super::prefetch::{prefetch_range, prefetch_value};
 /// length of the padding after the value.
 const HEADER_BYTES: usize = 8 + 2 + 1;
 const SLOT_STEP_BYTES: usize = 16;
-const PAGE_SLOT_COUNT: u32 = 32;
+const MIN_PAGE_SLOT_COUNT: u32 = 32;
 /// The class of entries above 2 KiB, each of which is an allocation of its own.
 const LARGE_CLASS: u8 = 0;
 const MAX_SLOT_BYTES: usize = 2048;
+
+/// Returns the number of slots in a page of `class`. They nearly fill a power of two, because an
+/// allocator rounds other sizes up by as much as a quarter.
+fn count_page_slots(class: u8) -> u32 {
+    const COUNTS: [u8; 256] = {
+        let (mut counts, mut class) = ([1; 256], 1u32);
+        while class < 256 {
+            counts[class as usize] =
+                ((class * MIN_PAGE_SLOT_COUNT).next_power_of_two() / class) as u8;
+            class += 1;
+        }
+        counts
+    };
+    COUNTS[usize::from(class)].into()
+}
 
 /// The address of an entry.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,10 +55,8 @@ impl Handle {
 
     /// Returns the index of its page, and its byte offset there.
     fn locate_slot(self) -> (usize, usize) {
-        let (page_index, slot_index) = match self.class {
-            LARGE_CLASS => (self.index, 0),
-            _ => (self.index / PAGE_SLOT_COUNT, self.index % PAGE_SLOT_COUNT),
-        };
+        let slot_count = count_page_slots(self.class);
+        let (page_index, slot_index) = (self.index / slot_count, self.index % slot_count);
         (
             page_index as usize,
             slot_index as usize * self.get_slot_bytes(),
@@ -183,9 +196,9 @@ impl Arena {
         let handle = Handle::new(class_index, index);
         let page_index = handle.locate_slot().0;
         if page_index == class.pages.len() {
-            class
-                .pages
-                .push(vec![0; PAGE_SLOT_COUNT as usize * handle.get_slot_bytes()].into());
+            class.pages.push(
+                vec![0; count_page_slots(class_index) as usize * handle.get_slot_bytes()].into(),
+            );
         }
         if class_index == LARGE_CLASS {
             class.pages[page_index] = vec![0; length].into();
@@ -208,7 +221,7 @@ impl Arena {
         let mut moved = None;
         while moved.is_none()
             && self.classes[class_index].free_count
-                > self.classes[class_index].slot_count / 8 + PAGE_SLOT_COUNT
+                > self.classes[class_index].slot_count / 8 + MIN_PAGE_SLOT_COUNT
         {
             moved = self.remove_last_slot(handle.class);
         }
@@ -225,7 +238,7 @@ impl Arena {
         class.slot_count -= 1;
         class
             .pages
-            .truncate(class.slot_count.div_ceil(PAGE_SLOT_COUNT) as usize);
+            .truncate(class.slot_count.div_ceil(count_page_slots(class_index)) as usize);
         let Some(contents) = contents else {
             class.free_count -= 1;
             return None;

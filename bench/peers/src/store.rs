@@ -142,10 +142,11 @@ pub fn create_write_codec(output: &mut Vec<u8>) -> Box<dyn Codec> {
 impl Codec for WriteCodec {
     fn encode_put(&mut self, key: &[u8], value: &[u8], _is_new: bool, output: &mut Vec<u8>) -> u64 {
         self.request_count += 1;
-        // A register's key is a number. The workload's values are text.
+        // A register's key is a number, and its value is text.
         let key = BuildHasherDefault::<DefaultHasher>::new().hash_one(key) as u32;
         codec::encode_request_with::<write::Request>(output, self.request_count, |output| {
-            pavane::encode_into(&(key, value), output)
+            pavane::encode_into(&(key, value.len() as u32), output);
+            output.extend(value.iter().map(|byte| byte & 0x7F));
         });
         self.request_count
     }

@@ -16,19 +16,22 @@ wrote none of the store. [docs/testing.md](../docs/testing.md) describes it.
 | A retry returns the first outcome and applies once | Retries at the other gateway, during and after the first attempt |
 | A replica with an old, empty or corrupt disk catches up before it votes | Indirectly, by all of the above |
 | A connected majority serves | A transaction on all shards, during minority faults and after every fault |
-| A commit is on disk before its acknowledgement | Not checked: SIGKILL keeps the page cache |
-| Leases, fencing, retention, limits, refusals without effect | Not checked |
+| A commit is on disk before its acknowledgement | Power losses that roll back unsynced writes |
+| A node exits after a failed write or sync | Injected `ENOSPC` and `EIO` |
+| Fencing, handoff, and no expiry before `ttl_ms` | porcupine-rs and log replay; expiry times by the latter only |
+| A refusal has no effect | Refused commits that are not repeated must be absent from the log |
+| Retention, limits | Not checked |
 | Projection, replay of traces, complete exploration | Not visible in a client's history |
 
 ## Choices
 
 - Clients retry every commit until it has an outcome, so the log must equal the set of
-  acknowledgements exactly. The cost: a refused attempt that took effect goes unnoticed.
+  acknowledgements exactly. The one exception is a refused first attempt, which has a known outcome.
 - There are two checkers. porcupine-rs does not trust positions, but sees one key set at a time and
   names no culprit. Log replay spans the sets and names the first wrong answer.
 - One gateway serves only reads. A write would block a deposed leader, and hide its stale reads.
 
-## Results
+## Results of the first version
 
 Debug builds on a shared 32-core AMD EPYC machine under other load, so times are only indications.
 
@@ -68,3 +71,46 @@ With the fix, uncontended reads under the same fault took 4 to 21 ms. The first 
 part of the truth: with the fleet's pacing, a fault and its recovery took up to 15 s on these 12 hot
 keys, and a failover 7.5 s against 3.2 s with the shorter intervals. That cause is not established.
 Commits that stay pending so long also slow porcupine-rs: checking that history took about 30 s.
+
+## Power loss
+
+SIGKILL keeps written data. `disk_shim.c` keeps an undo record for each unsynced write, and only during
+a disk fault, so that it costs a loaded cluster nothing otherwise. The first schedule, slow syncs under
+load and then a kill, gave a wrong answer in 1 of 3 runs of `acknowledge-before-the-sync`. In the others
+the store only stopped answering, which proves nothing. The directed `PowerLossAfterPut` took several
+attempts.
+
+| Attempt | Why it missed |
+|---|---|
+| One put on each shard | The mutation released its acknowledgement only at the node's next turn, and a follower's first slow sync blocks that turn |
+| Two puts back to back | A shard that has lost an ordered entry drops the slice, so the read never returned. Puts on another key now replace the lost entries first |
+| Torn rollback | A short record survives if the first and last sector of its block do, and one replica that has it restores it at all others |
+| One put, whole rollback | 2 of 3. With a first put, a sleep and a second put: 3 of 3 for both sync mutations |
+
+`read-without-a-majority-round` was missed when the isolated leader had an uncommitted write.
+`DeposedLeader` suspends the commits first, and it was then detected with 3 of 3 seeds.
+
+## The second failure: duplicates of a transaction abort each other
+
+With syncs of 150 ms, clients got no commit for 120 s on `long.toml`, on `small.toml` and, after a kill
+on an overloaded machine, on the fleet. The first guess was that `prepare_timeout` expired during lock
+waits. A cluster without faults and with a `batch_interval` of 150 ms refuted it.
+
+| Clients, each with a transaction on 3 shards | Default | `prepare_timeout` 5 s | Wait-die between duplicates |
+|---|---|---|---|
+| One, no retry | 0.2 s | 0.2 s | 0.2 s |
+| One, retry at the other gateway after 100 ms | over 15 s | over 15 s | 0.3 s |
+| Four on the same keys, no retry | 2.6 s | 1.2 s | 2.1 s |
+| The same, retry after 200 ms | over 15 s | over 15 s | 9.9 s |
+
+These are the longest commits, with debug builds on a loaded machine. A shard that saw a second attempt
+of a commit aborted the first, on the assumption that its gateway had given up. That gateway was alive,
+retried, and aborted the second. The store now orders duplicates by wait-die. This probably also caused
+the slow failovers above.
+
+## porcupine-rs on the fleet
+
+A history of 22 key sets and about 240,000 operations had no verdict after 2 minutes and 12 GB. During
+a fault, dozens of commits are pending on one set. Their intervals are now narrowed by their positions
+first. That cannot accept a wrong history, since a linearization within narrower intervals is also one
+of the original, and a rejection is checked again with the original intervals.

@@ -1,4 +1,4 @@
-//! Checks each key set with porcupine, which uses neither positions nor the global log.
+//! Checks each key set with porcupine. Its verdict depends on neither positions nor the global log.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use porcupine_rs::{CheckResult, Model};
 
-use crate::history::{Counts, KeySetState, Operation, Record, add_count};
+use crate::history::{Counts, KeySetState, Operation, Outcome, Record, add_count};
 use crate::keys::LEASE_KEY;
 
 /// The search is exponential in the number of concurrent operations.
@@ -41,23 +41,66 @@ impl Model for KeySetModel {
     }
 }
 
-pub fn check_linearizability(records: &[Record], counts: &mut Counts) -> Result<()> {
-    let mut histories = BTreeMap::<_, Vec<_>>::new();
-    for record in records {
-        if let Some(key_set) = record.operation.get_key_set() {
-            let history = histories.entry(key_set).or_default();
-            history.push(porcupine_rs::Operation::<KeySetModel> {
-                client_id: None,
-                call_time: record.call_time,
-                return_time: record.return_time,
-                op: record.operation.clone(),
-                metadata: None,
-            });
+/// Returns the call and return time of each record, narrowed for commits: one takes effect after the
+/// calls of those with lower positions, and before the returns of those with higher ones. Otherwise
+/// the search tries every order of the commits that are pending throughout a fault.
+fn narrow_intervals(records: &[Record]) -> Vec<(i64, i64)> {
+    let mut intervals = Vec::from_iter(
+        records
+            .iter()
+            .map(|record| (record.call_time, record.return_time)),
+    );
+    let mut commits = Vec::new();
+    for (index, record) in records.iter().enumerate() {
+        if let Operation::Commit(_, Outcome::Committed { position, .. }) = record.operation {
+            commits.push((position, index));
         }
     }
-    for (key_set, history) in histories {
-        match porcupine_rs::check_operations_timeout(&history, SEARCH_TIMEOUT) {
-            CheckResult::Ok => add_count(counts, "linearizability: operations", history.len()),
+    commits.sort();
+    let (mut max_call_time, mut min_return_time) = (i64::MIN, i64::MAX);
+    for &(_, index) in &commits {
+        let (call_time, return_time) = &mut intervals[index];
+        max_call_time = max_call_time.max(*call_time);
+        *call_time = max_call_time.min(*return_time);
+    }
+    for &(_, index) in commits.iter().rev() {
+        let (call_time, return_time) = &mut intervals[index];
+        min_return_time = min_return_time.min(*return_time);
+        *return_time = min_return_time.max(*call_time);
+    }
+    intervals
+}
+
+pub fn check_linearizability(records: &[Record], counts: &mut Counts) -> Result<()> {
+    let mut indices_by_key_set = BTreeMap::<_, Vec<_>>::new();
+    for (index, record) in records.iter().enumerate() {
+        if let Some(key_set) = record.operation.get_key_set() {
+            indices_by_key_set.entry(key_set).or_default().push(index);
+        }
+    }
+    let narrow_intervals = narrow_intervals(records);
+    for (key_set, indices) in indices_by_key_set {
+        let search_history = |get_interval: &dyn Fn(usize) -> (i64, i64)| {
+            let history = indices
+                .iter()
+                .map(|&index| porcupine_rs::Operation::<KeySetModel> {
+                    client_id: None,
+                    call_time: get_interval(index).0,
+                    return_time: get_interval(index).1,
+                    op: records[index].operation.clone(),
+                    metadata: None,
+                });
+            porcupine_rs::check_operations_timeout(&Vec::from_iter(history), SEARCH_TIMEOUT)
+        };
+        // A linearization within the narrowed intervals is one of the history, whatever the positions.
+        let result = match search_history(&|index| narrow_intervals[index]) {
+            CheckResult::Illegal => {
+                search_history(&|index| (records[index].call_time, records[index].return_time))
+            }
+            result => result,
+        };
+        match result {
+            CheckResult::Ok => add_count(counts, "linearizability: operations", indices.len()),
             CheckResult::Illegal => bail!("the history of key set {key_set} is not linearizable"),
             CheckResult::Unknown => {
                 panic!("porcupine has no verdict on key set {key_set} after {SEARCH_TIMEOUT:?}")

@@ -1,5 +1,6 @@
 //! The store's requests on simulated time: what depends on clocks, sizes or long histories.
 
+mod batching;
 mod cluster;
 mod history;
 mod leases;

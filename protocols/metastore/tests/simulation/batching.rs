@@ -1,0 +1,62 @@
+//! When a gateway sends its batches.
+
+use crate::create_put;
+use metastore::{describe_system, nodes, read};
+use pavane::{Call, encode};
+use pavane_core::{Membership, Mode, Node, NodeConfig};
+use std::sync::Arc;
+
+/// Starts the gateway of a cluster whose only shard is the group at index 0.
+fn start_gateway() -> Node {
+    let groups = [("shard", 1), ("sequencer", 1), ("gateway", 1)];
+    let config = NodeConfig {
+        membership: Arc::new(Membership::new(&describe_system(), &groups).unwrap()),
+        node_index: 2,
+        parameters: Arc::default(),
+        seed: 0,
+        mode: Mode::Production,
+        volatile_fields: Vec::new(),
+    };
+    let mut gateway = Node::new(&nodes::gateway(), config);
+    gateway.start(1).unwrap();
+    gateway
+}
+
+fn send_request<C: Call>(gateway: &mut Node, request: &C) {
+    let mut requests = gateway.list_requests().iter();
+    let index = requests.position(|info| info.name == C::NAME).unwrap();
+    gateway.handle_request(0, index, &encode(request));
+}
+
+fn send_put_and_read(gateway: &mut Node, request_id: u64) {
+    send_request(gateway, &create_put(request_id, &[("a", "1")]));
+    let keys = vec!["b".into()];
+    send_request(gateway, &read::Request { keys });
+}
+
+/// Ends a turn, and returns the number of its messages.
+fn end_turn(gateway: &mut Node) -> usize {
+    gateway.run_ready();
+    std::iter::from_fn(|| gateway.poll_output()).count()
+}
+
+#[test]
+fn requests_of_one_turn_share_messages_of_up_to_64() {
+    let mut gateway = start_gateway();
+    for (pair_count, expected) in [(1, 1), (32, 1), (33, 2)] {
+        (0..pair_count).for_each(|request_id| send_put_and_read(&mut gateway, request_id));
+        assert_eq!(end_turn(&mut gateway), expected, "{pair_count} pairs");
+    }
+}
+
+#[test]
+fn requests_of_several_turns_share_a_message_while_the_shard_is_held() {
+    let mut gateway = start_gateway();
+    gateway.set_group_held(0, true);
+    for request_id in 0..3 {
+        send_put_and_read(&mut gateway, request_id);
+        assert_eq!(end_turn(&mut gateway), 0);
+    }
+    gateway.set_group_held(0, false);
+    assert_eq!(end_turn(&mut gateway), 1);
+}

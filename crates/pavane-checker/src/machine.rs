@@ -121,6 +121,7 @@ pub enum ActionKind {
     /// A crash and restart with an intact or empty disk.
     Restart,
     /// Leaves the roles unchanged and outputs one [`MessageKind::Restore`] with the current disk.
+    /// Its change of the state can only disable further backups.
     Backup,
 }
 

@@ -56,6 +56,8 @@ pub struct Reductions {
     pub answered_messages: bool,
     /// Keeps both outcomes of a silent end of a gather in one decoupled state.
     pub optional_ends: bool,
+    /// Gives a decoupled configuration every earlier disk of its node, instead of a choice of one.
+    pub collected_backups: bool,
     /// Treats each group of replicas as one member of a decoupled state, if there are several.
     pub merged_groups: bool,
 }
@@ -81,6 +83,7 @@ impl Reductions {
             counted_quorums: is_on,
             answered_messages: is_on,
             optional_ends: is_on,
+            collected_backups: is_on,
             merged_groups: is_on,
         }
     }

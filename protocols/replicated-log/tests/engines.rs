@@ -62,6 +62,12 @@ fn replica_rejoins_with_any_disk() {
 }
 
 #[test]
+fn every_replica_restarts_with_any_disk() {
+    let disks = [Disk::Intact, Disk::Old, Disk::Empty];
+    assert_states_match(add_write(create_group()).allow_restarts_per_node("replica", 1, &disks));
+}
+
+#[test]
 fn empty_replica_catches_up() {
     let scenario = add_write(create_group()).allow_restarts_per_node("replica", 1, &[Disk::Empty]);
     assert_states_match(

@@ -187,6 +187,17 @@ impl<'c, 'a> Closure<'c, 'a> {
             } else if !row.is_maximal {
                 continue;
             }
+            let mut actions = model.list_action_moves(source.state, 0);
+            if let Some(backup) = actions.find(|next| next.is_collected_backup)
+                && !self.dictionary.has_item(source, backup.items[0])
+            {
+                // The result dominates the source, and is expanded in its stead.
+                let result = self.dictionary.apply_move(model, source, backup, None);
+                if self.insert_configuration(result) {
+                    record(index, backup, None);
+                }
+                continue;
+            }
             let messages = &self.entries[row.entry as usize].effective;
             self.dictionary.visit_moves(
                 model,
@@ -194,7 +205,7 @@ impl<'c, 'a> Closure<'c, 'a> {
                 Cause::FREE,
                 messages,
                 |dictionary, next, consumed| {
-                    if next.is_local_change() {
+                    if next.is_local_change() && !next.is_collected_backup {
                         results.push((
                             dictionary.apply_move(model, source, next, consumed),
                             next,

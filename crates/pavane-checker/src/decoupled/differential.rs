@@ -1,6 +1,7 @@
 //! Expands the states of a decoupled search and compares them with those of an unreduced search.
 
 use super::constraints::MaskTable;
+use super::locals::is_free_backup;
 use super::multicover::subtract_mask;
 use super::run_passes;
 use super::search::Search;
@@ -10,7 +11,7 @@ use super::successors::Engine;
 use super::witness::Ending;
 use crate::machine::{GoalMask, Machine};
 use crate::search::{Reductions, SearchOptions};
-use crate::semantics::{Semantics, SpentBudgets, StepList};
+use crate::semantics::{Input, Semantics, SpentBudgets, StepList};
 use crate::testing::differential::list_permutations;
 use crate::transitions::{StateId, Transitions};
 use crate::violation::{Violation, ViolationKind};
@@ -45,7 +46,8 @@ pub(super) struct Reference {
     projections: HashSet<Projection>,
     violations: HashSet<Violation>,
     goals: GoalMask,
-    /// For a state with replies in an accumulator, a state with one reply fewer.
+    /// For a state with replies in an accumulator, a state with one reply fewer. Likewise for the
+    /// count of backups.
     partial_sources: HashMap<StateId, StateId>,
 }
 
@@ -69,12 +71,13 @@ impl Reference {
                 .iter()
                 .filter(|enabled| enabled.transition.is_some())
             {
-                if let Some(transition) = enabled
-                    .transition
-                    .filter(|transition| transition.is_partial)
+                let source = state.nodes[enabled.step.node as usize];
+                let is_backup = matches!(enabled.step.input, Input::Action(action)
+                    if is_free_backup(&transitions.get_details(source).actions[action as usize]));
+                if let Some(transition) = enabled.transition
+                    && (transition.is_partial || is_backup && transition.state != source)
                 {
-                    partial_sources
-                        .insert(transition.state, state.nodes[enabled.step.node as usize]);
+                    partial_sources.insert(transition.state, source);
                 }
                 let mut next = state.clone();
                 let violation = semantics.apply_step(&mut next, enabled).err();

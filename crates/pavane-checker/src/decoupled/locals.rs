@@ -4,7 +4,7 @@
 //! transition layer's, and keeps what is known about one state in adjacent cache lines.
 
 use super::interner::Interner;
-use crate::machine::{BudgetMask, GoalMask};
+use crate::machine::{ActionInfo, ActionKind, BudgetMask, GoalMask};
 use crate::transitions::{EncodedState, StateId, Transitions, ViewId};
 use dashmap::DashMap;
 use foldhash::fast::FixedState;
@@ -19,6 +19,8 @@ pub type LocalId = u32;
 pub struct LocalInfo {
     /// The budgets and the gather of each action.
     pub actions: Vec<(BudgetMask, Option<u64>)>,
+    /// The index of the action that takes a backup without a budget.
+    pub backup: Option<u32>,
     /// The distinct budgets of the actions that spend some; sorted.
     pub budget_masks: Vec<BudgetMask>,
     pub views: Vec<Option<ViewId>>,
@@ -116,6 +118,10 @@ impl Locals {
     }
 }
 
+pub fn is_free_backup(action: &ActionInfo) -> bool {
+    action.kind == ActionKind::Backup && action.budgets == 0
+}
+
 impl LocalInfo {
     pub fn from_node_state(transitions: &Transitions, state: EncodedState<'_>) -> Self {
         let info = transitions.inspect_encoded(state);
@@ -127,6 +133,10 @@ impl LocalInfo {
                 .clone()
                 .map(|action| (action.budgets, action.gather))
                 .collect(),
+            backup: actions
+                .clone()
+                .position(is_free_backup)
+                .map(|index| index as u32),
             budget_masks: actions.map(|action| action.budgets).collect(),
             views: info.views.iter().map(intern_view).collect(),
             goals: info.goals,

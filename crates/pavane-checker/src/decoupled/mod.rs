@@ -9,6 +9,7 @@ mod bits;
 mod closure;
 mod configuration;
 mod constraints;
+mod deferred;
 mod differential;
 mod frontier;
 mod gathers;
@@ -136,6 +137,10 @@ fn list_reductions(model: &model::Model) -> Vec<&'static str> {
         (
             "optional-ends",
             settings.held_replies && settings.counted_quorums && settings.optional_ends,
+        ),
+        (
+            "collected-backups",
+            settings.dead_messages && settings.collected_backups,
         ),
         ("merged-groups", model.groups.is_some()),
     ];

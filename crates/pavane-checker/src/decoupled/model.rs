@@ -9,7 +9,7 @@ use super::moves::MoveStore;
 use super::renaming::Renamings;
 use super::settings::{Fallback, Settings};
 use super::transforms::Selection;
-use crate::machine::{BudgetMask, GoalMask};
+use crate::machine::{BudgetMask, GoalMask, MessageKind};
 use crate::search::Progress;
 use crate::transitions::{EncodedState, EventId, Memo, MessageId, Transitions};
 use std::sync::OnceLock;
@@ -189,6 +189,11 @@ impl<'a> Model<'a> {
                 LocalInfo::from_node_state(self.transitions, state)
             }),
         })
+    }
+
+    /// Whether `message` counts as in flight.
+    pub fn is_traffic(&self, message: MessageId) -> bool {
+        self.transitions.get_message(message).info.kind == MessageKind::Network
     }
 
     /// Whether the member of `state` is the initiator of the gather of `reply`.

@@ -28,6 +28,9 @@ pub struct Effect {
     pub is_partial: bool,
     /// Whether the step is local, keeps the state and satisfies no further `sometimes` property.
     pub is_stutter: bool,
+    /// Whether the step is a backup whose count is ignored. The state is then that of the source,
+    /// and the only item is the disk, of which a configuration needs one copy.
+    pub is_collected_backup: bool,
     /// The messages that stay with the member: those to itself, and held replies.
     pub items: SmallVec<[Item; 2]>,
 }
@@ -299,6 +302,20 @@ impl Model<'_> {
         moves.collect()
     }
 
+    /// Whether `input` takes a backup at a node that can restore only one. Any number of backups
+    /// then allow what one does, and the configuration that has them all dominates the others.
+    fn can_collect_backup(&self, source: LocalId, input: Input, outcome: &Outcome) -> bool {
+        let is_backup = self.get_info(source).backup.map(Input::Action) == Some(input);
+        match &outcome.messages[..] {
+            [disk] if is_backup && self.settings.collected_backups => {
+                let disk = self.transitions.intern_message(disk);
+                let mut restores = self.list_delivery_moves(source, disk).peekable();
+                restores.peek().is_some() && restores.all(|next| self.is_dead(next.state, disk))
+            }
+            _ => false,
+        }
+    }
+
     fn convert_outcome(
         &self,
         source: LocalId,
@@ -308,9 +325,10 @@ impl Model<'_> {
         outcome: Outcome,
     ) -> (LocalId, Effect) {
         let (transitions, member) = (self.transitions, self.get_member(source));
-        let state = match outcome.violation {
-            Some(_) => source,
-            None => self.intern_node_state(encoded.node, &outcome.state),
+        let is_collected_backup = self.can_collect_backup(source, step.input, &outcome);
+        let state = match outcome.violation.is_some() || is_collected_backup {
+            true => source,
+            false => self.intern_node_state(encoded.node, &outcome.state),
         };
         let info = self.get_info(state);
         let events = outcome
@@ -345,6 +363,7 @@ impl Model<'_> {
             label,
             coverage: self.intern_coverage(outcome.sites.into(), outcome.goals | info.goals),
             is_partial: outcome.is_partial,
+            is_collected_backup,
             is_stutter: label == LOCAL_LABEL
                 && outcome.state == encoded.bytes
                 && outcome.goals & !info.goals == 0,
@@ -371,6 +390,7 @@ impl Model<'_> {
                 coverage: self.intern_coverage(next.site.into_iter().collect(), 0),
                 is_partial: false,
                 is_stutter: false,
+                is_collected_backup: false,
                 items: SmallVec::new(),
             };
             (

@@ -2,7 +2,10 @@
 //!
 //! When the sets outgrow the cache, the search drops all but those of the states that wait for
 //! their expansion. An expanded state then subsumes only its exact repeats, through a fingerprint.
+//! If the waiting states are too large themselves, it continues with a batch of them, and returns
+//! to the others when all that follows from the batch is explored.
 
+use super::deferred::{DeferredState, DeferredStates};
 use super::frontier::{Frontier, InclusionCache, StateId};
 use super::groups::Groups;
 use super::initial::ConcreteState;
@@ -31,8 +34,9 @@ pub type Inspector<'i> = &'i (dyn Fn(&Search, &State, PathId) + Sync);
 pub struct Worker {
     cache: InclusionCache,
     counts: Exploration,
-    /// The states of the current layer that were moved to a new frontier.
-    moved_states: Vec<StateId>,
+    /// The states of the current layer that were restored.
+    restored_states: Vec<StateId>,
+    deferred_states: Vec<DeferredState>,
     next_states: Vec<StateId>,
     pub violations: Vec<(PathId, Ending)>,
     /// States with an upper bound of their messages in flight; the largest first.
@@ -51,8 +55,10 @@ pub struct Search<'a> {
     frontier: Frontier,
     /// The tables before the last collection. One thread frees them while the others continue.
     garbage: Mutex<Option<(Engine<'a>, Frontier)>>,
-    dropped_states: DashSet<u128, RandomState>,
-    /// The size of the sets at which the next collection starts.
+    /// The fingerprints of the states that were stored before the last collection.
+    dropped_states: DashSet<[u64; 2], RandomState>,
+    deferred: DeferredStates,
+    /// The size of the tables at which the next collection starts.
     byte_limit: usize,
     has_violation: AtomicBool,
 }
@@ -99,6 +105,7 @@ impl<'a> Search<'a> {
             frontier,
             garbage: Mutex::new(None),
             dropped_states: DashSet::default(),
+            deferred: DeferredStates::default(),
             byte_limit: options.cache_bytes,
             has_violation: AtomicBool::new(false),
         }
@@ -117,28 +124,37 @@ impl<'a> Search<'a> {
             || Paths::EMPTY,
         ));
         let mut result = Exploration::default();
+        let mut depth = 0;
         while !layer.is_empty() && !self.is_finished() {
-            if result.depth > self.options.depth_limit as u64 {
+            result.depth = result.depth.max(depth);
+            if depth > self.options.depth_limit as u64 {
                 result.incomplete_reason = Some(describe_depth_limit(self.options));
                 break;
             }
-            progress.depth.store(result.depth, Ordering::Relaxed);
+            progress.depth.store(depth, Ordering::Relaxed);
+            let waiting_count = layer.len() + self.deferred.count_states();
             progress
                 .frontier_count
-                .store(layer.len() as u64, Ordering::Relaxed);
+                .store(waiting_count as u64, Ordering::Relaxed);
             let expanded_count = self.expand_layer(&layer, &mut workers, inspect);
             layer.drain(..expanded_count);
             if self.is_over_limit() && !self.is_finished() {
-                layer = self.collect_garbage(&layer, &mut workers);
+                self.collect_garbage(&std::mem::take(&mut layer), depth, &mut workers);
             }
-            if layer.is_empty() {
+            while layer.is_empty() {
                 layer.extend(
                     workers
                         .iter_mut()
                         .flat_map(|worker| worker.next_states.drain(..)),
                 );
                 layer.retain(|&id| !self.frontier.is_subsumed(id));
-                result.depth += u64::from(!layer.is_empty());
+                depth += 1;
+                if layer.is_empty() {
+                    let Some(batch) = self.deferred.pop_batch() else {
+                        break;
+                    };
+                    (layer, depth) = self.restore_states(&batch, &mut workers);
+                }
             }
         }
         result.incomplete_reason = result
@@ -160,8 +176,12 @@ impl<'a> Search<'a> {
             || !self.options.collects_outcomes && self.has_violation.load(Ordering::Relaxed)
     }
 
+    fn estimate_bytes(&self) -> usize {
+        self.engine.sets.estimate_bytes() + self.frontier.estimate_bytes()
+    }
+
     fn is_over_limit(&self) -> bool {
-        self.engine.sets.estimate_bytes() + self.frontier.estimate_bytes() > self.byte_limit
+        self.estimate_bytes() > self.byte_limit
     }
 
     /// Expands a prefix of `layer`, and returns its length.
@@ -243,57 +263,81 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Moves the states of `layer` and of the next layer to new tables. Returns the new `layer`.
-    fn collect_garbage(&mut self, layer: &[StateId], workers: &mut [Worker]) -> Vec<StateId> {
-        let engine = Engine::new(Arc::clone(&self.engine.sets.model));
-        let frontier = Frontier::new(engine.sets.model.settings.subsumption);
-        let mut waiting = vec![None; self.frontier.count_states()];
+    /// Defers the states of `layer` and of the next layer, and replaces the tables by empty ones.
+    fn collect_garbage(&mut self, layer: &[StateId], depth: u64, workers: &mut [Worker]) {
+        let mut waiting_depths = vec![None; self.frontier.count_states()];
         layer
             .iter()
-            .for_each(|&id| waiting[id as usize] = Some(true));
+            .for_each(|&id| waiting_depths[id as usize] = Some(depth));
         for id in workers
             .iter_mut()
             .flat_map(|worker| worker.next_states.drain(..))
         {
-            waiting[id as usize] = Some(false);
+            waiting_depths[id as usize] = Some(depth + 1);
         }
-        let next_id = AtomicUsize::new(0);
+        let (sets, next_id) = (&self.engine.sets, AtomicUsize::new(0));
         run_workers(workers, |worker| {
             worker.cache = InclusionCache::default();
             let ids = std::iter::repeat_with(|| next_id.fetch_add(1, Ordering::Relaxed));
-            for id in ids
-                .take_while(|&id| id < waiting.len())
-                .filter(|&id| !self.frontier.is_subsumed(id as StateId))
-            {
-                let (mut state, path) = self.frontier.get_state(id as StateId);
-                let Some(is_in_layer) = waiting[id] else {
-                    self.dropped_states
-                        .insert(state.compute_fingerprint(&self.engine.sets));
-                    continue;
-                };
-                for set in &mut state.members {
-                    *set = engine.sets.import_set(&self.engine.sets, *set);
+            for id in ids.take_while(|&id| id < waiting_depths.len()) {
+                let (state, path) = self.frontier.get_state(id as StateId);
+                self.dropped_states.insert(state.compute_fingerprint(sets));
+                if let Some(depth) =
+                    waiting_depths[id].filter(|_| !self.frontier.is_subsumed(id as StateId))
+                {
+                    worker
+                        .deferred_states
+                        .push(DeferredState::new(sets, state, path, depth));
                 }
-                let states = if is_in_layer {
-                    &mut worker.moved_states
-                } else {
-                    &mut worker.next_states
-                };
-                states.extend(frontier.insert_state(&engine, &mut worker.cache, state, || path));
             }
         });
-        self.dropped_set_count += self.engine.sets.count_sets() - engine.sets.count_sets();
+        self.dropped_set_count += sets.count_sets();
         self.collection_count += 1;
-        self.byte_limit = self
-            .byte_limit
-            .max((engine.sets.estimate_bytes() + frontier.estimate_bytes()) * 3 / 2);
+        let engine = Engine::new(Arc::clone(&sets.model));
+        let frontier = Frontier::new(sets.model.settings.subsumption);
         self.garbage = Mutex::new(Some((
             replace(&mut self.engine, engine),
             replace(&mut self.frontier, frontier),
         )));
-        workers
+        let states = workers
             .iter_mut()
-            .flat_map(|worker| worker.moved_states.drain(..))
-            .collect()
+            .flat_map(|worker| std::mem::take(&mut worker.deferred_states));
+        self.deferred
+            .push_states(states.collect(), self.options.cache_bytes);
+    }
+
+    /// Stores `batch` in the tables. Returns its first layer, and the depth of that.
+    fn restore_states(
+        &mut self,
+        batch: &[DeferredState],
+        workers: &mut [Worker],
+    ) -> (Vec<StateId>, u64) {
+        let depth = batch
+            .iter()
+            .map(|state| state.depth)
+            .min()
+            .expect("a batch has a state");
+        let (size_before, next_index) = (self.estimate_bytes(), AtomicUsize::new(0));
+        run_workers(workers, |worker| {
+            while let Some(deferred) = batch.get(next_index.fetch_add(1, Ordering::Relaxed)) {
+                let state = deferred.restore_state(&self.engine);
+                let id = self
+                    .frontier
+                    .insert_state(&self.engine, &mut worker.cache, state, || deferred.path);
+                match deferred.depth == depth {
+                    true => worker.restored_states.extend(id),
+                    false => worker.next_states.extend(id),
+                }
+            }
+        });
+        let cache_bytes = self.options.cache_bytes;
+        self.byte_limit = cache_bytes
+            .saturating_sub(self.deferred.estimate_bytes())
+            .max(cache_bytes / 2)
+            .max(2 * (self.estimate_bytes() - size_before));
+        let layer = workers
+            .iter_mut()
+            .flat_map(|worker| worker.restored_states.drain(..));
+        (layer.collect(), depth)
     }
 }

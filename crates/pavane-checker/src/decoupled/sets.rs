@@ -72,7 +72,7 @@ pub enum Change {
 type ClosureEntry = (Box<[(SessionId, bool)]>, SetId);
 
 /// The measured share of one set in the memo tables.
-const TABLE_BYTES_PER_SET: usize = 640;
+const TABLE_BYTES_PER_SET: usize = 800;
 
 struct SetRecord {
     packed: Arc<PackedSet>,
@@ -117,12 +117,12 @@ impl<'a> SetStore<'a> {
         self.byte_count.load(Ordering::Relaxed)
     }
 
-    /// Adds `set` of the store `other`.
-    pub fn import_set(&self, other: &Self, set: SetId) -> SetId {
-        self.intern_set(Arc::clone(&other.sets.get(set).packed))
+    /// Returns `set` in a form that outlives the store.
+    pub fn export_set(&self, set: SetId) -> Arc<PackedSet> {
+        Arc::clone(&self.sets.get(set).packed)
     }
 
-    fn intern_set(&self, packed: Arc<PackedSet>) -> SetId {
+    pub fn intern_set(&self, packed: Arc<PackedSet>) -> SetId {
         let fingerprint = packed.get_fingerprint();
         let create_record = || {
             self.byte_count.fetch_add(
@@ -199,7 +199,7 @@ impl<'a> SetStore<'a> {
             }
         }
         let max_message_count = count_most(
-            dictionary.select_items(|item| matches!(item, Item::Message(_) | Item::Reply(_))),
+            dictionary.select_items(|item| matches!(item, Item::Message(message) | Item::Reply(message) if model.is_traffic(message))),
         );
         Summary {
             features: states

@@ -55,7 +55,7 @@ pub struct State {
 
 impl State {
     /// Returns a hash that does not depend on the ids of the sets.
-    pub fn compute_fingerprint(&self, sets: &SetStore) -> u128 {
+    pub fn compute_fingerprint(&self, sets: &SetStore) -> [u64; 2] {
         let mut hasher = Xxh3::new();
         self.center.hash(&mut hasher);
         // A set holds the states of one member, so only anonymous members can trade theirs.
@@ -63,9 +63,10 @@ impl State {
             .members
             .iter()
             .map(|&set| sets.get_set(set).get_fingerprint());
-        fingerprints.fold(hasher.digest128(), |sum, [low, high]| {
+        let sum = fingerprints.fold(hasher.digest128(), |sum, [low, high]| {
             sum.wrapping_add(u128::from(high) << 64 | u128::from(low))
-        })
+        });
+        [sum as u64, (sum >> 64) as u64]
     }
 }
 
@@ -80,6 +81,10 @@ impl SortKey {
     pub const EMPTY: Self = Self([u16::MAX; 4]);
     /// The key of the members that the setup named. They keep their indices.
     pub const FIRST: Self = Self([0; 4]);
+
+    pub fn get_first_label(self) -> u16 {
+        self.0[0]
+    }
 
     pub fn is_full(self) -> bool {
         !self.0.contains(&u16::MAX)

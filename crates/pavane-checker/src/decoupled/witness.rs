@@ -50,6 +50,8 @@ enum Record {
     Local(Step),
     /// The global step of the epoch.
     Global(Step),
+    /// A collected backup. The schedule takes it only if it restores this disk.
+    Backup(Step, Item),
     /// A local step that takes an optional end.
     End(Step, OptionalEnd),
     /// The member held this reply when the epoch counted or marked its gather.
@@ -394,7 +396,11 @@ impl Engine<'_> {
             }
         }
         closure.add_local_futures(0, |source, next, end| {
-            let record = end.map_or(Record::Local(next.step), |end| Record::End(next.step, end));
+            let record = match end {
+                Some(end) => Record::End(next.step, end),
+                None if next.is_collected_backup => Record::Backup(next.step, next.items[0]),
+                None => Record::Local(next.step),
+            };
             histories.push(extend_history(&histories[source], epoch, record));
         });
         let (dictionary, maximal) = closure.into_maximal();
@@ -455,7 +461,7 @@ impl Engine<'_> {
             // The candidate with the most undelivered messages took the fewest steps.
             let messages = member
                 .dictionary
-                .select_items(|item| matches!(item, Item::Message(_)));
+                .select_items(|item| matches!(item, Item::Message(message) if self.sets.model.is_traffic(message)));
             let list = member.list.iter().rev();
             list.filter(|candidate| mask & !table.compute_mask(&candidate.0) == 0)
                 .max_by_key(|candidate| candidate.0.items.intersect(&messages).iterate().count())
@@ -472,6 +478,11 @@ impl Engine<'_> {
                 records[entry.epoch].push(entry.record);
             }
         }
+        let deliveries = records.iter().flatten().filter_map(|record| match record {
+            Record::Local(step) | Record::Global(step) => step.input.get_message(),
+            _ => None,
+        });
+        let deliveries: Vec<_> = deliveries.map(Item::Message).collect();
         let (mut schedule, mut marked_replies) = (Vec::new(), Vec::new());
         for (epoch, records) in records.iter().enumerate() {
             if epoch > 0 && matches!(steps[epoch - 1], Epoch::Marking(_)) {
@@ -513,6 +524,9 @@ impl Engine<'_> {
                             ..last
                         }));
                         schedule.last_mut()?.outcome = last.outcome;
+                    }
+                    Record::Backup(step, disk) => {
+                        schedule.extend(deliveries.contains(&disk).then_some(step))
                     }
                     Record::Global(_) | Record::Reply(_) => {}
                 }

@@ -37,6 +37,8 @@ pub enum Reduction {
     AnsweredMessages,
     /// Silent ends of gathers as local steps of a decoupled state.
     OptionalEnds,
+    /// Every earlier disk in one decoupled configuration.
+    CollectedBackups,
 }
 
 /// The flags of `pavane check`.
@@ -147,6 +149,7 @@ impl CheckArguments {
             counted_quorums: is_on(Reduction::CountedQuorums),
             answered_messages: is_on(Reduction::AnsweredMessages),
             optional_ends: is_on(Reduction::OptionalEnds),
+            collected_backups: is_on(Reduction::CollectedBackups),
             merged_groups: is_on(Reduction::MergedGroups),
         }
     }

@@ -8,11 +8,8 @@ use super::bounds::{
 };
 use pavane::checker::prelude::*;
 
-/// A restarted replica does not rejoin here, so its disk cannot affect the others.
 #[rustfmt::skip]
-const MANY_ELECTIONS: Bounds = Bounds {
-    elections: 4, writes: 3, can_all_restart: true, disks: &[Disk::Intact], ..NONE
-};
+const MANY_ELECTIONS: Bounds = Bounds { elections: 4, writes: 3, can_all_restart: true, ..NONE };
 #[rustfmt::skip]
 const MIXED: Bounds = Bounds { elections: 2, writes: 2, reads: 1, catch_ups: 1, can_all_restart: true, ..NONE };
 #[rustfmt::skip]

@@ -43,6 +43,7 @@ fn create_settings(mask: u64) -> Settings {
         merged_groups,
         answered_messages,
         optional_ends,
+        collected_backups,
         ..
     } = &mut *settings;
     for (index, switch) in [
@@ -54,6 +55,7 @@ fn create_settings(mask: u64) -> Settings {
         merged_groups,
         answered_messages,
         optional_ends,
+        collected_backups,
     ]
     .into_iter()
     .enumerate()
@@ -75,7 +77,7 @@ fn compare_protocols(seeds: impl Iterator<Item = u64>) -> usize {
         };
         for (mask, options) in [
             (0, SearchOptions::default()),
-            (seed / 2 * 37 % 256, small_cache),
+            (seed / 2 * 37 % 512, small_cache),
         ] {
             let settings = create_settings(mask);
             if let Err(difference) = reference.compare_search(settings.clone(), &options) {

@@ -1,0 +1,111 @@
+//! The states that wait for their expansion outside the tables.
+
+use super::packed_set::PackedSet;
+use super::paths::PathId;
+use super::sets::SetStore;
+use super::state::{Center, SortKey, State};
+use super::successors::Engine;
+use std::sync::Arc;
+
+/// The waiting states are restored together if they need at most this fraction of the cache.
+const WHOLE_FRACTION: usize = 6;
+/// Otherwise a batch has this fraction, so that what follows from it is likely to fit.
+const BATCH_FRACTION: usize = 48;
+
+/// A state that owns its sets.
+pub struct DeferredState {
+    center: Center,
+    members: Box<[Arc<PackedSet>]>,
+    sort_keys: Box<[SortKey]>,
+    pub path: PathId,
+    pub depth: u64,
+}
+
+impl DeferredState {
+    pub fn new(sets: &SetStore, state: State, path: PathId, depth: u64) -> Self {
+        Self {
+            center: state.center,
+            members: state
+                .members
+                .iter()
+                .map(|&set| sets.export_set(set))
+                .collect(),
+            sort_keys: state.sort_keys.as_slice().into(),
+            path,
+            depth,
+        }
+    }
+
+    pub fn restore_state(&self, engine: &Engine) -> State {
+        let intern_set = |set| engine.sets.intern_set(Arc::clone(set));
+        State {
+            center: self.center.clone(),
+            members: self.members.iter().map(intern_set).collect(),
+            sort_keys: self.sort_keys.iter().copied().collect(),
+        }
+    }
+
+    /// Counts each set in equal shares for the states that own it.
+    fn estimate_bytes(&self) -> usize {
+        let get_share = |set: &Arc<PackedSet>| {
+            // The tables of the last collection still own it too.
+            (size_of::<PackedSet>() + set.count_bytes()) / (Arc::strong_count(set) - 1).max(1)
+        };
+        size_of::<Self>()
+            + size_of_val(&*self.center.constraints)
+            + size_of_val(&*self.members)
+            + size_of_val(&*self.sort_keys)
+            + self.members.iter().map(get_share).sum::<usize>()
+    }
+
+    /// States with adjacent keys began with the same steps, so they tend to have common successors.
+    fn get_locality_key(&self) -> impl Ord + use<> {
+        let first_labels = Vec::from_iter(self.sort_keys.iter().map(|key| key.get_first_label()));
+        (
+            first_labels,
+            self.center.observer,
+            self.center.spent.clone(),
+            self.sort_keys.clone(),
+            self.path,
+        )
+    }
+}
+
+/// A stack of batches, each with its size. The states of one batch differ in depth by at most 1.
+#[derive(Default)]
+pub struct DeferredStates(Vec<(Vec<DeferredState>, usize)>);
+
+impl DeferredStates {
+    pub fn push_states(&mut self, mut states: Vec<DeferredState>, cache_bytes: usize) {
+        let total_bytes: usize = states.iter().map(DeferredState::estimate_bytes).sum();
+        let mut batch_limit = usize::MAX;
+        if total_bytes > cache_bytes / WHOLE_FRACTION {
+            batch_limit = cache_bytes / BATCH_FRACTION;
+            states.sort_by_cached_key(DeferredState::get_locality_key);
+        }
+        let first_index = self.0.len();
+        for state in states {
+            if self.0[first_index..]
+                .last()
+                .is_none_or(|batch| batch.1 > batch_limit)
+            {
+                self.0.push(Default::default());
+            }
+            let (batch, byte_count) = self.0.last_mut().expect("a batch was pushed");
+            *byte_count += state.estimate_bytes();
+            batch.push(state);
+        }
+    }
+
+    pub fn pop_batch(&mut self) -> Option<Vec<DeferredState>> {
+        self.0.pop().map(|batch| batch.0)
+    }
+
+    pub fn count_states(&self) -> usize {
+        self.0.iter().map(|batch| batch.0.len()).sum()
+    }
+
+    pub fn estimate_bytes(&self) -> usize {
+        self.0.iter().map(|batch| batch.1).sum()
+    }
+}

@@ -20,6 +20,17 @@ const MAX_STACK_BYTES: usize = 32 << 10;
 /// The allocator that `pavane build` links into node executables.
 pub struct Allocator;
 
+impl Allocator {
+    /// Keeps freed memory for a minute instead of a second. On a virtual machine, faulting a huge page
+    /// in again stalls the thread for milliseconds (journal/fleet-on-one-machine.md).
+    pub fn delay_purging() {
+        /// `mi_option_purge_delay` in mimalloc.h, for which the bindings have no constant.
+        const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
+        // SAFETY: the option exists, and mimalloc reads it anew at each purge.
+        unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, 60_000) }
+    }
+}
+
 /// Each block starts with the address of the next one.
 struct Stack {
     top: Cell<*mut u8>,

@@ -49,6 +49,7 @@ fn check_topology_and_exit(system: &System, path: &Path) -> ! {
 /// with 0 after SIGTERM or SIGINT, with 1 after a failure, and with 2 after a usage error.
 pub fn run_main(system: System, kind: NodeKind) -> ! {
     crate::defer_huge_pages();
+    crate::Allocator::delay_purging();
     if let Ok(TopologyArguments { check_topology }) = TopologyArguments::try_parse() {
         check_topology_and_exit(&system, &check_topology);
     }

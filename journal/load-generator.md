@@ -79,6 +79,8 @@ The target is 90% of the throughput on all shards. A shard answers in batches 20
 window of 100 ms varies by a fifth without any fault. The report instead sums each shard's deficit against
 90% of its offered commits from the fault on, and takes the time at which that sum is greatest. It needs no
 window. A second outage can hide behind the surplus of a drained backlog; the worst latency still shows it.
+The first form counted any deficit, so a shard that was 40 ms slower 300 ms after the fault had not recovered.
+Deficits within the latency target of 50 ms now do not count.
 
 ## CPU time
 

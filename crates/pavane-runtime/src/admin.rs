@@ -65,6 +65,10 @@ pub struct StuckInstance {
     pub location: String,
     /// What the frames wait for.
     pub waits_for: String,
+    /// Whether they are volatile and wait for a message of an instance that another node started. That
+    /// instance may have ended or died, and they are abandoned after `abandon_timeout`.
+    #[serde(default)]
+    pub may_be_orphaned: bool,
     /// The number of frames.
     pub count: usize,
 }

@@ -4,11 +4,13 @@ use std::ops::Range;
 
 use serde::Serialize;
 
-use super::statistics::{SHARD_INTERVAL_US, Statistics};
+use super::statistics::{LATENCY_TARGET_US, SHARD_INTERVAL_US, Statistics};
 
 const INTERVAL_MS: u64 = SHARD_INTERVAL_US / 1_000;
 /// A shard has recovered when it answers this percentage of the commits that are offered to it.
 const RECOVERED_PERCENTAGE: i64 = 90;
+/// Smaller deficits are noise: the commits of a shard's latency target, or a few at a low rate.
+const MIN_DEFICIT_COUNT: u64 = 10;
 
 /// A time in which more than a tenth of the commits scheduled on some shard were slow.
 #[derive(Debug, PartialEq, Serialize)]
@@ -58,7 +60,12 @@ pub struct Recovery {
 /// starts there, it answers at least 90% of its offered commits. That is where its cumulative deficit
 /// is greatest. A sliding window would instead mistake the gaps between batches for outages.
 fn find_recovery_interval(statistics: &Statistics, shard: usize, intervals: Range<usize>) -> usize {
-    let (mut deficit, mut max_deficit, mut recovery_index) = (0, 0, intervals.start);
+    let get_commit_count = |index| statistics.get_shard_interval(index, shard).commit_count;
+    let commit_count: u64 = intervals.clone().map(get_commit_count).map(u64::from).sum();
+    let duration_us = (intervals.len() as u64 * SHARD_INTERVAL_US).max(1);
+    let noise_count = (commit_count * LATENCY_TARGET_US / duration_us).max(MIN_DEFICIT_COUNT);
+    let (mut deficit, mut max_deficit, mut recovery_index) =
+        (0, 100 * noise_count as i64, intervals.start);
     for index in intervals {
         let counts = statistics.get_shard_interval(index, shard);
         deficit += RECOVERED_PERCENTAGE * i64::from(counts.commit_count)
@@ -142,7 +149,7 @@ mod tests {
         assert_eq!(measure_recovery(&statistics, 2.0..5.0), expected);
         assert_eq!(measure_recovery(&statistics, 2.0..2.5).recovery_ms, None);
         let undisturbed = measure_recovery(&statistics, 5.0..10.0);
-        assert!(matches!(undisturbed.recovery_ms, Some(0..=50)));
+        assert_eq!(undisturbed.recovery_ms, Some(0));
         assert_eq!(undisturbed.max_commit_latency_ms, 39.0);
     }
 

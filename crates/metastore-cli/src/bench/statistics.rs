@@ -10,7 +10,7 @@ use super::run::Run;
 /// The resolution of [`Statistics::shard_intervals`].
 pub const SHARD_INTERVAL_US: u64 = 25_000;
 /// A commit that takes longer counts as slow.
-const LATENCY_TARGET_US: u64 = 50_000;
+pub const LATENCY_TARGET_US: u64 = 50_000;
 
 /// How a request ended.
 #[derive(Clone, Copy, PartialEq, Eq)]

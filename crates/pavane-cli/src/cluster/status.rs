@@ -1,5 +1,6 @@
 //! Queries the nodes, and explains why a node or group does not serve.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -287,22 +288,34 @@ pub fn print_status(cluster: &Cluster, as_json: bool) -> Result<()> {
     {
         problems.iter().try_for_each(print_line)?;
     }
-    for report in &reports {
-        for StuckInstance {
-            procedure,
-            location,
-            waits_for,
-            count,
-        } in &report.stuck_instances
-        {
-            let instances = format_count(*count, "stuck instance");
-            print_line(format_args!(
-                "node {} has {instances} of {procedure} at {location}, waiting for {waits_for}",
-                report.name
-            ))?;
-        }
-    }
-    Ok(())
+    list_stuck_instances(&reports, problems.is_empty())
+        .iter()
+        .try_for_each(print_line)
+}
+
+/// In a serving cluster, frames are left out if no node that started their procedure is stuck in it:
+/// they are what an ended instance left behind.
+fn list_stuck_instances(reports: &[NodeReport], is_serving: bool) -> Vec<String> {
+    let instances = reports.iter().flat_map(|report| {
+        let instances = report.stuck_instances.iter();
+        instances.map(|instance| (&report.name, instance))
+    });
+    let stuck_procedures: BTreeSet<_> = (instances.clone())
+        .filter(|(_, instance)| !instance.may_be_orphaned)
+        .map(|(_, instance)| &instance.procedure)
+        .collect();
+    instances
+        .filter(|(_, instance)| !is_serving || stuck_procedures.contains(&instance.procedure))
+        .map(|(name, instance)| {
+            format!(
+                "node {name} has {} of {} at {}, waiting for {}",
+                format_count(instance.count, "stuck instance"),
+                instance.procedure,
+                instance.location,
+                instance.waits_for
+            )
+        })
+        .collect()
 }
 
 #[cfg(test)]
@@ -339,6 +352,23 @@ mod tests {
                 "node shard-1-2 is stopped"
             ]
         );
+    }
+
+    #[test]
+    fn serving_cluster_hides_the_frames_of_ended_instances() {
+        let mut reports = create_reports();
+        let create_instance = |may_be_orphaned| StuckInstance {
+            procedure: "Log::recover".into(),
+            location: "log.rs:1".into(),
+            waits_for: "a message".into(),
+            may_be_orphaned,
+            count: 1,
+        };
+        reports[0].stuck_instances = vec![create_instance(true)];
+        assert_eq!(list_stuck_instances(&reports, true), [""; 0]);
+        assert_eq!(list_stuck_instances(&reports, false).len(), 1);
+        reports[1].stuck_instances = vec![create_instance(false)];
+        assert_eq!(list_stuck_instances(&reports, true).len(), 2);
     }
 
     #[test]

@@ -151,8 +151,17 @@ fn create_node_config(
         .collect();
     let mut parameters = manifest.get_parameters(&manifest.nodes[node_index].kind);
     system.validate_parameters(&parameters)?;
+    if parameters
+        .0
+        .keys()
+        .any(|name| name.ends_with(RANK_COUNT_PARAMETER))
+    {
+        return Err(format!(
+            "a topology cannot set `{RANK_COUNT_PARAMETER}`, since the replicas of a group need distinct ranks"
+        ));
+    }
     let rank_parameters = create_rank_parameters(manifest, node_index);
-    // The protocol need not declare them, and the topology may override them.
+    // The protocol need not declare them, and the topology may give all replicas one rank.
     let is_overridden = parameters
         .0
         .keys()

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashSet;
-use pavane_core::{FrameStatus, Refusal, RefusalKind, Wait};
+use pavane_core::{FrameStatus, Member, Refusal, RefusalKind, Wait};
 
 use super::Server;
 use crate::admin::{AdminRequest, NodeStatus, Partition, StuckInstance};
@@ -71,10 +71,18 @@ impl Server {
             .list_blocked_frames(STUCK_SECONDS)
             .filter(|status| matches!(status.wait, Wait::Message | Wait::Condition))
         {
-            let key = (status.part.id, status.frame.map(|frame| frame.get_site()));
+            let own_members = [
+                Member::from_node(self.node_index),
+                Member::from_group(self.group_index),
+            ];
+            let may_be_orphaned = status.wait == Wait::Message
+                && !status.id.is_durable()
+                && !own_members.contains(&status.id.origin);
+            let site = status.frame.map(|frame| frame.get_site());
+            let key = (status.part.id, site, may_be_orphaned);
             instances
                 .entry(key)
-                .or_insert_with(|| describe_frame(&status))
+                .or_insert_with(|| describe_frame(&status, may_be_orphaned))
                 .count += 1;
         }
         instances.into_values().collect()
@@ -109,7 +117,7 @@ impl Server {
     }
 }
 
-fn describe_frame(status: &FrameStatus) -> StuckInstance {
+fn describe_frame(status: &FrameStatus, may_be_orphaned: bool) -> StuckInstance {
     let procedure = status.part.procedure;
     let cause = if status.wait == Wait::Message {
         "a message"
@@ -130,6 +138,7 @@ fn describe_frame(status: &FrameStatus) -> StuckInstance {
         procedure: format!("{}::{}", procedure.protocol, procedure.name),
         location,
         waits_for,
+        may_be_orphaned,
         count: 0,
     }
 }

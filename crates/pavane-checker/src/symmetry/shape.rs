@@ -1,10 +1,10 @@
 //! Splits a value into a part without node ids and the ids that fill it.
 
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::Classes;
 use crate::machine::{Item, Machine};
+use crate::transitions::hash_with_tag;
 
 /// The most orders of slots that are tried exhaustively.
 const ORDER_LIMIT: usize = 720;
@@ -101,14 +101,14 @@ pub(super) fn compute_shape(machine: &dyn Machine, classes: &Classes, item: Item
         smallest.extend([classes.get_class(slot[0]) as u8, slot.len() as u8]);
     }
     smallest.push(slots.len() as u8);
-    let seed = match item {
+    let tag = match item {
         Item::State(node, _) if classes.get_bit(node) == 0 => 3 + node as u64,
         Item::State(..) => 0,
         Item::Message(_) => 1,
         Item::Event(_) | Item::Observer(_) => 2,
     };
     Shape {
-        hash: xxh3_128_with_seed(&smallest, seed),
+        hash: hash_with_tag(&smallest, tag),
         slot_count: slots.len(),
         labelings,
     }

@@ -12,7 +12,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 pub(crate) use self::guard::format_location;
 pub use self::guard::{Watchdog, catch_panic};
@@ -24,9 +23,9 @@ use crate::machine::{
 };
 use crate::violation::{Violation, ViolationKind};
 
-/// Hash seeds that separate the kinds of values. A state's seed is its node's index.
-const MESSAGE_SEED: u64 = u64::MAX;
-const VALUE_SEED: u64 = u64::MAX - 1;
+/// Hash tags that separate the kinds of values. A state's tag is its node's index.
+const MESSAGE_TAG: u64 = u64::MAX;
+const VALUE_TAG: u64 = u64::MAX - 1;
 
 type ViewKey = (u32, SmallVec<[ViewId; 4]>);
 
@@ -131,7 +130,7 @@ impl Transitions {
 
     /// Interns a message.
     pub fn intern_message(&self, bytes: &[u8]) -> MessageId {
-        let fingerprint = xxh3_128_with_seed(bytes, MESSAGE_SEED);
+        let fingerprint = hash_with_tag(bytes, MESSAGE_TAG);
         let create_record = || {
             let info = self.machine.inspect_message(bytes);
             MessageRecord {
@@ -150,7 +149,7 @@ impl Transitions {
 
     /// Interns an event, a view or a state of the observer, and returns the number of its id.
     pub fn intern_value(&self, bytes: &[u8]) -> u32 {
-        let fingerprint = xxh3_128_with_seed(bytes, VALUE_SEED);
+        let fingerprint = hash_with_tag(bytes, VALUE_TAG);
         let create_record = || ValueRecord {
             fingerprint,
             bytes: bytes.into(),
@@ -201,7 +200,7 @@ impl Transitions {
         let group = self.layout.nodes[record.node].group;
         let views = borsh::to_vec(&info.views).expect("writing to a vector succeeds");
         StateDetails {
-            view_hash: xxh3_128_with_seed(&views, group as u64),
+            view_hash: hash_with_tag(&views, group as u64),
             action_transitions: info.actions.iter().map(|_| OnceLock::new()).collect(),
             actions: info.actions.into(),
             views: info.views.iter().map(intern_view).collect(),

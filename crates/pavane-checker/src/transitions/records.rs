@@ -3,6 +3,8 @@
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use xxhash_rust::xxh3::xxh3_128;
+
 use crate::machine::{ActionInfo, GoalMask, MessageInfo, Readiness};
 use crate::symmetry::Shape;
 use crate::violation::Violation;
@@ -51,14 +53,18 @@ pub(crate) struct EncodedState<'a> {
     pub bytes: &'a [u8],
 }
 
+/// Hashes `bytes` so that different tags give unrelated results. XXH3's own seed does not: it is
+/// XORed into an input of at most 16 bytes, so a change of the input can cancel one of the seed.
+pub(crate) fn hash_with_tag(bytes: &[u8], tag: u64) -> u128 {
+    let words = [xxh3_128(bytes), tag.into()];
+    xxh3_128(words.map(u128::to_le_bytes).as_flattened())
+}
+
 impl<'a> EncodedState<'a> {
     pub fn new(node: usize, bytes: &'a [u8]) -> Self {
-        // XXH3 adds its seed to the key that it XORs into a short input, so with adjacent seeds two
-        // states that differ in a low bit would collide.
-        let seed = (node as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15);
         Self {
             node,
-            fingerprint: xxhash_rust::xxh3::xxh3_128_with_seed(bytes, seed),
+            fingerprint: hash_with_tag(bytes, node as u64),
             bytes,
         }
     }
@@ -177,4 +183,26 @@ pub enum Cause {
     Action(usize),
     /// A delivered message.
     Message(MessageId),
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::hash_with_tag;
+
+    #[test]
+    fn short_inputs_with_adjacent_tags_have_distinct_hashes() {
+        let mut hashes = HashSet::new();
+        for length in 1..=17 {
+            for (first_byte, tag) in (0..16).flat_map(|byte| (0..16).map(move |tag| (byte, tag))) {
+                let mut bytes = vec![0; length];
+                bytes[0] = first_byte;
+                assert!(
+                    hashes.insert(hash_with_tag(&bytes, tag)),
+                    "{bytes:?} with tag {tag}"
+                );
+            }
+        }
+    }
 }

@@ -50,6 +50,6 @@ pub fn create_scenario() -> Scenario {
         .expect_response("a transaction commits", |_: &commit::Request, response| {
             *response != CommitResponse::Conflict
         })
-        .set_random_schedules(100, 3_000)
+        .set_random_schedules(10_000, 3_000)
         .set_suite(Suite::Extended)
 }

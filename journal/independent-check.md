@@ -110,7 +110,15 @@ the slow failovers above.
 
 ## porcupine-rs on the fleet
 
-A history of 22 key sets and about 240,000 operations had no verdict after 2 minutes and 12 GB. During
-a fault, dozens of commits are pending on one set. Their intervals are now narrowed by their positions
-first. That cannot accept a wrong history, since a linearization within narrower intervals is also one
-of the original, and a rejection is checked again with the original intervals.
+A history of 22 key sets and about 280,000 operations had no verdict after 2 minutes and 12 GB. During
+a fault, dozens of operations are pending on one set. Narrowing the intervals of successful commits by
+their positions was not enough: 13 GB again. All intervals are now narrowed by the order that the log
+replay found. That cannot accept a wrong history, since a linearization within narrower intervals is
+also one of the original, and a rejection is checked again with the original intervals. A wrong history
+of this size may therefore still exhaust the memory.
+
+## Open
+
+- With syncs of 150 ms, a contended transaction still took up to 25 s on a loaded machine.
+- Once, with `read-without-a-majority-round`, no lease was seen to expire for 120 s after the final
+  restart. The cause is unknown. It has not occurred on unmodified code.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use porcupine_rs::{CheckResult, Model};
 
-use crate::history::{Counts, KeySetState, Operation, Outcome, Record, add_count};
+use crate::history::{Counts, KeySetState, Operation, Record, add_count};
 use crate::keys::LEASE_KEY;
 
 /// The search is exponential in the number of concurrent operations.
@@ -41,29 +41,22 @@ impl Model for KeySetModel {
     }
 }
 
-/// Returns the call and return time of each record, narrowed for commits: one takes effect after the
-/// calls of those with lower positions, and before the returns of those with higher ones. Otherwise
-/// the search tries every order of the commits that are pending throughout a fault.
-fn narrow_intervals(records: &[Record]) -> Vec<(i64, i64)> {
+/// Returns the call and return time of each record, narrowed so that it takes effect after the calls
+/// of those before it in `order`, and before the returns of those after it. Otherwise the search
+/// tries every order of the operations that are pending throughout a fault.
+fn narrow_intervals(records: &[Record], order: &[usize]) -> Vec<(i64, i64)> {
     let mut intervals = Vec::from_iter(
         records
             .iter()
             .map(|record| (record.call_time, record.return_time)),
     );
-    let mut commits = Vec::new();
-    for (index, record) in records.iter().enumerate() {
-        if let Operation::Commit(_, Outcome::Committed { position, .. }) = record.operation {
-            commits.push((position, index));
-        }
-    }
-    commits.sort();
     let (mut max_call_time, mut min_return_time) = (i64::MIN, i64::MAX);
-    for &(_, index) in &commits {
+    for &index in order {
         let (call_time, return_time) = &mut intervals[index];
         max_call_time = max_call_time.max(*call_time);
         *call_time = max_call_time.min(*return_time);
     }
-    for &(_, index) in commits.iter().rev() {
+    for &index in order.iter().rev() {
         let (call_time, return_time) = &mut intervals[index];
         min_return_time = min_return_time.min(*return_time);
         *return_time = min_return_time.max(*call_time);
@@ -71,14 +64,19 @@ fn narrow_intervals(records: &[Record]) -> Vec<(i64, i64)> {
     intervals
 }
 
-pub fn check_linearizability(records: &[Record], counts: &mut Counts) -> Result<()> {
+/// `order` is a hint: indices of `records` in a probable linearization.
+pub fn check_linearizability(
+    records: &[Record],
+    order: &[usize],
+    counts: &mut Counts,
+) -> Result<()> {
     let mut indices_by_key_set = BTreeMap::<_, Vec<_>>::new();
     for (index, record) in records.iter().enumerate() {
         if let Some(key_set) = record.operation.get_key_set() {
             indices_by_key_set.entry(key_set).or_default().push(index);
         }
     }
-    let narrow_intervals = narrow_intervals(records);
+    let narrow_intervals = narrow_intervals(records, order);
     for (key_set, indices) in indices_by_key_set {
         let search_history = |get_interval: &dyn Fn(usize) -> (i64, i64)| {
             let history = indices
@@ -92,7 +90,7 @@ pub fn check_linearizability(records: &[Record], counts: &mut Counts) -> Result<
                 });
             porcupine_rs::check_operations_timeout(&Vec::from_iter(history), SEARCH_TIMEOUT)
         };
-        // A linearization within the narrowed intervals is one of the history, whatever the positions.
+        // A linearization within the narrowed intervals is one of the history, whatever `order` is.
         let result = match search_history(&|index| narrow_intervals[index]) {
             CheckResult::Illegal => {
                 search_history(&|index| (records[index].call_time, records[index].return_time))

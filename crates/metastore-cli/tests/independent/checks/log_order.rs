@@ -9,12 +9,18 @@ use super::observed_log::merge_log_reads;
 use super::replay::{Replay, replay_log};
 use crate::history::{Counts, Operation, Outcome, Record, add_count};
 
-pub fn check_log_order(records: &[Record], start_position: u64, counts: &mut Counts) -> Result<()> {
+/// Returns the indices of `records` in the order in which the log explains them.
+pub fn check_log_order(
+    records: &[Record],
+    start_position: u64,
+    counts: &mut Counts,
+) -> Result<Vec<usize>> {
     check_retries(records, counts)?;
     let log = merge_log_reads(records, start_position, counts)?;
     let replay = replay_log(records, &log, counts)?;
-    let observations = check_real_time_order(records, &replay, counts)?;
-    check_expiry_times(records, &replay.expiries, &observations, counts)
+    let (observations, order) = check_real_time_order(records, &replay, counts)?;
+    check_expiry_times(records, &replay.expiries, &observations, counts)?;
+    Ok(order)
 }
 
 fn check_retries(records: &[Record], counts: &mut Counts) -> Result<()> {
@@ -39,14 +45,16 @@ fn check_retries(records: &[Record], counts: &mut Counts) -> Result<()> {
 /// is not below that of any operation that returned before its call. The lowest choice constrains
 /// later operations least, so this fails only if no assignment exists.
 ///
-/// Returns each new highest position with the first time at which an answer implied it.
+/// Returns each new highest position with the first time at which an answer implied it, and the
+/// indices of `records` by their assigned positions.
 fn check_real_time_order(
     records: &[Record],
     replay: &Replay,
     counts: &mut Counts,
-) -> Result<BTreeMap<u64, i64>> {
-    let mut records = Vec::from_iter(records);
-    records.sort_by_key(|record| record.call_time);
+) -> Result<(BTreeMap<u64, i64>, Vec<usize>)> {
+    let mut records = Vec::from_iter(records.iter().enumerate());
+    records.sort_by_key(|(_, record)| record.call_time);
+    let mut order = Vec::new();
     let mut positions_by_return_time = BTreeMap::new();
     let mut observations = BTreeMap::from([(0, 0)]);
     let mut advance_time = |time, positions: &mut BTreeMap<(i64, usize), u64>| {
@@ -58,7 +66,7 @@ fn check_real_time_order(
         }
         *observations.last_key_value().unwrap().0
     };
-    for (index, record) in records.into_iter().enumerate() {
+    for (index, record) in records {
         let min_position = advance_time(record.call_time, &mut positions_by_return_time);
         let operation = &record.operation;
         let find_position = |key_set: usize| {
@@ -104,8 +112,14 @@ fn check_real_time_order(
             )
         })?;
         positions_by_return_time.insert((record.return_time, index), position);
+        let is_write = matches!(operation, Operation::Commit(_, outcome) if outcome.is_success());
+        order.push((position, !is_write, record.call_time, index));
         add_count(counts, name, 1);
     }
     advance_time(i64::MAX, &mut positions_by_return_time);
-    Ok(observations)
+    order.sort();
+    Ok((
+        observations,
+        Vec::from_iter(order.into_iter().map(|(.., index)| index)),
+    ))
 }

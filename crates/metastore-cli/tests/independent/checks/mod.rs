@@ -15,16 +15,17 @@ pub use durability::check_durability;
 /// Returns the violations in a history in which every commit has an outcome, and after which the
 /// log was read to its end. The entries before `start_position` belong to the background load.
 pub fn check_history(records: &[Record], start_position: u64, counts: &mut Counts) -> Vec<String> {
+    let order = log_order::check_log_order(records, start_position, counts);
+    if let Err(error) = &order {
+        // Without an order, porcupine may take very long.
+        eprintln!("log order: {error}");
+    }
+    let order_hint = order.as_deref().unwrap_or_default();
+    let search_result = linearizability::check_linearizability(records, order_hint, counts);
     let results = [
         ("durability", check_durability(records, counts)),
-        (
-            "log order",
-            log_order::check_log_order(records, start_position, counts),
-        ),
-        (
-            "porcupine",
-            linearizability::check_linearizability(records, counts),
-        ),
+        ("log order", order.map(drop)),
+        ("porcupine", search_result),
     ];
     let violations = results
         .into_iter()

@@ -8,6 +8,7 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+use std::ffi::{c_int, c_long};
 
 use mimalloc::MiMalloc;
 
@@ -24,10 +25,13 @@ impl Allocator {
     /// Keeps freed memory for a minute instead of a second. On a virtual machine, faulting a huge page
     /// in again stalls the thread for milliseconds (journal/fleet-on-one-machine.md).
     pub fn delay_purging() {
-        /// `mi_option_purge_delay` in mimalloc.h, for which the bindings have no constant.
-        const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
+        // The `mimalloc` crate links the library, and has no binding for this part of mimalloc.h.
+        const PURGE_DELAY_OPTION: c_int = 15;
+        unsafe extern "C" {
+            fn mi_option_set(option: c_int, value: c_long);
+        }
         // SAFETY: the option exists, and mimalloc reads it anew at each purge.
-        unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, 60_000) }
+        unsafe { mi_option_set(PURGE_DELAY_OPTION, 60_000) }
     }
 }
 

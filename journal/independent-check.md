@@ -117,6 +117,20 @@ replay found. That cannot accept a wrong history, since a linearization within n
 also one of the original, and a rejection is checked again with the original intervals. A wrong history
 of this size may therefore still exhaust the memory.
 
+## Results
+
+After the wait-die fix, on the shared 32-core machine at a load average near 90. All passed.
+
+| Topology | Background load | Faults | Operations given to porcupine-rs |
+|---|---|---|---|
+| `short.toml` | | 20 | 9,813 |
+| `long.toml`, 90 s, seed 2 | | 33 | 17,112 |
+| `small.toml`, 45 s | 1,000 commits/s | 20 | 10,823 |
+| The fleet with 3 replicas and `checkpoint_bytes` of 4 KiB, 140 s | 300 commits/s | 22 | 214,144, checked in 2.5 s |
+
+With 5 replicas the fleet outgrew the 3 GB of disk that it had, and was stopped before any check. Each
+of the 7 mutations was detected with seeds 1, 2 and 3.
+
 ## Open
 
 - With syncs of 150 ms, a contended transaction still took up to 25 s on a loaded machine.

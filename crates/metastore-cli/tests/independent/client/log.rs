@@ -13,16 +13,33 @@ use crate::history::{LogEntry, LogPage, Operation};
 const PAGE_LENGTH: u64 = 4096;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// The background load also has ids and values that are not UTF-8.
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum ByteString {
+    Text(String),
+    Bytes(Vec<u8>),
+}
+
+impl ByteString {
+    fn into_text(self) -> String {
+        match self {
+            Self::Text(text) => text,
+            Self::Bytes(bytes) => String::from_utf8_lossy(&bytes).into_owned(),
+        }
+    }
+}
+
 #[derive(Deserialize)]
 struct ResponseWrite {
-    key: String,
-    value: Option<String>,
+    key: ByteString,
+    value: Option<ByteString>,
 }
 
 #[derive(Deserialize)]
 struct ResponseEntry {
     position: u64,
-    client_id: String,
+    client_id: ByteString,
     request_id: u64,
     version: u64,
     writes: Vec<ResponseWrite>,
@@ -61,8 +78,8 @@ impl Client<'_> {
         match self.call_gateway::<LogResponse>(0, "read_log", &body, MAX_ATTEMPT_TIMEOUT) {
             Ok(LogResponse { entries, .. }) => {
                 *position += entries.len() as u64;
-                let mut writes = entries.iter().flat_map(|entry| &entry.writes);
-                writes.any(|write| !write.key.starts_with("!lease/"))
+                let mut writes = entries.into_iter().flat_map(|entry| entry.writes);
+                writes.any(|write| !write.key.into_text().starts_with("!lease/"))
             }
             Err(failure) => failure == Failure::Expired,
         }
@@ -147,13 +164,14 @@ impl Client<'_> {
 
     /// Returns `None` for an entry of the background load.
     fn convert_entry(&self, entry: ResponseEntry) -> Option<LogEntry> {
+        let client_id = entry.client_id.into_text();
         let write_count = entry.writes.len();
         let writes = Vec::from_iter(entry.writes.into_iter().filter_map(|write| {
-            let (key_set, key) = self.run.keys.parse_key_name(&write.key)?;
-            Some((key_set, key, write.value))
+            let (key_set, key) = self.run.keys.parse_key_name(&write.key.into_text())?;
+            Some((key_set, key, write.value.map(ByteString::into_text)))
         }));
         if writes.is_empty()
-            && !entry.client_id.starts_with(CLIENT_ID_PREFIX)
+            && !client_id.starts_with(CLIENT_ID_PREFIX)
             && self.run.settings.background_load.is_some()
         {
             return None;
@@ -166,7 +184,7 @@ impl Client<'_> {
         );
         Some(LogEntry {
             position: entry.position,
-            client_id: entry.client_id,
+            client_id,
             request_id: entry.request_id,
             version: entry.version,
             writes,

@@ -70,11 +70,11 @@ impl Nemesis<'_> {
         // Commits are then acknowledged while the shim is active, even on a stalled machine.
         self.commit_on_all_shards();
         self.run.cluster.apply_action("kill", targets.to_vec());
-        self.restart_without_unsynced_writes(targets);
+        self.restart_without_unsynced_writes(targets, 0.5);
     }
 
-    /// If a put is acknowledged before its sync, no replica has it after the restart, and no later
-    /// commit overwrites or locks its key before it is read.
+    /// If a put is acknowledged before its sync, no replica has it after the restart. A read then
+    /// returns the previous version, or a later commit gets the same position.
     pub(super) fn run_power_loss_after_put(&mut self) {
         let run = self.run;
         let _commit_guard = run.commit_lock.write();
@@ -84,15 +84,19 @@ impl Nemesis<'_> {
         let mut shard_nodes = nodes.clone();
         shard_nodes.retain(|node| node.kind == "shard");
         self.set_disk_faults(&shard_nodes, DiskFault::SyncDelay(PUT_SYNC_DELAY_MS));
-        // A follower syncs on its event loop, and so sends nothing, until it has seen a slow sync.
-        for _ in 0..2 {
-            self.probes[0].require_commit(0, &[0]);
-        }
+        // A follower syncs on its event loop, which may delay an early acknowledgement, until it has
+        // seen a slow sync. The sleep lets every replica finish that one.
+        self.probes[0].require_commit(0, &[0]);
+        std::thread::sleep(Duration::from_millis((PUT_SYNC_DELAY_MS + 200).into()));
+        self.probes[0].require_commit(0, &[0]);
         run.cluster.apply_action("kill", &run.cluster.nodes);
         assert!(
-            self.restart_without_unsynced_writes(&nodes) > 0,
+            self.restart_without_unsynced_writes(&nodes, 0.0) > 0,
             "puts were acknowledged, but disk_shim.c intercepted no write"
         );
+        // A shard that has lost ordered entries may answer nothing until new ones replace them.
+        // Key 3 is on the shard of key 0.
+        self.run_probes(|probe, _| probe.require_commit(0, &[3]));
         run.retry_until_success("a read", |timeout| {
             self.probes[0].read_keys(0, 0, &[0], timeout)
         });
@@ -123,7 +127,7 @@ impl Nemesis<'_> {
         let name = "replica: exited after a disk error";
         self.run.recorder.add_count(name, min_exit_count);
         cluster.apply_action("kill", targets.to_vec());
-        self.restart_without_unsynced_writes(targets);
+        self.restart_without_unsynced_writes(targets, 0.5);
     }
 
     pub(super) fn set_disk_faults(&self, nodes: &[&Node], fault: DiskFault) {
@@ -132,12 +136,14 @@ impl Nemesis<'_> {
         }
     }
 
-    /// Returns the count of the nodes that wrote during the fault.
-    fn restart_without_unsynced_writes(&mut self, nodes: &[&Node]) -> usize {
+    /// Returns the count of the nodes that wrote during the fault. A torn write of a short record
+    /// often keeps the whole record, and one replica that has it hides the loss at all others.
+    fn restart_without_unsynced_writes(&mut self, nodes: &[&Node], tear_probability: f64) -> usize {
         let cluster = self.run.cluster;
-        let write_counts = Vec::from_iter(
-            (nodes.iter()).filter_map(|node| cluster.roll_back_writes(node, &mut self.random)),
-        );
+        let write_counts = Vec::from_iter((nodes.iter()).filter_map(|node| {
+            let is_torn = self.random.random_bool(tear_probability);
+            cluster.roll_back_writes(node, is_torn, &mut self.random)
+        }));
         let name = "replica: unsynced writes rolled back";
         self.run.recorder.add_count(name, write_counts.iter().sum());
         cluster.apply_action("start", nodes.to_vec());

@@ -51,9 +51,15 @@ impl Cluster {
         control.write_all_at(bytes.as_flattened(), 0).unwrap();
     }
 
-    /// Undoes the unsynced writes of the stopped `node`, entirely or in a random half of their
-    /// sectors, and ends its disk fault. Returns their count, or `None` if the shim saw no write.
-    pub(super) fn roll_back_writes(&self, node: &Node, random: &mut StdRng) -> Option<usize> {
+    /// Undoes the unsynced writes of the stopped `node`, entirely or, if `is_torn`, in a random half
+    /// of their sectors, and ends its disk fault. Returns their count, or `None` if the shim saw
+    /// no write.
+    pub(super) fn roll_back_writes(
+        &self,
+        node: &Node,
+        is_torn: bool,
+        random: &mut StdRng,
+    ) -> Option<usize> {
         let undo_directory = self.get_shim_directory(node).join("undo");
         let paths = Vec::from_iter(list_files(&undo_directory));
         let mut records = Vec::from_iter(paths.iter().filter_map(|path| {
@@ -62,7 +68,6 @@ impl Cluster {
             Some((<[u64; 4]>::try_from(fields).ok()?, path))
         }));
         records.sort();
-        let is_torn = random.random_bool(0.5);
         for ([_, inode, offset, file_length], path) in records.iter().rev() {
             let file_path = undo_directory.join(inode.to_string());
             let file = File::options().write(true).open(file_path).unwrap();

@@ -77,7 +77,7 @@ struct Arguments {
     workload: PathBuf,
     #[arg(long, default_value = concat!(env!("CARGO_MANIFEST_DIR"), "/../../protocols/metastore/topologies/single.toml"))]
     topology: PathBuf,
-    #[arg(long, default_value = concat!(env!("CARGO_MANIFEST_DIR"), "/../../protocols/replicated-log/topologies/three.toml"))]
+    #[arg(long, default_value = concat!(env!("CARGO_MANIFEST_DIR"), "/../hand-written-log/topology.toml"))]
     log_topology: PathBuf,
     /// The cargo profile of Pavane's nodes.
     #[arg(long, default_value = "production")]

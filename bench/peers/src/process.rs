@@ -57,7 +57,8 @@ impl Cluster {
         const USER_TIME_INDEX: usize = 11;
         let mut tick_count = 0;
         for process_id in &self.process_ids {
-            let status = std::fs::read_to_string(format!("/proc/{process_id}/stat"))?;
+            let status = std::fs::read_to_string(format!("/proc/{process_id}/stat"))
+                .with_context(|| format!("server process {process_id} has ended"))?;
             let (_, fields) = status
                 .rsplit_once(')')
                 .context("/proc/PID/stat has no command name")?;

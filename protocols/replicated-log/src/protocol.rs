@@ -224,7 +224,7 @@ choreography! {
         candidate.{ self.recovery_timer.set(self.draw_recovery_delay(context), context); }
         let voters: [Replica] = candidate.(context.list_group());
         candidate.(ballot) -> voters.proposal: Ballot;
-        voters.(self.grant_pre_vote(proposal, context))? -> candidate.pre_votes: join ()
+        voters.(self.grant_recovery(proposal, candidate, context))? -> candidate.pre_votes: join ()
             until all or timeout (self.quorum_timeout);
         if candidate.(!pre_votes.is_met() || !self.can_campaign(ballot)) {
             return;

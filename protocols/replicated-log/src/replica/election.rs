@@ -100,6 +100,22 @@ impl Replica {
         (self.can_vote(ballot) && !self.has_leader()).then_some(())
     }
 
+    /// Like [`Self::grant_pre_vote`]. A recovery needs every replica, so the one of rank 0 is running,
+    /// and it yields only to a longer log. Otherwise the machines that start first would lead.
+    pub(crate) fn grant_recovery(
+        &mut self,
+        ballot: Ballot,
+        candidate: Member,
+        context: &mut Context,
+    ) -> Option<()> {
+        let is_preferred = self.election_rank == 0
+            && self.election_rank_count > 1
+            && candidate != context.get_member()
+            && ballot.last <= self.get_last();
+        self.grant_pre_vote(ballot, context)
+            .filter(|()| !is_preferred)
+    }
+
     /// Whether no term, leader or entry has appeared since the pre-vote for `ballot` began.
     pub(crate) fn can_campaign(&self, ballot: Ballot) -> bool {
         ballot.term > *self.term && !self.has_leader() && ballot.last == self.get_last()

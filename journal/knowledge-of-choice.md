@@ -51,3 +51,10 @@ actions, and the inference runs again until it adds none, so its last round veri
   for each loop.
 - A name that is bound before a loop costs one activation. Starting it with the message of iteration
   0 would make the start depend on the index, which the node's static tables cannot express.
+
+## A bound on the rounds
+
+Each round analyses the whole body, and added one binding message. Mutating real programs never showed
+a slow input, but 250 names that each bind the next and exchange 250 messages took 14 s, and the number
+of rounds grows with the pairs of names. After 64 rounds, a round now adds every missing binding, and
+128 rounds are the limit. That program takes 7 s. With 5,000 messages it takes 144 s, the slowest input found.

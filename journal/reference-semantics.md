@@ -49,12 +49,8 @@ one name's frames in the node's log.
 - **A dropped label**, in 1 of 10,500. A gather of all members counted as proof that whoever had sent to
   those members had started. With an empty group it completes at once, and a label that then overtook
   that name's start was discarded as late. Such a gather now proves only the group's own start.
-- **Durable leftovers**, in 29 of the first 200 programs: see "Known limit" in `docs/semantics.md`.
-  The checker missed the buffered messages, because it never delivers a message that is not ready; it
-  now reports them. They are not fixed. Letting such entries expire would lose a durable message whose
-  frame only starts late. A sound fix keeps an ended frame until each message that it skipped has
-  arrived, which needs an explicit message for a withheld `?`, and a cancellation for each name bound
-  inside an interrupted block.
+- **Durable entries that were never reclaimed**, in 29 of the first 200 programs and 1,286 of 11,200.
+  [A collector](durable-collection.md) now removes them, and a run fails if one remains.
 
 ## Conformance of any protocol
 

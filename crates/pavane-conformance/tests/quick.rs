@@ -23,9 +23,10 @@ mod random {
     #[test]
     fn programs_conform() {
         let mut reports = super::list_reports(list_subjects());
-        assert!(reports.iter().any(|report| report.collected_count > 0));
+        let has_collected = reports.iter().any(|report| report.collected_count > 0);
         reports.retain(|report| report.get_failure().is_some() || report.execution_count == 0);
         assert!(reports.is_empty(), "{reports:#?}");
+        assert!(has_collected, "no program left an entry for the collector");
     }
 }
 

@@ -155,3 +155,24 @@ fn conformance_compares_the_instances_of_a_new_crate() {
     assert_eq!(scenario["schedule_count"], 20);
     assert!(scenario["instance_count"].as_u64().unwrap() >= 20);
 }
+
+#[test]
+fn type_errors_point_at_the_lines_of_the_choreography() {
+    let project = Project::create("mistyped");
+    let source = r#"pavane::choreography! {
+        protocol Mistyped;
+        role Peer[] { count: u32 }
+        on request run() -> bool at a: Peer {
+            let b: Peer = a.(context.get_member());
+            a.("text") -> b.x: u32;
+            b.{ self.missing += x; }
+            return a.(self.count);
+        }
+    }"#;
+    fs::write(project.directory.join("src/lib.rs"), source).unwrap();
+    let stderr = project.run_pavane("project", 2).stderr;
+    for location in ["src/lib.rs:6:16", "src/lib.rs:7:22", "src/lib.rs:8:23"] {
+        assert_contains(&stderr, location);
+    }
+    assert_contains(&stderr, "3 previous errors");
+}

@@ -77,7 +77,9 @@ fn durable_instance_resumes_after_a_kill_in_every_step() {
     let project = Project::create("resumption");
     let source = include_str!("../fixtures/resumption.rs");
     fs::write(project.directory.join("src/lib.rs"), source).unwrap();
-    let topology = "[[group]]\nkind = 'peer'\ncount = 3\n";
+    // The short timeout makes the collector run during the kills.
+    let topology =
+        "[parameters]\nNode.abandon_timeout = '100ms'\n[[group]]\nkind = 'peer'\ncount = 3\n";
     fs::write(project.directory.join("topologies/local.toml"), topology).unwrap();
     project.run_pavane(
         "cluster up --topology topologies/local.toml --data-dir data",
@@ -94,4 +96,10 @@ fn durable_instance_resumes_after_a_kill_in_every_step() {
     // One instance that survives a kill of the whole cluster in every iteration.
     let steps = ["start", "odd-0", "even-2", "decide-3", "total-30", "end"];
     project.assert_resumption(&steps.map(|step| (step, &NODES[..])));
+
+    let mut response = String::new();
+    let mut stream = send_request(&project.get_address(NODES[0]), "withhold", &json!({}));
+    stream.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
+    stream.read_to_string(&mut response).unwrap();
+    assert_contains(&response, "`withhold` was abandoned");
 }

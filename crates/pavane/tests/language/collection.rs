@@ -69,6 +69,18 @@ choreography! {
         return a.(x);
     }
 
+    /// The message of `a` reaches the node of `b` long before `b` makes the call.
+    durable on request call_late() at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        sleep b.(HOUR / 12);
+        call store() at a with b;
+    }
+
+    procedure store() at a: Peer with b: Peer {
+        a.(7) -> b.x: u32;
+        b.{ self.stored.set(x); }
+    }
+
     on request open_gate() at a: Peer {
         a.{ self.value = 1; }
     }
@@ -124,6 +136,16 @@ fn a_chain_of_frames_that_ends_at_a_running_one_is_kept() {
     cluster.send_request(0, wait_for_slow_names::Request {});
     cluster.run_for(HOUR / 12);
     assert_eq!(cluster.responses, [Ok(pavane::encode(&2_usize).into())]);
+}
+
+#[test]
+fn a_message_that_overtakes_a_call_is_kept() {
+    let mut cluster = start_cluster();
+    cluster.send_request(0, call_late::Request {});
+    cluster.run_for(HOUR / 24);
+    assert_eq!(cluster.count_frames(), [0, 2, 0, 0]);
+    cluster.run_for(HOUR / 24);
+    assert_eq!(*cluster.nodes[1].get_role::<Peer>().unwrap().stored, 7);
 }
 
 #[test]

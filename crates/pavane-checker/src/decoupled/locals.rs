@@ -9,7 +9,7 @@ use crate::transitions::{EncodedState, StateId, Transitions, ViewId};
 use dashmap::DashMap;
 use foldhash::fast::FixedState;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 /// An interned state of one member.
 pub type LocalId = u32;
@@ -39,7 +39,7 @@ pub struct Local {
     /// The id of the [`LocalInfo`].
     info: OnceLock<u32>,
     content: Content,
-    pub facts: FactTable,
+    facts: OnceLock<Box<FactTable>>,
 }
 
 #[derive(Default)]
@@ -47,6 +47,7 @@ pub struct Locals {
     records: boxcar::Vec<Local>,
     ids: DashMap<[u64; 2], LocalId, FixedState>,
     infos: Interner<LocalInfo>,
+    fact_table_count: AtomicUsize,
 }
 
 impl Locals {
@@ -64,7 +65,7 @@ impl Locals {
             member: member as u32,
             info: OnceLock::new(),
             content: create(),
-            facts: FactTable::default(),
+            facts: OnceLock::new(),
         };
         let push = || LocalId::try_from(self.records.push(record)).expect("the id fits in 32 bits");
         *self.ids.entry(key).or_insert_with(push)
@@ -87,6 +88,29 @@ impl Locals {
     #[inline]
     pub fn get_local(&self, state: LocalId) -> &Local {
         &self.records[state as usize]
+    }
+
+    #[inline]
+    pub fn get_facts(&self, state: LocalId) -> &FactTable {
+        self.get_local(state).facts.get_or_init(|| {
+            self.fact_table_count.fetch_add(1, Ordering::Relaxed);
+            Box::default()
+        })
+    }
+
+    /// Returns the number of states that have facts.
+    pub fn count_fact_tables(&self) -> usize {
+        self.fact_table_count.load(Ordering::Relaxed)
+    }
+
+    /// Drops all facts. The states keep their ids.
+    pub fn clear_facts(&mut self) {
+        for state in 0..self.records.count() {
+            self.records
+                .get_mut(state)
+                .and_then(|local| local.facts.take());
+        }
+        self.fact_table_count = AtomicUsize::new(0);
     }
 
     /// Returns the encoding of the state of a node.
@@ -150,7 +174,7 @@ impl LocalInfo {
 /// A key that finds no free slot among its first few moves to the next table, of twice the size.
 #[derive(Default)]
 pub struct FactTable {
-    slots: [AtomicU64; 16],
+    slots: [AtomicU64; 32],
     next: OnceLock<Box<Overflow>>,
 }
 

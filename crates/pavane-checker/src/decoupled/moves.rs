@@ -123,11 +123,24 @@ const NO_MOVES: u32 = 2;
 /// The value for the first element of [`MoveStore::lists`].
 const FIRST_LIST: u32 = 3;
 
+/// The measured size of the facts and moves of one state.
+const MOVE_BYTES_PER_STATE: usize = 1200;
+
 impl Model<'_> {
+    pub fn estimate_move_bytes(&self) -> usize {
+        self.locals.count_fact_tables() * MOVE_BYTES_PER_STATE
+    }
+
+    /// Drops all memoised moves, which are computed again on demand.
+    pub fn clear_moves(&mut self) {
+        self.locals.clear_facts();
+        self.moves = MoveStore::default();
+    }
+
     /// Returns the value of `fact`. Racing threads may both run `compute`.
     #[inline]
     pub fn get_fact(&self, state: LocalId, fact: Fact, compute: impl FnOnce() -> u32) -> u32 {
-        let facts = &self.locals.get_local(state).facts;
+        let facts = self.locals.get_facts(state);
         facts.get_fact(fact.to_key()).unwrap_or_else(|| {
             let value = compute();
             facts.raise_fact(fact.to_key(), value);
@@ -230,7 +243,7 @@ impl Model<'_> {
         let mut value = self.get_delivery(state, message);
         if value == READY {
             value = self.store_moves(self.create_message_moves(state, Input::Deliver(message), 0));
-            let facts = &self.locals.get_local(state).facts;
+            let facts = self.locals.get_facts(state);
             facts.raise_fact(Fact::Delivery(message).to_key(), value);
         }
         self.decode_moves(value)

@@ -295,15 +295,24 @@ impl<'a> Search<'a> {
         self.collection_count += 1;
         let engine = Engine::new(Arc::clone(&sets.model));
         let frontier = Frontier::new(sets.model.settings.subsumption);
-        self.garbage = Mutex::new(Some((
+        let garbage = (
             replace(&mut self.engine, engine),
             replace(&mut self.frontier, frontier),
-        )));
+        );
         let states = workers
             .iter_mut()
             .flat_map(|worker| std::mem::take(&mut worker.deferred_states));
         self.deferred
             .push_states(states.collect(), self.options.cache_bytes);
+        self.garbage = Mutex::new(Some(garbage));
+        let model = &mut self.engine.sets.model;
+        if model.estimate_move_bytes() > self.options.cache_bytes / 2 {
+            // The old tables share the model.
+            self.garbage = Mutex::new(None);
+            Arc::get_mut(model)
+                .expect("only the new tables remain")
+                .clear_moves();
+        }
     }
 
     /// Stores `batch` in the tables. Returns its first layer, and the depth of that.
@@ -332,8 +341,10 @@ impl<'a> Search<'a> {
         });
         let cache_bytes = self.options.cache_bytes;
         self.byte_limit = cache_bytes
-            .saturating_sub(self.deferred.estimate_bytes())
-            .max(cache_bytes / 2)
+            .saturating_sub(
+                self.deferred.estimate_bytes() + self.engine.sets.model.estimate_move_bytes(),
+            )
+            .max(cache_bytes / 3)
             .max(2 * (self.estimate_bytes() - size_before));
         let layer = workers
             .iter_mut()

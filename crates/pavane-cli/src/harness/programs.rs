@@ -77,7 +77,7 @@ pub fn build_nodes(
         let call = format!(
             "pavane::runtime::run_main(protocol::describe_system(), protocol::nodes::r#{kind}())"
         );
-        (format!("node-{kind}"), format_main(&call) + NODE_ALLOCATOR)
+        (format!("node-{kind}"), format_main(&call) + ALLOCATOR)
     };
     let built_paths = harness.build_programs(&kinds.iter().map(create_source).collect(), &[])?;
     let mut paths = BTreeMap::new();
@@ -108,12 +108,13 @@ pub fn build_checker(
          pavane::checker::run_main({:?}, protocol::describe_system(), scenarios)",
         package.name
     );
-    let built_path = harness.build_program("check", format_main(&call), &cargo_arguments)?;
+    let built_path =
+        harness.build_program("check", format_main(&call) + ALLOCATOR, &cargo_arguments)?;
     copy_executable(&built_path, output_path)?;
     Ok(())
 }
 
-const NODE_ALLOCATOR: &str = "
+const ALLOCATOR: &str = "
 #[global_allocator]
 static ALLOCATOR: pavane::runtime::Allocator = pavane::runtime::Allocator;
 ";

@@ -57,6 +57,8 @@ pub fn list_scenarios() -> Vec<Scenario> {
         add_handoffs(create_wide_writes("two-wide-writes", 2, 0)).set_suite(Suite::Nightly),
         create_wide_writes("sixty-in-flight", 3, 3).set_suite(Suite::Nightly),
         add_handoffs(create_wide_writes("sixty-with-handoffs", 3, 3)).set_suite(Suite::Extended),
+        create_race_with_readers("race-with-readers", 2, 3).set_suite(Suite::Nightly),
+        create_race_with_readers("four-handoffs", 4, 2).set_suite(Suite::Extended),
     ];
     scenarios.extend((2..=10).map(|user_count| {
         create_race(&format!("race-{user_count}"), user_count, 1).set_suite(Suite::Nightly)
@@ -82,6 +84,26 @@ fn create_wide_writes(name: &str, write_count: usize, timeout_count: usize) -> S
         .limit_starts("expire", 1)
         .limit_starts("write_data", write_count)
         .limit_timeouts_in("commit_across_shards", timeout_count)
+}
+
+/// Handoffs race with an expiry and fenced writes, on 14 nodes. Every shard and user may restart.
+/// Most messages in flight are cuts on their way to the ten nodes that follow them.
+fn create_race_with_readers(name: &str, handoff_count: usize, write_count: usize) -> Scenario {
+    create_services(name, 1, "reading_user")
+        .add_nodes(nodes::reading_user(), 2)
+        .add_nodes(nodes::cut_reader(), 8)
+        .set_engine(Engine::Decoupled)
+        .limit_starts("pass_lease", handoff_count)
+        .limit_starts("expire", 1)
+        .limit_starts("write_data", write_count)
+        .allow_restarts_per_node("lease_shard", 1, INTACT)
+        .allow_restarts_per_node("data_shard", 1, INTACT)
+        .allow_restarts_per_node("reading_user", 1, INTACT)
+        .expect_event("a fenced write commits", |_: &FencedWrite| true)
+        .expect_event("a write after a transfer is refused", |_: &StaleToken| true)
+        .expect_event("every handoff succeeds", move |grant: &Grant| {
+            grant.token > handoff_count as u64
+        })
 }
 
 /// Adds two handoffs, and a restart of every shard.
@@ -118,17 +140,21 @@ fn create_scenario(name: &str, user_count: usize) -> Scenario {
 }
 
 fn create_cluster(name: &str, user_count: usize, data_shard_count: usize) -> Scenario {
+    create_services(name, data_shard_count, "user").add_nodes(nodes::user(), user_count)
+}
+
+/// Creates all nodes but the users, of which the first of `user_kind` holds the lease.
+fn create_services(name: &str, data_shard_count: usize, user_kind: &str) -> Scenario {
     Scenario::new(name)
         .add_nodes(nodes::coordinator(), 1)
         .add_nodes(nodes::sequencer(), 1)
         .add_nodes(nodes::lease_shard(), 1)
         .add_nodes(nodes::data_shard(), data_shard_count)
-        .add_nodes(nodes::user(), user_count)
         .set_parameter("timeout_limit", 1)
         .set_parameter("busy_limit", 1)
         .set_parameter("coordinator_limit", 1)
         .add_setup(Setup::request(
-            "user",
+            user_kind,
             take_lease::Request { request_id: 1 },
         ))
         .add_monitor("tokens only increase along the log", check_token_order)

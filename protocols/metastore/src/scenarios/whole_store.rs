@@ -57,7 +57,6 @@ fn create_whole_store(name: &str, shard_size: usize, election_count: usize) -> S
     let disks = &[Disk::Intact, Disk::Empty];
     create_groups(name, shard_size, 1)
         .set_engine(Engine::Decoupled)
-        .set_parameter("use_pre_vote", false)
         .limit_starts("elect", election_count)
         .limit_starts("catch_up", 0)
         .limit_starts("rejoin", 0)

@@ -27,6 +27,7 @@ fn list_sizes() -> Vec<Scenario> {
             scenarios.push(create_scenario("restarts", size, RESTARTS));
         }
     }
+    scenarios.extend([3, 13].map(create_figure_8));
     for size in [13, 14] {
         let cold = Bounds { writes: 1, can_all_restart: true, disks: &[Disk::Intact], ..NONE };
         // The even size also checks the log with `use_pre_vote` turned off.
@@ -54,7 +55,6 @@ fn create_figure_8(size: usize) -> Scenario {
 fn list_small_groups() -> Vec<Scenario> {
     vec![
         create_scenario("elections", 3, Bounds { elections: 3, use_pre_vote: false, writes: 2, ..NONE }),
-        create_figure_8(3),
         create_scenario("rejoin", 5, Bounds {
             elections: 1, writes: 1, can_all_restart: true, rejoins: 1, catch_ups: 1, ..NONE
         }),
@@ -78,7 +78,6 @@ fn list_extended() -> Vec<Scenario> {
     vec![
         create_scenario("election", 63, Bounds { elections: 2, writes: 1, ..NONE }),
         create_scenario("restarts", 63, RESTARTS),
-        create_figure_8(13),
         create_scenario("mixed-with-rejoin", 13, Bounds { rejoins: 1, ..MIXED }),
         create_scenario("all-budgets", 13, Bounds { elections: 4, writes: 3, rejoins: 2, ..MIXED }),
     ]

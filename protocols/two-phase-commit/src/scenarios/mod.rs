@@ -130,6 +130,15 @@ fn list_larger_scenarios() -> Vec<Scenario> {
             },
         )
         .set_suite(Suite::Extended),
+        create_contended_scenario(
+            "two-restarts-each",
+            12,
+            Bounds {
+                role_restarts: 2,
+                ..gate
+            },
+        )
+        .set_suite(Suite::Nightly),
         create_contended_scenario("sixty-four-shards", 64, gate).set_suite(Suite::Nightly),
     ];
     scenarios.extend((1..=12).map(|shard_count| {

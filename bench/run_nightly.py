@@ -1,0 +1,102 @@
+#!/usr/bin/env python3
+"""Runs a suite of the shipped protocols, and prints the table of docs/nightly.md.
+
+Each scenario has its own process, which gives its peak memory. Results are stored, so a second run
+resumes after the last finished scenario. The exit code is 1 unless every scenario has passed and
+every statement and branch of the shipped choreographies was reached.
+"""
+
+import argparse
+import json
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+PACKAGES = ["sequencer", "metastore", "lease", "two-phase-commit", "replicated-log"]
+Report = dict[str, Any]
+
+
+def create_command(arguments: argparse.Namespace, package: str) -> list[str]:
+    if arguments.executables:
+        return [str(arguments.executables / package), "check"]
+    return ["pavane", "check", "-p", package]
+
+
+def list_scenarios(command: list[str], suite: str) -> list[str]:
+    output = subprocess.run([*command, "--suite", suite, "--list", "--json"], check=True, stdout=subprocess.PIPE)
+    return [scenario["name"] for scenario in json.loads(output.stdout)["scenarios"]]
+
+
+def run_scenario(command: list[str], name: str) -> Report:
+    """Returns the report of one scenario, with the resources of its process."""
+    process = subprocess.Popen([*command, "--scenario", name, "--json"], stdout=subprocess.PIPE)
+    assert process.stdout
+    output = process.stdout.read()
+    _, status, usage = os.wait4(process.pid, 0)
+    if not output:
+        sys.exit(f"scenario {name} ended without a report, with wait status {status}")
+    # A name without a size also selects the scenario at every size.
+    report: Report = next(report for report in json.loads(output)["scenarios"] if report["name"] == name)
+    return report | {"memory_bytes": usage.ru_maxrss << 10, "cpu_seconds": usage.ru_utime + usage.ru_stime}
+
+
+def list_unreached_sites(reports: list[tuple[str, Report]], kind: str) -> list[str]:
+    """Lists the sites of each package's own choreography that no scenario of that package reaches.
+
+    A scenario lists only the sites of the node kinds that it has, so a site is reached if a scenario
+    with at least the site count of one that lacks it does not list it.
+    """
+    sites = []
+    for package in PACKAGES:
+        coverages = [report["coverage"][kind] for owner, report in reports if owner == package]
+        unreached = set.intersection(*(set(coverage["unreached"]) for coverage in coverages))
+        sites += [site for site in unreached if site.startswith(f"{package}/") and "/scenarios/" not in site]
+    return sorted(sites)
+
+
+def print_table(reports: list[tuple[str, Report]]) -> None:
+    print("| Package | Scenario | Nodes | Engine | Result | States | Seconds | GiB | Peak in flight |")
+    print("|---|---|---|---|---|---|---|---|---|")
+    for package, report in reports:
+        print(
+            f"| `{package}` | `{report['name']}` | {report['node_count']} | {report['engine']} | {report['result']} "
+            f"| {report['state_count']:,} | {report['elapsed_seconds']:.0f} | {report['memory_bytes'] / 2**30:.1f} "
+            f"| {report['peak_in_flight']} |"
+        )
+    seconds, cpu_seconds = (sum(report[key] for _, report in reports) for key in ["elapsed_seconds", "cpu_seconds"])
+    print(f"\n{len(reports)} scenarios in {seconds:.0f} s, and {cpu_seconds / 3600:.1f} hours of processor time.")
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Other flags are passed to `pavane check`.")
+    parser.add_argument("--results", type=Path, required=True, help="the directory of the stored reports")
+    parser.add_argument("--suite", default="nightly")
+    parser.add_argument("--match", default="", help="runs only the PACKAGE.SCENARIO names that match this pattern")
+    parser.add_argument("--executables", type=Path, help="a directory with the built checker of each package")
+    arguments, check_flags = parser.parse_known_args()
+    arguments.results.mkdir(parents=True, exist_ok=True)
+    reports, missing_names = [], []
+    for package in PACKAGES:
+        command = create_command(arguments, package)
+        for name in list_scenarios(command, arguments.suite):
+            path = arguments.results / f"{package}.{name}.json"
+            if not path.exists() and re.search(arguments.match, path.stem):
+                path.write_text(json.dumps(run_scenario(command + check_flags, name)))
+            if path.exists():
+                reports.append((package, json.loads(path.read_text())))
+            else:
+                missing_names.append(path.stem)
+    print_table(reports)
+    if missing_names:
+        print(f"Not run: {', '.join(missing_names)}")
+        return 1
+    sites = list_unreached_sites(reports, "statement") + list_unreached_sites(reports, "branch")
+    print(f"{len(sites)} statements and branches were not reached.", *sites, sep="\n")
+    return int(bool(sites) or any(report["result"] != "passed" for _, report in reports))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

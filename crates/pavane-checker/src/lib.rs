@@ -6,6 +6,7 @@
 #![warn(missing_docs)]
 #![deny(unsafe_code)]
 
+mod checkpoint;
 pub mod conformance;
 pub mod cycles;
 pub mod decoupled;

@@ -1,5 +1,6 @@
 //! The concrete global semantics: which steps a state allows and what they do.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
 use crate::machine::{
@@ -62,7 +63,9 @@ impl Clone for GlobalState {
 }
 
 /// What a node does in a [`Step`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub enum Input {
     /// Runs the action with this index.
     Action(u32),
@@ -96,7 +99,9 @@ impl Input {
 }
 
 /// One atomic step of the system.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub struct Step {
     /// The index of the node.
     pub node: u32,

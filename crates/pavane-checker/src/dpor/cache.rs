@@ -1,8 +1,10 @@
 //! The bounded cache of explored states, with their sleep sets and summaries.
 
 use std::collections::HashMap;
+use std::io::{self, Read, Write};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use dashmap::DashMap;
 use foldhash::fast::FixedState;
 use xxhash_rust::xxh3::xxh3_128;
@@ -24,7 +26,7 @@ pub(super) struct StateKey {
 }
 
 /// One exploration of a state.
-#[derive(Clone)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Entry {
     pub sleep_set: Vec<u128>,
     summary: Summary,
@@ -49,6 +51,24 @@ impl SharedEntries {
             entry_count: AtomicUsize::new(0),
             entry_limit: byte_limit / (ENTRY_BYTES + node_count * size_of::<Access>()),
             has_several_threads: thread_count > 1,
+        }
+    }
+
+    pub fn write_entries(&self, mut output: &mut dyn Write) -> io::Result<()> {
+        (self.entries.len() as u64).serialize(&mut output)?;
+        self.entries
+            .iter()
+            .try_for_each(|entry| entry.pair().serialize(&mut output))
+    }
+
+    /// Reads what [`Self::write_entries`] wrote. A new search with some of these entries would skip
+    /// states, so this must not return an error.
+    pub fn read_entries(&self, mut input: &mut dyn Read) {
+        let message = "the checksum was verified";
+        for _ in 0..u64::deserialize_reader(&mut input).expect(message) {
+            let (fingerprint, entry) =
+                BorshDeserialize::deserialize_reader(&mut input).expect(message);
+            self.insert_entry(fingerprint, || entry);
         }
     }
 

@@ -6,16 +6,19 @@
 //! (Godefroid, 1996). `docs/reductions.md` has the argument.
 
 mod cache;
+mod checkpoint;
 mod races;
 mod tasks;
 
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use self::cache::{Cache, SharedEntries};
 use self::races::{
     Access, Execution, KeyStep, NodeSet, Summary, are_dependent, is_visible, list_sent,
 };
-use self::tasks::{CloseOnDrop, Task, TaskQueue};
+use self::tasks::{CloseOnPanic, Task, TaskQueue};
+use crate::checkpoint::{remove_checkpoint, resume_checkpoint, save_checkpoint};
 use crate::quiescence;
 use crate::search::{Exploration, SearchOptions, describe_depth_limit};
 use crate::semantics::{EnabledStep, GlobalState, Semantics, Step, StepList};
@@ -25,6 +28,8 @@ use crate::transitions::Transitions;
 /// The stack of a thread, which recurses once for each step: a base, and a size for each step.
 const STACK_BYTES: [usize; 2] = [16 << 20, 4 << 10];
 const STACK_BYTE_LIMIT: usize = 4 << 30;
+/// A task copies its path, so a thread gives away no subtree below this depth.
+const TASK_DEPTH_LIMIT: usize = 512;
 /// The number of states between two updates of the shared progress.
 const PROGRESS_INTERVAL: u64 = 64;
 
@@ -45,6 +50,8 @@ struct Search<'q, 'a> {
     queue: &'q TaskQueue<'a>,
     /// Whether the rest of the current task goes to the queue.
     is_donating: bool,
+    /// When the next checkpoint is due.
+    deadline: Option<Instant>,
     semantics: Semantics<'a>,
     options: &'a SearchOptions,
     uses_source_sets: bool,
@@ -58,7 +65,7 @@ struct Search<'q, 'a> {
 
 /// Explores one execution of each class of orderings within the budgets.
 pub fn explore(transitions: &Transitions, options: &SearchOptions) -> Exploration {
-    run_threads(transitions, options, |_| {})
+    run_rounds(transitions, options, |_| {})
 }
 
 #[cfg(test)]
@@ -67,7 +74,7 @@ pub(crate) fn explore_with_fault(
     options: &SearchOptions,
     fault: PlantedFault,
 ) -> Exploration {
-    run_threads(transitions, options, |search| search.fault = Some(fault))
+    run_rounds(transitions, options, |search| search.fault = Some(fault))
 }
 
 fn create_semantics<'a>(transitions: &'a Transitions, options: &SearchOptions) -> Semantics<'a> {
@@ -78,29 +85,82 @@ fn create_semantics<'a>(transitions: &'a Transitions, options: &SearchOptions) -
     }
 }
 
-fn run_threads(
+/// Runs the threads until they finish, and saves a checkpoint whenever they pause.
+fn run_rounds(
     transitions: &Transitions,
     options: &SearchOptions,
     configure: impl Fn(&mut Search<'_, '_>) + Sync,
 ) -> Exploration {
-    let root = match create_semantics(transitions, options).create_initial_state() {
-        Ok(state) => Task {
-            state,
-            sleeping: Vec::new(),
-            path: Vec::new(),
-            ancestors: Default::default(),
-        },
-        Err(violation) => return Exploration::from_initial_violation(violation),
-    };
     let cache_bytes = if options.reductions.hashing {
         options.cache_bytes
     } else {
         0
     };
-    let entries = SharedEntries::new(cache_bytes, root.state.nodes.len(), options.thread_count);
-    let queue = TaskQueue::new(root, options.thread_count);
+    let node_count = transitions.get_layout().nodes.len();
+    let entries = SharedEntries::new(cache_bytes, node_count, options.thread_count);
+    let (semantics, mut notes) = (create_semantics(transitions, options), Vec::new());
+    let resumed = resume_checkpoint(
+        options.checkpoint.as_ref(),
+        transitions,
+        &mut notes,
+        |input| {
+            let (result, tasks) = checkpoint::read_search(input, &semantics, &entries)?;
+            let state_count = result.state_count;
+            options
+                .progress
+                .state_count
+                .fetch_add(state_count, Ordering::Relaxed);
+            Ok(((Some(result), tasks), state_count))
+        },
+    );
+    let (mut earlier, mut tasks) = match (resumed, semantics.create_initial_state()) {
+        (Some(resumed), _) => resumed,
+        (None, Ok(state)) => {
+            let (sleeping, path, ancestors) = Default::default();
+            (
+                None,
+                vec![Task {
+                    state,
+                    sleeping,
+                    path,
+                    ancestors,
+                }],
+            )
+        }
+        (None, Err(violation)) => return Exploration::from_initial_violation(violation),
+    };
+    loop {
+        let queue = TaskQueue::new(tasks, options.thread_count);
+        let latest = run_threads(transitions, options, &entries, &queue, &configure);
+        let mut result = earlier.into_iter().fold(latest, merge_results);
+        tasks = queue.take_remaining_tasks();
+        let is_paused = !queue.is_closed() && !tasks.is_empty();
+        if is_paused {
+            result.incomplete_reason = options.progress.get_stop_reason().cloned();
+            if let Some(checkpoint) = &options.checkpoint {
+                save_checkpoint(checkpoint, transitions, &mut notes, |output| {
+                    checkpoint::write_search(output, &result, &tasks, &entries)
+                });
+            }
+        } else if result.incomplete_reason.is_none() {
+            remove_checkpoint(options.checkpoint.as_ref());
+        }
+        if !is_paused || result.incomplete_reason.is_some() {
+            return Exploration { notes, ..result };
+        }
+        earlier = Some(result);
+    }
+}
+
+fn run_threads<'a>(
+    transitions: &'a Transitions,
+    options: &'a SearchOptions,
+    entries: &'a SharedEntries,
+    queue: &TaskQueue<'a>,
+    configure: &(impl Fn(&mut Search<'_, '_>) + Sync),
+) -> Exploration {
     let run_thread = || {
-        let mut search = Search::new(transitions, options, &entries, &queue);
+        let mut search = Search::new(transitions, options, entries, queue);
         configure(&mut search);
         search.run_tasks()
     };
@@ -110,7 +170,7 @@ fn run_threads(
         .min(STACK_BYTE_LIMIT)
         + STACK_BYTES[0];
     std::thread::scope(|scope| {
-        let _guard = CloseOnDrop(&queue);
+        let _guard = CloseOnPanic(queue);
         let spawn_thread = |_| {
             let builder = std::thread::Builder::new().stack_size(stack_bytes);
             builder
@@ -176,6 +236,10 @@ impl<'q, 'a> Search<'q, 'a> {
         Self {
             queue,
             is_donating: false,
+            deadline: options
+                .checkpoint
+                .as_ref()
+                .map(|checkpoint| Instant::now() + checkpoint.interval),
             semantics: create_semantics(transitions, options),
             options,
             uses_source_sets,
@@ -198,19 +262,20 @@ impl<'q, 'a> Search<'q, 'a> {
     }
 
     fn run_tasks(mut self) -> Exploration {
-        let _guard = CloseOnDrop(self.queue);
-        while !self.is_stopped()
-            && let Some(task) = self.queue.take_task()
-        {
+        let _guard = CloseOnPanic(self.queue);
+        while let Some(task) = self.queue.take_task() {
             (self.path, self.cache.open, self.is_donating) = (task.path, task.ancestors, false);
             self.visit_state(&task.state, task.sleeping);
+            if self.is_stopped() {
+                self.queue.close_queue();
+            }
         }
         self.result
     }
 
     /// Like [`Self::visit_state`], unless another thread needs work.
     fn visit_child(&mut self, state: GlobalState, sleeping: Vec<EnabledStep<'a>>) -> Summary {
-        self.is_donating = self.is_donating || self.queue.take_request();
+        self.is_donating |= self.path.len() <= TASK_DEPTH_LIMIT && self.queue.take_request();
         if !self.is_donating {
             return self.visit_state(&state, sleeping);
         }
@@ -227,7 +292,11 @@ impl<'q, 'a> Search<'q, 'a> {
 
     fn is_stopped(&mut self) -> bool {
         if let Some(reason) = self.options.progress.get_stop_reason() {
-            self.result.incomplete_reason = Some(reason.clone());
+            self.queue.pause_queue();
+            // Work below the limit cannot return to the queue, so it is abandoned.
+            if self.path.len() >= TASK_DEPTH_LIMIT {
+                self.result.incomplete_reason = Some(reason.clone());
+            }
         }
         self.queue.is_closed()
             || self.result.incomplete_reason.is_some()
@@ -283,6 +352,12 @@ impl<'q, 'a> Search<'q, 'a> {
         if result.state_count.is_multiple_of(PROGRESS_INTERVAL) {
             let state_count = &self.options.progress.state_count;
             state_count.fetch_add(PROGRESS_INTERVAL, Ordering::Relaxed);
+            if self
+                .deadline
+                .is_some_and(|deadline| Instant::now() >= deadline)
+            {
+                self.queue.pause_queue();
+            }
         }
         let in_flight = self.semantics.count_in_flight(state);
         if in_flight > result.peak_in_flight {

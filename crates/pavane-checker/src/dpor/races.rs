@@ -4,6 +4,8 @@
 //! disabled only by its own node. Every execution that does not involve that node also runs after
 //! the key step, so its subtree shows everything that the other nodes could have done before it.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::machine::Readiness;
 use crate::semantics::EnabledStep;
 use crate::transitions::{MessageId, StateId, Transitions};
@@ -12,7 +14,7 @@ use crate::transitions::{MessageId, StateId, Transitions};
 pub(super) type NodeSet = u64;
 
 /// What the steps of one node did in a subtree.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Access {
     /// The nodes that they sent messages to.
     pub destinations: NodeSet,

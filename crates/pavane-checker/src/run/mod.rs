@@ -301,7 +301,7 @@ impl Checker {
             // Any change of the code or of the scenario changes the executable.
             let executable = std::env::current_exe().and_then(std::fs::read).ok()?;
             let settings = format!(
-                "{} {reductions:?} {:?}",
+                "{} {engine:?} {reductions:?} {:?}",
                 scenario.name, arguments.volatile_field
             );
             Some(CheckpointOptions {

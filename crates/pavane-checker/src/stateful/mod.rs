@@ -1,6 +1,5 @@
 //! The default engine: a parallel breadth-first search over fingerprints of canonical states.
 
-mod checkpoint;
 mod deferral;
 mod expansion;
 mod frontier;
@@ -27,6 +26,7 @@ use self::move_cache::MoveCache;
 use self::stale::{Analysis, Assumptions};
 use self::table::FingerprintTable;
 use self::workers::{Failure, Round, WorkerMemory};
+use crate::checkpoint::{remove_checkpoint, resume_checkpoint, save_checkpoint};
 use crate::search::{Exploration, SearchOptions, describe_depth_limit};
 use crate::semantics::{GlobalState, Semantics, Step};
 use crate::transitions::Transitions;
@@ -100,11 +100,21 @@ pub fn explore(transitions: &Transitions, options: &SearchOptions) -> Exploratio
         options.cache_bytes / MOVE_CACHE_DIVISOR,
         options.thread_count,
     );
-    let mut snapshot =
-        resume_search(transitions, options, &mut table, &mut notes).unwrap_or_else(|| Snapshot {
-            assumptions: Assumptions::from_recorded(transitions),
-            ..Snapshot::default()
-        });
+    let resumed = resume_checkpoint(
+        options.checkpoint.as_ref(),
+        transitions,
+        &mut notes,
+        |mut input| {
+            let snapshot = Snapshot::deserialize_reader(&mut input)?;
+            table.read_entries(input)?;
+            let state_count = snapshot.state_count;
+            Ok((snapshot, state_count))
+        },
+    );
+    let mut snapshot = resumed.unwrap_or_else(|| Snapshot {
+        assumptions: Assumptions::from_recorded(transitions),
+        ..Snapshot::default()
+    });
     let mut analysis = Analysis::new(
         transitions,
         reductions.symmetry,
@@ -267,10 +277,7 @@ impl Pass<'_> {
                 violation = violation.or(worker.failure);
             }
         }
-        if let Some(checkpoint) = &options.checkpoint {
-            // A file that stays behind is harmless, since it resumes to the same verdict.
-            let _ = std::fs::remove_file(&checkpoint.path);
-        }
+        remove_checkpoint(options.checkpoint.as_ref());
         violation
     }
 
@@ -286,14 +293,15 @@ impl Pass<'_> {
             .stale
             .map(Analysis::save_assumptions)
             .unwrap_or_default();
-        if let Err(error) =
-            checkpoint::save_checkpoint(checkpoint, self.transitions, snapshot, &self.table)
-        {
-            result.notes.push(format!(
-                "cannot save {}: {error}",
-                checkpoint.path.display()
-            ));
-        }
+        save_checkpoint(
+            checkpoint,
+            self.transitions,
+            &mut result.notes,
+            |mut output| {
+                snapshot.serialize(&mut output)?;
+                self.table.write_entries(output)
+            },
+        );
     }
 }
 
@@ -320,25 +328,6 @@ fn begin_round(frontier: &mut Frontier, options: &SearchOptions) -> Option<Strin
         .depth
         .store(frontier.tree.len() as u64 - 1, Ordering::Relaxed);
     None
-}
-
-fn resume_search(
-    transitions: &Transitions,
-    options: &SearchOptions,
-    table: &mut FingerprintTable,
-    notes: &mut Vec<String>,
-) -> Option<Snapshot> {
-    let checkpoint = options
-        .checkpoint
-        .as_ref()
-        .filter(|checkpoint| checkpoint.path.exists())?;
-    let result = checkpoint::load_checkpoint(checkpoint, transitions, table);
-    let path = checkpoint.path.display();
-    notes.push(match &result {
-        Ok(snapshot) => format!("resumed from {path} after {} states", snapshot.state_count),
-        Err(error) => format!("did not resume from {path}: {error}"),
-    });
-    result.ok()
 }
 
 /// Expands the states on the path to `position` again, which is cheaper than storing every step.

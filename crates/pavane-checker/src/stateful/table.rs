@@ -1,8 +1,11 @@
 //! Sets of 128-bit fingerprints: the shared lock-free table, and a worker's filter in front of it.
 
 use std::collections::HashSet;
+use std::io::{self, Read, Write};
 use std::sync::atomic::Ordering;
 use std::sync::{Mutex, MutexGuard};
+
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::parallel::{SharedCounter, run_tasks};
 use super::slots::{Slot, Slots, prefetch_slot};
@@ -11,8 +14,7 @@ const SLOT_BYTES: usize = size_of::<Slot>();
 /// A probe begins at the start of a cache line, so that one prefetch nearly always covers it.
 const LINE_SLOT_COUNT: usize = 64 / SLOT_BYTES;
 const PAGE_SLOT_COUNT: usize = 4096 / SLOT_BYTES;
-/// The slots that one task of a growth moves: a huge page.
-const TASK_SLOT_COUNT: usize = (2 << 20) / SLOT_BYTES;
+const HUGE_PAGE_SLOT_COUNT: usize = (2 << 20) / SLOT_BYTES;
 const LEAST_SLOT_COUNT: usize = 64;
 const INITIAL_SLOT_COUNT: usize = 2048;
 /// Below this size the table grows fourfold instead of twofold, because each growth stops every worker.
@@ -146,9 +148,16 @@ impl FingerprintTable {
             self.entry_count = SharedCounter::default();
             return true;
         }
-        let starts = (0..old.len()).step_by(TASK_SLOT_COUNT);
+        // Each task fills about one huge page or more, and a small table is not worth releasing early.
+        let is_small = old.len() < SMALL_SLOT_COUNT;
+        let task_length = if is_small {
+            HUGE_PAGE_SLOT_COUNT / 4
+        } else {
+            HUGE_PAGE_SLOT_COUNT
+        };
+        let starts = (0..old.len()).step_by(task_length);
         run_tasks(starts, thread_count, |start| {
-            let sources = start..old.len().min(start + TASK_SLOT_COUNT);
+            let sources = start..old.len().min(start + task_length);
             // A page whose first access is a read faults twice, the second time on every core.
             let scale =
                 |index: usize| (index as u128 * slot_count as u128 / old.len() as u128) as usize;
@@ -157,7 +166,9 @@ impl FingerprintTable {
                 let _ = slot[0].compare_exchange(0, 0, Ordering::Relaxed, Ordering::Relaxed);
             }
             iterate_fingerprints(&old[sources.clone()]).for_each(|stored| _ = self.insert(stored));
-            old.release_range(sources);
+            if !is_small {
+                old.release_range(sources);
+            }
         });
         overflow
             .into_iter()
@@ -165,12 +176,29 @@ impl FingerprintTable {
         false
     }
 
-    /// Calls `visit` with every fingerprint.
-    pub(super) fn try_visit<E>(&self, visit: impl FnMut(u128) -> Result<(), E>) -> Result<(), E> {
+    /// Writes the number of fingerprints, each of them, and a zero.
+    pub(super) fn write_entries(&self, mut output: &mut dyn Write) -> io::Result<()> {
+        (self.get_count() as u64).serialize(&mut output)?;
         let overflow = self.lock_overflow();
-        iterate_fingerprints(&self.slots)
-            .chain(overflow.iter().copied())
-            .try_for_each(visit)
+        let fingerprints = iterate_fingerprints(&self.slots).chain(overflow.iter().copied());
+        fingerprints
+            .chain([0])
+            .try_for_each(|fingerprint| fingerprint.serialize(&mut output))
+    }
+
+    /// Reads what [`Self::write_entries`] wrote, unless it exceeds the limit of this table.
+    pub(super) fn read_entries(&mut self, mut input: &mut dyn Read) -> io::Result<()> {
+        // The file lists the slots in order, so the table must have its final size first.
+        self.add_count(u64::deserialize_reader(&mut input)? as usize);
+        if !self.grow_or_clear(1) {
+            // A new search on a partly filled table would skip states, so this must not return an error.
+            while let fingerprint @ 1.. =
+                u128::deserialize_reader(&mut input).expect("the checksum was verified")
+            {
+                self.insert(fingerprint);
+            }
+        }
+        Ok(())
     }
 }
 

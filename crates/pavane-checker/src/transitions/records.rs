@@ -15,6 +15,7 @@ macro_rules! define_id {
         ///
         /// The number depends on the order of discovery, so no output may depend on it.
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
+        #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
         pub struct $name(pub u32);
     )*};
 }

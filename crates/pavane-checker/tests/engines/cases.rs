@@ -304,6 +304,42 @@ fn c10_a_search_resumes_with_another_thread_count() {
 }
 
 #[test]
+fn c10_dpor_resumes_with_another_thread_count_and_runs_each_execution_once() {
+    let directory = tempfile::tempdir().expect("a temporary directory can be created");
+    let path = directory.path().join("search.checkpoint");
+    let machine = create_senders(7);
+    for hashing in [false, true] {
+        let run = |thread_count, state_limit, interval_seconds| {
+            let options = SearchOptions {
+                thread_count,
+                reductions: Reductions {
+                    hashing,
+                    symmetry: false,
+                    ..Reductions::ALL
+                },
+                checkpoint: Some(CheckpointOptions {
+                    path: path.clone(),
+                    interval: Duration::from_secs(interval_seconds),
+                    key: 1,
+                }),
+                progress: Arc::new(Progress::with_state_limit(state_limit)),
+                ..SearchOptions::default()
+            };
+            check_machine(&machine.create_transitions(), Engine::Dpor, &options)
+        };
+        assert!(run(3, 1_000, 0).incomplete_reason.is_some());
+        assert!(run(1, 5_000, 3_600).incomplete_reason.is_some());
+        let result = run(2, u64::MAX, 3_600);
+        assert!(result.notes[0].starts_with("resumed from"), "{result:?}");
+        assert_eq!(
+            (result.execution_count, result.incomplete_reason),
+            (Some((1..=7).product()), None)
+        );
+        assert!(!path.exists());
+    }
+}
+
+#[test]
 fn c13_a_cache_that_is_far_too_small_costs_only_time() {
     let machine = || Arc::new(create_two_phase(3));
     let options = SearchOptions {

@@ -1,4 +1,6 @@
 //! Saves a search to a file and resumes it, with any number of threads.
+//!
+//! A file holds a header, the transition layer, the part that the engine writes, and a checksum.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Read, Write};
@@ -6,8 +8,6 @@ use std::io::{self, BufReader, BufWriter, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::Snapshot;
-use super::table::FingerprintTable;
 use crate::search::CheckpointOptions;
 use crate::transitions::{Cause, MessageId, StateId, Transition, Transitions};
 
@@ -29,12 +29,48 @@ impl<T: Write> Write for Hashed<T> {
     }
 }
 
-/// Replaces the file atomically. Ids are saved with their encodings, so they stay valid.
-pub(super) fn save_checkpoint(
+/// Saves `transitions` and what `write_search` writes. A failure becomes one of `notes`.
+pub(crate) fn save_checkpoint(
     options: &CheckpointOptions,
     transitions: &Transitions,
-    snapshot: &Snapshot,
-    table: &FingerprintTable,
+    notes: &mut Vec<String>,
+    write_search: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+) {
+    if let Err(error) = write_file(options, transitions, write_search) {
+        notes.push(format!("cannot save {}: {error}", options.path.display()));
+    }
+}
+
+/// Fills the empty `transitions` from the file of `options`, if it exists, and returns the first
+/// result of `read_search`. The second is the number of explored states, for the note.
+pub(crate) fn resume_checkpoint<T>(
+    options: Option<&CheckpointOptions>,
+    transitions: &Transitions,
+    notes: &mut Vec<String>,
+    read_search: impl FnOnce(&mut dyn Read) -> io::Result<(T, u64)>,
+) -> Option<T> {
+    let options = options.filter(|options| options.path.exists())?;
+    let result = read_layer(options, transitions).and_then(|mut input| read_search(&mut input));
+    let path = options.path.display();
+    notes.push(match &result {
+        Ok((_, state_count)) => format!("resumed from {path} after {state_count} states"),
+        Err(error) => format!("did not resume from {path}: {error}"),
+    });
+    Some(result.ok()?.0)
+}
+
+/// Removes the file of a finished search. One that stays behind resumes to the same verdict.
+pub(crate) fn remove_checkpoint(options: Option<&CheckpointOptions>) {
+    if let Some(options) = options {
+        let _ = fs::remove_file(&options.path);
+    }
+}
+
+/// Replaces the file atomically. Ids are saved with their encodings, so they stay valid.
+fn write_file(
+    options: &CheckpointOptions,
+    transitions: &Transitions,
+    write_search: impl FnOnce(&mut dyn Write) -> io::Result<()>,
 ) -> io::Result<()> {
     options.path.parent().map_or(Ok(()), fs::create_dir_all)?;
     let temporary_path = options.path.with_extension("partial");
@@ -63,10 +99,8 @@ pub(super) fn save_checkpoint(
         }
     };
     let taken: Vec<_> = transitions.iterate_taken().map(encode_taken).collect();
-    (taken, transitions.get_reached_goals(), snapshot).serialize(&mut output)?;
-    (table.get_count() as u64).serialize(&mut output)?;
-    table.try_visit(|fingerprint| fingerprint.serialize(&mut output))?;
-    0u128.serialize(&mut output)?;
+    (taken, transitions.get_reached_goals()).serialize(&mut output)?;
+    write_search(&mut output)?;
     let Hashed(mut file, hasher) = output
         .into_inner()
         .map_err(io::IntoInnerError::into_error)?;
@@ -79,7 +113,7 @@ fn verify_file(file: &mut File, key: u128) -> io::Result<()> {
     let header = <([u8; 8], u32, u128)>::deserialize_reader(&mut *file)?;
     if header != (MAGIC, FORMAT_VERSION, key) {
         return Err(io::Error::other(
-            "it belongs to another build, scenario or set of reductions",
+            "it belongs to another build, scenario, engine or set of reductions",
         ));
     }
     io::Seek::rewind(file)?;
@@ -92,12 +126,11 @@ fn verify_file(file: &mut File, key: u128) -> io::Result<()> {
     io::Seek::rewind(file)
 }
 
-/// Fills `table` and the empty `transitions`. An error leaves them usable for a new search.
-pub(super) fn load_checkpoint(
+/// Fills `transitions`, and returns the rest of the file. An error leaves it usable for a new search.
+fn read_layer(
     options: &CheckpointOptions,
     transitions: &Transitions,
-    table: &mut FingerprintTable,
-) -> io::Result<Snapshot> {
+) -> io::Result<impl Read + use<>> {
     let mut file = File::open(&options.path)?;
     verify_file(&mut file, options.key)?;
     assert_eq!(
@@ -105,7 +138,8 @@ pub(super) fn load_checkpoint(
         [0; 3],
         "a search resumes on an empty transition layer"
     );
-    let input = &mut BufReader::new(file);
+    let mut reader = BufReader::new(file);
+    let input = &mut reader;
     let (_, _, _, counts) = <([u8; 8], u32, u128, [u32; 3])>::deserialize_reader(input)?;
     for _ in 0..counts[0] {
         let (node, bytes) = <(u32, Vec<u8>)>::deserialize_reader(input)?;
@@ -117,8 +151,7 @@ pub(super) fn load_checkpoint(
     for _ in 0..counts[2] {
         transitions.intern_value(&Vec::deserialize_reader(input)?);
     }
-    let (taken, goals, snapshot) =
-        <(Vec<(u32, bool, u32, u32)>, u64, Snapshot)>::deserialize_reader(input)?;
+    let (taken, goals) = <(Vec<(u32, bool, u32, u32)>, u64)>::deserialize_reader(input)?;
     for (state, is_message, cause, outcome) in taken {
         let cause = if is_message {
             Cause::Message(MessageId(cause))
@@ -130,14 +163,5 @@ pub(super) fn load_checkpoint(
         );
     }
     transitions.record_goals(goals);
-    // The file lists the slots in order, so the table must have its final size first.
-    table.add_count(u64::deserialize_reader(input)? as usize);
-    if !table.grow_or_clear(1) {
-        while let fingerprint @ 1.. =
-            u128::deserialize_reader(input).expect("the checksum was verified")
-        {
-            table.insert(fingerprint);
-        }
-    }
-    Ok(snapshot)
+    Ok(reader)
 }

@@ -11,14 +11,14 @@ flags=("$@")
 case $part in
   rate)
     compare two-phase 9 --hashing-only --threads "$threads"
-    compare paxos 5 --hashing-only --threads "$threads"
+    compare paxos 4 --hashing-only --threads "$threads"
     ;;
   verdict)
     compare two-phase 30 --threads "$threads"
     compare paxos 6 --threads "$threads"
     ;;
   scaling)
-    compare paxos 5 --hashing-only --tools stateful --threads "1,$threads"
+    compare two-phase 10 --hashing-only --tools stateful --threads "1,$threads"
     compare paxos 8 --tools stateful --threads "1,$threads"
     ;;
   *) echo "unknown part '$part'; expected rate, verdict or scaling" >&2; exit 2 ;;

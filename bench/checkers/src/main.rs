@@ -19,6 +19,10 @@ use pavane::checker::search::Engine;
 
 use self::results::Series;
 
+/// The allocator of `pavane check`. Stateright and TraceForge get it too.
+#[global_allocator]
+static ALLOCATOR: pavane::runtime::Allocator = pavane::runtime::Allocator;
+
 /// The exit code of `timeout` when the time is over.
 const TIMEOUT_EXIT_CODE: i32 = 124;
 

@@ -18,7 +18,7 @@ const CLASS_COUNT: usize = 64;
 /// The size of the blocks in one stack.
 const MAX_STACK_BYTES: usize = 32 << 10;
 
-/// The allocator that `pavane build` links into node executables.
+/// The allocator that `pavane build` links into node executables, and `pavane check` into the checker.
 pub struct Allocator;
 
 impl Allocator {

@@ -44,6 +44,13 @@ pub(super) fn get_default_memory_bytes() -> usize {
     available.min(container) / 4 * 3
 }
 
+/// Returns to the operating system what mimalloc, the allocator of `pavane check`, would keep for a while.
+#[allow(unsafe_code)]
+fn release_free_memory() {
+    // SAFETY: the function has no precondition, and any thread may call it at any time.
+    unsafe { libmimalloc_sys::mi_collect(true) }
+}
+
 impl Supervision {
     /// Returns the result of `job`. If user code does not return, the job starts again, and that
     /// call then fails at once; the thread that ran it is left behind.
@@ -70,6 +77,7 @@ impl Supervision {
                     Ok(result) => {
                         // Its memory must be free before the next scenario is measured against the limit.
                         thread.join().expect("the job has returned");
+                        release_free_memory();
                         return result;
                     }
                     Err(mpsc::RecvTimeoutError::Disconnected) => std::panic::resume_unwind(

@@ -94,6 +94,11 @@ struct Pass<'a> {
 
 /// Explores every state within the budgets, up to the reductions of `options`.
 pub fn explore(transitions: &Transitions, options: &SearchOptions) -> Exploration {
+    parallel::run_in_pool(options.thread_count, || run_passes(transitions, options))
+}
+
+/// Searches until a pass confirms its assumptions about stale messages.
+fn run_passes(transitions: &Transitions, options: &SearchOptions) -> Exploration {
     let (reductions, mut notes) = (options.reductions, Vec::new());
     let mut table = FingerprintTable::new(options.cache_bytes);
     let mut cache = MoveCache::new(

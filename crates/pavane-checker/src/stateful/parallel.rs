@@ -3,6 +3,9 @@
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+/// The analysis of stale messages recurses over the graph of a node's states.
+const STACK_BYTES: usize = 256 << 20;
+
 /// A counter with cache lines of its own, so that updates do not evict the fields around it.
 #[derive(Default)]
 #[repr(align(128))]
@@ -20,22 +23,32 @@ impl SharedCounter {
     }
 }
 
-/// Runs `run` on each of `inputs` on a thread of its own, the first on the calling thread.
-pub(crate) fn map_on_threads<I: Send, R: Send>(
-    mut inputs: impl Iterator<Item = I>,
+/// Runs `search` in a pool of `thread_count` threads, which the functions below then use. A search
+/// has hundreds of short rounds, so new threads for each would cost time and allocator pages.
+pub(super) fn run_in_pool<R: Send>(thread_count: usize, search: impl FnOnce() -> R + Send) -> R {
+    if thread_count == 1 {
+        return search();
+    }
+    let builder = rayon_core::ThreadPoolBuilder::new().num_threads(thread_count);
+    let pool = builder.stack_size(STACK_BYTES).build();
+    pool.expect("the system can start threads").install(search)
+}
+
+/// Runs `run` on each of `inputs`, in parallel if the caller is in a pool.
+pub(super) fn map_on_threads<I: Send, R: Send>(
+    inputs: impl ExactSizeIterator<Item = I>,
     run: impl Fn(I) -> R + Sync,
 ) -> Vec<R> {
-    let (first, run) = (inputs.next(), &run);
-    std::thread::scope(|scope| {
-        let threads = Vec::from_iter(inputs.map(|input| scope.spawn(move || run(input))));
-        let own_result = first.map(run);
-        let results = threads.into_iter().map(|thread| {
-            thread
-                .join()
-                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        });
-        own_result.into_iter().chain(results).collect()
-    })
+    if rayon_core::current_thread_index().is_none() {
+        return inputs.map(run).collect();
+    }
+    let (mut results, run) = (Vec::from_iter((0..inputs.len()).map(|_| None)), &run);
+    rayon_core::in_place_scope(|scope| {
+        for (input, result) in inputs.zip(&mut results) {
+            scope.spawn(move |_| *result = Some(run(input)));
+        }
+    });
+    results.into_iter().flatten().collect()
 }
 
 /// Runs `run` on each of `tasks`, on at most `thread_count` threads.

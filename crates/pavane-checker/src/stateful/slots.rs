@@ -1,4 +1,4 @@
-//! The memory of the fingerprint table, and all of the crate's unsafe code.
+//! The memory of the fingerprint table.
 //!
 //! A probe is a random access to gigabytes. Huge pages remove most of its page walk, and a prefetch
 //! overlaps its cache miss with other work.

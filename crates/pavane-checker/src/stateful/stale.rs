@@ -12,11 +12,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use dashmap::DashMap;
 use foldhash::fast::FixedState;
 
+use super::parallel::run_tasks;
 use super::summaries::Summaries;
 use crate::machine::{ActionKind, BudgetMask, MessageKind, Readiness};
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step};
 use crate::symmetry::Canonicalizer;
 use crate::transitions::{Cause, Memo, MessageId, StateId, Transition, Transitions};
+
+/// The number of queries that a thread confirms at a time.
+const QUERY_TASK_LENGTH: usize = 64;
 
 /// The sorted messages that a delivery can send, or `None` if it can have another effect.
 type Effects = Option<Arc<[MessageId]>>;
@@ -192,12 +196,7 @@ impl<'a> Analysis<'a> {
                 }
             }
         };
-        std::thread::scope(|scope| {
-            let mut shares = used.chunks(used.len().div_ceil(thread_count).max(1));
-            let own_share = shares.next().unwrap_or_default();
-            shares.for_each(|share| _ = scope.spawn(|| check_share(share)));
-            check_share(own_share);
-        });
+        run_tasks(used.chunks(QUERY_TASK_LENGTH), thread_count, check_share);
         !is_refuted.into_inner()
     }
 

@@ -18,9 +18,8 @@ use crate::violation::Violation;
 
 /// The number of states whose successors are prefetched before the first of them is inserted.
 const BATCH_LENGTH: usize = 16;
-/// The size of a worker's filter, as a power of two: 256 KiB, which stays in a core's L2 cache.
-const RECENT_STATE_BITS: u32 = 14;
-const PASSED_VIEW_BITS: u32 = 12;
+/// The size of each filter of a worker, as a power of two: 256 KiB, which stays in a core's L2 cache.
+const FILTER_BITS: u32 = 14;
 
 /// One stretch of work between two stops of all workers.
 pub(super) struct Round<'a> {
@@ -76,10 +75,10 @@ impl Round<'_> {
         let recent_bits = (self.options.cache_bytes >> 10)
             .max(1)
             .ilog2()
-            .min(RECENT_STATE_BITS);
+            .min(FILTER_BITS);
         memories.resize_with(memories.len().max(thread_count), || WorkerMemory {
             recent_states: RecentFingerprints::new(recent_bits),
-            passed_views: RecentFingerprints::new(PASSED_VIEW_BITS),
+            passed_views: RecentFingerprints::new(recent_bits),
         });
         let chunk_length = frontier.count_level_states() / (self.options.thread_count * 16);
         let level = Level {

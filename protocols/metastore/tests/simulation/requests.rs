@@ -88,6 +88,35 @@ fn a_request_below_the_window_is_refused() {
 }
 
 #[test]
+fn forgotten_clients_stay_refused_after_every_node_restarts() {
+    const START_TIME_US: u64 = 1_800_000_000_000_000;
+    let parameters = [
+        ("outcome_window", 4),
+        ("idle_client_limit", 8),
+        ("checkpoint_bytes", 4096),
+    ];
+    let mut cluster = Cluster::start(0, &parameters);
+    let create_request = |number: u64| commit::Request {
+        client_id: number.to_string().into(),
+        ..create_put(START_TIME_US + number, &[("a", "1")])
+    };
+    let responses: Vec<_> = (0..100)
+        .map(|number| cluster.call(&create_request(number)).unwrap())
+        .collect();
+
+    (0..=SEQUENCER + 2).for_each(|node_index| cluster.restart_node(node_index));
+    for number in 0..80 {
+        let refusal = cluster.call(&create_request(number)).unwrap_err();
+        assert_eq!(refusal.kind, RefusalKind::Expired, "client {number}");
+    }
+    assert_eq!(cluster.call(&create_request(90)).unwrap(), responses[90]);
+    assert!(matches!(
+        cluster.call(&create_request(100)),
+        Ok(CommitResponse::Committed { position: 101, .. })
+    ));
+}
+
+#[test]
 fn pipelined_requests_of_one_client_all_commit() {
     let mut cluster = Cluster::start(0, &[]);
     let tokens: Vec<_> = (1..=3000)

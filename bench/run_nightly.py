@@ -44,17 +44,27 @@ def run_scenario(command: list[str], name: str) -> Report:
 
 
 def list_unreached_sites(reports: list[tuple[str, Report]], kind: str) -> list[str]:
-    """Lists the sites of each package's own choreography that no scenario of that package reaches.
+    """Lists the sites of the shipped choreographies that no scenario reaches."""
+    coverages = [report["coverage"][kind] for _, report in reports]
+    reached, unreached = ({site for coverage in coverages for site in coverage[key]} for key in ["reached", "unreached"])
+    return sorted(site for site in unreached - reached if "/scenarios/" not in site)
 
-    A scenario lists only the sites of the node kinds that it has, so a site is reached if a scenario
-    with at least the site count of one that lacks it does not list it.
-    """
-    sites = []
-    for package in PACKAGES:
-        coverages = [report["coverage"][kind] for owner, report in reports if owner == package]
-        unreached = set.intersection(*(set(coverage["unreached"]) for coverage in coverages))
-        sites += [site for site in unreached if site.startswith(f"{package}/") and "/scenarios/" not in site]
-    return sorted(sites)
+
+def compare_reports(reports: list[tuple[str, Report]], other_directory: Path) -> int:
+    """Prints where two engines differ on the scenarios that both completed, and returns the count."""
+    compared_count, difference_count = 0, 0
+    for package, report in reports:
+        path = other_directory / f"{package}.{report['name']}.json"
+        other = json.loads(path.read_text()) if path.exists() else report
+        if other["engine"] == report["engine"] or "incomplete" in [report["result"], other["result"]]:
+            continue
+        compared_count += 1
+        for key in ["result", "sometimes", "coverage"]:
+            if report[key] != other[key]:
+                print(f"{path.stem}: the engines differ in `{key}`")
+                difference_count += 1
+    print(f"{difference_count} differences in {compared_count} scenarios that both engines completed.")
+    return difference_count
 
 
 def print_table(reports: list[tuple[str, Report]]) -> None:
@@ -76,6 +86,7 @@ def main() -> int:
     parser.add_argument("--suite", default="nightly")
     parser.add_argument("--match", default="", help="runs only the PACKAGE.SCENARIO names that match this pattern")
     parser.add_argument("--executables", type=Path, help="a directory with the built checker of each package")
+    parser.add_argument("--compare", type=Path, help="compares the results with those of another engine")
     arguments, check_flags = parser.parse_known_args()
     arguments.results.mkdir(parents=True, exist_ok=True)
     reports, missing_names = [], []
@@ -89,6 +100,8 @@ def main() -> int:
                 reports.append((package, json.loads(path.read_text())))
             else:
                 missing_names.append(path.stem)
+    if arguments.compare:
+        return int(compare_reports(reports, arguments.compare) > 0)
     print_table(reports)
     if missing_names:
         print(f"Not run: {', '.join(missing_names)}")

@@ -41,7 +41,9 @@ pub struct BoundReport {
 pub struct CoverageReport {
     /// The number of sites that some step reached.
     pub reached_count: usize,
-    /// The location and text of the others.
+    /// Their locations and texts, so that the reports of a suite can be merged.
+    pub reached: Vec<String>,
+    /// Those of the others.
     pub unreached: Vec<String>,
 }
 
@@ -140,12 +142,13 @@ impl ScenarioReport {
         } in &sites
         {
             let entry = coverage.entry(site.kind).or_default();
-            match is_reached {
-                true => entry.reached_count += 1,
-                false => entry
-                    .unreached
-                    .push(format!("{} {}", site.location, site.description)),
-            }
+            let sites = if *is_reached {
+                &mut entry.reached
+            } else {
+                &mut entry.unreached
+            };
+            sites.push(format!("{} {}", site.location, site.description));
+            entry.reached_count = entry.reached.len();
         }
         // Fingerprints keep 126 bits. Under symmetry, nodes are also compared by 64-bit colours.
         let (states, nodes) = (exploration.state_count as f64, layout.nodes.len() as f64);

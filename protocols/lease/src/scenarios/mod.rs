@@ -172,3 +172,24 @@ fn create_services(name: &str, data_shard_count: usize, user_kind: &str) -> Scen
             })
         })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use pavane::checker::decoupled::compare_with_reference;
+    use pavane::checker::system::SystemMachine;
+
+    #[test]
+    fn decoupled_search_reaches_the_states_of_an_unreduced_one() {
+        let scenario = create_scenario("race", 2)
+            .limit_starts("pass_lease", 1)
+            .limit_starts("expire", 1)
+            .limit_starts("write_data", 1);
+        let machine = SystemMachine::new(&describe_system(), &scenario, &[]).unwrap();
+        let state_count = compare_with_reference(std::sync::Arc::new(machine), 1_000_000).unwrap();
+        assert!(
+            state_count.is_some_and(|count| count > 100),
+            "state_count is {state_count:?}"
+        );
+    }
+}

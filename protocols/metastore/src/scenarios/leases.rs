@@ -155,6 +155,10 @@ pub fn list_scenarios() -> Vec<Scenario> {
             node.get_role::<Storage>()
                 .is_some_and(|storage| storage.holder.counters.handoff_count > 0)
         }),
+        create_fleet("storage-handoff-timeout", Some(1))
+            .set_parameter("coordinator_limit", 1)
+            .limit_starts("rotate_lease", 2)
+            .limit_timeouts(1),
         create_fleet("storage-without-handoff", None),
     ]
 }

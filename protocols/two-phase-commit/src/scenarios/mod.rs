@@ -301,3 +301,24 @@ fn create_scenario(
                 }),
         )
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use pavane::checker::decoupled::compare_with_reference;
+    use pavane::checker::system::SystemMachine;
+
+    #[test]
+    fn decoupled_search_reaches_the_states_of_an_unreduced_one() {
+        let scenario = create_scenario("contention", 2, 1, 1)
+            .limit_starts("contend", 2)
+            .limit_timeouts(1)
+            .allow_restarts_per_node("sequencer", 1, INTACT);
+        let machine = SystemMachine::new(&describe_system(), &scenario, &[]).unwrap();
+        let state_count = compare_with_reference(std::sync::Arc::new(machine), 1_000_000).unwrap();
+        assert!(
+            state_count.is_some_and(|count| count > 100),
+            "state_count is {state_count:?}"
+        );
+    }
+}

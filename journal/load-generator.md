@@ -69,7 +69,7 @@ retention, and left 442 million answers unverified ([separate-machines.md](separ
 | Send all answers to one verifier | One thread would check every answer of the run, and clocks of different machines would be compared. Not built. |
 | A form of `read_log` without values | Nobody would verify the log's values, and the store would still serve eight readers. Not built. |
 | One digest for all subscribers, in Borsh | 50 bytes per entry, so seven subscribers equal another copy of the log. Not built. |
-| A digest for each subscriber, with varints and only its own identities | Chosen. About 15 bytes per entry, against about 330 in the log. |
+| A digest for each subscriber, with varints and only its own identities | Chosen. About 15 bytes per entry, against about 330 in the log: 1.9 MB for about 125,000 entries in a run of eight processes on one machine, in which every answer was verified. |
 
 Every process still replays every entry, so that cost does not shrink with the process count.
 

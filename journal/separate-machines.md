@@ -150,5 +150,5 @@ One gateway machine, which lost half of its cores to steal, was replaced after t
 | Certificates used P-384, at 3 ms of CPU per handshake. `cluster status` reported hundreds of serving nodes as unreachable | Fixed: P-256, and `status` uses all cores. Ed25519 failed, because OpenSSL 3.0 cannot load the keys that `ring` writes |
 | With TLS, the load started before its handshakes had ended, which added 300 ms to the first requests | Fixed |
 | A retry storm. After a failover the hot shard answered nothing in time until the load stopped: it received 7 million messages, 30 times as many as other leaders. Presumably its replies queued for longer than `reply_timeout`, then 1 s, so each request was sent ten times | Not seen again with 4 s. The default is now 2 s with a backoff, which was not measured here. A shard still admits requests whatever its output queue holds |
-| Nothing balances leaders over machines. The machine with the most had a ping p98 of 22 ms, and those without any 3 to 7 ms | Open. Before the later runs, each machine's leaders beyond three were paused until others were elected |
-| Each load process must receive the whole log, 70 MB/s at this rate, and on a slow machine it falls behind the retention | Open. One process could follow the log and forward digests. That would remove seven eighths of this traffic, and is the first thing to try |
+| Nothing balances leaders over machines. The machine with the most had a ping p98 of 22 ms, and those without any 3 to 7 ms | Since addressed by [ranks](leader-placement.md). Before the later runs, each machine's leaders beyond three were paused until others were elected |
+| Each load process must receive the whole log, 70 MB/s at this rate, and on a slow machine it falls behind the retention | Fixed: one process follows it and [forwards digests](load-generator.md#one-log-reader-for-several-processes) |

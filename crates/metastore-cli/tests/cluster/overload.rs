@@ -11,6 +11,8 @@ use pavane::runtime::client::{Client, ClientError};
 use crate::support::{Cluster, load_topology};
 
 const REQUEST_LIMIT: u64 = 100;
+/// One shard may take eight ninths of the limit, rounded up.
+const ADMITTED_COUNT: usize = 89;
 
 fn create_put(request_id: u64) -> commit::Request {
     commit::Request {
@@ -42,7 +44,7 @@ async fn five_times_the_request_limit_is_served_up_to_it_and_refused_without_eff
         let request_ids = 5 * REQUEST_LIMIT * round + 1..=5 * REQUEST_LIMIT * (round + 1);
         let requests: Vec<_> = request_ids.map(create_put).collect();
         let mut admitted: Vec<_> = requests.iter().map(|put| client.call(put)).collect();
-        for result in join_all(admitted.split_off(REQUEST_LIMIT as usize)).await {
+        for result in join_all(admitted.split_off(ADMITTED_COUNT)).await {
             assert!(
                 matches!(&result, Err(ClientError::Refused(refusal)) if refusal.kind == RefusalKind::Overloaded),
                 "{result:?}"

@@ -21,7 +21,7 @@ Report = dict[str, Any]
 
 def create_command(arguments: argparse.Namespace, package: str) -> list[str]:
     if arguments.executables:
-        return [str(arguments.executables / package), "check"]
+        return [str(arguments.executables.resolve() / package), "check"]
     return ["pavane", "check", "-p", package]
 
 

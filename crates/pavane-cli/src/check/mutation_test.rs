@@ -92,8 +92,10 @@ fn list_candidates<'a>(package: &'a ProtocolPackage, flags: &Flags) -> Result<Ve
     for candidate in candidates {
         let mut scenario_flags = Flags::default();
         scenario_flags.set_flag("scenario", Some(&candidate.mutation.scenario));
-        let names = list_scenario_names(&checker, &scenario_flags)
-            .context(candidate.mutation.location.clone())?;
+        let names = list_scenario_names(&checker, &scenario_flags).with_context(|| {
+            let Mutation { location, name, .. } = &candidate.mutation;
+            format!("{location}: in the `scenario` of mutation `{name}`")
+        })?;
         if selected_names
             .as_ref()
             .is_none_or(|selected| names.iter().any(|name| selected.contains(name)))

@@ -125,7 +125,7 @@ impl InstallArguments {
         let is_running = |node| matches!(cluster.find_process(node), Ok(Some(_)));
         if is_changed && cluster.manifest.nodes.iter().any(is_running) {
             eprintln!(
-                "warning: running nodes keep their old executables and settings until they restart"
+                "warning: running nodes keep their old executables and settings until `pavane cluster restart`"
             );
         }
         Ok(cluster)

@@ -2,6 +2,7 @@
 
 mod install;
 mod process;
+mod restart;
 mod signal;
 mod start;
 mod status;
@@ -102,6 +103,18 @@ pub enum ClusterCommand {
     Start {
         #[command(flatten)]
         nodes: NodeArguments,
+        #[command(flatten)]
+        timeout: TimeoutArgument,
+    },
+    /// Stops and starts nodes gracefully, one at a time, to roll out what `init` or `up` installed
+    ///
+    /// Each node, and its replica group, serves again before the next one stops.
+    Restart {
+        /// Node names. Defaults to all that run on this host
+        #[arg(value_name = "NODE")]
+        names: Vec<String>,
+        #[command(flatten)]
+        directory: DirectoryArgument,
         #[command(flatten)]
         timeout: TimeoutArgument,
     },
@@ -286,6 +299,18 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
                 timeout.get_duration(),
             )
         }),
+        ClusterCommand::Restart {
+            names,
+            directory,
+            timeout,
+        } => {
+            let timeout = timeout.get_duration();
+            if names.is_empty() {
+                return restart::restart_running_nodes(&directory.open_cluster()?, timeout);
+            }
+            NodeArguments { names, directory }
+                .apply_action(|cluster, nodes| restart::restart_nodes(cluster, nodes, timeout))
+        }
     }
 }
 

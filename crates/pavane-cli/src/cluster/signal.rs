@@ -19,7 +19,7 @@ const REAP_TIMEOUT: Duration = Duration::from_millis(100);
 
 type RunningNode<'a> = (&'a NodeEntry, Process);
 
-fn list_running_nodes<'a>(
+pub fn list_running_nodes<'a>(
     cluster: &Cluster,
     nodes: impl IntoIterator<Item = &'a NodeEntry>,
 ) -> Result<Vec<RunningNode<'a>>> {
@@ -54,8 +54,12 @@ fn kill_all(running: &[RunningNode]) -> Result<()> {
     Ok(())
 }
 
-pub fn stop_cluster(cluster: &Cluster) -> Result<()> {
-    let running = list_running_nodes(cluster, &cluster.manifest.nodes)?;
+/// Lets those of `nodes` that run drain and exit, and returns their number.
+pub fn stop_nodes<'a>(
+    cluster: &Cluster,
+    nodes: impl IntoIterator<Item = &'a NodeEntry>,
+) -> Result<usize> {
+    let running = list_running_nodes(cluster, nodes)?;
     signal_all(&running, Signal::TERM)?;
     signal_all(&running, Signal::CONT)?;
     let start_time = Instant::now();
@@ -70,10 +74,12 @@ pub fn stop_cluster(cluster: &Cluster) -> Result<()> {
         }
     }
     kill_all(&running)?;
-    print_line(format_args!(
-        "Stopped {}",
-        format_count(running.len(), "node")
-    ))
+    Ok(running.len())
+}
+
+pub fn stop_cluster(cluster: &Cluster) -> Result<()> {
+    let node_count = stop_nodes(cluster, &cluster.manifest.nodes)?;
+    print_line(format_args!("Stopped {}", format_count(node_count, "node")))
 }
 
 /// A node that is already stopped is not an error, so that the command can be repeated.

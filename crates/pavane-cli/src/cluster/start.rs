@@ -113,8 +113,25 @@ pub fn start_nodes(
     timeout: Duration,
 ) -> Result<()> {
     let start_time = Instant::now();
+    let mut started = spawn_nodes(cluster, nodes)?;
+    wait_for_nodes(cluster, nodes, goal, timeout, &mut started)?;
+    print_line(format_args!(
+        "Started {} in {:.1} s; {} {}",
+        format_count(started.len(), "node"),
+        start_time.elapsed().as_secs_f64(),
+        nodes.len(),
+        if goal == Goal::Serving {
+            "serving"
+        } else {
+            "running"
+        }
+    ))
+}
+
+/// Starts those of `nodes` that do not run.
+pub fn spawn_nodes<'a>(cluster: &Cluster, nodes: &[&'a NodeEntry]) -> Result<Vec<StartedNode<'a>>> {
     verify_file_limit(cluster)?;
-    let lock = lock_directory(cluster.directory.get_root())?;
+    let _lock = lock_directory(cluster.directory.get_root())?;
     create_directory(&cluster.get_pid_directory())?;
     let mut stopped_nodes = Vec::new();
     for node in nodes {
@@ -130,23 +147,10 @@ pub fn start_nodes(
             }
         }
     }
-    let mut started = stopped_nodes
+    stopped_nodes
         .into_iter()
         .map(|node| spawn_node(cluster, node))
-        .collect::<Result<Vec<_>>>()?;
-    drop(lock);
-    wait_for_nodes(cluster, nodes, goal, timeout, &mut started)?;
-    print_line(format_args!(
-        "Started {} in {:.1} s; {} {}",
-        format_count(started.len(), "node"),
-        start_time.elapsed().as_secs_f64(),
-        nodes.len(),
-        if goal == Goal::Serving {
-            "serving"
-        } else {
-            "running"
-        }
-    ))
+        .collect()
 }
 
 impl StartedNode<'_> {

@@ -60,6 +60,17 @@ fn cluster_keeps_its_data_through_kill_pause_and_down() {
         json!({ "version": 1, "value": 7 })
     );
 
+    let old_pid = project.get_node("backup-1")["pid"].clone();
+    assert_eq!(
+        project
+            .run_pavane("cluster restart --data-dir data", 0)
+            .stdout,
+        "Restarted primary-0\nRestarted backup-0\nRestarted backup-1\n"
+    );
+    let node = project.get_node("backup-1");
+    assert_eq!(node["state"], "serving");
+    assert_ne!(node["pid"], old_pid);
+
     project.run_pavane("cluster pause backup-0 backup-1 --data-dir data", 0);
     assert_contains(
         &project
@@ -155,6 +166,15 @@ fn failed_start_names_its_cause() {
             .stderr,
         "belongs to node `backup-0`",
     );
+
+    let primary_pid = project.get_node("primary-0")["pid"].clone();
+    assert_contains(
+        &project
+            .run_pavane("cluster restart backup-1 primary-0 --data-dir data", 2)
+            .stderr,
+        "the restart ends at `backup-1`, after 0 of 2 nodes",
+    );
+    assert_eq!(project.get_node("primary-0")["pid"], primary_pid);
 }
 
 #[test]

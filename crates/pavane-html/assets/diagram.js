@@ -3,6 +3,10 @@
 // initial state, so step number N (index N - 1) is row N.
 
 const execution = page.data;
+/** The rows that show the violation. The last step of a deadlock may be unrelated to its frames. */
+const VIOLATION_ROWS = execution.waiting_frames.length > 0
+  ? execution.waiting_frames.map((frame) => (frame.step_index ?? -1) + 1)
+  : execution.is_violation ? [execution.steps.length] : [];
 const ROW_HEIGHT = 24;
 const NUMBER_WIDTH = 36;
 /** The lane of all clients, beside the indices of the nodes. */
@@ -133,7 +137,7 @@ class Diagram {
     const text = createElement("span", "row-text", ...(step ? [summarizeStep(step), createEffect(step)] : ["initial state"]));
     const element = createElement("div", `row ${step?.kind ?? "muted"}`, number, text);
     element.style.height = `${ROW_HEIGHT}px`;
-    element.classList.toggle("violation", execution.is_violation && row === execution.steps.length);
+    element.classList.toggle("violation", VIOLATION_ROWS.includes(row));
     element.classList.toggle("continuation", execution.continuation_index === row - 1);
     if (step) element.title = `${execution.nodes[step.node].name} ${step.description}`;
     element.addEventListener("click", () => onSelectRow(row));
@@ -151,7 +155,7 @@ class Diagram {
     execution.steps.forEach((step, index) => {
       const { x, y } = this.getPoint(step.node, index + 1);
       this.addShape(createMarker(step.kind, x, y), index + 1);
-      if (execution.is_violation && index + 1 === execution.steps.length) {
+      if (VIOLATION_ROWS.includes(index + 1)) {
         this.addShape(createShape("circle", { class: "violation-ring", cx: x, cy: y, r: 10 }), index + 1);
       }
     });

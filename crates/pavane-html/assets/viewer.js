@@ -30,10 +30,16 @@ function createSite(site) {
   return createElement("div", "code", link, ` ${prefix}${site.description}`);
 }
 
+function createWaitingFrames() {
+  const frames = execution.waiting_frames.filter((frame) => (frame.step_index ?? -1) + 1 === view.row);
+  return createSection("Waits from here to the end", frames.map(({ field }) => createEntry("waiting", ...field)));
+}
+
 function createDetails(step) {
   if (!step) {
     return [
       createElement("div", "code", "The initial state, after the scenario's setup"),
+      ...createWaitingFrames(),
       ...createSection("Monitors", execution.monitors.map(([name, value]) => createEntry("", name, value))),
       ...createSection("Requests and messages", execution.messages.filter((message) => message.send_index === null).map(createMessage)),
     ];
@@ -44,6 +50,7 @@ function createDetails(step) {
   return [
     heading,
     ...(sendIndex === null ? [] : [createStepLink("sent in", sendIndex)]),
+    ...createWaitingFrames(),
     ...createSection("State changes", step.changes.filter((change) => !isFrame(change)).map(createChange)),
     ...createSection("Responses, events and choices", step.notes.map((note) => createElement("div", "entry code", note))),
     ...createSection("Monitors", step.monitor_changes.map(createChange)),
@@ -124,7 +131,8 @@ function createDiagram() {
 }
 
 function selectLinkedRow() {
-  selectRow(Number(location.hash.match(/^#step-(\d+)$/)?.[1] ?? execution.steps.length));
+  const linkedRow = location.hash.match(/^#step-(\d+)$/)?.[1];
+  selectRow(Number(linkedRow ?? VIOLATION_ROWS[0] ?? execution.steps.length));
 }
 
 function showHeader() {

@@ -40,6 +40,8 @@ pub struct Execution {
     pub continuation_index: Option<usize>,
     /// The number of steps of the continuation that `steps` omits.
     pub omitted_step_count: usize,
+    /// For a deadlock, a leaked frame or a lack of progress: the frames that must end and have not.
+    pub waiting_frames: Vec<WaitingFrame>,
 }
 
 impl Execution {
@@ -56,6 +58,17 @@ pub struct Node {
     pub name: String,
     /// The fields and frames before the first step.
     pub fields: Vec<Field>,
+}
+
+/// A frame that still waits after the last step.
+#[derive(Clone, Debug, Serialize)]
+pub struct WaitingFrame {
+    /// The index of its node.
+    pub node: usize,
+    /// Its name and state.
+    pub field: Field,
+    /// The index of the last step that changed it, or `None` if it has waited since the setup.
+    pub step_index: Option<usize>,
 }
 
 /// A message, a client's request or a copy of a disk.

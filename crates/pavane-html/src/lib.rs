@@ -14,7 +14,9 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 pub use coverage::{Coverage, CoveredSite, ScenarioCoverage};
-pub use execution::{Change, Execution, Field, Message, MessageEnd, Node, Step, StepKind};
+pub use execution::{
+    Change, Execution, Field, Message, MessageEnd, Node, Step, StepKind, WaitingFrame,
+};
 
 /// The text of each source file, by [`Site::file`]. A page shows the sites of a missing file without context.
 pub type Sources = BTreeMap<String, String>;

@@ -395,11 +395,15 @@ impl Checker {
             remarks.push("The procedures have changed since the trace was recorded.".to_owned());
         }
         let mut header = format!(
-            "package {}, scenario {}, {} steps\n",
+            "package {}, scenario {}, {} steps",
             trace.package,
             trace.scenario,
             trace.steps.len()
         );
+        header += match replay.execution.continuation_index {
+            Some(_) => " and a continuation without faults\n",
+            None => "\n",
+        };
         header.extend(remarks.iter().map(|remark| format!("{remark}\n")));
         replay.execution.title = format!("{}: {}", trace.package, trace.scenario);
         replay.execution.remarks = remarks;

@@ -2,7 +2,9 @@
 
 use std::collections::HashMap;
 
-use pavane_html::{Change, Execution, Field, Message, MessageEnd, Node, Site, StepKind};
+use pavane_html::{
+    Change, Execution, Field, Message, MessageEnd, Node, Site, StepKind, WaitingFrame,
+};
 
 use super::describe_step;
 use crate::machine::{ActionKind, Item, MessageKind, NodeInput};
@@ -105,6 +107,30 @@ impl<'a> Recorder<'a> {
         }
         self.execution.steps.push(step);
         result.map(drop)
+    }
+
+    /// Records the frames of the final `state` that the scenario does not allow to remain.
+    pub fn record_waiting_frames(&mut self, state: &GlobalState) {
+        for (node, &id) in state.nodes.iter().enumerate() {
+            // Each is `PROCEDURE.NAME at LOCATION`, and its field is `PROCEDURE.NAME@ADDRESS`.
+            let frames = &self.transitions.get_details(id).frames;
+            let must_end = |(name, _): &Field| {
+                name.split_once('@').is_some_and(|(part, _)| {
+                    let prefix = format!("{part} at ");
+                    frames.iter().any(|frame| frame.starts_with(&prefix))
+                })
+            };
+            for field in self.list_fields(id).into_iter().filter(must_end) {
+                let step_index = self.execution.steps.iter().rposition(|step| {
+                    step.node == node && step.changes.iter().any(|change| change.name == field.0)
+                });
+                self.execution.waiting_frames.push(WaitingFrame {
+                    node,
+                    field,
+                    step_index,
+                });
+            }
+        }
     }
 
     fn classify_input(&self, source: StateId, input: Input) -> StepKind {

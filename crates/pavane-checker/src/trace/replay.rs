@@ -7,7 +7,7 @@ use super::{TraceStep, describe_step, format_input, format_state};
 use crate::quiescence;
 use crate::semantics::{EnabledStep, Semantics, StepList};
 use crate::transitions::Transitions;
-use crate::violation::Violation;
+use crate::violation::{Violation, ViolationKind};
 
 /// The most steps of the fault-free continuation that are recorded.
 const CONTINUATION_STEP_LIMIT: usize = 60;
@@ -133,5 +133,12 @@ fn run_steps(
     }
     recorder.execution.omitted_step_count =
         continuation.len().saturating_sub(CONTINUATION_STEP_LIMIT);
+    let concerns_waiting_frames = matches!(
+        violation.kind,
+        ViolationKind::Deadlock | ViolationKind::LeakedFrame | ViolationKind::Progress
+    );
+    if concerns_waiting_frames && recorder.execution.omitted_step_count == 0 {
+        recorder.record_waiting_frames(&state);
+    }
     Err(violation)
 }

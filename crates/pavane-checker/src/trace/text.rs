@@ -50,6 +50,17 @@ impl Display for Transcript<'_> {
                 execution.omitted_step_count
             )?;
         }
+        if !execution.waiting_frames.is_empty() {
+            writeln!(formatter, "\nStill waiting:")?;
+        }
+        for frame in &execution.waiting_frames {
+            let (node_name, (name, value)) = (&execution.nodes[frame.node].name, &frame.field);
+            let start = frame.step_index.map_or_else(
+                || "the setup".to_owned(),
+                |index| format!("step {}", index + 1),
+            );
+            writeln!(formatter, "     {node_name} since {start}: {name}: {value}")?;
+        }
         let prefix = if execution.is_violation {
             "violation: "
         } else {

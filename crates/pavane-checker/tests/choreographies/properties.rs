@@ -223,9 +223,11 @@ fn a_sometimes_property_that_is_never_reached_fails() {
 #[test]
 fn quiescence_reveals_deadlocks_and_leaked_frames() {
     let deadlock = create_nodes(1).add_request("primary", enter::Request {});
+    let text = assert_fails(describe_system(), deadlock.clone(), ViolationKind::Deadlock);
+    assert!(text.contains("enter.primary at"), "{text}");
     assert!(
-        assert_fails(describe_system(), deadlock.clone(), ViolationKind::Deadlock)
-            .contains("enter.primary at")
+        text.contains("Still waiting:\n     primary#0 since step 1: enter.primary@"),
+        "{text}"
     );
     assert_passes(describe_system(), deadlock.allow_deadlock());
     let leak = create_nodes(1).add_request("primary", leave_waiter::Request {});

@@ -25,6 +25,12 @@ choreography! {
         replicas.(()) -> writer._: join () until majority;
         writer.{ self.is_stored = true; }
     }
+
+    on request await_note() at replica: Replica {
+        wait replica.(!self.note.is_empty());
+    }
+
+    on request ping() at writer: Writer {}
 }
 
 /// Returns whether the writer has answered, and whether the node holds the note.
@@ -56,5 +62,14 @@ pub fn list_scenarios() -> Vec<Scenario> {
             get_view,
             has_majority,
         );
-    vec![scenario]
+    let deadlock = Scenario::new("deadlock")
+        .add_nodes(nodes::writer(), 1)
+        .add_nodes(nodes::replica(), 1)
+        .add_request("replica", await_note::Request {})
+        .add_client(
+            Client::new()
+                .send("writer", ping::Request {})
+                .send("writer", ping::Request {}),
+        );
+    vec![scenario, deadlock]
 }

@@ -32,6 +32,7 @@ class PageTest(unittest.TestCase):
     crate_directory: Path
     trace_path: Path
     viewer_path: Path
+    deadlock_path: Path
     coverage_path: Path
 
     @classmethod
@@ -44,6 +45,7 @@ class PageTest(unittest.TestCase):
         report = json.loads(run_pavane(cls.crate_directory, *arguments, expected_exit_code=1))
         cls.trace_path = Path(report["scenarios"][0]["trace_path"])
         cls.viewer_path = Path(report["scenarios"][0]["viewer_path"])
+        cls.deadlock_path = Path(report["scenarios"][1]["viewer_path"])
         cls.coverage_path = Path(report["coverage_path"])
         executable_path = shutil.which("chromium")
         if executable_path is None:
@@ -105,6 +107,13 @@ class PageTest(unittest.TestCase):
         page.click("text=sent in step 1")
         self.assertTrue(page.url.endswith("#step-1"))
         self.assertEqual(page.locator("#details :text('never delivered')").count(), 6)
+
+    def test_deadlock_opens_at_the_step_that_blocked_its_frame(self) -> None:
+        page = self.open_page(self.deadlock_path)
+        self.assertIn("await_note", page.inner_text(".row.selected.violation"))
+        self.assertTrue(page.is_enabled("#next"))
+        self.assertEqual(page.locator(".violation-ring").count(), 1)
+        self.assertIn("await_note.replica@", page.inner_text("#details .waiting"))
 
     def test_replay_writes_the_same_viewer(self) -> None:
         copy_path = self.crate_directory / "copy.json"

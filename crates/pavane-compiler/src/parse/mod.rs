@@ -153,6 +153,11 @@ fn parse_located(input: ParseStream) -> syn::Result<Located> {
 
 /// Parses `[mut] name` or `_`, without a type.
 fn parse_variable(input: ParseStream) -> syn::Result<Declaration> {
+    if input.peek(syn::token::Paren) {
+        return Err(input.error(
+            "expected one variable, not a pattern: name the whole tuple, and use its fields, as in `pair.0`",
+        ));
+    }
     let is_mutable = input.parse::<Option<Token![mut]>>()?.is_some();
     let name = match input.parse::<Option<Token![_]>>()? {
         Some(_) => None,

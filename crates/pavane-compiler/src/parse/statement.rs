@@ -301,9 +301,6 @@ fn parse_condition(input: ParseStream) -> syn::Result<(Option<Pat>, Located)> {
 }
 
 fn parse_let(input: ParseStream) -> syn::Result<StatementKind> {
-    if input.peek(syn::token::Paren) {
-        return Err(input.error("`let` declares one variable; destructure with `match`"));
-    }
     let mut variable = parse_variable(input)?;
     variable.ty = parse_annotation(input)?;
     input.parse::<Token![=]>()?;

@@ -29,6 +29,11 @@ use std::io;
 pub const PHASE_COUNT: u8 = 8;
 
 /// The type of a `durable` field. Its Borsh encoding is the whole value, without pending changes.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` cannot be the type of a `durable` field",
+    label = "this type does not record its changes",
+    note = "use `Cell<{Self}>` for a small value, `Table<K, V>` for a map or `Sequence<T>` for a list"
+)]
 pub trait Durable: Value {
     /// Whether `take_changes` has something to write.
     fn has_changes(&self) -> bool;

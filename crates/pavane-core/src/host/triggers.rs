@@ -177,7 +177,7 @@ impl Host {
         } else if !self.is_guard_true(surroundings, index) {
             Refusal::new(
                 RefusalKind::Unavailable,
-                format!("this node does not serve `{name}` now"),
+                format!("the `when` guard of `{name}` is false on this node"),
             )
         } else if self.is_overloaded() || !self.is_below_limit(surroundings, index) {
             Refusal::new(

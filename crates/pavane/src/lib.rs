@@ -37,6 +37,7 @@
 
 #![warn(missing_docs)]
 
+#[doc(inline)]
 pub use pavane_checker as checker;
 pub use pavane_core::{
     Call, Cell, Changeable, Condition, Context, Data, Durable, Event, Join, Joined, Logged, Max,
@@ -45,6 +46,7 @@ pub use pavane_core::{
     Timers, borsh, bytes, decode, encode, encode_into, read_slice, serde,
 };
 pub use pavane_macros::*;
+#[doc(inline)]
 pub use pavane_runtime as runtime;
 
 /// The items that generated code uses.
@@ -67,3 +69,8 @@ pub mod prelude {
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/language.md")]
 struct LanguageReference;
+
+/// Compiles the examples of the library reference.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/library.md")]
+struct LibraryReference;

@@ -14,6 +14,8 @@ pub const PEAK_CANDIDATE_COUNT: usize = 8;
 const REPLAYED_VIOLATION_COUNT: usize = 16;
 /// The number of statements that the report names as causes of branching.
 const REPORTED_SITE_COUNT: usize = 5;
+/// A complete search with fewer states needs no tuning, so its report omits the branching.
+const MIN_REPORTED_STATE_COUNT: u64 = 10_000;
 
 const UNCONFIRMED_VIOLATION: &str = "decoupled search found a violation that has no concrete \
     schedule; a step may depend on the order of member ids or of replies";
@@ -87,6 +89,9 @@ impl Search<'_> {
     }
 
     pub fn report_branching(&self, workers: &[Worker], result: &mut Exploration) {
+        if result.incomplete_reason.is_none() && result.state_count < MIN_REPORTED_STATE_COUNT {
+            return;
+        }
         let sets = &self.engine.sets;
         result.notes.push(format!(
             "each state stands for a product of sets: {} sets of at most {} configurations, over {} member states",

@@ -49,4 +49,5 @@ passes rewrote them although the log held the same bytes as changes a few second
 
 A pass notes the ends of the queues when it starts, and writes backwards from there. A rebuild gets the
 newer elements from the changes, and trimming removes the older ones from the other side, so under load
-about a seventeenth is written. The long pass also spaces out the rewrites of the keys.
+about a seventeenth is written at a `checkpoint_ratio` of 1. Phased passes have chunks of a quarter of the
+size, so with them the queues are slowed by 4.

@@ -41,3 +41,14 @@ of 0.007% after 10 million ids on one shard. Such a refusal names the remedy.
 - A client that has used one counter id belongs to the counters, whatever it sends later. Records of
   version 0.1.0 do not say, and count as counters.
 - Selection reads all records, so it runs once in 32,768 new clients.
+
+## Measured
+
+`bench/peers --systems pavane --identity timestamp` (or `counter`) gives each put a new client id. One run
+of each on one shard, on an 8-core AMD EPYC virtual machine. With eight clients the largest process has about 480 MiB,
+most of it the retained log.
+
+| Request ids | Largest process after 2 million ids | At the end | Refused new clients | Puts/s |
+|---|---|---|---|---|
+| Timestamps | 549 MiB | 563 MiB, after 10.3 million | 0 | 244,000 to 270,000 |
+| Counters | 575 MiB | 588 MiB, after 9 million | 35 | 217,000 to 235,000 |

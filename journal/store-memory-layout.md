@@ -91,3 +91,21 @@ its part. A rebuild may meet a decision whose prepare precedes it.
 | Write the parts first, and until then apply only the changes of parts (chosen) | The rebuild has one more state |
 
 The skipped changes are no loss: the rest of the cycle of passes restores what they wrote.
+
+## On a cluster
+
+`small.toml` with a fleet shard's share of the log (4 MiB) and its outcome window (65,536), after the
+preload and 30 s of the reference mix from 10,000 clients. Keys and values average 268 bytes. The ranges are
+the resident sizes of all followers or leaders in one run, on an 8-core AMD EPYC virtual machine.
+
+| Keys in each shard | Follower | Beyond the bytes, for each key | Leader | Beyond the bytes, for each key |
+|---|---|---|---|---|
+| 0 (idle) | 6.0–6.2 MiB | | 6.0–6.3 MiB | |
+| 156,250 | 74–81 MiB | 230–280 B | 88–103 MiB | 320–420 B |
+| 1,562,500 | 498–514 MiB | 66–77 B | 515–519 MiB | 78–80 B |
+
+Each further key costs about 51 bytes. The other 30 MiB of a follower do not depend on the keys: the
+process, the retained log, outcomes, clients and buffers. 50,000 clients instead of 10,000 added 2 MiB.
+
+The first such run gave 70 bytes for each further key, where the earlier test had given 39. A page of the arena was 32
+slots, and mimalloc rounded it up to a size class. Pages now nearly fill a power of two.

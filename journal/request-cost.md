@@ -49,8 +49,32 @@ virtual machine has no hardware counters.
 attributes, and no cache miss. In `release` it would make every edit before `pavane check` pay for a
 full link.
 
+## Cache misses
+
+On real sockets, nearly every first access to a request's state in a turn missed the cache: its table entry, its
+frame, its wait, its client's buffer, and each new allocation. The runs are G and L of
+[batch-schedule.md](batch-schedule.md), sampled with `perf`; the figures are milliseconds of user time in each second.
+
+| Change | G, the gateway | L, the leaders |
+|---|---|---|
+| Before, three runs | 488, 486, 504 | 594, 587, 592 |
+| Prefetching, and a stack of freed blocks for each size | 405, 421, 406 | 572, 546, 513 |
+
+**Prefetching.** The scheduler loads the entries and frames of the next woken frames, the server loads a batch
+of pending requests before it answers them, and a table loads its next free slot. That needed a slab of our own.
+
+**The allocator.** mimalloc's free list was the largest symbol, at 7%: it reuses a block only after the rest of its
+page. A stack of 63 blocks for each size, without prefetching, took the leaders from 530 to 474 in one earlier pair of
+runs, and gained nothing in the gateway, which frees and allocates hundreds in a row. The stacks now hold 32 KiB each.
+
+**Log pages.** A gateway decoded every entry of `read_log`, encoded and decoded it again to return from
+`query_snapshot`, and encoded it for the client. On the fleet, one gateway does that for all 200,000 commits a second. It now
+copies encoded entries, and decodes only transactions. In G, where the log has a twelfth of that rate, user time
+fell to 374 in one run, which also had other changes.
+
+Pinning the gateway to a core of its own made it no cheaper.
+
 ## What remains
 
-A request in flight holds one or two table entries of over 200 bytes, each with a frame, all cold by the time
-its reply arrives. Smaller entries, or prefetching them for all replies of one read, are the next
-steps. Neither was tried.
+The profile is flat. Estimated from it, and not built: sorted queues instead of heaps for waits (3% of a gateway),
+and a filter in front of the B-tree of locks (2% of a leader).

@@ -41,8 +41,15 @@ checker could not finish at 12 shards (store-checking.md). Now:
   Lamport clock, so a commit has one version and the home shard can return it to a retry alone.
 
 A gateway asks for a decision at most once for each attempt. If it gets no verdict it must not
-abort. It prepares again; a shard that still holds the earlier attempt requests its abort and waits,
+abort. It prepares again; a shard that still holds the earlier attempt waits for its decision or its expiry,
 and the home shard then either has the outcome or starts afresh.
+
+At first that shard requested the abort at once, on the assumption that the earlier coordinator had given up.
+A client that times out and retries at another gateway breaks it: with rounds of 150 ms, the two aborted each
+other for over 15 s, and each abort floor took other transactions along. The independent check found it. Such
+attempts are now ordered by wait-die like any others, and the same retry commits in 0.3 s. Four clients that
+contend for 12 keys and retry every 200 ms still took up to 12 s, because each duplicate takes its turn at the
+locks. Joining duplicates in the gateway would bound that, and was not built.
 
 ## Locks
 
@@ -85,6 +92,14 @@ each. The machine was too busy to separate the gain in CPU time.
 
 The batch could also have waited for the cut on behalf of all its reads. Under Zipf 0.99 nearly every
 batch contains a key that was just written, so every read would have paid a sequencer round.
+
+Commits later joined these batches ([batch-schedule.md](batch-schedule.md)).
+
+## A stopped shard
+
+A request waits up to 14 s for a shard without a majority, so those requests filled `request_limit`, and the gateway
+refused all others. A fixed share for each shard would refuse a hot shard that is healthy. A shard now takes requests while it
+has fewer than eight times the gateway's free capacity, as in the shared buffers of switches.
 
 ## Reads at a cut
 

@@ -48,7 +48,7 @@ is about etcd's, and not reliably below it.
 | Tried | Result | Kept |
 |---|---|---|
 | Sending to the followers before waking the leader's own writer | Median 0.84 against 0.92 ms, but better in only two of five pairs | No |
-| `surplus_replica_interval`, so that one follower syncs at a time | Median 1.10 against 1.10 ms in five pairs | No |
+| `surplus_replica_interval`, so that one follower syncs at a time | Median 1.11 against 1.09 ms in six pairs | No |
 | A warm-up at each load in the harness. After heavy load the shard's next segments are reserved, not prewritten, which probably explains its slower sync above | Not measured alone | Yes, for all systems |
 
 Not tried: polling instead of sleeping, which costs a core for each node; and assigning positions in the

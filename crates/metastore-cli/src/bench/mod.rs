@@ -49,6 +49,10 @@ use run::Run;
 use verification::{Input, verify_inputs};
 use verifier::{KeyState, Verifier};
 
+/// The memory that a run touches before the load, for each commit per second up to `MAX_RESERVING_RATE`.
+const RESERVED_BYTES_PER_RATE: usize = 2048;
+const MAX_RESERVING_RATE: usize = 500_000;
+
 /// How long setup and the log reader retry a request. It covers a cold restart.
 const STORE_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -163,11 +167,11 @@ pub async fn run_bench(
         is_stopping: is_stopping.clone(),
     };
     let log_reader = tokio::spawn(log_feed.feed_log(inputs.clone()));
+    let settle_seconds = written_states
+        .as_ref()
+        .map_or(0, |_| run.workload.settle_seconds);
     let states = match written_states {
-        Some(states) => {
-            tokio::time::sleep(Duration::from_secs(run.workload.settle_seconds.into())).await;
-            states
-        }
+        Some(states) => states,
         None => preload::read_all_keys(&run, &clients).await?,
     };
     let preload_end_position = clients[0].get_log_bounds().await?.end - 1;
@@ -176,7 +180,6 @@ pub async fn run_bench(
     let verifier = Verifier::new(states, first_position - 1, preload_end_position);
     let worker_count = environment.thread_count as usize;
     let verification = std::thread::spawn(move || verify_inputs(verifier, worker_count, receiver));
-    environment.preload_seconds = preload_start.elapsed().as_secs_f64();
 
     let mut other_readers = tokio::task::JoinSet::new();
     // Of several processes, the one that reads the log runs the other readers and the leases.
@@ -194,6 +197,14 @@ pub async fn run_bench(
         }
         _ => None,
     };
+
+    // The first write to a page can take milliseconds on a virtual machine. The allocator keeps these
+    // pages for the threads' buffers, so that their faults do not count as latency of the store.
+    let reserved_bytes =
+        (run.workload.rate as usize).min(MAX_RESERVING_RATE) * RESERVED_BYTES_PER_RATE;
+    drop(std::hint::black_box(vec![1_u8; reserved_bytes]));
+    tokio::time::sleep(Duration::from_secs(settle_seconds.into())).await;
+    environment.preload_seconds = preload_start.elapsed().as_secs_f64();
 
     let load = Load {
         run: &run,

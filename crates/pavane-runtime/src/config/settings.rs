@@ -74,6 +74,11 @@ declare_settings! {
     /// at five replicas (journal/fleet-on-one-machine.md). Keep it well below the election timeout.
     #[serde(with = "humantime_serde")]
     surplus_replica_interval: Duration = Duration::ZERO,
+    /// Whether input from this node ends the pacing delay of a loaded peer, which saves that peer half
+    /// of its flush interval on average. It is off by default, because each packet then costs the peer
+    /// a turn. Turn it on for a kind that sends at about the peers' pace, and whose messages most
+    /// requests wait for (journal/fleet-on-one-machine.md).
+    wake_paced_peers: bool = false,
     /// The accepted connections of one node, past which connections are closed.
     max_connections: usize = 16_384,
     /// The time without an answer from a group's leader after which the group is probed.

@@ -114,6 +114,8 @@ pub(crate) struct Connections {
     slots: Slab<Connection>,
     next_generation: u32,
     urgent: Vec<ConnectionId>,
+    /// The paced connections whose input starts the next paced turn.
+    waking: Vec<ConnectionId>,
     /// Peers are read before clients: their messages end requests, while clients start new ones.
     readable_peers: VecDeque<ConnectionId>,
     /// Each has the value of `busy_time` at which it was queued.
@@ -174,6 +176,7 @@ impl Connections {
             slots: Slab::new(),
             next_generation: 0,
             urgent: Vec::new(),
+            waking: Vec::new(),
             readable_peers: VecDeque::new(),
             readable_clients: VecDeque::new(),
             busy_time: Duration::ZERO,
@@ -274,6 +277,12 @@ impl Connections {
         }
     }
 
+    pub fn mark_waking(&mut self, id: ConnectionId) {
+        if self.find_connection(id).is_some() {
+            self.waking.push(id);
+        }
+    }
+
     pub fn add_connection(
         &mut self,
         stream: TcpStream,
@@ -323,6 +332,7 @@ impl Connections {
             if connection.is_urgent {
                 self.urgent.retain(|&urgent| urgent != id);
             }
+            self.waking.retain(|&waking| waking != id);
             self.closures.push(Closure {
                 id,
                 protocol: connection.protocol,
@@ -451,7 +461,8 @@ impl Connections {
                 .unwrap_or(self.next_paced_read)
                 .saturating_sub(now);
             if !hold.is_zero() {
-                if self.wait_for_urgent_input(timeout.map_or(hold, |timeout| timeout.min(hold))) {
+                let hold = timeout.map_or(hold, |timeout| timeout.min(hold));
+                if self.wait_for_urgent_input(hold, read_time.is_none()) {
                     self.events.clear();
                     self.is_poll_skipped = true;
                     return Ok(());
@@ -486,9 +497,14 @@ impl Connections {
 
     /// No thread waits on the paced sockets meanwhile, so their senders pay for no wakeup. Returns
     /// whether the wait ended for urgent input alone, which is then queued and the rest left unread.
-    fn wait_for_urgent_input(&mut self, timeout: Duration) -> bool {
+    /// If `can_wake`, input on a waking connection ends the pacing delay.
+    fn wait_for_urgent_input(&mut self, timeout: Duration, can_wake: bool) -> bool {
         let mut descriptors: SmallVec<[_; 16]> = smallvec![PollFd::new(&self.waker, PollFlags::IN)];
-        for id in &self.urgent {
+        for id in self
+            .urgent
+            .iter()
+            .chain(self.waking.iter().filter(|_| can_wake))
+        {
             let connection = &self.slots[id.key as usize];
             let mut flags = PollFlags::IN;
             flags.set(PollFlags::OUT, connection.is_write_blocked);
@@ -499,6 +515,11 @@ impl Connections {
             .into_iter()
             .map(|descriptor| descriptor.revents())
             .collect();
+        let waking_events = &events[1 + self.urgent.len()..];
+        if waking_events.iter().any(|flags| !flags.is_empty()) {
+            self.next_paced_flush = Duration::ZERO;
+            return false;
+        }
         if events
             .iter()
             .fold(PollFlags::empty(), |all, &flags| all | flags)

@@ -47,6 +47,8 @@ pub(crate) struct Peers {
     cluster_id: ClusterId,
     node_index: usize,
     group_nodes: Range<usize>,
+    /// The nodes whose kind sets `wake_paced_peers`.
+    waking_nodes: HashSet<usize>,
     addresses: Vec<Box<str>>,
     tls: Option<Arc<rustls::ClientConfig>>,
     max_queue_bytes: usize,
@@ -75,6 +77,10 @@ impl Peers {
             cluster_id: manifest.cluster_id,
             node_index,
             group_nodes,
+            waking_nodes: (manifest.nodes.iter().enumerate())
+                .filter(|(_, node)| manifest.get_settings(&node.kind).wake_paced_peers)
+                .map(|(index, _)| index)
+                .collect(),
             addresses: manifest
                 .nodes
                 .iter()
@@ -259,6 +265,8 @@ impl Peers {
         connections.prepare_output(id);
         if self.group_nodes.contains(&index) {
             connections.mark_urgent(id);
+        } else if self.waking_nodes.contains(&index) {
+            connections.mark_waking(id);
         }
     }
 

@@ -176,12 +176,12 @@ impl Recovery {
             .index
             .get_last_sequence()
             .map_or(start.sequence, |last| last + 1);
+        // A killed process may have exchanged the manifest's two files without syncing the directory.
+        // Until that is done, a power loss can restore the file that the next `store` overwrites.
+        self.directory.sync_entries()?;
         if end_sequence != self.manifest.end_sequence {
             self.manifest.end_sequence = end_sequence;
             self.manifest.store(&self.directory)?;
-        } else {
-            // A killed process may have replaced the manifest without syncing the directory.
-            self.directory.sync_entries()?;
         }
         for (sequence, path) in self.directory.list_segments()? {
             if !self.manifest.get_sequences().contains(&sequence) {

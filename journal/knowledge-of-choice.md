@@ -57,4 +57,12 @@ actions, and the inference runs again until it adds none, so its last round veri
 Each round analyses the whole body, and added one binding message. Mutating real programs never showed
 a slow input, but 250 names that each bind the next and exchange 250 messages took 14 s, and the number
 of rounds grows with the pairs of names. After 64 rounds, a round now adds every missing binding, and
-128 rounds are the limit. That program takes 7 s. With 5,000 messages it takes 144 s, the slowest input found.
+128 rounds are the limit. That program takes 7 s. With 5,000 messages it takes 144 s.
+
+Names were not the only such product. In an unoptimised build, as cargo builds macros, each of these took
+more than 30 s: 250 names that each need a label at 5,000 early returns; 3,000 variables that are live
+across 3,000 receives; 3,000 steps inside 60 scopes. The generated code of the last two is itself
+quadratic, so no faster algorithm helps. All passes now charge one budget of steps, before the work where
+its size is known, and a procedure past 3,000,000 is refused. The warning about partial gathers searched
+from each gather anew; sharing the visited nodes took 5,000 gathers from 19 s to 2 s.
+The slowest of 17 such shapes now takes 14 s unoptimised on a shared machine, and the input above is refused after 9 s.

@@ -25,6 +25,7 @@ mod source_text;
 
 pub use emit::derive_schema;
 pub use program::MAX_PART_COUNT;
+pub use project::MAX_PROJECTION_STEP_COUNT;
 
 use diagnostic::{Diagnostic, Diagnostics};
 use proc_macro2::TokenStream;

@@ -2,6 +2,7 @@
 //! and bindings.
 
 use super::Part;
+use super::budget::{Budget, VERTEX_STEP_COUNT};
 use super::choice::{can_start_part, infer_labels};
 use super::graph::{Anchor, Graph, Insertions, NodeKind};
 use super::knowledge::{Fact, Holders, list_unknown_names};
@@ -28,11 +29,12 @@ struct Insertion {
 }
 
 /// Returns the graph of `body` in which every name is started, can follow every choice that concerns
-/// it, and knows the names that it uses.
+/// it, and knows the names that it uses. Returns `None` after an error, or if `budget` is exhausted.
 pub(super) fn insert_messages(
     procedure: &mut Procedure,
     body: BodyId,
     inner_parts: &[Part],
+    budget: &mut Budget,
     diagnostics: &mut Diagnostics,
 ) -> Option<Graph> {
     let mut insertions = Insertions::new();
@@ -40,6 +42,7 @@ pub(super) fn insert_messages(
     // A new message is an action of its sender and its receiver, so it can make others necessary.
     for round in 0..MAX_ROUND_COUNT {
         let graph = Graph::build(procedure, body, &insertions);
+        budget.charge_steps(count_round_steps(&graph))?;
         let names = graph.scopes.keys().copied();
         let mut additions = Vec::from_iter(
             names
@@ -50,6 +53,7 @@ pub(super) fn insert_messages(
         let error_count = diagnostics.get_error_count();
         for name in Vec::from_iter(names.filter(|_| additions.is_empty())) {
             for node in infer_labels(&View::new(procedure, &graph, name)).new_labels {
+                budget.charge_steps(VERTEX_STEP_COUNT)?;
                 match create_label(procedure, &graph, node, name) {
                     Some(label) if inserted.insert((label.anchor, name)) => additions.push(label),
                     _ => report_unreachable_name(procedure, &graph, node, name, diagnostics),
@@ -93,6 +97,13 @@ pub(super) fn insert_messages(
     let error = diagnostics.add_error(name.span(), message);
     error.set_hint("split it into several procedures");
     None
+}
+
+/// Returns the number of nodes that one round visits, for all names and loops.
+pub(super) fn count_round_steps(graph: &Graph) -> usize {
+    let scopes = graph.scopes.values().map(|scope| scope.nodes.len());
+    let loops = graph.loops.values().map(|entry| entry.end - entry.start);
+    scopes.chain(loops).sum()
 }
 
 /// Returns a message that brings the binding of `name` closer to `user`.

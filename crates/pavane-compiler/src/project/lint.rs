@@ -3,6 +3,7 @@
 use super::graph::Graph;
 use crate::diagnostic::Diagnostics;
 use crate::program::{ActionKind, MessageKind, Procedure, Quorum};
+use std::collections::{BTreeSet, HashSet};
 
 /// Warns when a group is sent more after a gather that did not wait for all of its members.
 pub(super) fn check_partial_gathers(
@@ -13,6 +14,8 @@ pub(super) fn check_partial_gathers(
     if procedure.header.is_durable || procedure.is_allowed("partial_gather") {
         return;
     }
+    // The searches for one group share their nodes, so that many gathers take linear time.
+    let mut visited = HashSet::new();
     for node in graph.receive_nodes.values().flatten().copied() {
         let Some(ActionKind::Gather {
             message,
@@ -32,11 +35,9 @@ pub(super) fn check_partial_gathers(
         }
         let group = procedure[*message].sender;
         let scope = &graph.scopes[&group].nodes;
-        let mut visited = std::collections::HashSet::new();
-        let mut pending =
-            std::collections::BTreeSet::from_iter(graph.nodes[node].successors.clone());
+        let mut pending = BTreeSet::from_iter(graph.nodes[node].successors.clone());
         while let Some(next) = pending.pop_first() {
-            if !scope.contains(&next) || !visited.insert(next) {
+            if !scope.contains(&next) || !visited.insert((group, next)) {
                 continue;
             }
             if let Some(ActionKind::Send { message, .. }) =

@@ -1,6 +1,7 @@
 //! Finds the values that each state must hold. A dead value is dropped, so that states which differ
 //! only in it coincide for the checker.
 
+use super::budget::{Budget, STORED_VALUE_STEP_COUNT};
 use super::graph::Graph;
 use super::knowledge::{Demand, Fact};
 use super::machine::{Edge, Local, State, Update, Vertex, VertexKind, Wake};
@@ -270,14 +271,15 @@ impl Dataflow<'_> {
     }
 
     /// Fills [`Vertex::live`], removes the updates of dead indices, and reports the variables that
-    /// a frame cannot hold.
+    /// a frame cannot hold. Returns `None` if `budget` is exhausted.
     pub fn compute_liveness(
         &self,
         vertices: &mut [Vertex],
         name: NameId,
         points: &Points,
+        budget: &mut Budget,
         diagnostics: &mut Diagnostics,
-    ) {
+    ) -> Option<()> {
         let effects: Vec<_> = vertices
             .iter()
             .map(|vertex| self.get_effects(vertex, name, points))
@@ -300,6 +302,7 @@ impl Dataflow<'_> {
                 live.remove(local);
             }
             live.extend(uses);
+            budget.charge_steps(live.len())?;
             if live != vertices[index].live {
                 vertices[index].live = live;
                 pending.extend(&sources[index]);
@@ -322,8 +325,10 @@ impl Dataflow<'_> {
                 VertexKind::State(_) | VertexKind::End => &vertices[index].live,
                 _ => continue,
             };
+            budget.charge_steps(STORED_VALUE_STEP_COUNT * held.len())?;
             self.check_annotations(held, diagnostics);
         }
+        Some(())
     }
 
     /// The generated code keeps each variable under its own name, so two of one name cannot be live.

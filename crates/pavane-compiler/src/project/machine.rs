@@ -1,5 +1,6 @@
 //! The state machine of one name: its blocking states, and the operations between them.
 
+use super::budget::{Budget, VERTEX_STEP_COUNT};
 use super::choice::Inference;
 use super::graph::NodeKind;
 use super::knowledge::Fact;
@@ -94,7 +95,11 @@ pub(crate) struct Vertex {
 }
 
 /// Returns the vertices of the name of `view`. The first is the initial state, or the end.
-pub(super) fn build_machine(view: &View, inference: &Inference) -> Vec<Vertex> {
+pub(super) fn build_machine(
+    view: &View,
+    inference: &Inference,
+    budget: &mut Budget,
+) -> Option<Vec<Vertex>> {
     let mut builder = Builder {
         view,
         inference,
@@ -108,10 +113,16 @@ pub(super) fn build_machine(view: &View, inference: &Inference) -> Vec<Vertex> {
     }
     let mut index = 0;
     while index < builder.vertices.len() {
+        let vertex = &builder.vertices[index];
+        let alternative_count = match &vertex.kind {
+            VertexKind::State(State::Receive(alternatives)) => alternatives.len(),
+            _ => 0,
+        };
+        budget.charge_steps(VERTEX_STEP_COUNT * (1 + alternative_count) + vertex.regions.len())?;
         builder.vertices[index].edges = builder.list_edges(index);
         index += 1;
     }
-    builder.vertices
+    Some(builder.vertices)
 }
 
 struct Builder<'a> {

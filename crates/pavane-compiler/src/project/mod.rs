@@ -8,7 +8,9 @@
 //! | `knowledge` | Which bindings and loop indices travel with which messages |
 //! | `machine`, `liveness` | Each name's states and steps, and the values that they hold |
 //! | `flow` | The structured code of each step |
+//! | `budget` | The limit on the work of these passes |
 
+mod budget;
 mod choice;
 mod fingerprint;
 mod flow;
@@ -22,6 +24,7 @@ mod merge;
 mod signature;
 mod view;
 
+pub use budget::MAX_PROJECTION_STEP_COUNT;
 pub(crate) use choice::Means;
 pub(crate) use flow::{Flow, Instruction};
 pub(crate) use graph::{Graph, NodeKind};
@@ -31,6 +34,7 @@ pub(crate) use machine::{Alternative, Local, State, Update, Vertex, VertexKind, 
 
 use crate::diagnostic::Diagnostics;
 use crate::program::{ActionId, BodyId, MAX_PART_COUNT, MessageId, MessageKind, NameId, Procedure};
+use budget::Budget;
 use knowledge::Holders;
 use liveness::Dataflow;
 use std::collections::{BTreeMap, HashMap};
@@ -145,16 +149,28 @@ pub(crate) fn project_procedure(
         fingerprint: 0,
         outline,
     };
+    let mut budget = Budget::default();
     // A `par` needs the values that are live at the entry of its blocks, which have greater ids.
     for body in (0..projection.procedure.bodies.len()).rev().map(BodyId) {
         if let Some(graph) = label::insert_messages(
             &mut projection.procedure,
             body,
             &projection.parts,
+            &mut budget,
             diagnostics,
         ) {
-            project_body(&mut projection, body, &graph, diagnostics);
+            project_body(&mut projection, body, &graph, &mut budget, diagnostics);
             projection.graphs.insert(body, graph);
+        }
+        if budget.is_exhausted() {
+            let name = &projection.procedure.header.name;
+            let message = format!(
+                "`{name}` is too large: its projection takes more than {MAX_PROJECTION_STEP_COUNT} steps"
+            );
+            diagnostics.add_error(name.span(), message).set_hint(
+                "split it into several procedures; each statement takes steps for every name in scope, live variable and enclosing loop or region",
+            );
+            return None;
         }
     }
     if diagnostics.get_error_count() > error_count {
@@ -165,13 +181,16 @@ pub(crate) fn project_procedure(
     Some(projection)
 }
 
+/// Returns `None` if `budget` is exhausted.
 fn project_body(
     projection: &mut Projection,
     body: BodyId,
     graph: &Graph,
+    budget: &mut Budget,
     diagnostics: &mut Diagnostics,
-) {
+) -> Option<()> {
     let procedure = &projection.procedure;
+    budget.charge_steps(label::count_round_steps(graph))?;
     lint::check_partial_gathers(procedure, graph, diagnostics);
     let dataflow = Dataflow {
         procedure,
@@ -219,8 +238,8 @@ fn project_body(
                     .push((name, means));
             }
         }
-        let mut vertices = machine::build_machine(&view, &inference);
-        dataflow.compute_liveness(&mut vertices, name, &projection.points, diagnostics);
+        let mut vertices = machine::build_machine(&view, &inference, budget)?;
+        dataflow.compute_liveness(&mut vertices, name, &projection.points, budget, diagnostics)?;
         let mut part = Part {
             body,
             name,
@@ -243,4 +262,5 @@ fn project_body(
         parts.push(Part { states, ..part });
     }
     projection.parts.extend(parts);
+    Some(())
 }

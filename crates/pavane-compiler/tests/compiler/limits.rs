@@ -129,3 +129,19 @@ fn more_bindings_than_rounds_are_added_together() {
     let compilation = compile_source(&wrap_body(&pair.repeat(80)));
     assert_eq!(compilation.projection["procedures"][0]["binding_count"], 80);
 }
+
+#[test]
+fn the_product_of_names_and_statements_is_bounded() {
+    let names = "let n: C = a.(member); a.(1) -> n._: u32;".repeat(250);
+    let body = names + &"a.(1) -> b._: u32;".repeat(7_000);
+    assert_refused(body, "takes more than 3000000 steps");
+}
+
+#[test]
+fn the_product_of_live_variables_and_statements_is_bounded() {
+    let repeat_line = |line: &str| {
+        String::from_iter((0..2_000).map(|index| line.replace('#', &index.to_string())))
+    };
+    let body = repeat_line("a.(1) -> b.x#: u32;") + &repeat_line("emit b.(x#);");
+    assert_refused(body, "takes more than 3000000 steps");
+}

@@ -28,8 +28,7 @@ Only the last was built.
   so one scan gives every edge. A false match only retains a frame.
 - **Every role is asked.** Following the senders of an instance would need records that outlive their
   frames. The price is that one unreachable node delays all collection.
-- **A message buffered for a called frame** has an address that does not reveal its caller, so it stands
-  for every address with the same root. It is kept while any frame of its instance runs.
+- **A message buffered for a called frame** has an address that does not reveal its caller: see below.
 - **A frame inside a `scope` is a root.** Abandoning it would skip the statements after the scope, which
   a failing condition can still reach. It follows that a collection never runs user code.
 - **The checker does not run sweeps.** It has no clock, and by default it delivers durable messages
@@ -37,6 +36,24 @@ Only the last was built.
   a timeout of a fifth of their own, so that sweeps race with every stage of an instance.
 - **The checker still reports a started durable frame that no interruption explains**, although the node
   would collect it. It is usually a participant that never learns a decision, as after an old disk.
+
+## Messages to called frames
+
+Such a message first stood for every address with the same root, so it stayed while its instance ran. An
+endless durable loop whose call timed out in each iteration held 204 entries after 200 iterations.
+
+| Option | Verdict |
+|---|---|
+| Remember the ended frames | A sender may lag by any number of iterations, so no record can be dropped. It also misses a call that is never made. |
+| Put the loop index into the address | Covers one level of loops, and stored frames would derive other addresses than their peers. |
+| Announce each call to the other names | A message for each call and name, and more states in the checker. |
+| Carry the derivation of each address | Chosen. The same loop holds fewer than 20 entries. |
+
+A derivation is the caller's address, the site and the loop indices. The collector asks the innermost
+running caller whether it is past that call, with the positions by which a frame classifies messages. If no
+caller runs, the message stands for the outermost one. A durable frame or message grows by 5 bytes, and by
+about 70 for each name of each enclosing call. Volatile instances and the checker carry nothing. Frames
+and messages of version 0.1.0 have no lineage, and keep the first rule.
 
 ## Planted bugs
 

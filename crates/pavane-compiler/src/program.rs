@@ -109,6 +109,11 @@ impl Procedure {
         format!("`{}` (role `{}`)", name.ident, name.get_role_name())
     }
 
+    /// Returns whether some instance may be durable. A called procedure is as durable as its caller.
+    pub fn can_be_durable(&self) -> bool {
+        self.header.is_durable || matches!(self.header.trigger, ast::Trigger::Call)
+    }
+
     /// Returns whether `#[allow(lint)]` precedes the procedure.
     pub fn is_allowed(&self, lint: &str) -> bool {
         self.header.attributes.iter().any(|attribute| {

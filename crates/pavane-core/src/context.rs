@@ -303,6 +303,14 @@ impl Context<'_> {
         self.services.effects.push(Effect::CancelTimeout(slot));
     }
 
+    /// Records that the child of the running step's call addresses the child of `caller`.
+    #[inline]
+    pub fn note_call(&mut self, caller: FrameId, site: u32, iteration: &[u64]) {
+        if let Some(step) = &mut self.services.step_lineage {
+            step.calls.add_call(caller, site, iteration);
+        }
+    }
+
     /// Starts `frame` as a child at `get_name().frame.derive_child(site, iteration)`, as soon as the
     /// running frame has returned from `resume` and within the same step.
     pub fn call(
@@ -315,6 +323,7 @@ impl Context<'_> {
     ) {
         let id = self.frame.derive_child(site, iteration);
         self.trace_child(id);
+        self.note_call(self.frame, site, iteration);
         self.services.effects.push(Effect::Call {
             part,
             frame,

@@ -15,6 +15,7 @@ mod durable;
 mod environment;
 mod gather;
 mod host;
+mod lineage;
 mod member;
 mod member_map;
 mod membership;
@@ -42,6 +43,7 @@ pub use durable::{Cell, Changeable, Durable, Logged, PHASE_COUNT, Sequence, Spil
 pub use environment::{Disk, Mode, NodeConfig, Observations};
 pub use gather::{Join, JoinFunction, Joined, Max, Min, Replies, join_encoded};
 pub use host::{Action, ActionKind, FrameStatus, Rejection};
+pub use lineage::Lineage;
 pub use member::{Member, find_members, rename_members};
 pub use member_map::{MemberMap, MemberSet};
 pub use membership::{Group, Membership};

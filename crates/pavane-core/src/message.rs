@@ -1,7 +1,7 @@
 //! What a node exchanges with other nodes, clients and its host application.
 
 use crate::codec::{Data, decode};
-use crate::{FrameId, Member, PartId, Refusal, RoleId};
+use crate::{FrameId, Lineage, Member, PartId, Refusal, RoleId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -56,10 +56,13 @@ pub struct SequenceNumber {
 pub enum Delivery {
     /// The message is sent once. The transport may lose it, and must not duplicate it.
     Once,
-    /// The message is retransmitted until it is acknowledged.
+    /// The message is retransmitted until it is acknowledged. Only the checker, which does not
+    /// collect frames, and version 0.1.0 send it without a lineage.
     Sequenced(Box<SequenceNumber>),
     /// The message acknowledges a sequenced one, and has no payload.
     Acknowledgement(Box<SequenceNumber>),
+    /// Like `Sequenced`, with the lineage of the sending frame.
+    SequencedWithLineage(Box<(SequenceNumber, Lineage)>),
 }
 
 /// Everything in a message except its payload.

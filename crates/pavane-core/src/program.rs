@@ -91,6 +91,12 @@ pub trait Frame: Debug + 'static {
     /// Classifies a message. `point` is valid; `iteration` may have any length.
     fn classify(&self, point: u16, iteration: &[u64]) -> Readiness;
 
+    /// Returns whether the frame can no longer start the child at `site` in `iteration`, which are
+    /// the arguments of [`Context::call`]. Only the collector of durable frames asks.
+    fn has_passed_call(&self, _site: u32, _iteration: &[u64]) -> bool {
+        false
+    }
+
     /// Evaluates the frame's `wait` condition, or whether an enclosing `scope` has failed.
     fn get_condition(&self, _role: &dyn Any, _context: &Context) -> Condition {
         Condition::Never

@@ -463,6 +463,16 @@ impl PartEmitter<'_> {
         code!(#name.derive_child(#ordinal, #indices))
     }
 
+    /// Tells the node that the child addresses the child of `name`.
+    fn emit_call_note(&self, name: NameId, ordinal: u32, indices: &TokenStream) -> TokenStream {
+        let (context, name) = (&self.context, self.emit_fact(Fact::Name(name)));
+        let note = code!(#context.note_call(#name.frame, #ordinal, #indices););
+        match self.procedure.can_be_durable() {
+            true => note,
+            false => TokenStream::new(),
+        }
+    }
+
     fn emit_call(&self, vertex: usize, action: ActionId, call: &Call) -> TokenStream {
         let (context, ordinal) = (&self.context, call.ordinal);
         let indices = self.emit_indices(
@@ -473,6 +483,7 @@ impl PartEmitter<'_> {
             .participants
             .iter()
             .filter(|&&name| name != self.part.name);
+        let notes = (others.clone()).map(|&name| self.emit_call_note(name, ordinal, &indices));
         let names: Vec<_> = others
             .map(|&name| self.emit_child_name(name, ordinal, &indices))
             .collect();
@@ -489,7 +500,7 @@ impl PartEmitter<'_> {
                 #child
                 #context.call_keyed(part, child, &key);
             }),
-            None => code!({ #child #context.call(part, child, #ordinal, #indices, 0); }),
+            None => code!({ #(#notes)* #child #context.call(part, child, #ordinal, #indices, 0); }),
         }
     }
 
@@ -519,9 +530,12 @@ impl PartEmitter<'_> {
                     _ => code!(#ident),
                 }
             });
+            let is_held = |&&name: &&NameId| child.part.vertices[0].live.contains(&Local::Fact(Fact::Name(name)));
+            let notes = body.participants.iter().filter(is_held).map(|&name| self.emit_call_note(name, ordinal, &indices));
             let (info, path) = (&child.items.info_static, child.emit_variant_path(0));
             let result = self.get_ident(Local::BlockResult(child.part.body));
             code! {
+                #(#notes)*
                 #context.call(&#info, ::std::boxed::Box::new(#path #fields), #ordinal, #indices, #branch);
                 let #result = ::core::option::Option::None;
             }

@@ -1,12 +1,15 @@
-//! `Frame::classify`: whether a frame takes a message now, later or never.
+//! `Frame::classify`: whether a frame takes a message now, later or never; and
+//! `Frame::has_passed_call`, the same question for a call.
 //!
 //! A *position* lists the start and the index of each enclosing loop, then a node of the graph.
 //! A frame's position only grows in lexicographic order, so a message behind it is never taken.
 
 use super::naming::{PartEmitter, create_ident};
-use crate::program::{LoopId, MessageId};
-use crate::project::{Alternative, Fact, Local, State, Update};
+use crate::program::{ActionKind, LoopId, MessageId, NameId};
+use crate::project::{Alternative, Fact, Local, State, Update, VertexKind};
 use proc_macro2::{Literal, TokenStream};
+use quote::ToTokens;
+use std::collections::BTreeMap;
 
 impl PartEmitter<'_> {
     pub(super) fn emit_classify(&self) -> TokenStream {
@@ -46,43 +49,124 @@ impl PartEmitter<'_> {
         }
     }
 
-    fn emit_message_position(&self, message: MessageId) -> TokenStream {
-        let point = self.projection.points[&message].index;
-        let loops = self.graph.list_message_loops(self.procedure, message);
-        let indices: Vec<_> = (0..loops.len())
-            .map(|depth| create_ident(&format!("index_{depth}")))
-            .collect();
-        let starts = loops
-            .iter()
-            .map(|id| Literal::usize_unsuffixed(self.graph.loops[id].start));
-        let node = self.graph.receive_nodes[&message]
-            .last()
-            .copied()
-            .map(Literal::usize_unsuffixed);
-        // Without the index of an enclosing loop, the message cannot be ordered within that loop.
-        let counted = self
-            .graph
-            .list_counted_loops(self.graph.send_nodes[&message], self.part.name);
-        match counted.iter().position(|id| !loops.contains(id)) {
-            Some(depth) => {
-                let (starts, known) = (starts.take(depth), &indices[..depth]);
-                let end = Literal::usize_unsuffixed(self.graph.loops[&counted[depth]].end);
-                code!((#point, &[#(#indices),*]) => &[#(#starts, #known,)* #end])
-            }
-            None => code!((#point, &[#(#indices),*]) => &[#(#starts, #indices,)* #node]),
+    /// Returns `Frame::has_passed_call`, if the part can have durable children.
+    pub(super) fn emit_has_passed_call(&self) -> Option<TokenStream> {
+        let calls = self.list_calls();
+        if calls.is_empty() || !self.procedure.can_be_durable() {
+            return None;
         }
+        let call_positions = calls.into_iter().map(|(ordinal, (node, participants))| {
+            let loops = self.graph.list_frame_loops(node, participants);
+            self.emit_address_position(ordinal, &loops, node, node)
+        });
+        let frame_positions = self.part.states.iter().map(|&state| {
+            let position = self.list_position(state, &self.list_alternatives(state));
+            let pattern = self.emit_index_pattern(state);
+            code!(#pattern => &[#(#position),*],)
+        });
+        Some(code! {
+            fn has_passed_call(&self, site: u32, iteration: &[u64]) -> bool {
+                let frame_position: &[u64] = match *self {
+                    #(#frame_positions)*
+                    Self::Done => return true,
+                };
+                let call_position: &[u64] = match (site, iteration) {
+                    #(#call_positions,)*
+                    _ => return false,
+                };
+                call_position < frame_position
+            }
+        })
     }
 
-    /// Returns the arm that returns early if `state` takes the message, or else gives its position.
-    fn emit_frame_position(&self, state: usize) -> TokenStream {
-        let alternatives = match self.part.get_state(state) {
+    /// Returns the last node and the participants of each call and `par` block, by ordinal.
+    fn list_calls(&self) -> BTreeMap<u32, (usize, &[NameId])> {
+        let procedure = self.procedure;
+        let actions = self
+            .part
+            .vertices
+            .iter()
+            .filter_map(|vertex| match vertex.kind {
+                VertexKind::Operation(action) => Some((self.graph.action_nodes[&action], action)),
+                _ => None,
+            });
+        let mut calls = BTreeMap::new();
+        for (node, action) in BTreeMap::from_iter(actions) {
+            match &procedure[action].kind {
+                ActionKind::Call(call) if call.key.is_none() => {
+                    calls.insert(call.ordinal, (node, &call.participants[..]));
+                }
+                ActionKind::Par(bodies) => {
+                    for body in bodies.iter().map(|&body| &procedure[body]) {
+                        calls.insert(body.ordinal, (node, &body.participants[..]));
+                    }
+                }
+                _ => {}
+            }
+        }
+        calls
+    }
+
+    fn emit_message_position(&self, message: MessageId) -> TokenStream {
+        let receives = &self.graph.receive_nodes[&message];
+        self.emit_address_position(
+            self.projection.points[&message].index,
+            &self.graph.list_message_loops(self.procedure, message),
+            self.graph.send_nodes[&message],
+            *receives.last().expect("the part receives the message"),
+        )
+    }
+
+    /// Returns the arm that gives the position of `last_node` for an address. The address consists
+    /// of `key` and the indices of `loops`, which enclose `origin_node`.
+    fn emit_address_position(
+        &self,
+        key: impl ToTokens,
+        loops: &[LoopId],
+        origin_node: usize,
+        last_node: usize,
+    ) -> TokenStream {
+        let counted = self.graph.list_counted_loops(origin_node, self.part.name);
+        let mut indices = vec![code!(_); loops.len()];
+        let (mut position, mut node) = (Vec::new(), last_node);
+        for id in counted {
+            // Without the index of an enclosing loop, the address cannot be ordered within that loop.
+            let Some(depth) = loops.iter().position(|&listed| listed == id) else {
+                node = self.graph.loops[&id].end;
+                break;
+            };
+            let start = Literal::usize_unsuffixed(self.graph.loops[&id].start);
+            let index = create_ident(&format!("index_{depth}"));
+            position.push(code!(#start, #index));
+            indices[depth] = index.into_token_stream();
+        }
+        let node = Literal::usize_unsuffixed(node);
+        code!((#key, &[#(#indices),*]) => &[#(#position,)* #node])
+    }
+
+    fn list_alternatives(&self, state: usize) -> Vec<Alternative> {
+        match self.part.get_state(state) {
             State::Start => Vec::new(),
             State::Receive(alternatives) => alternatives.clone(),
             &State::Blocked(action) => vec![Alternative {
                 action,
                 updates: Vec::new(),
             }],
-        };
+        }
+    }
+
+    /// Returns the pattern of `state` that binds its loop indices.
+    fn emit_index_pattern(&self, state: usize) -> TokenStream {
+        let live = self.part.vertices[state].live.iter();
+        let indices = live.filter(|local| matches!(local, Local::Fact(Fact::Iteration(_))));
+        let indices = indices.map(|&local| self.get_ident(local));
+        let path = self.emit_variant_path(state);
+        code!(#path { #(#indices,)* .. })
+    }
+
+    /// Returns the arm that returns early if `state` takes the message, or else gives its position.
+    fn emit_frame_position(&self, state: usize) -> TokenStream {
+        let alternatives = self.list_alternatives(state);
         let tests = alternatives.iter().filter_map(|alternative| {
             let message = self.procedure[alternative.action]
                 .kind
@@ -112,18 +196,11 @@ impl PartEmitter<'_> {
             Some(code!(#point if #is_expected => return pavane_core::Readiness::Ready,))
         });
         let tests: Vec<_> = tests.collect();
-        let live = self.part.vertices[state].live.iter();
-        let indices = live.filter(|local| matches!(local, Local::Fact(Fact::Iteration(_))));
-        let indices = indices.map(|&local| self.get_ident(local));
-        let (path, position) = (
-            self.emit_variant_path(state),
-            self.list_position(state, &alternatives),
-        );
+        let pattern = self.emit_index_pattern(state);
+        let position = self.list_position(state, &alternatives);
         match tests.is_empty() {
-            true => code!(#path { #(#indices,)* .. } => &[#(#position),*],),
-            false => {
-                code!(#path { #(#indices,)* .. } => match point { #(#tests)* _ => &[#(#position),*] },)
-            }
+            true => code!(#pattern => &[#(#position),*],),
+            false => code!(#pattern => match point { #(#tests)* _ => &[#(#position),*] },),
         }
     }
 

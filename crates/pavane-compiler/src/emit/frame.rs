@@ -40,6 +40,7 @@ impl PartEmitter<'_> {
         });
         let lint_levels = self.list_lint_levels();
         let (classify, gather) = (self.emit_classify(), self.emit_gather_status());
+        let has_passed_call = self.emit_has_passed_call();
         let ((encode, decode), info) = (self.emit_codec(), self.emit_info(trigger));
         code! {
             #[derive(Debug)]
@@ -68,6 +69,7 @@ impl PartEmitter<'_> {
                 }
 
                 #classify
+                #has_passed_call
                 #condition
                 #gather
                 #encode

@@ -1,6 +1,8 @@
 //! Exactly-once delivery of durable messages: sequence numbers, retransmission and deduplication.
 
-use crate::{Delivery, Durable, Header, Message, Output, RoleId, SequenceNumber, Table, encode};
+use crate::{
+    Delivery, Durable, Header, Lineage, Message, Output, RoleId, SequenceNumber, Table, encode,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
@@ -49,7 +51,13 @@ impl Channels {
     }
 
     /// Numbers `message`, and keeps it until it is acknowledged.
-    pub fn add_message(&mut self, message: &mut Message, role: RoleId, nonce: u64) {
+    pub fn add_message(
+        &mut self,
+        message: &mut Message,
+        role: RoleId,
+        nonce: u64,
+        lineage: Option<Lineage>,
+    ) {
         let channel = encode(&(message.header.receiver, message.header.part, nonce));
         let next_index = self.next_indices.entry(channel.clone()).or_default();
         let index = std::mem::replace(next_index, *next_index + 1);
@@ -58,12 +66,16 @@ impl Channels {
             .range((channel.clone(), 0)..(channel.clone(), index))
             .next();
         let floor = oldest.map_or(index, |entry| entry.0.1);
-        message.header.delivery = Delivery::Sequenced(Box::new(SequenceNumber {
+        let number = SequenceNumber {
             role,
             nonce,
             index,
             floor,
-        }));
+        };
+        message.header.delivery = match lineage {
+            Some(lineage) => Delivery::SequencedWithLineage(Box::new((number, lineage))),
+            None => Delivery::Sequenced(Box::new(number)),
+        };
         // A copy, because the payload would keep its whole arena alive.
         let payload = Bytes::copy_from_slice(&message.payload);
         self.unacknowledged.insert(

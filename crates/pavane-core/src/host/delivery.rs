@@ -3,7 +3,7 @@
 use super::channels::create_acknowledgement;
 use super::entry::Entry;
 use super::{Host, Surroundings};
-use crate::{Arrival, Delivery, Message, PartInfo, Readiness, Wait, Wake};
+use crate::{Arrival, Delivery, Lineage, Message, PartInfo, Readiness, Wait, Wake};
 use std::io;
 
 /// The reason for which a node dropped a message.
@@ -69,17 +69,19 @@ impl Host {
         &mut self,
         surroundings: &mut Surroundings,
         part: &'static PartInfo,
-        message: Message,
+        mut message: Message,
     ) -> Result<(), Rejection> {
-        let Delivery::Sequenced(number) = &message.header.delivery else {
-            return self.deliver_message(surroundings, part, message);
+        let (number, lineage) = match &message.header.delivery {
+            Delivery::SequencedWithLineage(sequenced) => (**sequenced).clone(),
+            Delivery::Sequenced(number) => (**number, Lineage::UNKNOWN),
+            _ => return self.deliver_message(surroundings, part, message, None),
         };
-        let (header, number) = (message.header.clone(), **number);
+        let header = message.header.clone();
         if !self.services.channels.is_duplicate(&header, &number) {
             self.collector.note_message(&message);
-            let mut message = message;
             message.header.delivery = Delivery::Once;
-            self.deliver_message(surroundings, part, message)?;
+            let lineage = (!surroundings.environment.is_checked()).then_some(&lineage);
+            self.deliver_message(surroundings, part, message, lineage)?;
             self.services.channels.record_delivery(&header, &number);
             self.has_stepped = true;
         }
@@ -94,6 +96,7 @@ impl Host {
         surroundings: &mut Surroundings,
         part: &'static PartInfo,
         message: Message,
+        lineage: Option<&Lineage>,
     ) -> Result<(), Rejection> {
         let create_rejection = |cause| Rejection::Malformed {
             procedure: part.procedure.name,
@@ -119,6 +122,9 @@ impl Host {
             self.held.add_backlog_bytes(message.payload.len());
         }
         let entry = &mut self.entries.slots[slot];
+        if let Some(lineage) = lineage {
+            entry.add_lineage(lineage);
+        }
         if entry.frame.is_none() && point.arrival == Arrival::Starts {
             entry.frame = part.create.map(|create| create());
         }

@@ -2,7 +2,7 @@
 
 use super::{services::AwaitedGroups, waiters::Registration};
 use crate::Slots;
-use crate::{Frame, FrameId, Message, PartInfo, Readiness, Wait};
+use crate::{Frame, FrameId, Lineage, Message, PartInfo, Readiness, Wait};
 use hashbrown::HashTable;
 use smallvec::SmallVec;
 use std::{collections::BTreeMap, hash::BuildHasher, time::Duration};
@@ -34,6 +34,7 @@ pub(super) struct Child {
 pub(super) struct Extras {
     pub mailbox: Vec<Message>,
     pub key: Option<Vec<u8>>,
+    pub lineage: Lineage,
 }
 
 pub(super) struct Entry {
@@ -99,6 +100,19 @@ impl Entry {
 
     pub fn get_key(&self) -> Option<&Vec<u8>> {
         self.extras.as_ref()?.key.as_ref()
+    }
+
+    pub fn get_lineage(&self) -> &Lineage {
+        static EMPTY: Lineage = Lineage::EMPTY;
+        self.extras
+            .as_ref()
+            .map_or(&EMPTY, |extras| &extras.lineage)
+    }
+
+    pub fn add_lineage(&mut self, lineage: &Lineage) {
+        if lineage != self.get_lineage() {
+            self.get_extras().lineage.add_lineage(lineage);
+        }
     }
 
     pub fn classify(&self, message: &Message) -> Readiness {

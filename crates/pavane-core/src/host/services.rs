@@ -2,7 +2,9 @@
 
 use super::{channels::Channels, waiters::Waiters};
 use crate::environment::Environment;
-use crate::{Frame, FrameId, Member, Message, Mode, Output, PartId, PartInfo, Refusal, RoleId};
+use crate::{
+    Frame, FrameId, Lineage, Member, Message, Mode, Output, PartId, PartInfo, Refusal, RoleId,
+};
 use bytes::Bytes;
 use std::time::Duration;
 
@@ -37,6 +39,14 @@ pub(super) enum AwaitedGroups {
     Several,
 }
 
+/// What a step of a durable frame passes on to its messages and children.
+pub(crate) struct StepLineage {
+    /// The lineage of the frame.
+    pub frame: Lineage,
+    /// The derivations of the step.
+    pub calls: Lineage,
+}
+
 pub(crate) struct Services {
     pub member: Member,
     pub nonce: u64,
@@ -45,6 +55,8 @@ pub(crate) struct Services {
     pub effects: Vec<Effect>,
     pub result: Option<Result<Bytes, Refusal>>,
     pub waiters: Waiters,
+    /// `None` unless a durable frame runs outside the checker.
+    pub step_lineage: Option<StepLineage>,
     pub(super) role: RoleId,
     /// The number of instances of each procedure under `nonce`, sorted. Separate counters keep the
     /// state independent of the order in which different procedures started.
@@ -62,6 +74,7 @@ impl Services {
             effects: Vec::new(),
             result: None,
             waiters: Waiters::default(),
+            step_lineage: None,
             role,
             counters: Vec::new(),
             channels: Channels::default(),
@@ -111,8 +124,9 @@ impl Services {
             && message.header.part != PartId::NONE
             && !is_network_reliable
         {
+            let lineage = self.step_lineage.as_ref().map(|step| step.frame.clone());
             self.channels
-                .add_message(&mut message, self.role, self.nonce);
+                .add_message(&mut message, self.role, self.nonce, lineage);
         }
         self.outputs.push(Output::Message(message));
     }

@@ -4,11 +4,12 @@ use super::entry::{Child, Entries, Entry, Timeout};
 use super::{Host, Surroundings};
 use crate::codec::create_error;
 use crate::storage::DurableFields;
-use crate::{Field, FrameId, Message, PartId, Wait, decode, encode, encode_into};
+use crate::{Field, FrameId, Lineage, Message, PartId, Wait, decode, encode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{io, time::Duration};
 
-const FRAME_FORMAT_VERSION: u8 = 1;
+/// Version 1 lacks the lineage after the [`SavedEntry`].
+const FRAME_FORMAT_VERSION: u8 = 2;
 
 /// The callers and callees of a frame, by id. Those that have ended are omitted.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -102,10 +103,9 @@ impl Host {
                 token: None,
                 ..SavedEntry::new(&self.entries, slot, surroundings.environment.is_checked())
             };
-            self.stored_frames.insert(
-                entry.id,
-                encode(&(FRAME_FORMAT_VERSION, entry.part.procedure.name, saved)),
-            );
+            let (procedure, lineage) = (entry.part.procedure.name, entry.get_lineage());
+            let bytes = encode(&(FRAME_FORMAT_VERSION, procedure, saved, lineage));
+            self.stored_frames.insert(entry.id, bytes);
             self.has_stepped = true;
         }
     }
@@ -115,16 +115,21 @@ impl Host {
         for bytes in Vec::from_iter(self.stored_frames.values().cloned()) {
             let mut input = bytes.as_slice();
             let (version, procedure) = <(u8, String)>::deserialize(&mut input)?;
-            if version != FRAME_FORMAT_VERSION {
-                return Err(create_error(format!(
-                    "stored frame has format version {version}, expected {FRAME_FORMAT_VERSION}"
-                )));
-            }
-            let entry = self.restore_entry(surroundings, decode(input)?).map_err(|error| {
+            let (saved, lineage) = match version {
+                1 => (decode(input)?, Lineage::UNKNOWN),
+                FRAME_FORMAT_VERSION => decode(input)?,
+                _ => {
+                    return Err(create_error(format!(
+                        "stored frame has format version {version}, expected at most {FRAME_FORMAT_VERSION}"
+                    )));
+                }
+            };
+            let entry = self.restore_entry(surroundings, saved).map_err(|error| {
                 create_error(format!(
                     "cannot resume a stored instance of procedure `{procedure}`: {error}; start the previous build and stop it gracefully, which drains its durable instances"
                 ))
             })?;
+            self.entries.slots[entry.0].add_lineage(&lineage);
             restored.push(entry);
         }
         self.restore_links(&mut restored);

@@ -1,9 +1,11 @@
 //! One atomic step: a frame, and the calls, returns and spawns that it causes.
 
 use super::entry::{Child, Entry, Handle, Timeout};
-use super::services::AwaitedGroups;
+use super::services::{AwaitedGroups, StepLineage};
 use super::{Effect, Host, Surroundings};
-use crate::{Condition, Frame, Output, PartInfo, Readiness, Refusal, RefusalKind, Wait, Wake};
+use crate::{
+    Condition, Frame, Lineage, Output, PartInfo, Readiness, Refusal, RefusalKind, Wait, Wake,
+};
 use bytes::Bytes;
 use std::{io, time::Duration};
 
@@ -98,6 +100,11 @@ impl Host {
         let entry = &mut self.entries.slots[slot];
         self.has_stepped = true;
         self.services.awaited_groups = AwaitedGroups::None;
+        let has_lineage = entry.id.is_durable() && !surroundings.environment.is_checked();
+        self.services.step_lineage = has_lineage.then(|| StepLineage {
+            frame: entry.get_lineage().clone(),
+            calls: Lineage::EMPTY,
+        });
         let wait = match &mut entry.frame {
             Some(frame) => {
                 let mut context =
@@ -158,7 +165,11 @@ impl Host {
                 let child_slot = existing_slot.unwrap_or_else(|| {
                     self.entries.insert(Entry::new(id, part, None, Wait::Yield))
                 });
-                self.entries.slots[child_slot].frame = Some(frame);
+                let child = &mut self.entries.slots[child_slot];
+                child.frame = Some(frame);
+                if let Some(step) = &self.services.step_lineage {
+                    child.add_lineage(&step.frame.create_child(&step.calls));
+                }
                 self.link_child(slot, child_slot, branch, true);
                 self.queue_first_step(child_slot);
             }

@@ -81,6 +81,60 @@ choreography! {
         b.{ self.stored.set(x); }
     }
 
+    /// Each call of `b` times out before the message of `c` arrives.
+    durable on request call_in_loop(is_bound_once: bool) at a: Peer {
+        if a.(is_bound_once) {
+            let b: Peer = a.(get_peer(context, 1));
+            loop {
+                par { call call_nested() at a with b; } and { sleep a.(DELAY * 3); }
+            }
+        }
+        loop {
+            let fresh: Peer = a.(get_peer(context, 1));
+            call call_nested() at a with fresh;
+            sleep a.(DELAY * 3);
+        }
+    }
+
+    procedure call_nested() at a: Peer with b: Peer {
+        call time_out() at a with b;
+    }
+
+    procedure time_out() at a: Peer with b: Peer {
+        let c: Peer = a.(get_peer(context, 2));
+        sleep c.(DELAY * 2);
+        c.(1) -> b._: u32 timeout (DELAY) else {}
+    }
+
+    /// `a` runs many iterations ahead of `b`.
+    durable on request call_ahead() at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        let mut count: u32 = a.(0);
+        while a.(count < 3) {
+            a.{ count += 1; }
+            sleep b.(HOUR / 12);
+            call add_nested() at a with b;
+        }
+    }
+
+    procedure add_nested() at a: Peer with b: Peer {
+        sleep b.(HOUR / 12);
+        par {
+            a.(7) -> b.x: u32;
+            b.{ self.stored.set(*self.stored + x); }
+        } and {
+            yield b;
+        }
+    }
+
+    durable on request wait_in_scope() -> u32 at a: Peer {
+        scope a.(self.value == 0) {
+            let b: Peer = a.(get_peer(context, 1));
+            b.(None)? -> a._: ();
+        }
+        return a.(7);
+    }
+
     on request open_gate() at a: Peer {
         a.{ self.value = 1; }
     }
@@ -146,6 +200,39 @@ fn a_message_that_overtakes_a_call_is_kept() {
     assert_eq!(cluster.count_frames(), [0, 2, 0, 0]);
     cluster.run_for(HOUR / 24);
     assert_eq!(*cluster.nodes[1].get_role::<Peer>().unwrap().stored, 7);
+}
+
+#[test]
+fn late_messages_to_called_frames_are_reclaimed_while_their_loop_runs() {
+    for is_bound_once in [true, false] {
+        let mut cluster = start_cluster();
+        cluster.send_request(0, call_in_loop::Request { is_bound_once });
+        cluster.run_for(DELAY * 300);
+        // The stored entries know their callers, too.
+        let mut cluster = Cluster::recover(describe_system(), nodes::peer(), cluster.logs).unwrap();
+        cluster.run_for(DELAY * 300);
+        // One entry for each iteration of the last `abandon_timeout` and a quarter, out of 200.
+        let frame_count = cluster.count_frames()[1];
+        assert!((10..=18).contains(&frame_count), "{frame_count}");
+    }
+}
+
+#[test]
+fn messages_that_overtake_the_calls_of_later_iterations_are_kept() {
+    let mut cluster = start_cluster();
+    cluster.send_request(0, call_ahead::Request {});
+    cluster.run_for(HOUR / 2);
+    assert_eq!(*cluster.nodes[1].get_role::<Peer>().unwrap().stored, 21);
+}
+
+#[test]
+fn a_frame_in_a_scope_is_kept_until_its_condition_fails() {
+    let mut cluster = start_cluster();
+    cluster.send_request(0, wait_in_scope::Request {});
+    cluster.run_for(ABANDON_TIMEOUT * 3);
+    cluster.send_request(0, open_gate::Request {});
+    cluster.deliver_messages(|_| true);
+    assert_eq!(cluster.responses[1], Ok(pavane::encode(&7_u32).into()));
 }
 
 #[test]

@@ -21,8 +21,8 @@ use crate::{
     decode, encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use references::{Watches, get_target, list_message_references, list_references};
-use std::collections::BTreeSet;
+use references::{Watches, get_target, is_call_passed, list_message_references, list_references};
+use std::collections::{BTreeMap, BTreeSet};
 use std::{io, time::Duration};
 use sweep::{Progress, Sweep};
 
@@ -159,6 +159,9 @@ impl Host {
         if now < start_time {
             return start_time.min(watch_deadline);
         }
+        collector.round_time = Some(now);
+        self.abandon_passed_calls(surroundings);
+        let collector = &mut self.collector;
         let suspects = std::iter::from_fn(|| collector.suspects.pop_first());
         let entries = suspects.filter_map(|id| self.entries.find_slot(id));
         let targets: BTreeSet<_> = entries
@@ -171,6 +174,25 @@ impl Host {
         collector.sweep = (!targets.is_empty()).then(|| Sweep::new(targets, hosts));
         self.start_round(now);
         now
+    }
+
+    /// Ends the suspects that wait for a call which their caller has passed. No sweep would, as long
+    /// as that caller runs.
+    fn abandon_passed_calls(&mut self, surroundings: &mut Surroundings) {
+        let entries = self.entries.slots.iter().map(|(_, entry)| entry);
+        let running: BTreeMap<_, _> = entries
+            .filter(|entry| entry.id.is_durable())
+            .filter_map(|entry| Some((entry.id, entry.frame.as_deref()?)))
+            .collect();
+        let suspects = self.collector.suspects.iter();
+        let slots: Vec<_> = suspects
+            .filter_map(|&id| self.entries.find_slot(id))
+            .filter(|&slot| is_call_passed(&self.entries.slots[slot], &running))
+            .collect();
+        // These entries have no frames, so ending one ends no other.
+        for slot in slots {
+            self.wake_frame(surroundings, slot, Wake::Abandon);
+        }
     }
 
     fn allocate_version(&mut self) -> Version {

@@ -4,7 +4,7 @@
 //! frame with the same origin, nonce and counter.
 
 use crate::host::entry::Entry;
-use crate::{FrameId, Message, find_members};
+use crate::{Frame, FrameId, Message, find_members};
 use borsh::BorshDeserialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,12 +15,26 @@ fn get_instance_target(id: FrameId) -> FrameId {
 
 /// Returns the target that a frame or message must reference in order to affect `entry`.
 pub(super) fn get_target(entry: &Entry) -> FrameId {
-    if entry.frame.is_none() && entry.part.create.is_none() {
-        // A call or `par` starts this frame, and its address does not reveal that of its caller.
+    let lineage = entry.get_lineage();
+    if entry.frame.is_some() || entry.part.create.is_some() {
+        entry.id
+    } else if lineage.is_partial() {
         get_instance_target(entry.id)
     } else {
-        entry.id
+        // A call or `par` starts this frame, so its outermost caller must run.
+        let outermost = lineage.list_derivations(entry.id).last();
+        outermost.map_or(entry.id, |derivation| derivation.caller)
     }
+}
+
+/// Returns whether `entry` holds messages for a called frame that has ended or was skipped. That
+/// is so if its innermost caller among `running` is past the call that leads to it.
+pub(super) fn is_call_passed(entry: &Entry, running: &BTreeMap<FrameId, &dyn Frame>) -> bool {
+    let mut derivations = entry.get_lineage().list_derivations(entry.id);
+    let innermost = derivations.find_map(|call| Some((running.get(&call.caller)?, call)));
+    entry.frame.is_none()
+        && innermost
+            .is_some_and(|(caller, call)| caller.has_passed_call(call.site, &call.iteration))
 }
 
 fn list_targets(id: FrameId) -> [FrameId; 2] {

@@ -51,3 +51,28 @@ A pass notes the ends of the queues when it starts, and writes backwards from th
 newer elements from the changes, and trimming removes the older ones from the other side, so under load
 about a seventeenth is written at a `checkpoint_ratio` of 1. Phased passes have chunks of a quarter of the
 size, so with them the queues are slowed by 4.
+
+## Phased passes
+
+The fleet's disk sustains about 550 MB/s, and whole passes doubled its bytes
+([fleet-on-one-machine.md](fleet-on-one-machine.md)). They also kept up to four times the state on each replica,
+64 GB in all, so rarer passes did not fit. With P for the size of the state, compared on paper for the reference workload:
+
+| Option | Bytes for each byte of changes | Longest log | Against |
+|---|---|---|---|
+| Whole passes, continuously | 2 | 4 P | |
+| Whole passes after 3 P of changes | 1.33 | 5.5 P | 88 GB |
+| Each pass writes an eighth of the keys, and the log is kept for eight | 1.5 | 3.4 P | Rewrites keys that have just changed |
+| The same, skipping entries by their version | No better | | A skipped entry's change must stay in the log for a further cycle |
+| Each entry keeps the phase of its last change (chosen) | About 1.25 | 3 to 3.5 P | Three bits for each entry, and a scan of the table in each pass |
+
+This is the cleaning of a log-structured store, oldest first, without an address in each entry. A pass selects the phase
+that follows its own. An entry changed just now is therefore due in seven passes, and every eight after that, with no update
+at a rewrite. Followers then need not apply chunks to stay in agreement, and agreement matters: two leaders with different
+phases for one entry could both skip it. For the same reason an entry from a whole pass of version 0.1.0 gets the phase of a change.
+
+Other fields are small and go in every pass. The store's queues and clients go in phase 0 only, so their slowdown fell from 16
+to 4: a long pass now lengthens the retained log.
+
+Together with shorter commits, the fleet's writes at 206,000 commits a second fell from about 1,200 to 690 MB/s, and the preload
+of 10 million keys from 33 to 15 s. The two changes were not measured apart; the commits shrank by 12%.

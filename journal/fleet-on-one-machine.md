@@ -3,7 +3,7 @@
 ## Problem
 
 1,000 nodes on 32 cores and one disk must commit 200,000 times a second at a p99 of 50 ms. The first
-version had a p50 over 100 ms at half that rate. **The target is not met**; the current figures are in
+version had a p50 over 100 ms at half that rate. The current figures are in
 [docs/performance.md](../docs/performance.md).
 
 All runs below used `bench/measure_cluster.py` on an otherwise idle 32-core AMD EPYC virtual machine,
@@ -66,7 +66,7 @@ round (one read, one write, one sync) takes about 450 µs. The profile is flat, 
 1.1%; the largest items are wakeups, zeroing new pages and `memmove`. That points to cold caches and TLBs after
 each context switch rather than to any one function, but no hardware counters confirmed it.
 
-## Collapse at 10 million keys
+## Collapse at 10 million keys: the first guess
 
 The tuning above used 2 million keys. On 10 million, two of three runs at 200,000 offered collapsed with about
 60 elections, and the median is no better than the baseline's. Follower CPU rose from 5 to over 14 cores in them.
@@ -84,9 +84,70 @@ almost no checkpoint passes: the passes rewrite the 256 MiB of retained global l
 Sizing the buffers of batches and payloads ahead, to avoid reallocation, gained nothing and was reverted.
 `checkpoint_ratio = 1` lowered the p99 at 1,024 outstanding from 30 to 15 ms, and is in the topology.
 
+## The collapse was the disk
+
+With slow syncs and long turns logged, three of three runs at 200,000 offered showed the same order of events:
+syncs of 0.15 to 4 s on all replicas at once, 2 to 5 s later leaders stepping down, then the rebuilds. The fleet wrote
+650 MB/s at 100,000 commits a second, twice what had been estimated: passes doubled every byte, and a transaction's
+values were logged twice.
+
+The 2.3 GB/s above is a burst. The C program, shaped like the fleet (192 logs at the interval, 128 at 100 ms, five at
+4 ms), in one sequence on one machine:
+
+| Interval | Offered | Seconds | Achieved | Sync p50, p99 |
+|---|---|---|---|---|
+| 20 ms | 600 MB/s | 4 | 639 MB/s | 1.0, 2.4 ms |
+| 14 ms | 600 MB/s | 4 | 627 MB/s | 7.9, 17.5 ms |
+| 20 ms | 1,200 MB/s | 42 | 691 MB/s | 11, 255 ms |
+| 20 ms, overwriting, directly afterwards | 600 MB/s | 4 | 444 MB/s | 37, 76 ms |
+| 20 ms, overwriting | 1,200 MB/s | 20 | 910 MB/s | 6, 165 ms |
+
+The stalls of five fleet runs fit a bucket of about 15 GB that refills at 550 MB/s, but later ones did not: two runs stalled
+for 3 and 8 s at the start of the load, 35 to 40 s after the preload began and after 20 idle seconds. The host's disk is
+shared, and its behaviour was not determined. A sync is three requests here, also when it overwrites: the data, the inode
+(for the modification time, since the file system has no journal) and the flush.
+
+| Change | Bytes at 206,000 offered |
+|---|---|
+| Start | About 1,200 MB/s (654 MB/s measured at 100,000) |
+| Phased passes ([checkpoint-passes.md](checkpoint-passes.md)), and integers of variable length in commits | 690 MB/s, with 3 million keys |
+| A transaction's values logged once | 507 MB/s with 2 million keys, 562 MB/s with 10 million |
+
+Keys and values alone are about 320 MB/s on five replicas, and inodes and padding about 75 MB/s.
+
+A stall now costs only its own time. A leader whose own syncs are slow waits four sync times for a majority, a follower
+rebuilds at a bounded rate and does not campaign meanwhile, and log lines are written by another thread. Before, each
+of six runs with a stall had 28 to 64 elections. Of six afterwards, four had none, one had 1, and one had 16, after leaders'
+turns of over 150 ms while freed memory was still purged after a second. The three changes were not measured separately.
+
+Two designs were dropped on paper. A ping that followers answer without their disk cannot tell a deposed leader from a slow
+one, because the term is the replica's. Undoing uncommitted changes needs the old value of every write, in every durable type.
+
+## From 60 ms to 50
+
+Single runs at 206,000 offered. The hosts' noise is as large as most of these effects: one setting gave a p99 of 50 and of
+75 ms within ten minutes, and a host that withheld 5 to 9 cores gave over 150 ms with every setting.
+
+| Change | Keys, seconds | Commit p50, p99 before | After | Kept |
+|---|---|---|---|---|
+| mimalloc keeps freed memory | 3M, 15 | 40, 135 ms; followers 4.5 cores | 36, 85 ms; 3.9 cores | Yes, for a minute. A huge page that the host must back takes 6 to 10 ms to fault |
+| No huge pages | 3M, 15 | 36, 85 ms | 35, 92 ms | No |
+| `SCHED_BATCH` | 1.5M, 8 | 30-33, 53-65 ms | 29-34, 53-114 ms | No. Five pairs showed no consistent gain |
+| Gateway turns of 2 ms, `batch_lead_time` of 1.5 ms | 1.5M, 8 | 33, 58 ms | 30, 59-65 ms | No. A late write misses a whole round |
+| Turns of 3 ms, lead time of 5 ms, cuts every 2 ms | 1.5M, 8 | 33, 58 ms | 31, 53 ms | Replaced by the next but one |
+| Batches every 17 ms instead of 20 (15 ms: 33, 55 ms) | 1.5M, 8 | 32, 60 ms | 30, 50 ms | 18 ms, for slack on a slow disk |
+| A cut starts the gateways' turns (`wake_paced_peers`) | 1.5M, 8 | 36, 75 and 34, 75 ms | 30, 58 and 34, 87 ms | Yes, for the median; not shown beyond noise |
+| Cuts every 1 ms | 1.5M, 8 | 30, 58 ms | 28, 51 ms | Yes |
+| 8 gateways instead of 12 (16: 31, 54 ms) | 1.5M, 8 | 30, 58 ms; 21.3 cores | 29, 51 ms; 19.5 cores | 10, for slack when one fails |
+| Link-time optimization | 1.5M, 8 | 30, 58 ms; 22.4 cores | 30, 58 ms; 21.3 cores | Not as the default |
+| Clients coalesce for 2 ms instead of 4 | 1.5M, 8 | 29, 59 ms | 30, 65 ms; one more core | No |
+| Data on tmpfs (a diagnosis) | 1.5M, 8 | 29, 59 ms | 25, 59 ms; median second 49 | |
+
+Replacing the manifest freed a block, which this file system discards at once. It now exchanges two files. Its effect was
+not measured.
+
 ## Not tried
 
-- Flushing a gateway's requests once for each of the leader's batches, just before it, instead of every 4 ms.
-- Removing the copies of a batch on a follower (socket, payload, entry, record, aligned block).
-- Applying entries on followers in larger, rarer groups, and staggering checkpoint passes between shards.
-- Commits batched by shard in the gateway, as reads are.
+- Removing the copies of a batch on a follower (socket, payload, entry, record, aligned block). `memmove` is 6% of its time.
+- Applying an entry after its successor's acknowledgement instead of before. It would save about 0.2 ms, and add a step to the checker's states.
+- Asynchronous writes, which would save the two thread wakeups of a leader's sync.

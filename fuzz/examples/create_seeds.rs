@@ -103,7 +103,8 @@ fn save_store_seeds(parameters: &[(&str, u64)]) {
             }
         }
         for (node_index, machine) in cluster.machines[..=SEQUENCER].iter().enumerate() {
-            let records = machine.records.iter().map(|(_, record)| record);
+            let disk = machine.copy_disk();
+            let records = disk.values();
             let kind_index = usize::from(node_index == SEQUENCER);
             save_elements("record", records.clone().map(|record| (kind_index, record)));
             save_elements(

@@ -1,8 +1,9 @@
 //! Long seeded fault schedules: no acknowledged write is lost, and the group always recovers.
 
-use crate::cluster::{Cluster, Records, TICK};
+use crate::cluster::Cluster;
 use crate::{SECOND, assert_value, start_group};
 use pavane_core::ParameterValue;
+use pavane_simulation::{Records, TICK};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use replicated_log::register::write;
@@ -46,13 +47,13 @@ impl Schedule {
         let leader = cluster.find_leader().filter(|_| random.random_bool(0.4));
         let index = leader.map_or(random.random_range(0..node_count), |leader| leader.1);
         for (index, has_lost_disk) in has_lost_disk.iter_mut().enumerate() {
-            let is_synced = !cluster.has_unsynced_writes(index);
+            let is_synced = !cluster.machines[index].has_unsynced_writes();
             *has_lost_disk &= !(is_synced && cluster.get_node(index).get_voting() == Some(true));
         }
         let can_lose_disk =
             has_lost_disk.iter().filter(|&&has_lost| has_lost).count() < (node_count - 1) / 2;
         match random.random_range(0..10) {
-            0 => old_disks[index] = cluster.copy_disk(index),
+            0 => old_disks[index] = cluster.machines[index].copy_disk(),
             1 => cluster.machines[index].is_paused = true,
             2 => cluster.cut_links.extend(
                 (0..node_count)
@@ -69,14 +70,11 @@ impl Schedule {
                 cluster.kill_node(index);
                 if kind > 5 && can_lose_disk {
                     has_lost_disk[index] = true;
-                    cluster.replace_disk(
-                        index,
-                        if kind == 6 {
-                            Records::new()
-                        } else {
-                            old_disks[index].clone()
-                        },
-                    );
+                    cluster.machines[index].replace_disk(if kind == 6 {
+                        Records::new()
+                    } else {
+                        old_disks[index].clone()
+                    });
                 }
                 cluster.start_node(index);
             }

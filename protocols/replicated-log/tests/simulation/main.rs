@@ -4,8 +4,9 @@
 mod cluster;
 mod faults;
 
-use cluster::{Cluster, Records, TICK};
+use cluster::Cluster;
 use pavane_core::ParameterValue;
+use pavane_simulation::{Records, TICK};
 use replicated_log::register::{read, write};
 use std::time::Duration;
 
@@ -313,7 +314,7 @@ fn empty_replica_catches_up_with_a_busy_leader_that_compacts() {
         );
     };
     cluster.kill_node(follower);
-    cluster.replace_disk(follower, Records::new());
+    cluster.machines[follower].replace_disk(Records::new());
     cluster.run_until(10 * SECOND, |cluster| {
         add_load(cluster);
         cluster.get_replica(leader).get_base().index > 500
@@ -342,14 +343,14 @@ fn replica_with_a_lost_disk_elects_nobody_while_the_other_holder_is_paused() {
         let old_disk = if is_disk_empty {
             Records::new()
         } else {
-            cluster.copy_disk(follower)
+            cluster.machines[follower].copy_disk()
         };
         let third = (follower + 1) % 3;
         cluster.cut_links.insert((leader, third));
         write_value(&mut cluster, 1, "a");
         cluster.machines[leader].is_paused = true;
         cluster.kill_node(follower);
-        cluster.replace_disk(follower, old_disk);
+        cluster.machines[follower].replace_disk(old_disk);
         cluster.start_node(follower);
         cluster.run_for(5 * SECOND);
         assert_eq!(cluster.find_leader(), None);
@@ -382,7 +383,7 @@ fn empty_replacement_unblocks_a_group_after_a_majority_restarted() {
         .for_each(|index| cluster.start_node(index));
     cluster.run_for(5 * SECOND);
     assert_eq!(cluster.find_leader(), None);
-    cluster.replace_disk(leader, Records::new());
+    cluster.machines[leader].replace_disk(Records::new());
     cluster.start_node(leader);
     wait_for_new_leader(&mut cluster, 0, SECOND);
     assert_value(&mut cluster, 1, "a");

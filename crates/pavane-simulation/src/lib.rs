@@ -1,0 +1,140 @@
+//! Production nodes on a simulated clock and simulated disks, for the tests of protocols.
+//!
+//! A [`Simulation`] is deterministic. It has no network: a test delivers, delays or drops the
+//! messages that [`Simulation::run_machines`] returns. Its functions panic where a node fails.
+
+#![warn(missing_docs)]
+
+mod machine;
+
+pub use machine::{Machine, Records};
+
+use bytes::Bytes;
+use pavane_core::{
+    Call, Membership, Message, Mode, Node, NodeConfig, NodeKind, Output, ParameterValue,
+    Parameters, Refusal, decode, encode,
+};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+/// The resolution of the clock.
+pub const TICK: Duration = Duration::from_millis(1);
+
+/// The machines of a cluster, and their clock.
+pub struct Simulation {
+    /// The simulated time.
+    pub now: Duration,
+    /// By node index.
+    pub machines: Vec<Machine>,
+    /// The responses that were not taken, by token.
+    pub responses: BTreeMap<u64, Result<Bytes, Refusal>>,
+    get_kind: fn(usize) -> NodeKind,
+    membership: Arc<Membership>,
+    parameters: Arc<Parameters>,
+    last_number: u64,
+}
+
+impl Simulation {
+    /// Starts each node with an empty disk. `get_kind` takes a node index, and `seed` selects the
+    /// random numbers of the nodes.
+    pub fn start<'a>(
+        membership: Membership,
+        get_kind: fn(usize) -> NodeKind,
+        parameters: impl IntoIterator<Item = (&'a str, ParameterValue)>,
+        seed: u64,
+    ) -> Self {
+        let node_count = membership.get_node_count();
+        let parameters = parameters.into_iter();
+        let parameters = parameters.map(|(name, value)| (name.into(), value));
+        let mut simulation = Self {
+            now: Duration::ZERO,
+            machines: (0..node_count).map(|_| Machine::default()).collect(),
+            responses: BTreeMap::new(),
+            get_kind,
+            membership: Arc::new(membership),
+            parameters: Arc::new(Parameters(parameters.collect())),
+            last_number: seed << 32,
+        };
+        (0..node_count).for_each(|node_index| simulation.start_node(node_index));
+        simulation
+    }
+
+    /// Returns a new number, such as a request token or a boot nonce.
+    pub fn allocate_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    /// Starts a process on the machine's disk.
+    pub fn start_node(&mut self, node_index: usize) {
+        let boot_nonce = self.allocate_number();
+        let config = NodeConfig {
+            membership: self.membership.clone(),
+            node_index,
+            parameters: self.parameters.clone(),
+            seed: boot_nonce,
+            mode: Mode::Production,
+            volatile_fields: Vec::new(),
+        };
+        let node = Node::new(&(self.get_kind)(node_index), config);
+        self.machines[node_index].start_node(node, self.now, boot_nonce);
+    }
+
+    /// Ends the process, and loses its unsynced write.
+    pub fn kill_node(&mut self, node_index: usize) {
+        self.machines[node_index].kill_node();
+    }
+
+    /// Kills the process and starts another.
+    pub fn restart_node(&mut self, node_index: usize) {
+        self.kill_node(node_index);
+        self.start_node(node_index);
+    }
+
+    /// Returns a node that runs.
+    pub fn get_node(&mut self, node_index: usize) -> &mut Node {
+        let node = self.machines[node_index].node.as_mut();
+        node.expect("the node runs")
+    }
+
+    /// Sends `request` to one node, and returns the token of its response.
+    pub fn send_request<C: Call>(&mut self, node_index: usize, request: &C) -> u64 {
+        let token = self.allocate_number();
+        let node = self.get_node(node_index);
+        let requests = node.list_requests();
+        let request_index = requests.iter().position(|info| info.name == C::NAME);
+        let request_index = request_index.expect("the node serves the request");
+        node.handle_request(token, request_index, &encode(request));
+        token
+    }
+
+    /// Returns the response with `token`, if it has arrived.
+    pub fn take_response<C: Call>(&mut self, token: u64) -> Option<Result<C::Response, Refusal>> {
+        let result = self.responses.remove(&token)?;
+        Some(result.map(|payload| decode(&payload).unwrap()))
+    }
+
+    /// Advances the clock by one [`TICK`].
+    pub fn advance_clock(&mut self) {
+        self.now += TICK;
+        let machines = self.machines.iter_mut();
+        let running = machines.filter(|machine| !machine.is_paused);
+        for node in running.filter_map(|machine| machine.node.as_mut()) {
+            node.set_time(self.now);
+        }
+    }
+
+    /// Runs one tick of each machine. Returns the messages, each with the index of its sender.
+    pub fn run_machines(&mut self) -> Vec<(usize, Message)> {
+        let mut messages = Vec::new();
+        for (sender, machine) in self.machines.iter_mut().enumerate() {
+            for output in machine.run_tick(self.now) {
+                match output {
+                    Output::Message(message) => messages.push((sender, message)),
+                    Output::Response { token, result } => _ = self.responses.insert(token, result),
+                    Output::Event(_) => {}
+                }
+            }
+        }
+        messages
+    }
+}

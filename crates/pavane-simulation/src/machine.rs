@@ -1,0 +1,103 @@
+//! One node and its disk.
+
+use bytes::Bytes;
+use pavane_core::{Disk, Message, Node, Output};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex};
+use std::{io, time::Duration};
+
+/// The synced records of one node, by offset.
+pub type Records = BTreeMap<u64, Bytes>;
+
+#[derive(Clone, Default)]
+struct SharedDisk(Arc<Mutex<Records>>);
+
+impl Disk for SharedDisk {
+    fn read(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        let records = self.0.lock().unwrap();
+        let (start, record) = records
+            .range(..=offset)
+            .next_back()
+            .ok_or(io::ErrorKind::NotFound)?;
+        Ok(record.slice((offset - start) as usize..).slice(..length))
+    }
+}
+
+/// One node and its disk.
+#[derive(Default)]
+pub struct Machine {
+    /// `None` while the process is down.
+    pub node: Option<Node>,
+    /// The messages that the node handles in its next tick.
+    pub inbox: VecDeque<Message>,
+    /// The time of a sync, which takes at least one tick.
+    pub sync_latency: Duration,
+    /// Whether the node skips its ticks.
+    pub is_paused: bool,
+    /// The number of records that the node has written.
+    pub write_count: usize,
+    disk: SharedDisk,
+    /// The time at which the current sync ends, and the offset and bytes of its record.
+    write: Option<(Duration, u64, Bytes)>,
+}
+
+impl Machine {
+    /// Returns the synced records.
+    pub fn copy_disk(&self) -> Records {
+        self.disk.0.lock().unwrap().clone()
+    }
+
+    /// Replaces the synced records, while the process is down.
+    pub fn replace_disk(&mut self, records: Records) {
+        *self.disk.0.lock().unwrap() = records;
+    }
+
+    /// Whether a record is being synced.
+    pub fn has_unsynced_writes(&self) -> bool {
+        self.write.is_some()
+    }
+
+    pub(crate) fn start_node(&mut self, mut node: Node, now: Duration, boot_nonce: u64) {
+        for (&offset, record) in &self.copy_disk() {
+            node.recover(offset, record).unwrap();
+        }
+        node.set_disk(Box::new(self.disk.clone()));
+        node.set_time(now);
+        node.start(boot_nonce).unwrap();
+        self.node = Some(node);
+    }
+
+    pub(crate) fn kill_node(&mut self) {
+        (self.node, self.write, self.is_paused) = (None, None, false);
+    }
+
+    pub(crate) fn run_tick(&mut self, now: Duration) -> Vec<Output> {
+        let Some(node) = self.node.as_mut().filter(|_| !self.is_paused) else {
+            return Vec::new();
+        };
+        if let Some((_, offset, record)) = self.write.take_if(|write| write.0 <= now) {
+            node.handle_synced(offset + record.len() as u64);
+            let mut records = self.disk.0.lock().unwrap();
+            records.insert(offset, record);
+            while records
+                .keys()
+                .nth(1)
+                .is_some_and(|&next_offset| next_offset <= node.get_retained_offset())
+            {
+                records.pop_first();
+            }
+        }
+        for message in self.inbox.drain(..) {
+            // An overloaded node sheds messages, which a protocol treats as lost.
+            let _ = node.handle_message(message);
+        }
+        node.run_ready();
+        if self.write.is_none()
+            && let Some(write) = node.take_write()
+        {
+            self.write = Some((now + self.sync_latency, write.offset, write.bytes.into()));
+            self.write_count += 1;
+        }
+        std::iter::from_fn(|| node.poll_output()).collect()
+    }
+}

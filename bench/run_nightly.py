@@ -26,7 +26,9 @@ def create_command(arguments: argparse.Namespace, package: str) -> list[str]:
 
 
 def list_scenarios(command: list[str], suite: str) -> list[str]:
-    output = subprocess.run([*command, "--suite", suite, "--list", "--json"], check=True, stdout=subprocess.PIPE)
+    output = subprocess.run(
+        [*command, "--suite", suite, "--list", "--json"], check=True, stdout=subprocess.PIPE
+    )
     return [scenario["name"] for scenario in json.loads(output.stdout)["scenarios"]]
 
 
@@ -39,14 +41,22 @@ def run_scenario(command: list[str], name: str) -> Report:
     if not output:
         sys.exit(f"scenario {name} ended without a report, with wait status {status}")
     # A name without a size also selects the scenario at every size.
-    report: Report = next(report for report in json.loads(output)["scenarios"] if report["name"] == name)
-    return report | {"memory_bytes": usage.ru_maxrss << 10, "cpu_seconds": usage.ru_utime + usage.ru_stime}
+    report: Report = next(
+        report for report in json.loads(output)["scenarios"] if report["name"] == name
+    )
+    return report | {
+        "memory_bytes": usage.ru_maxrss << 10,
+        "cpu_seconds": usage.ru_utime + usage.ru_stime,
+    }
 
 
 def list_unreached_sites(reports: list[tuple[str, Report]], kind: str) -> list[str]:
     """Lists the sites of the shipped choreographies that no scenario reaches."""
     coverages = [report["coverage"][kind] for _, report in reports]
-    reached, unreached = ({site for coverage in coverages for site in coverage[key]} for key in ["reached", "unreached"])
+    reached, unreached = (
+        {site for coverage in coverages for site in coverage[key]}
+        for key in ["reached", "unreached"]
+    )
     return sorted(site for site in unreached - reached if "/scenarios/" not in site)
 
 
@@ -56,19 +66,26 @@ def compare_reports(reports: list[tuple[str, Report]], other_directory: Path) ->
     for package, report in reports:
         path = other_directory / f"{package}.{report['name']}.json"
         other = json.loads(path.read_text()) if path.exists() else report
-        if other["engine"] == report["engine"] or "incomplete" in [report["result"], other["result"]]:
+        if other["engine"] == report["engine"] or "incomplete" in [
+            report["result"],
+            other["result"],
+        ]:
             continue
         compared_count += 1
         for key in ["result", "sometimes", "coverage"]:
             if report[key] != other[key]:
                 print(f"{path.stem}: the engines differ in `{key}`")
                 difference_count += 1
-    print(f"{difference_count} differences in {compared_count} scenarios that both engines completed.")
+    print(
+        f"{difference_count} differences in {compared_count} scenarios that both engines completed."
+    )
     return difference_count
 
 
 def print_table(reports: list[tuple[str, Report]]) -> None:
-    print("| Package | Scenario | Nodes | Engine | Result | States | Seconds | GiB | Peak in flight |")
+    print(
+        "| Package | Scenario | Nodes | Engine | Result | States | Seconds | GiB | Peak in flight |"
+    )
     print("|---|---|---|---|---|---|---|---|---|")
     for package, report in reports:
         print(
@@ -76,17 +93,31 @@ def print_table(reports: list[tuple[str, Report]]) -> None:
             f"| {report['state_count']:,} | {report['elapsed_seconds']:.0f} | {report['memory_bytes'] / 2**30:.1f} "
             f"| {report['peak_in_flight']} |"
         )
-    seconds, cpu_seconds = (sum(report[key] for _, report in reports) for key in ["elapsed_seconds", "cpu_seconds"])
-    print(f"\n{len(reports)} scenarios in {seconds:.0f} s, and {cpu_seconds / 3600:.1f} hours of processor time.")
+    seconds, cpu_seconds = (
+        sum(report[key] for _, report in reports) for key in ["elapsed_seconds", "cpu_seconds"]
+    )
+    print(
+        f"\n{len(reports)} scenarios in {seconds:.0f} s, and {cpu_seconds / 3600:.1f} hours of processor time."
+    )
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, epilog="Other flags are passed to `pavane check`.")
-    parser.add_argument("--results", type=Path, required=True, help="the directory of the stored reports")
+    parser = argparse.ArgumentParser(
+        description=__doc__, epilog="Other flags are passed to `pavane check`."
+    )
+    parser.add_argument(
+        "--results", type=Path, required=True, help="the directory of the stored reports"
+    )
     parser.add_argument("--suite", default="nightly")
-    parser.add_argument("--match", default="", help="runs only the PACKAGE.SCENARIO names that match this pattern")
-    parser.add_argument("--executables", type=Path, help="a directory with the built checker of each package")
-    parser.add_argument("--compare", type=Path, help="compares the results with those of another engine")
+    parser.add_argument(
+        "--match", default="", help="runs only the PACKAGE.SCENARIO names that match this pattern"
+    )
+    parser.add_argument(
+        "--executables", type=Path, help="a directory with the built checker of each package"
+    )
+    parser.add_argument(
+        "--compare", type=Path, help="compares the results with those of another engine"
+    )
     arguments, check_flags = parser.parse_known_args()
     arguments.results.mkdir(parents=True, exist_ok=True)
     reports, missing_names = [], []

@@ -24,8 +24,23 @@ impl BatchSchedule {
     }
 }
 
+/// 2^32 divided by the golden ratio. Its multiples spread any number of groups evenly over a period.
+const PHASE_STEP: u32 = 0x9E37_79B9;
+
+/// Returns the delay from `time` to a multiple of `interval`, shifted by the phase of `group_index`.
+fn compute_aligned_delay(time: Duration, interval: Duration, group_index: usize) -> Duration {
+    let (interval_ns, least_ns) = (interval.as_nanos(), interval.as_nanos() / 4);
+    let phase_ns = (interval_ns * u128::from(PHASE_STEP.wrapping_mul(group_index as u32))) >> 32;
+    match (time.as_nanos() + least_ns + phase_ns).checked_rem(interval_ns) {
+        Some(past_ns) => Duration::from_nanos_u128(least_ns + interval_ns - past_ns),
+        None => Duration::ZERO,
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Pacing {
+    /// The wall-clock time at which the node's time was zero.
+    pub epoch: Duration,
     pub schedule: BatchSchedule,
     /// By group index: whether the runtime holds the messages to that group's replicated role.
     held_groups: Vec<bool>,
@@ -43,14 +58,28 @@ impl Pacing {
 }
 
 impl Context<'_> {
+    /// Returns the delay to this group's next turn in a period of `interval`, for use as a delay only.
+    /// It is between 0.25 and 1.25 intervals, and `interval` in the checker.
+    ///
+    /// Groups that repeat after a plain interval start together, or fall into step after a stall, and
+    /// then queue for a disk or a processor that they share (journal/fleet-on-one-machine.md).
+    pub fn align_interval(&self, interval: Duration) -> Duration {
+        let environment = &*self.environment;
+        if environment.is_checked() {
+            return interval;
+        }
+        let time = environment.pacing.epoch + environment.now;
+        compute_aligned_delay(time, interval, environment.group_index)
+    }
+
     /// Tells the runtime that the log, which is taking a batch of the replicated role, takes the next
-    /// one after `interval` at the earliest. Until then, loaded peers hold their messages to the role.
+    /// one after `align_interval(interval)` at the earliest. Until then, loaded peers hold their messages to the role.
     pub fn announce_batch_interval(&mut self, interval: Duration) {
-        let now = self.environment.now;
+        let (now, delay) = (self.environment.now, self.align_interval(interval));
         let schedule = &mut self.environment.pacing.schedule;
         let was_idle = now > schedule.next_time.saturating_add(interval / 2);
         *schedule = BatchSchedule {
-            next_time: now.saturating_add(interval),
+            next_time: now.saturating_add(delay),
             period: if was_idle { Duration::ZERO } else { interval },
         };
     }
@@ -67,5 +96,31 @@ impl Context<'_> {
         held_index.map_or(Condition::Ready, |index| {
             BATCH_DUE.with(&index).until(false)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn groups_that_start_together_spread_over_the_period_and_keep_it() {
+        let (start, interval) = (
+            Duration::from_secs(1_800_000_000),
+            Duration::from_millis(16),
+        );
+        let mut counts = [0; 16];
+        for group_index in 0..64 {
+            let delay = compute_aligned_delay(start, interval, group_index);
+            assert!(delay > interval / 4 && delay <= interval * 5 / 4);
+            counts[delay.as_millis() as usize % 16] += 1;
+            let lateness = Duration::from_millis(3);
+            let next_delay = compute_aligned_delay(start + delay + lateness, interval, group_index);
+            assert_eq!(next_delay, interval - lateness);
+        }
+        assert!(
+            counts.iter().all(|count| (3..=5).contains(count)),
+            "{counts:?}"
+        );
     }
 }

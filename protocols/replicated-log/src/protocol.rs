@@ -75,7 +75,7 @@ choreography! {
         /// Starts `step_down`.
         quorum_timer: Timer,
 
-        /// The least time between two batches. An idle leader starts a batch at once.
+        /// The period of batches under load. An idle leader starts a batch at once.
         parameter batch_interval: Duration = Duration::ZERO,
         /// The longest time between two rounds.
         parameter heartbeat_interval: Duration = HEARTBEAT_INTERVAL,
@@ -153,7 +153,7 @@ choreography! {
 
     /// Replicates what the role did since the last batch. A batch of reads has no entry.
     on condition append_batch at leader: Leader when (self.can_append(context))
-        limit (64) interval (self.batch_interval)
+        limit (64) interval (context.align_interval(self.batch_interval))
     {
         let append: Append = leader.(self.take_batch(context));
         call replicate(append) at leader;

@@ -59,6 +59,12 @@ impl Node {
         self.environment.now = self.environment.now.max(now);
     }
 
+    /// Gives the wall-clock time at which the node's time was zero, which `Context::align_interval`
+    /// uses to keep the groups of a machine apart. A wrong value costs only latency.
+    pub fn set_epoch(&mut self, epoch: Duration) {
+        self.environment.pacing.epoch = epoch;
+    }
+
     /// Sets the result of `Context::get_sync_delay`.
     pub fn set_sync_delay(&mut self, delay: Duration) {
         self.environment.sync_delay = delay;

@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -101,6 +101,9 @@ pub(crate) struct Server {
 impl Server {
     /// Serves until a stop is requested and the node has drained.
     pub fn run_until_stopped(&mut self) -> Result<(), NodeError> {
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.node
+            .set_epoch(unix_time.saturating_sub(self.start_time.elapsed()));
         loop {
             self.run_turn()?;
             self.record_turn();

@@ -7,7 +7,8 @@ use std::time::Duration;
 use pavane::runtime::client::codec;
 use pavane::{encode, read_slice};
 use pavane_core::Message;
-use pavane_fuzz::cluster::{Cluster, GATEWAYS, SEQUENCER, TICK};
+use pavane_fuzz::cluster::{Cluster, GATEWAYS, SEQUENCER};
+use pavane_simulation::TICK;
 use pavane_fuzz::{SEPARATOR, create_node, list_message_codecs};
 
 const REQUESTS: &str = r#"

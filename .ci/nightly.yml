@@ -12,7 +12,8 @@ permissions:
 
 jobs:
   check:
-    # The largest scenario determines the memory that a runner needs.
+    # The largest scenario determines the memory that a runner needs. Pavane's own protocols need a
+    # larger runner than this one (docs/nightly.md).
     runs-on: ubuntu-latest
     timeout-minutes: 360
     strategy:

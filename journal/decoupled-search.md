@@ -102,6 +102,8 @@ limit.
 Without quorum constraints nearly all states share a center, and the scan of a trie node was quadratic:
 4 transactions stalled below 40,000 states. With an inverted index they finish, at 525,723.
 
+The memory described here was replaced later; see nightly-gate.md.
+
 ## What the differential tests found
 
 Two of 13,000 random protocols had a state without a schedule. Moves that change nothing are dropped

@@ -61,7 +61,11 @@ pub struct Parameters(pub BTreeMap<String, ParameterValue>);
 impl Parameters {
     /// Returns the override of `field` in `role`, or `default`.
     pub fn get_or<T: Parameter>(&self, role: &str, field: &str, default: T) -> T {
-        let is_qualified_name = |name: &str| name.split_once('.') == Some((role, field));
+        // The checker calls this for each parameter of each state that it decodes.
+        let is_qualified_name = |name: &str| {
+            name.len() == role.len() + 1 + field.len()
+                && name.split_once('.') == Some((role, field))
+        };
         let qualified = self
             .0
             .iter()

@@ -11,8 +11,12 @@ use std::sync::Arc;
 const STATE_LIMIT: usize = 3_000_000;
 
 fn create_group() -> Scenario {
+    create_group_of_size(3)
+}
+
+fn create_group_of_size(size: usize) -> Scenario {
     configure_log(Scenario::new("group"))
-        .add_nodes(nodes::replica(), 3)
+        .add_nodes(nodes::replica(), size)
         .add_setup(bootstrap_log(Target::node("replica", 0)))
         .limit_starts("catch_up", 0)
         .limit_starts("rejoin", 0)
@@ -65,6 +69,15 @@ fn replica_rejoins_with_any_disk() {
 fn every_replica_restarts_with_any_disk() {
     let disks = [Disk::Intact, Disk::Old, Disk::Empty];
     assert_states_match(add_write(create_group()).allow_restarts_per_node("replica", 1, &disks));
+}
+
+/// Only the backups for the second restart are collected.
+#[test]
+fn every_replica_restarts_twice_with_an_old_disk() {
+    let disks = [Disk::Old, Disk::Empty];
+    assert_states_match(
+        add_write(create_group_of_size(2)).allow_restarts_per_node("replica", 2, &disks),
+    );
 }
 
 #[test]

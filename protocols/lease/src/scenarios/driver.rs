@@ -73,9 +73,23 @@ choreography! {
         user.{ self.write_count += 1; }
         let coordinator: Coordinator = user.(context.get_single_member::<Coordinator>());
         user.((self.get_grant().token, self.write_count)) -> coordinator.write: (u64, u64);
-        let token: u64 = coordinator.(write.0);
+        call commit_write(write.0, write.1) at coordinator;
+    }
+
+    /// Like `write_data`, for a user that waits for the end of its previous write.
+    on timer write_and_wait at user: User every (Duration::from_secs(1))
+        when (!self.holder.grants.is_empty()) limit (1)
+    {
+        user.{ self.write_count += 1; }
+        let coordinator: Coordinator = user.(context.get_single_member::<Coordinator>());
+        user.((self.get_grant().token, self.write_count)) -> coordinator.write: (u64, u64);
+        call commit_write(write.0, write.1) at coordinator;
+        coordinator.(()) -> user._: ();
+    }
+
+    procedure commit_write(token: u64, request_id: u64) at coordinator: Coordinator {
         let outcome: Outcome =
-            call two_phase_commit::commit_across_shards(plan_write(token, write.1, context)) at coordinator;
+            call two_phase_commit::commit_across_shards(plan_write(token, request_id, context)) at coordinator;
         coordinator.{
             match outcome {
                 Outcome::Committed { position, .. } => context.emit(&FencedWrite { token, position }),

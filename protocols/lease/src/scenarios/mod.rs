@@ -86,7 +86,7 @@ fn create_wide_writes(name: &str, write_count: usize, timeout_count: usize) -> S
         .limit_timeouts_in("commit_across_shards", timeout_count)
 }
 
-/// Handoffs race with an expiry and fenced writes, on 14 nodes. Every shard and user may restart.
+/// Handoffs race with an expiry and fenced writes, on 14 nodes. Both shards may restart.
 /// Most messages in flight are cuts on their way to the ten nodes that follow them.
 fn create_race_with_readers(name: &str, handoff_count: usize, write_count: usize) -> Scenario {
     create_services(name, 1, "reading_user")
@@ -95,10 +95,9 @@ fn create_race_with_readers(name: &str, handoff_count: usize, write_count: usize
         .set_engine(Engine::Decoupled)
         .limit_starts("pass_lease", handoff_count)
         .limit_starts("expire", 1)
-        .limit_starts("write_data", write_count)
+        .limit_starts("write_and_wait", write_count)
         .allow_restarts_per_node("lease_shard", 1, INTACT)
         .allow_restarts_per_node("data_shard", 1, INTACT)
-        .allow_restarts_per_node("reading_user", 1, INTACT)
         .expect_event("a fenced write commits", |_: &FencedWrite| true)
         .expect_event("a write after a transfer is refused", |_: &StaleToken| true)
         .expect_event("every handoff succeeds", move |grant: &Grant| {

@@ -1,7 +1,6 @@
 //! The memory of the fingerprint table.
 //!
-//! A probe is a random access to gigabytes. Huge pages remove most of its page walk, and a prefetch
-//! overlaps its cache miss with other work.
+//! A probe is a random access to gigabytes. Huge pages remove most of its page walk.
 
 #![allow(unsafe_code)]
 
@@ -55,17 +54,4 @@ impl Deref for Slots {
             std::slice::from_raw_parts(self.0.as_mut_ptr().cast(), self.0.len() / size_of::<Slot>())
         }
     }
-}
-
-/// Begins to load `slot` into the cache.
-#[inline]
-pub(super) fn prefetch_slot(slot: &Slot) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: SSE is part of x86-64, and a prefetch has no observable effect.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(slot).cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    std::hint::black_box(slot[0].load(std::sync::atomic::Ordering::Relaxed));
 }

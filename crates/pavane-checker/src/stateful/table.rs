@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::parallel::{SharedCounter, run_tasks};
-use super::slots::{Slot, Slots, prefetch_slot};
+use super::slots::{Slot, Slots};
 
 const SLOT_BYTES: usize = size_of::<Slot>();
 /// A probe begins at the start of a cache line, so that one prefetch nearly always covers it.
@@ -69,7 +69,7 @@ impl FingerprintTable {
     /// Prepares a later [`Self::insert`] of `fingerprint`.
     #[inline]
     pub(super) fn prefetch(&self, fingerprint: u128) {
-        prefetch_slot(&self.slots[self.get_first_index(fingerprint)]);
+        pavane_core::prefetch_value(&self.slots[self.get_first_index(fingerprint)]);
     }
 
     /// Returns whether `fingerprint` is new. The caller reports new ones to [`Self::add_count`].

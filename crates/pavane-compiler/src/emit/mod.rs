@@ -15,7 +15,9 @@ macro_rules! code {
 }
 
 mod action;
+mod call;
 mod classify;
+mod expression;
 mod frame;
 mod naming;
 mod procedure;

@@ -1,6 +1,7 @@
 //! One hosted role: its fields, its frames and its held outputs.
 
 mod actions;
+mod canonical;
 mod channels;
 mod collector;
 mod delivery;

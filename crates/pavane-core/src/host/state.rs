@@ -1,10 +1,9 @@
-//! The encoding of frames and of a whole role: stored frames, and the checker's canonical state.
+//! The encoding of a frame with its entry, as a durable instance stores it.
 
 use super::entry::{Child, Entries, Entry, Timeout};
 use super::{Host, Surroundings};
 use crate::codec::create_error;
-use crate::storage::DurableFields;
-use crate::{Field, FrameId, Lineage, Message, PartId, Wait, decode, encode, encode_into};
+use crate::{FrameId, Lineage, Message, PartId, Wait, decode, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{io, time::Duration};
 
@@ -13,7 +12,7 @@ const FRAME_FORMAT_VERSION: u8 = 2;
 
 /// The callers and callees of a frame, by id. Those that have ended are omitted.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-struct SavedLinks {
+pub(super) struct SavedLinks {
     parents: Vec<FrameId>,
     /// The id, the branch, and whether the child is owned.
     children: Vec<(FrameId, u8, bool)>,
@@ -32,7 +31,7 @@ impl SavedLinks {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct SavedEntry {
+pub(super) struct SavedEntry {
     id: FrameId,
     part: PartId,
     frame: Option<Vec<u8>>,
@@ -48,7 +47,7 @@ struct SavedEntry {
 
 impl SavedEntry {
     /// With `is_canonical`, the result omits time and arrival order.
-    fn new(entries: &Entries, slot: usize, is_canonical: bool) -> Self {
+    pub(super) fn new(entries: &Entries, slot: usize, is_canonical: bool) -> Self {
         let entry = &entries.slots[slot];
         let mut mailbox = entry.list_mailbox().to_vec();
         if is_canonical {
@@ -137,7 +136,7 @@ impl Host {
     }
 
     /// Links the frames that [`Self::restore_entry`] returned.
-    fn restore_links(&mut self, restored: &mut [(usize, SavedLinks)]) {
+    pub(super) fn restore_links(&mut self, restored: &mut [(usize, SavedLinks)]) {
         restored.sort_unstable_by_key(|entry| self.entries.slots[entry.0].id);
         for (slot, links) in &*restored {
             let entries = &self.entries;
@@ -162,7 +161,7 @@ impl Host {
     }
 
     /// Returns the frame's slot, and its links for [`Self::restore_links`].
-    fn restore_entry(
+    pub(super) fn restore_entry(
         &mut self,
         surroundings: &mut Surroundings,
         saved: SavedEntry,
@@ -201,139 +200,5 @@ impl Host {
         let slot = self.entries.insert(entry);
         self.block_frame(surroundings, slot);
         Ok((slot, saved.links))
-    }
-
-    /// Appends the durable fields: what a restart finds.
-    pub fn encode_disk(&mut self, output: &mut Vec<u8>) {
-        self.split_storage()
-            .1
-            .visit_durable(&mut |_, field| field.encode_value(output));
-    }
-
-    /// Replaces the state with the output of [`Self::encode_disk`], or with an empty disk.
-    pub fn decode_disk(&mut self, input: Option<&mut &[u8]>) -> io::Result<()> {
-        self.clear_volatile_state();
-        self.released.clear();
-        self.reset_storage();
-        (self.is_running, self.has_stepped) = (false, false);
-        let mut result = Ok(());
-        if let Some(input) = input {
-            self.split_storage().1.visit_durable(&mut |_, field| {
-                keep_first_error(&mut result, || field.decode_value(input))
-            });
-        }
-        result
-    }
-
-    /// Appends the canonical state. Pending changes have been settled.
-    pub fn encode_state(&mut self, output: &mut Vec<u8>) {
-        // While the role runs, its stored frames repeat its live ones.
-        let stored_frames = self
-            .is_running
-            .then(|| std::mem::take(&mut self.stored_frames));
-        self.encode_disk(output);
-        if let Some(stored_frames) = stored_frames {
-            self.stored_frames = stored_frames;
-        }
-        encode_into(&(&self.storage, self.is_running), output);
-        if !self.is_running {
-            return;
-        }
-        self.role.state.visit_fields(&mut |_, field| {
-            if let Field::Volatile(field) = field {
-                field.encode_value(output);
-            }
-        });
-        let services = &self.services;
-        encode_into(
-            &(
-                services.nonce,
-                &services.counters,
-                &services.channels.next_indices,
-                &services.outputs,
-                &self.held,
-            ),
-            output,
-        );
-        let slots = self.entries.list_sorted_slots();
-        encode_into(
-            &Vec::from_iter(
-                slots
-                    .iter()
-                    .map(|&slot| SavedEntry::new(&self.entries, slot, true)),
-            ),
-            output,
-        );
-    }
-
-    /// Replaces the state with the output of [`Self::encode_state`].
-    pub fn decode_state(
-        &mut self,
-        surroundings: &mut Surroundings,
-        input: &mut &[u8],
-    ) -> io::Result<()> {
-        self.decode_disk(Some(input))?;
-        (self.storage, self.is_running) = BorshDeserialize::deserialize(input)?;
-        if !self.is_running {
-            return Ok(());
-        }
-        let mut result = Ok(());
-        self.role.state.visit_fields(&mut |_, field| {
-            if let Field::Volatile(field) = field {
-                keep_first_error(&mut result, || field.decode_value(input));
-            }
-        });
-        result?;
-        let services = &mut self.services;
-        (
-            services.nonce,
-            services.counters,
-            services.channels.next_indices,
-            services.outputs,
-            self.held,
-        ) = BorshDeserialize::deserialize(input)?;
-        let saved_entries = Vec::<SavedEntry>::deserialize(input)?.into_iter();
-        let mut restored: Vec<_> = saved_entries
-            .map(|saved| self.restore_entry(surroundings, saved))
-            .collect::<io::Result<_>>()?;
-        self.restore_links(&mut restored);
-        for (slot, _) in restored {
-            self.store_frame(surroundings, slot);
-        }
-        crate::Durable::take_changes(&mut self.stored_frames, &mut Vec::new(), None);
-        (self.has_changes, self.has_stepped) = (self.storage.has_staged_changes(), false);
-        Ok(())
-    }
-
-    /// Appends the name and `Debug` text of each field and frame.
-    pub fn describe_state(&mut self, lines: &mut Vec<(String, String)>) {
-        self.role.state.visit_fields(&mut |name, field| {
-            lines.push((name.to_owned(), format!("{:?}", field.into_value())))
-        });
-        for status in self.list_frames() {
-            let name = format!(
-                "{}.{}@{:?}",
-                status.part.procedure.name, status.part.name, status.id
-            );
-            lines.push((
-                name,
-                status
-                    .frame
-                    .map_or_else(|| "not started".to_owned(), |frame| format!("{frame:?}")),
-            ));
-        }
-        let held_count = self.held.list_outputs().count() + self.services.outputs.len();
-        if held_count > 0 {
-            lines.push((
-                format!("{} (held outputs)", self.get_program().role.info.name),
-                held_count.to_string(),
-            ));
-        }
-    }
-}
-
-fn keep_first_error(result: &mut io::Result<()>, run: impl FnOnce() -> io::Result<()>) {
-    if result.is_ok() {
-        *result = run();
     }
 }

@@ -1,0 +1,161 @@
+//! The code that starts child frames: `call`, `spawn` and `par`.
+
+use super::locate_at;
+use super::naming::{PartEmitter, emit_tuple};
+use crate::program::{ActionId, BodyId, Call, Code, NameId, VariableId};
+use crate::project::{Fact, Local};
+use crate::source_text::format_tokens;
+use proc_macro2::TokenStream;
+use quote::quote_spanned;
+use syn::{Expr, Ident, Path};
+
+impl PartEmitter<'_> {
+    /// Returns whether `local` is live after the operation at `vertex`.
+    fn is_live_after(&self, vertex: usize, local: Local) -> bool {
+        let vertices = &self.part.vertices;
+        vertices[vertex].edges.iter().any(|edge| {
+            let timeout = edge
+                .timeout
+                .and_then(|action| self.procedure[action].kind.get_timeout());
+            let mut timeout_variables = timeout.iter().flat_map(|code| &code.variables);
+            vertices[edge.target].live.contains(&local)
+                || timeout_variables
+                    .any(|&id| Local::Variable(self.procedure.resolve_variable(id)) == local)
+        })
+    }
+
+    /// Declares `part` and `child`, the frame of participant `index` of the procedure at `path`.
+    pub(super) fn emit_child(
+        &self,
+        vertex: usize,
+        path: &Path,
+        index: usize,
+        names: TokenStream,
+        arguments: &[Code],
+    ) -> TokenStream {
+        // A variable that is passed as it is gets cloned if it is needed again, and moved otherwise.
+        let values = arguments.iter().enumerate().map(|(position, code)| {
+            let value = self.emit_value(code);
+            let is_needed = |id: &VariableId| {
+                self.is_live_after(
+                    vertex,
+                    Local::Variable(self.procedure.resolve_variable(*id)),
+                ) || arguments[position + 1..]
+                    .iter()
+                    .any(|later| later.variables.contains(id))
+            };
+            match matches!(code.expression, Expr::Path(_)) && code.variables.iter().any(is_needed) {
+                true => code!(@code.expression => ::core::clone::Clone::clone(&#value)),
+                false => value,
+            }
+        });
+        let (span, name) = (locate_at(path), &self.procedure[self.part.name]);
+        let role_constant = Ident::new(&format!("ROLE_{index}"), span);
+        let function = Ident::new(&format!("create_frame_{index}"), span);
+        let role = &name.role;
+        let message = format!(
+            "{} cannot take this position in `{}`, which has a role that it neither is nor includes",
+            self.procedure.describe_name(self.part.name),
+            format_tokens(path),
+        );
+        let (protocol, path_text) = (self.parent.protocol, format_tokens(path));
+        let protocol_message = format!(
+            "`{protocol}` needs `use protocol` for the protocol of `{path_text}`, so that its nodes run it"
+        );
+        quote_spanned! {span=>
+            const _: () = ::core::assert!(<#protocol as pavane_core::Protocol>::INFO.contains_protocol(#path::PROTOCOL), #protocol_message);
+            const _: () = ::core::assert!(<#role as pavane_core::Role>::INFO.contains_role(#path::#role_constant), #message);
+            let (part, child) = #path::#function(#names, #(#values),*);
+        }
+    }
+
+    fn emit_child_name(&self, name: NameId, ordinal: u32, indices: &TokenStream) -> TokenStream {
+        let name = self.emit_fact(Fact::Name(name));
+        code!(#name.derive_child(#ordinal, #indices))
+    }
+
+    /// Tells the node that the child addresses the child of `name`.
+    fn emit_call_note(&self, name: NameId, ordinal: u32, indices: &TokenStream) -> TokenStream {
+        let (context, name) = (&self.context, self.emit_fact(Fact::Name(name)));
+        let note = code!(#context.note_call(#name.frame, #ordinal, #indices););
+        match self.procedure.can_be_durable() {
+            true => note,
+            false => TokenStream::new(),
+        }
+    }
+
+    pub(super) fn emit_call(&self, vertex: usize, action: ActionId, call: &Call) -> TokenStream {
+        let (context, ordinal) = (&self.context, call.ordinal);
+        let indices = self.emit_indices(
+            self.graph
+                .list_frame_loops(self.graph.action_nodes[&action], &call.participants),
+        );
+        let others = call
+            .participants
+            .iter()
+            .filter(|&&name| name != self.part.name);
+        let notes = (others.clone()).map(|&name| self.emit_call_note(name, ordinal, &indices));
+        let names: Vec<_> = others
+            .map(|&name| self.emit_child_name(name, ordinal, &indices))
+            .collect();
+        let child = self.emit_child(
+            vertex,
+            &call.path,
+            call.index,
+            emit_tuple(&names),
+            &call.arguments,
+        );
+        match call.key.as_ref().map(|key| self.emit_reference(key, None)) {
+            Some(key) => code!({
+                let key = { #key pavane_core::encode(value) };
+                #child
+                #context.call_keyed(part, child, &key);
+            }),
+            None => code!({ #(#notes)* #child #context.call(part, child, #ordinal, #indices, 0); }),
+        }
+    }
+
+    pub(super) fn emit_par(
+        &self,
+        vertex: usize,
+        action: ActionId,
+        bodies: &[BodyId],
+    ) -> TokenStream {
+        let (context, node) = (&self.context, self.graph.action_nodes[&action]);
+        let get_emitter = |&body: &BodyId| {
+            PartEmitter::new(
+                self.parent,
+                self.projection.get_part_index(body, self.part.name),
+            )
+        };
+        let children: Vec<_> = bodies.iter().map(get_emitter).collect();
+        let calls = children.iter().zip(0..=u8::MAX).map(|(child, branch)| {
+            let body = &self.procedure[child.part.body];
+            let (ordinal, indices) = (body.ordinal, self.emit_indices(self.graph.list_frame_loops(node, &body.participants)));
+            let fields = child.emit_fields(0, |local| {
+                let ident = self.get_ident(local);
+                let mut later = children[usize::from(branch) + 1..].iter();
+                match local {
+                    Local::Fact(Fact::Name(name)) if body.participants.contains(&name) => {
+                        let value = self.emit_child_name(name, ordinal, &indices);
+                        code!(#ident: #value)
+                    }
+                    _ if self.is_live_after(vertex, local) || later.any(|later| later.part.vertices[0].live.contains(&local)) => {
+                        code!(#ident: ::core::clone::Clone::clone(&#ident))
+                    }
+                    _ => code!(#ident),
+                }
+            });
+            let is_held = |&&name: &&NameId| child.part.vertices[0].live.contains(&Local::Fact(Fact::Name(name)));
+            let notes = body.participants.iter().filter(is_held).map(|&name| self.emit_call_note(name, ordinal, &indices));
+            let (info, path) = (&child.items.info_static, child.emit_variant_path(0));
+            let result = self.get_ident(Local::BlockResult(child.part.body));
+            code! {
+                #(#notes)*
+                #context.call(&#info, ::std::boxed::Box::new(#path #fields), #ordinal, #indices, #branch);
+                let #result = ::core::option::Option::None;
+            }
+        });
+        calls.collect()
+    }
+}

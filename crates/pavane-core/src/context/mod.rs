@@ -1,0 +1,187 @@
+//! The node's services to local code.
+
+mod generated;
+
+use crate::environment::Environment;
+use crate::host::Services;
+use crate::{
+    Data, Event, FrameId, Member, MemberSet, Ordered, Output, PartInfo, Port, Role, Signal,
+};
+use std::time::Duration;
+
+/// The `context` of local code: members, choices, notifications and events.
+pub struct Context<'a> {
+    pub(crate) environment: &'a mut Environment,
+    pub(crate) services: &'a mut Services,
+    pub(crate) port: Option<&'a mut Port>,
+    pub(crate) part: &'static PartInfo,
+    pub(crate) frame: FrameId,
+}
+
+impl Context<'_> {
+    /// Returns the member that runs this code: the node, or its group in a replicated role.
+    pub fn get_member(&self) -> Member {
+        self.services.member
+    }
+
+    /// Returns a number that differs between all starts of this member: the boot nonce of the node,
+    /// or the term in a replicated role. In the checker, different members may have the same one.
+    pub fn get_boot_nonce(&self) -> u64 {
+        self.services.nonce
+    }
+
+    fn find_members<R: Role>(&self) -> Option<&MemberSet> {
+        self.environment.config.membership.find_members(R::INFO.id)
+    }
+
+    /// Returns all members of the role `R`.
+    pub fn list_members<R: Role>(&self) -> MemberSet {
+        self.find_members::<R>().cloned().unwrap_or_default()
+    }
+
+    /// Returns the number of members of the role `R`.
+    pub fn count_members<R: Role>(&self) -> usize {
+        self.find_members::<R>().map_or(0, MemberSet::len)
+    }
+
+    /// Returns the member of the role `R`.
+    ///
+    /// # Panics
+    /// If `R` does not have exactly one member.
+    pub fn get_single_member<R: Role>(&self) -> Member {
+        let member = self.find_members::<R>().and_then(MemberSet::get_single);
+        member.unwrap_or_else(|| {
+            panic!(
+                "role {} has {} members, expected 1",
+                R::INFO.name,
+                self.count_members::<R>()
+            )
+        })
+    }
+
+    /// Returns the member of the ordered family `R` at `index`.
+    ///
+    /// # Panics
+    /// If `index` is out of range.
+    pub fn get_member_at<R: Ordered>(&self, index: usize) -> Member {
+        let members = self
+            .find_members::<R>()
+            .filter(|members| index < members.len());
+        members
+            .unwrap_or_else(|| panic!("role {} has no member at index {index}", R::INFO.name))
+            .get_at(index)
+    }
+
+    /// Returns the index of `member` in the ordered family `R`.
+    ///
+    /// # Panics
+    /// If `member` does not belong to `R`.
+    pub fn get_index<R: Ordered>(&self, member: Member) -> usize {
+        let index = self
+            .find_members::<R>()
+            .and_then(|members| members.find_index(member));
+        index.unwrap_or_else(|| panic!("{member:?} is not a member of role {}", R::INFO.name))
+    }
+
+    /// Returns the nodes of this node's group, including itself.
+    pub fn list_group(&self) -> MemberSet {
+        let groups = self.environment.config.membership.list_groups();
+        groups[self.environment.group_index].members.clone()
+    }
+
+    /// Returns an index below `option_count`: a random one in the runtime, each one in the checker.
+    ///
+    /// # Panics
+    /// If `option_count` is 0.
+    pub fn choose(&mut self, option_count: usize) -> usize {
+        assert!(option_count > 0, "cannot choose among 0 options");
+        let environment = &mut *self.environment;
+        if !environment.is_checked() {
+            return environment.draw_number(option_count as u64) as usize;
+        }
+        let option_counts = &mut environment.observations.option_counts;
+        option_counts.push(option_count);
+        environment
+            .choices
+            .get(option_counts.len() - 1)
+            .map_or(0, |&choice| choice.min(option_count - 1))
+    }
+
+    /// Like [`Self::choose`], among `members`.
+    pub fn choose_member(&mut self, members: &MemberSet) -> Member {
+        members.get_at(self.choose(members.len()))
+    }
+
+    /// Returns a random duration between `minimum` and `maximum`, for use as a timeout only: the
+    /// checker always gets `minimum`, because it fires timeouts in every order.
+    pub fn draw_duration(&self, minimum: Duration, maximum: Duration) -> Duration {
+        if self.environment.is_checked() {
+            return minimum;
+        }
+        let range_us = maximum.saturating_sub(minimum).as_micros() as u64;
+        minimum + Duration::from_micros(self.environment.draw_number(range_us))
+    }
+
+    /// Returns how long syncs take on this node now, for lengthening timeouts only: the checker
+    /// always gets zero, because it fires timeouts in every order.
+    pub fn get_sync_delay(&self) -> Duration {
+        self.environment.sync_delay
+    }
+
+    /// Publishes `event` once the role's earlier durable writes are synced.
+    pub fn emit<T: Data>(&mut self, event: &T) {
+        if self.environment.is_checked() {
+            self.environment
+                .observations
+                .event_texts
+                .push(format!("{event:?}"));
+        }
+        let payload = self.environment.encode_payload(event);
+        let event = Event {
+            type_name: std::any::type_name::<T>().into(),
+            payload,
+        };
+        self.services.outputs.push(Output::Event(event));
+    }
+
+    /// Evaluates the conditions of this role that wait for `signal` again.
+    pub fn notify(&mut self, signal: Signal) {
+        self.notify_level(signal, u64::MAX);
+    }
+
+    /// Like [`Self::notify`], for the conditions that expect at most `level`.
+    pub fn notify_level(&mut self, signal: Signal, level: u64) {
+        self.services.waiters.notify_level(signal, level);
+    }
+
+    /// Returns the replicated role of this node, to a role that implements its log.
+    ///
+    /// # Panics
+    /// If the node has no replicated role, or this code runs in it.
+    pub fn get_port(&self) -> &Port {
+        self.port
+            .as_deref()
+            .expect("the node hosts a replicated role beside this one")
+    }
+
+    /// Like [`Self::get_port`], mutably.
+    pub fn get_port_mut(&mut self) -> &mut Port {
+        self.port
+            .as_deref_mut()
+            .expect("the node hosts a replicated role beside this one")
+    }
+
+    /// Reports in the node's status whether this replica counts in quorums.
+    pub fn set_voting(&mut self, is_voting: bool) {
+        self.environment.is_voting = Some(is_voting);
+    }
+
+    /// Reports in the node's status why it or its group is not serving, or clears that report.
+    pub fn set_problem(&mut self, problem: Option<String>) {
+        self.environment.problem = problem;
+    }
+
+    pub(crate) fn get_deadline(&self, duration: Duration) -> Duration {
+        self.environment.now.saturating_add(duration)
+    }
+}

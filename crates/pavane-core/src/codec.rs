@@ -61,7 +61,7 @@ pub fn read_slice<'a>(input: &mut &'a [u8]) -> io::Result<&'a [u8]> {
 }
 
 /// Appends what `write` produces, preceded by its `u32` length.
-pub(crate) fn write_slice<R>(output: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> R) -> R {
+pub fn write_slice<R>(output: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> R) -> R {
     output.extend_from_slice(&[0; 4]);
     let start = output.len();
     let result = write(output);

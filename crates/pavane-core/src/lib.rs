@@ -24,6 +24,7 @@ mod node;
 mod pacing;
 mod parameters;
 mod port;
+mod prefetch;
 mod program;
 mod request;
 mod role;
@@ -37,7 +38,7 @@ mod timer;
 
 pub use activity::{Activity, ActivityKind};
 pub use address::{FrameId, GroupName, Name, PartId, RoleId};
-pub use codec::{Codec, Data, Value, decode, encode, encode_into, read_slice};
+pub use codec::{Codec, Data, Value, decode, encode, encode_into, read_slice, write_slice};
 pub use context::Context;
 pub use durable::{Cell, Changeable, Durable, Logged, PHASE_COUNT, Sequence, SpillSequence, Table};
 pub use environment::{Disk, Mode, NodeConfig, Observations};
@@ -52,6 +53,7 @@ pub use node::{Node, Write};
 pub use pacing::BatchSchedule;
 pub use parameters::{Parameter, ParameterInfo, ParameterValue, Parameters};
 pub use port::Port;
+pub use prefetch::{prefetch_range, prefetch_value};
 pub use program::{
     Arrival, Frame, FrameDecoder, GatherStatus, HeaderExpression, PartInfo, PointInfo,
     ProcedureInfo, Readiness, SiteInfo, SiteKind, TriggerInfo, TriggerKind, Wait, Wake,
@@ -62,7 +64,7 @@ pub use role::{Family, Field, Ordered, Protocol, ProtocolInfo, Role, RoleInfo, R
 pub use schema::{OpaqueType, Schema, SchemaHash, SchemaHasher, TypeProbe};
 pub use signal::{Condition, Signal};
 #[doc(hidden)]
-pub use slots::{Slots, prefetch_bytes, prefetch_value};
+pub use slots::Slots;
 pub use system::{HostedRole, KindInfo, NodeKind, RoleProgram, System};
 pub use timer::{Timer, TimerSource, Timers};
 pub use {borsh, bytes, serde};

@@ -3,31 +3,8 @@
 //! The state of a request has left the cache by the time its answer arrives. A miss costs as much
 //! as a thousand instructions, unless it overlaps with others (journal/request-cost.md).
 
+use crate::prefetch_value;
 use std::ops::{Index, IndexMut};
-
-const CACHE_LINE_BYTES: usize = 64;
-/// Beyond this length, the processor detects the sequential access by itself.
-const MAX_PREFETCH_BYTES: usize = 4 * CACHE_LINE_BYTES;
-
-/// Starts to load `byte_count` bytes at `address` into the cache. The address need not be valid.
-#[inline]
-pub fn prefetch_bytes(address: *const u8, byte_count: usize) {
-    let end = address.addr() % CACHE_LINE_BYTES + byte_count.min(MAX_PREFETCH_BYTES);
-    for offset in (0..end).step_by(CACHE_LINE_BYTES) {
-        let _line = address.wrapping_add(offset);
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: every x86-64 processor has SSE, and a prefetch does not access memory.
-        unsafe {
-            std::arch::x86_64::_mm_prefetch(_line.cast(), std::arch::x86_64::_MM_HINT_T0);
-        }
-    }
-}
-
-/// Starts to load `value`, without what it points to, into the cache.
-#[inline]
-pub fn prefetch_value<T: ?Sized>(value: &T) {
-    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
-}
 
 /// Values by slot number. An insertion takes the slot that was freed last.
 pub struct Slots<T> {

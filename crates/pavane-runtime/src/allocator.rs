@@ -62,7 +62,7 @@ impl Stacks {
         // SAFETY: `push_block` wrote the address.
         stack.top.set(unsafe { block.cast::<*mut u8>().read() });
         stack.byte_count.set(stack.byte_count.get() - size);
-        pavane_core::prefetch_bytes(stack.top.get(), 1);
+        pavane_core::prefetch_range(stack.top.get(), 1);
         Some(block)
     }
 

@@ -4,7 +4,7 @@
 //! own header. See journal/store-memory-layout.md.
 
 use super::Entry;
-use super::prefetch::{prefetch_range, prefetch_value};
+use pavane::prefetch_range;
 
 /// The version, the length of the key, and a byte that is the phase times `SLOT_STEP_BYTES` plus the
 /// length of the padding after the value.
@@ -161,7 +161,8 @@ impl Arena {
     }
 
     pub fn prefetch_slot(&self, handle: Handle) {
-        prefetch_value(self.get_slot(handle));
+        let slot = self.get_slot(handle);
+        prefetch_range(slot.as_ptr(), slot.len());
     }
 
     /// Stores `entry`, in the slot of `previous` if that has the right size.

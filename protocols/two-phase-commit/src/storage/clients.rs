@@ -2,9 +2,9 @@
 
 use super::forgotten::{Floors, ForgottenClients, hash_for_filter};
 use super::outcomes::RecordedOutcome;
-use super::prefetch::prefetch_value;
 use crate::ClientId;
 use hashbrown::HashTable;
+use pavane::prefetch_value;
 use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64;
 

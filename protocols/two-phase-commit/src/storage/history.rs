@@ -1,8 +1,7 @@
 //! Byte strings under increasing numbers, retained from a movable start.
 
-use super::prefetch::prefetch_range;
 use borsh::{BorshDeserialize, BorshSerialize};
-use pavane::{encode_into, read_slice};
+use pavane::{encode_into, prefetch_range, read_slice};
 use std::collections::VecDeque;
 use std::{fmt, io};
 

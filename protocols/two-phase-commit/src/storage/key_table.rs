@@ -187,30 +187,30 @@ mod tests {
     }
 
     proptest! {
-           #![proptest_config(ProptestConfig::with_cases(64))]
+        #![proptest_config(ProptestConfig::with_cases(64))]
 
-           /// Each phase gives a range of keys one size, so whole classes fill and empty.
-           #[test]
-           fn table_matches_a_map(
-               phases in vec((0..300u16, 0..300u16, option::of(prop_oneof![0..40usize, 2020..2050usize])), 0..30),
-           ) {
-               let (mut table, mut expected) = (KeyTable::default(), BTreeMap::new());
-               for (first_key, key_count, length) in phases {
-                   for key in (first_key..first_key + key_count).map(|key| key * 7 % 601) {
-                       let value = length.map(|length| vec![key as u8; length]);
-                       let previous = set_value(&mut table, key, value.as_deref());
-                       prop_assert_eq!(previous, expected.insert(key, value).flatten());
-                   }
-               }
-               let mut values = Vec::new();
-               table.visit_entries(&[], |entry, phase| {
-    assert_eq!(phase, 7);
-                   values.push(entry.value.to_vec());
-                   true
-               });
-               prop_assert!(values.into_iter().eq(expected.into_values().flatten()));
-           }
-       }
+        /// Each phase gives a range of keys one size, so whole classes fill and empty.
+        #[test]
+        fn table_matches_a_map(
+            phases in vec((0..300u16, 0..300u16, option::of(prop_oneof![0..40usize, 2020..2050usize])), 0..30),
+        ) {
+            let (mut table, mut expected) = (KeyTable::default(), BTreeMap::new());
+            for (first_key, key_count, length) in phases {
+                for key in (first_key..first_key + key_count).map(|key| key * 7 % 601) {
+                    let value = length.map(|length| vec![key as u8; length]);
+                    let previous = set_value(&mut table, key, value.as_deref());
+                    prop_assert_eq!(previous, expected.insert(key, value).flatten());
+                }
+            }
+            let mut values = Vec::new();
+            table.visit_entries(&[], |entry, phase| {
+                assert_eq!(phase, 7);
+                values.push(entry.value.to_vec());
+                true
+            });
+            prop_assert!(values.into_iter().eq(expected.into_values().flatten()));
+        }
+    }
 
     #[test]
     fn memory_follows_a_shift_of_value_sizes() {

@@ -16,7 +16,6 @@ mod outcome_queue;
 mod outcomes;
 mod partition;
 mod parts;
-mod prefetch;
 mod record;
 #[cfg(test)]
 mod tests;

@@ -2,9 +2,8 @@
 
 use super::Location;
 use super::outcomes::RecordedOutcome;
-use super::prefetch::prefetch_range;
 use borsh::BorshDeserialize;
-use pavane::encode_into;
+use pavane::{encode_into, prefetch_range};
 use std::collections::VecDeque;
 use std::{io, ops::Range};
 

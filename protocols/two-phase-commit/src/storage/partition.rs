@@ -4,7 +4,7 @@
 //! is known in advance, and growth reads no entry. See journal/store-memory-layout.md.
 
 use super::arena::Handle;
-use super::prefetch::prefetch_range;
+use pavane::prefetch_range;
 
 const TAG_BITS: u32 = u64::BITS - Handle::BITS;
 const MIN_BUCKET_COUNT: usize = 4;

@@ -2,12 +2,10 @@
 //!
 //! They belong to the store so that a part's values are logged once: its commit only names it.
 
-use super::record::{
-    Payload, read_bytes, read_integer, write_integer, write_payload, write_with_length,
-};
+use super::record::{Payload, read_bytes, read_integer, write_integer, write_payload};
 use crate::{Action, Attempt, Commit, Condition, Header, LogEntry, LogFragment, Part};
 use borsh::{BorshDeserialize, BorshSerialize};
-use pavane::{Durable, Table, encode_into, read_slice};
+use pavane::{Durable, Table, encode_into, read_slice, write_slice};
 use sequencer::TransactionId;
 use std::io;
 
@@ -55,7 +53,7 @@ pub fn write_part(attempt: &Attempt, output: &mut Vec<u8>) {
         write_integer(value, output);
     }
     // The version is not yet known, and 0 would mark every write as a deletion.
-    write_with_length(output, |output| {
+    write_slice(output, |output| {
         write_payload(commit, 1, &part.write_indices, output)
     });
     for (index, Condition { key, version }) in commit.conditions.iter().enumerate() {

@@ -9,7 +9,7 @@ use super::parts::{read_id, read_part, write_id};
 use super::{Entry, Location};
 use crate::{Attempt, ClientId, Commit, LogEntry, LogFragment, Write};
 use borsh::BorshDeserialize;
-use pavane::{decode, encode_into, read_slice};
+use pavane::{decode, encode_into, read_slice, write_slice};
 use sequencer::{Decision, TransactionId};
 use std::io;
 
@@ -107,15 +107,6 @@ pub fn read_bytes<'a>(length: u64, input: &mut &'a [u8]) -> io::Result<&'a [u8]>
     bytes.ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
 }
 
-/// Appends what `write` appends, after its length.
-pub fn write_with_length(output: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
-    let start = output.len() + size_of::<u32>();
-    output.resize(start, 0);
-    write(output);
-    let length = (output.len() - start) as u32;
-    output[start - size_of::<u32>()..start].copy_from_slice(&length.to_le_bytes());
-}
-
 /// Appends a [`Payload`].
 pub fn write_payload(commit: &Commit, version: u64, write_indices: &[u32], output: &mut Vec<u8>) {
     let Commit {
@@ -203,7 +194,7 @@ pub fn write_commit(
     write: impl FnOnce(&mut Vec<u8>),
 ) {
     write_header(Record::Commit, location, link, output);
-    write_with_length(output, write);
+    write_slice(output, write);
 }
 
 /// Appends the commit of a prepared part.

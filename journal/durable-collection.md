@@ -55,6 +55,10 @@ caller runs, the message stands for the outermost one. A durable frame or messag
 about 70 for each name of each enclosing call. Volatile instances and the checker carry nothing. Frames
 and messages of version 0.1.0 have no lineage, and keep the first rule.
 
+Not done: a bound on one mailbox. A loop that multicasts for ever to a name that was bound once adds 76 bytes
+in each iteration at a member that has returned. A record of the ended frame would stop that, but not the same
+growth at a member that is blocked or slow, which needs flow control.
+
 ## Planted bugs
 
 Each was planted in the collector by itself. A test in `crates/pavane/tests/language/collection.rs` fails

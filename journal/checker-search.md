@@ -36,19 +36,9 @@ times alone.
 
 ## Choice
 
-The default is the breadth-first engine. `thirteen-shards` (2 transactions, 1 timeout, 1 restart, 14
-nodes) completes in 1,279,197 states with a peak of 39 messages in flight.
-
-## What fell short
-
-- 60 messages in flight at 14 nodes with a restart does not finish on this engine. Three sequential
-  transactions with two timeouts reach 65, and were still growing at 2 and 3 million states when
-  stopped. A shard has a few dozen local situations, and 13 shards take every multiset of them.
-  Decoupled search explores `thirteen-shards` in 86 states, so the runner moves to it.
-- On the published specifications, a Stateright model with a hand-packed state and a hand-written
-  sorting symmetry explores the same states, and on one thread it was faster than this engine in the
-  trial runs of `bench/checkers`: a generic hypergraph costs more than sorting ten bytes. The ratios
-  still need a quiet machine.
+The default is the breadth-first engine. Its first version completed `thirteen-shards` (then without a
+restart of the coordinator) in 1,279,197 states. It did not finish 60 messages in flight at 14 nodes, and on
+one thread it was slower than Stateright. [checker-speed.md](checker-speed.md) continues from there.
 
 ## Smaller decisions
 

@@ -99,7 +99,7 @@ impl Manifest {
 
     /// Replaces the stored manifest atomically and durably.
     ///
-    /// Two files trade names, so that no block is freed: where the file system discards freed
+    /// Two files exchange names, so that no block is freed: where the file system discards freed
     /// blocks, that delays every sync on the disk.
     pub fn store(&self, directory: &LockedDirectory) -> Result<()> {
         let mut bytes = borsh::to_vec(&(MAGIC, FORMAT_VERSION, self)).expect("encoding to memory");

@@ -141,7 +141,7 @@ impl Host {
             Some(batch) => batch.outputs.append(&mut self.services.outputs),
             None if self.services.outputs.is_empty() => {}
             None if self.released.is_empty() => {
-                // The two buffers trade places, so no output is copied.
+                // The two buffers are swapped, so no output is copied.
                 let outputs = std::mem::take(&mut self.services.outputs);
                 self.services.outputs =
                     std::mem::replace(&mut self.released, outputs.into()).into();

@@ -1,12 +1,15 @@
-//! The open connections of a node, and the wait for their readiness.
+//! The open connections of a node.
 //!
 //! Connections within the node's replica group are *urgent*: a commit waits for them, so they are
 //! read and flushed at once. All others are *paced*: under load they neither wake the node nor get
 //! flushed more than once per interval.
 
+mod flush;
+mod wait;
+
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
-use std::net::{Shutdown, SocketAddr};
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,9 +17,7 @@ use std::time::Duration;
 use mio::net::{TcpListener, TcpStream};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
-use rustix::event::{PollFd, PollFlags, Timespec};
 use slab::Slab;
-use smallvec::{SmallVec, smallvec};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use super::Waker;
@@ -33,16 +34,6 @@ const LISTEN_BACKLOG: i32 = 4096;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 const KEEPALIVE_TIME: Duration = Duration::from_secs(120);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// Holding more output than this saves nothing: copying it dominates the cost of the write.
-const UNPACED_OUTPUT_BYTES: usize = 128 << 10;
-/// The same for a replica beyond the majority, where holding also saves syncs.
-const MAX_HELD_OUTPUT_BYTES: usize = 1 << 20;
-/// `epoll_wait` rounds up to milliseconds, which matters only for timeouts below this.
-const PRECISE_TIMEOUT: Duration = Duration::from_millis(4);
-
-/// A longer turn is a stall, such as a pause of the process, and no sign of overload.
-const MAX_COUNTED_TURN: Duration = Duration::from_millis(20);
-
 /// Identifies a connection, also after its slot has been reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ConnectionId {
@@ -353,231 +344,6 @@ impl Connections {
         self.prepare_output(id);
     }
 
-    /// Flushes the urgent connections, and the paced ones if their interval has passed.
-    pub fn flush_connections(&mut self, ignore_pacing: bool) {
-        let is_due = ignore_pacing || self.now >= self.next_paced_flush;
-        let mut ids = std::mem::take(&mut self.unflushed);
-        self.flush_urgent_connections(ignore_pacing);
-        self.is_flush_pending = false;
-        ids.retain(|&id| {
-            let Some(connection) = find_slot(&mut self.slots, id)
-                .filter(|connection| connection.is_flush_queued && !connection.is_urgent)
-            else {
-                return false;
-            };
-            let is_held = matches!(connection.protocol, Protocol::Peer(index)
-                if !ignore_pacing && self.schedules.is_held(index));
-            if (is_held || !is_due) && connection.channel.get_queued_bytes() < UNPACED_OUTPUT_BYTES
-            {
-                self.is_flush_pending |= !is_held;
-                return true;
-            }
-            self.pacer.record_call();
-            if is_due {
-                self.next_paced_flush = self.now + self.pacer.get_interval();
-            }
-            self.flush_connection(id);
-            false
-        });
-        self.unflushed = ids;
-    }
-
-    fn flush_urgent_connections(&mut self, ignore_pacing: bool) {
-        self.next_held_flush = None;
-        let mut has_flushed = false;
-        for id in SmallVec::<[_; 16]>::from_slice(&self.urgent) {
-            let connection = &self.slots[id.key as usize];
-            let can_hold =
-                !ignore_pacing && connection.channel.get_queued_bytes() < MAX_HELD_OUTPUT_BYTES;
-            let flush_time = match connection.protocol {
-                _ if !connection.is_flush_queued => continue,
-                Protocol::Peer(node_index) if can_hold => {
-                    self.thrift.get_flush_time(node_index, self.now)
-                }
-                _ => None,
-            };
-            self.next_held_flush = self.next_held_flush.or(flush_time);
-            if flush_time.is_none() {
-                self.flush_connection(id);
-                has_flushed = true;
-            }
-        }
-        if has_flushed {
-            self.thrift.record_flush(self.now);
-        }
-    }
-
-    fn flush_connection(&mut self, id: ConnectionId) {
-        let Some(connection) =
-            find_slot(&mut self.slots, id).filter(|connection| connection.is_flush_queued)
-        else {
-            return;
-        };
-        connection.is_flush_queued = false;
-        self.call_counts.writes += 1;
-        match connection.channel.flush_output() {
-            Ok(false) => connection.is_write_blocked = true,
-            Ok(true) if connection.is_finished => self.close_connection(id, None),
-            Ok(true) if connection.protocol == Protocol::Closing => {
-                _ = connection.channel.get_socket().shutdown(Shutdown::Write);
-                if connection.is_paused {
-                    self.queue_read(id);
-                }
-            }
-            Ok(true) if connection.is_paused => self.queue_read(id),
-            Ok(true) => {}
-            Err(error) => self.close_connection(id, Some(error)),
-        }
-    }
-
-    /// Blocks from `now` until there is something to do, or until `deadline`. Input on paced
-    /// connections ends the wait only from `read_time` on, which defaults to the paced time.
-    pub fn wait_for_events(
-        &mut self,
-        now: Duration,
-        deadline: Option<Duration>,
-        read_time: Option<Duration>,
-    ) -> io::Result<()> {
-        let has_work = !self.readable_peers.is_empty()
-            || !self.readable_clients.is_empty()
-            || !self.closures.is_empty();
-        let deadlines = [
-            deadline,
-            has_work.then_some(now),
-            self.is_flush_pending.then_some(self.next_paced_flush),
-            self.schedules.get_next_deadline(),
-            self.next_held_flush,
-            self.accept_time,
-            self.timeouts.front().map(|timeout| timeout.0),
-        ];
-        let mut timeout = deadlines
-            .into_iter()
-            .flatten()
-            .min()
-            .map(|deadline| deadline.saturating_sub(now));
-        self.call_counts.waits += 1;
-        if timeout != Some(Duration::ZERO) {
-            let hold = read_time
-                .unwrap_or(self.next_paced_read)
-                .saturating_sub(now);
-            if !hold.is_zero() {
-                let hold = timeout.map_or(hold, |timeout| timeout.min(hold));
-                if self.wait_for_urgent_input(hold, read_time.is_none()) {
-                    self.events.clear();
-                    self.is_poll_skipped = true;
-                    return Ok(());
-                }
-                timeout = Some(Duration::ZERO);
-            } else if let Some(precise) = timeout.filter(|&timeout| timeout < PRECISE_TIMEOUT) {
-                wait_for_descriptors(
-                    &mut [PollFd::new(self.poll.registry(), PollFlags::IN)],
-                    precise,
-                );
-                timeout = Some(Duration::ZERO);
-            }
-        }
-        self.poll_events(timeout)
-    }
-
-    /// Adds the input on paced connections to the events of a wait that urgent input has ended.
-    pub fn poll_paced_input(&mut self) -> io::Result<()> {
-        if !self.is_poll_skipped {
-            return Ok(());
-        }
-        self.poll_events(Some(Duration::ZERO))
-    }
-
-    fn poll_events(&mut self, timeout: Option<Duration>) -> io::Result<()> {
-        self.is_poll_skipped = false;
-        match self.poll.poll(&mut self.events, timeout) {
-            Err(error) if error.kind() != ErrorKind::Interrupted => Err(error),
-            _ => Ok(()),
-        }
-    }
-
-    /// No thread waits on the paced sockets meanwhile, so their senders pay for no wakeup. Returns
-    /// whether the wait ended for urgent input alone, which is then queued and the rest left unread.
-    /// If `can_wake`, input on a waking connection ends the pacing delay.
-    fn wait_for_urgent_input(&mut self, timeout: Duration, can_wake: bool) -> bool {
-        let mut descriptors: SmallVec<[_; 16]> = smallvec![PollFd::new(&self.waker, PollFlags::IN)];
-        for id in self
-            .urgent
-            .iter()
-            .chain(self.waking.iter().filter(|_| can_wake))
-        {
-            let connection = &self.slots[id.key as usize];
-            let mut flags = PollFlags::IN;
-            flags.set(PollFlags::OUT, connection.is_write_blocked);
-            descriptors.push(PollFd::new(connection.channel.get_socket(), flags));
-        }
-        wait_for_descriptors(&mut descriptors, timeout);
-        let events: SmallVec<[_; 16]> = descriptors
-            .into_iter()
-            .map(|descriptor| descriptor.revents())
-            .collect();
-        let waking_events = &events[1 + self.urgent.len()..];
-        if waking_events.iter().any(|flags| !flags.is_empty()) {
-            self.next_paced_flush = Duration::ZERO;
-            return false;
-        }
-        if events
-            .iter()
-            .fold(PollFlags::empty(), |all, &flags| all | flags)
-            != PollFlags::IN
-        {
-            return false;
-        }
-        if !events[0].is_empty() {
-            self.waker.clear_wakeups();
-        }
-        for (index, flags) in events[1..].iter().enumerate() {
-            if !flags.is_empty() {
-                self.queue_read(self.urgent[index]);
-            }
-        }
-        true
-    }
-
-    /// Starts a turn at `now` with the events of the last wait.
-    pub fn handle_events(&mut self, now: Duration) {
-        self.busy_time += (now - self.now).min(MAX_COUNTED_TURN);
-        self.now = now;
-        self.pacer.update_interval(now);
-        let events = std::mem::replace(&mut self.events, Events::with_capacity(0));
-        for event in &events {
-            match event.token() {
-                LISTENER_TOKEN => self.accept_time = Some(now),
-                WAKER_TOKEN => self.waker.clear_wakeups(),
-                Token(key) => self.handle_socket_event(key, event),
-            }
-        }
-        self.events = events;
-        if self.accept_time.take_if(|time| *time <= now).is_some() {
-            self.accept_connections();
-        }
-    }
-
-    fn handle_socket_event(&mut self, key: usize, event: &mio::event::Event) {
-        let Some(connection) = self.slots.get_mut(key) else {
-            return;
-        };
-        let id = ConnectionId {
-            key: key as u32,
-            generation: connection.generation,
-        };
-        connection.is_input_closed |= event.is_read_closed() || event.is_error();
-        let is_connecting = matches!(connection.protocol, Protocol::Connecting(_));
-        let has_input = event.is_readable() || connection.is_input_closed || is_connecting;
-        if (event.is_writable() || event.is_error())
-            && std::mem::take(&mut connection.is_write_blocked)
-        {
-            self.prepare_output(id);
-        }
-        if has_input && !self.slots[key].is_paused {
-            self.queue_read(id);
-        }
-    }
-
     fn accept_connections(&mut self) {
         loop {
             let result = self.listener.accept().and_then(|(stream, address)| {
@@ -623,9 +389,4 @@ fn find_slot(slots: &mut Slab<Connection>, id: ConnectionId) -> Option<&mut Conn
     slots
         .get_mut(id.key as usize)
         .filter(|connection| connection.generation == id.generation)
-}
-
-/// An error, such as an interruption, only ends the wait early.
-fn wait_for_descriptors(descriptors: &mut [PollFd], timeout: Duration) {
-    _ = rustix::event::poll(descriptors, Timespec::try_from(timeout).ok().as_ref());
 }

@@ -1,0 +1,89 @@
+//! Writes the output of connections: urgent ones at once, and paced ones once per interval.
+
+use super::{ConnectionId, Connections, Protocol, find_slot};
+use smallvec::SmallVec;
+use std::net::Shutdown;
+
+/// Holding more output than this saves nothing: copying it dominates the cost of the write.
+const UNPACED_OUTPUT_BYTES: usize = 128 << 10;
+/// The same for a replica beyond the majority, where holding also saves syncs.
+const MAX_HELD_OUTPUT_BYTES: usize = 1 << 20;
+
+impl Connections {
+    /// Flushes the urgent connections, and the paced ones if their interval has passed.
+    pub fn flush_connections(&mut self, ignore_pacing: bool) {
+        let is_due = ignore_pacing || self.now >= self.next_paced_flush;
+        let mut ids = std::mem::take(&mut self.unflushed);
+        self.flush_urgent_connections(ignore_pacing);
+        self.is_flush_pending = false;
+        ids.retain(|&id| {
+            let Some(connection) = find_slot(&mut self.slots, id)
+                .filter(|connection| connection.is_flush_queued && !connection.is_urgent)
+            else {
+                return false;
+            };
+            let is_held = matches!(connection.protocol, Protocol::Peer(index)
+                if !ignore_pacing && self.schedules.is_held(index));
+            if (is_held || !is_due) && connection.channel.get_queued_bytes() < UNPACED_OUTPUT_BYTES
+            {
+                self.is_flush_pending |= !is_held;
+                return true;
+            }
+            self.pacer.record_call();
+            if is_due {
+                self.next_paced_flush = self.now + self.pacer.get_interval();
+            }
+            self.flush_connection(id);
+            false
+        });
+        self.unflushed = ids;
+    }
+
+    fn flush_urgent_connections(&mut self, ignore_pacing: bool) {
+        self.next_held_flush = None;
+        let mut has_flushed = false;
+        for id in SmallVec::<[_; 16]>::from_slice(&self.urgent) {
+            let connection = &self.slots[id.key as usize];
+            let can_hold =
+                !ignore_pacing && connection.channel.get_queued_bytes() < MAX_HELD_OUTPUT_BYTES;
+            let flush_time = match connection.protocol {
+                _ if !connection.is_flush_queued => continue,
+                Protocol::Peer(node_index) if can_hold => {
+                    self.thrift.get_flush_time(node_index, self.now)
+                }
+                _ => None,
+            };
+            self.next_held_flush = self.next_held_flush.or(flush_time);
+            if flush_time.is_none() {
+                self.flush_connection(id);
+                has_flushed = true;
+            }
+        }
+        if has_flushed {
+            self.thrift.record_flush(self.now);
+        }
+    }
+
+    fn flush_connection(&mut self, id: ConnectionId) {
+        let Some(connection) =
+            find_slot(&mut self.slots, id).filter(|connection| connection.is_flush_queued)
+        else {
+            return;
+        };
+        connection.is_flush_queued = false;
+        self.call_counts.writes += 1;
+        match connection.channel.flush_output() {
+            Ok(false) => connection.is_write_blocked = true,
+            Ok(true) if connection.is_finished => self.close_connection(id, None),
+            Ok(true) if connection.protocol == Protocol::Closing => {
+                _ = connection.channel.get_socket().shutdown(Shutdown::Write);
+                if connection.is_paused {
+                    self.queue_read(id);
+                }
+            }
+            Ok(true) if connection.is_paused => self.queue_read(id),
+            Ok(true) => {}
+            Err(error) => self.close_connection(id, Some(error)),
+        }
+    }
+}

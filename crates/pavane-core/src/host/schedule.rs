@@ -1,6 +1,5 @@
 //! The production scheduler: it runs, in one fixed order, the actions that the checker permutes.
 
-use super::services::AwaitedGroups;
 use super::{Host, Surroundings};
 use crate::{Member, Readiness, TriggerKind, Wait, Wake, prefetch_value};
 use std::time::Duration;
@@ -158,8 +157,7 @@ impl Host {
     pub fn expire_timeouts_for(&mut self, group: Member, now: Duration) {
         self.services.channels.next_retransmission = Some(now);
         for entry in self.entries.slots.values_mut() {
-            let is_awaiting =
-                [AwaitedGroups::One(group), AwaitedGroups::Several].contains(&entry.awaited_groups);
+            let is_awaiting = entry.awaited_groups.may_contain(group);
             if let Some(timeout) = entry
                 .timeouts
                 .last_mut()

@@ -36,7 +36,31 @@ pub(super) enum AwaitedGroups {
     #[default]
     None,
     One(Member),
-    Several,
+    /// A superset: the bit of each group's index modulo 64.
+    Several(u64),
+}
+
+impl AwaitedGroups {
+    fn get_bit(group: Member) -> u64 {
+        group.get_group_index().map_or(0, |index| 1 << (index % 64))
+    }
+
+    fn add_group(self, group: Member) -> Self {
+        match self {
+            Self::None => Self::One(group),
+            Self::One(other) if other == group => self,
+            Self::One(other) => Self::Several(Self::get_bit(other) | Self::get_bit(group)),
+            Self::Several(bits) => Self::Several(bits | Self::get_bit(group)),
+        }
+    }
+
+    pub fn may_contain(self, group: Member) -> bool {
+        match self {
+            Self::None => false,
+            Self::One(other) => other == group,
+            Self::Several(bits) => bits & Self::get_bit(group) != 0,
+        }
+    }
 }
 
 /// What a step of a durable frame passes on to its messages and children.
@@ -110,11 +134,7 @@ impl Services {
     pub fn send_message(&mut self, mut message: Message, environment: &Environment) {
         let receiver = message.header.receiver;
         if receiver.get_group_index().is_some() {
-            self.awaited_groups = match self.awaited_groups {
-                AwaitedGroups::None => AwaitedGroups::One(receiver),
-                AwaitedGroups::One(group) if group == receiver => AwaitedGroups::One(group),
-                _ => AwaitedGroups::Several,
-            };
+            self.awaited_groups = self.awaited_groups.add_group(receiver);
         }
         let is_network_reliable = environment.config.mode
             == Mode::Checked {
@@ -129,5 +149,20 @@ impl Services {
                 .add_message(&mut message, self.role, self.nonce, lineage);
         }
         self.outputs.push(Output::Message(message));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frame_that_sent_to_two_groups_awaits_no_third() {
+        let [first, second, third] = [3, 40, 41].map(Member::from_group);
+        let awaited = AwaitedGroups::None.add_group(first).add_group(second);
+        assert_eq!(
+            [first, second, third].map(|group| awaited.may_contain(group)),
+            [true, true, false]
+        );
     }
 }

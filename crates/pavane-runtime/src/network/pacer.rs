@@ -12,6 +12,9 @@ const WINDOW: Duration = Duration::from_millis(20);
 /// A shorter interval would cost more in timers than it saves.
 const MIN_INTERVAL: Duration = Duration::from_micros(100);
 
+/// Two windows take an idle node to milliseconds, so that a sudden load builds no long queue.
+const MAX_GROWTH_FACTOR: f64 = 16.0;
+
 pub(super) struct Pacer {
     target_calls_per_second: f64,
     max_interval: Duration,
@@ -52,7 +55,7 @@ impl Pacer {
         } else {
             self.interval
         };
-        let interval = interval.mul_f64(load.min(4.0));
+        let interval = interval.mul_f64(load.min(MAX_GROWTH_FACTOR));
         self.interval = if interval < MIN_INTERVAL {
             Duration::ZERO
         } else {

@@ -18,7 +18,8 @@ use crate::manifest::{MANIFEST_NAME, Manifest};
 use crate::segment::{BlockReader, FIRST_DATA_BLOCK, Segment};
 use crate::{Error, Options, Result, Writer};
 
-const READ_AHEAD_BLOCK_COUNT: u32 = 256;
+/// The syncs of other nodes on the disk queue behind one such read of each recovering node.
+const READ_AHEAD_BLOCK_COUNT: u32 = 64;
 
 /// Reads the batches of one segment in order.
 struct SegmentScan {

@@ -53,6 +53,9 @@ choreography! {
         parameter quorum_timeout: Duration = QUORUM_TIMEOUT,
         /// The size of one catch-up reply.
         parameter chunk_bytes: usize = 8 << 20,
+        /// The least time between two pulls, as a multiple of the time of a sync. Catch-up thus slows
+        /// down when it congests a disk.
+        parameter catch_up_sync_factor: u32 = 2,
         /// The limit on `backlog`.
         parameter catch_up_buffer_bytes: usize = 32 << 20,
         /// The entries that one step applies.
@@ -180,14 +183,16 @@ choreography! {
 
     /// Applies the committed entries that did not fit into the step that learned of them.
     on condition apply_entries at replica: Replica when (self.has_unapplied_entries(context))
-        interval (self.get_apply_interval())
+        interval (self.get_apply_interval(context))
     {
         replica.{ self.apply_entries(context); }
     }
 
     // Catch-up (5.3, 7). The leader keeps no state about followers: a follower pulls what it lacks.
 
-    on condition catch_up at follower: Replica when (self.catch_up == CatchUp::Needed) limit (8) {
+    on condition catch_up at follower: Replica when (self.catch_up == CatchUp::Needed)
+        limit (8) interval (self.get_catch_up_interval(context))
+    {
         let term: Term = follower.(*self.term);
         let sources: [Replica] = follower.(context.list_group());
         follower.(self.begin_pull()) -> sources.pull: Pull when (self.can_serve_pull(&pull));

@@ -9,6 +9,9 @@ use std::collections::VecDeque;
 /// entries to gain on it. Large entries may therefore exceed `chunk_bytes` by this factor.
 const LEAST_CHUNK_ENTRY_COUNT: usize = 4;
 
+/// One stalled sync must not stop a catch-up for long.
+const MAX_CATCH_UP_INTERVAL: Duration = Duration::from_secs(1);
+
 /// The progress of a replica's catch-up in the current term.
 #[pavane::data]
 #[derive(Copy, Default)]
@@ -64,6 +67,12 @@ impl Replica {
         if !append.entries.is_empty() {
             self.backlog.push_append(append, self.catch_up_buffer_bytes);
         }
+    }
+
+    /// A leader's group waits for it, so it does not pause.
+    pub(crate) fn get_catch_up_interval(&self, context: &Context) -> Duration {
+        let factor = self.catch_up_sync_factor * u32::from(!self.is_elected);
+        MAX_CATCH_UP_INTERVAL.min(context.get_sync_delay() * factor)
     }
 
     pub(crate) fn begin_pull(&mut self) -> Pull {

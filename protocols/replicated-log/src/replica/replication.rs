@@ -49,9 +49,12 @@ impl Replica {
         self.get_next_unapplied_index(context) + MAX_CANDIDATE_UNAPPLIED_COUNT <= self.commit_index
     }
 
-    /// A leader's group waits for it. A follower leaves the disk and the processors to others.
-    pub(crate) fn get_apply_interval(&self) -> Duration {
-        Duration::from_millis(if self.is_elected { 1 } else { 16 })
+    /// A follower leaves the disk and the processors to others, unless its group may wait for it.
+    pub(crate) fn get_apply_interval(&self, context: &Context) -> Duration {
+        match self.is_elected || !self.has_leader() {
+            true => Duration::from_millis(1),
+            false => Duration::from_millis(16).max(self.get_catch_up_interval(context)),
+        }
     }
 
     /// Applies committed entries of about `apply_bytes`, and drops those that a checkpoint replaces.

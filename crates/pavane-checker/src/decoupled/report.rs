@@ -1,5 +1,6 @@
 //! Turns what the threads found into concrete schedules and notes.
 
+use super::locals::LocalId;
 use super::paths::PathId;
 use super::search::{Search, Worker};
 use super::witness::Ending;
@@ -12,6 +13,8 @@ use std::cmp::Reverse;
 pub const PEAK_CANDIDATE_COUNT: usize = 8;
 /// The most violations that are expanded into schedules.
 const REPLAYED_VIOLATION_COUNT: usize = 16;
+/// The most member states that the diagnosis sees.
+const SAMPLED_STATE_COUNT: usize = 16_000;
 /// The number of statements that the report names as causes of branching.
 const REPORTED_SITE_COUNT: usize = 5;
 /// A complete search with fewer states needs no tuning, so its report omits the branching.
@@ -85,6 +88,21 @@ impl Search<'_> {
         {
             steps.truncate(length);
             (result.peak_in_flight, result.peak_steps) = (peak_in_flight, steps);
+        }
+    }
+
+    /// The diagnosis of an incomplete search reads the states of the transition layer.
+    pub fn export_state_sample(&self) {
+        let outer = &self.engine.sets.model;
+        let model = outer
+            .groups
+            .as_ref()
+            .map_or(outer, |groups| &groups.engine.sets.model);
+        let state_count = model.locals.count_states();
+        for state in (0..state_count).step_by(state_count / SAMPLED_STATE_COUNT + 1) {
+            model.visit_node_state(state as LocalId, |state| {
+                model.transitions.intern_state(state.node, state.bytes)
+            });
         }
     }
 

@@ -167,6 +167,9 @@ impl<'a> Search<'a> {
             self.report_violations(&workers, &mut result);
             self.report_peak(&workers, &mut result);
             self.report_branching(&workers, &mut result);
+            if result.incomplete_reason.is_some() {
+                self.export_state_sample();
+            }
         }
         result
     }

@@ -14,7 +14,7 @@ const LINE_LIMIT: usize = 6;
 /// The largest contributions to a search that did not finish.
 #[derive(Clone, Debug, Serialize)]
 pub struct Diagnosis {
-    /// The number of distinct states of single nodes.
+    /// The number of distinct states of single nodes. After decoupled search it is a sample.
     pub node_state_count: usize,
     /// The number of distinct messages.
     pub message_count: usize,

@@ -19,6 +19,8 @@ pub struct Report {
     pub commit_p50_ms: Option<f64>,
     pub commit_p99_ms: Option<f64>,
     pub commit_p999_ms: Option<f64>,
+    /// Unlike percentiles, the histograms of several processes can be merged.
+    pub commit_histogram: Vec<(Option<u64>, u64)>,
     pub violation_count: u64,
     #[serde(flatten)]
     pub verification: Verification,
@@ -148,6 +150,7 @@ impl Report {
             commit_p50_ms: percentiles.p50_ms,
             commit_p99_ms: percentiles.p99_ms,
             commit_p999_ms: percentiles.p999_ms,
+            commit_histogram: commit_latencies.list_buckets(),
             violation_count: verification.violations.get_count(),
             verification,
             rate: workload.rate,

@@ -89,6 +89,23 @@ impl Latencies {
             .contains(&rank)
             .then(|| self.finite.value_at_quantile((rank - 0.5) / finite_count) as f64 / 1e3)
     }
+
+    /// Lists each whole number of milliseconds to which latencies round up, with their count. The
+    /// infinite ones come last, as `None`.
+    pub fn list_buckets(&self) -> Vec<(Option<u64>, u64)> {
+        let mut buckets: Vec<(Option<u64>, u64)> = Vec::new();
+        for sample in self.finite.iter_recorded() {
+            let latency_ms = Some(sample.value_iterated_to().div_ceil(1000));
+            match buckets.last_mut() {
+                Some((last_ms, count)) if *last_ms == latency_ms => {
+                    *count += sample.count_at_value();
+                }
+                _ => buckets.push((latency_ms, sample.count_at_value())),
+            }
+        }
+        buckets.extend((self.infinite_count > 0).then_some((None, self.infinite_count)));
+        buckets
+    }
 }
 
 #[derive(Clone)]
@@ -272,5 +289,20 @@ impl Statistics {
         self.reconnect_count += other.reconnect_count;
         self.write_count += other.write_count;
         self.max_schedule_lag_us = self.max_schedule_lag_us.max(other.max_schedule_lag_us);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn buckets_round_up_to_milliseconds_and_end_with_the_infinite_latencies() {
+        let mut latencies = Latencies::new(3);
+        for latency_us in [Some(400), None, Some(1000), Some(1001), Some(49_500), None] {
+            latencies.add_latency(latency_us);
+        }
+        let expected = [(Some(1), 2), (Some(2), 1), (Some(50), 1), (None, 2)];
+        assert_eq!(latencies.list_buckets(), expected);
     }
 }

@@ -127,6 +127,21 @@ choreography! {
         }
     }
 
+    /// `a` reaches the bottom of the recursion long before `b` makes its first call.
+    durable on request recurse_ahead(depth: u32) at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        sleep b.(HOUR / 12);
+        call recurse(depth) at a with b;
+    }
+
+    procedure recurse(depth: u32) at a: Peer with b: Peer {
+        if a.(depth == 0) {
+            call store() at a with b;
+        } else {
+            call recurse(depth - 1) at a with b;
+        }
+    }
+
     durable on request wait_in_scope() -> u32 at a: Peer {
         scope a.(self.value == 0) {
             let b: Peer = a.(get_peer(context, 1));
@@ -223,6 +238,15 @@ fn messages_that_overtake_the_calls_of_later_iterations_are_kept() {
     cluster.send_request(0, call_ahead::Request {});
     cluster.run_for(HOUR / 2);
     assert_eq!(*cluster.nodes[1].get_role::<Peer>().unwrap().stored, 21);
+}
+
+#[test]
+fn messages_are_kept_in_a_recursion_that_exceeds_a_lineage() {
+    let mut cluster = start_cluster();
+    cluster.send_request(0, recurse_ahead::Request { depth: 140 });
+    cluster.run_for(HOUR / 12);
+    assert_eq!(*cluster.nodes[1].get_role::<Peer>().unwrap().stored, 7);
+    assert_eq!(cluster.count_frames(), [0; 4]);
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod responses;
 mod routing;
 mod scenarios;
 mod storage_node;
+mod transactions;
 
 pub use lease::{LEASE_PREFIX, get_lease_key};
 pub use log_page::LogEntries;
@@ -35,6 +36,7 @@ use routing::{ReadRoute, Route, find_shard, plan_commit};
 use sequencer::Snapshot;
 use std::collections::BTreeMap;
 use storage_node::{Instruction, Policy, Rotation, get_successor, sum_statistics};
+use transactions::{RequestIds, Transactions};
 use two_phase_commit::{Action, Attempt, Batch, BatchReply, Commit, Failures, Outcome};
 
 choreography! {
@@ -57,6 +59,8 @@ choreography! {
         include coordinator: two_phase_commit::Coordinator,
         /// The single-key reads and single-shard commits in progress.
         batches: Batches,
+        /// The commits on several shards in progress.
+        transactions: Transactions,
         /// The commits in progress, by shard.
         commit_backlog: Backlog,
         /// The same for reads.
@@ -114,8 +118,7 @@ choreography! {
             }
             Ok(Route::SeveralShards(indices, commit)) => {
                 let shard_indices: Vec<usize> = gateway.(indices);
-                let result: Outcome =
-                    call two_phase_commit::commit_across_shards(plan_commit(commit, context)) at gateway;
+                let result: Outcome = call run_transaction(commit) at gateway;
                 gateway.{ outcome = result; self.commit_backlog.remove_request(&shard_indices); }
             }
         }
@@ -123,6 +126,18 @@ choreography! {
             Ok(response) => { return gateway.(response); }
             Err(refusal) => { refuse gateway.(refusal); }
         }
+    }
+
+    /// Runs a commit on several shards, or shares the outcome of a running request with its ids.
+    procedure run_transaction(commit: Commit) -> Outcome at gateway: Gateway {
+        let ids: RequestIds = gateway.((commit.client_id.clone(), commit.request_id));
+        if gateway.(self.transactions.add_request(&ids)) {
+            let outcome: Outcome =
+                call two_phase_commit::commit_across_shards(plan_commit(commit, context)) at gateway;
+            gateway.{ self.transactions.set_outcome(&ids, outcome, context); }
+        }
+        wait gateway.(self.transactions.has_outcome(&ids));
+        return gateway.(self.transactions.take_outcome(&ids));
     }
 
     /// Returns the items of `keys` from one point of the log, which is not before the request.

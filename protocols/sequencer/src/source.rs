@@ -78,6 +78,12 @@ impl Source {
         })
     }
 
+    /// Whether a received slice that is not yet taken commits the transaction `id`.
+    pub fn has_decision(&self, id: TransactionId) -> bool {
+        let mut decisions = self.inbox.iter().flat_map(|slice| &slice.decisions);
+        decisions.any(|decision| decision.id == id)
+    }
+
     /// Takes the next slice. The caller must apply its decisions in the same step.
     ///
     /// A deposed leader of a replicated source can receive a slice for the entries and transactions

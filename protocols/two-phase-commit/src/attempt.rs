@@ -79,6 +79,11 @@ impl Attempt {
         self.get_part().is_none_or(|part| part.is_home)
     }
 
+    /// Returns [`Header::start_cut`], or 0 for an attempt that takes no locks.
+    pub(crate) fn get_start_cut(&self) -> u64 {
+        self.get_part().map_or(0, |part| part.header.start_cut)
+    }
+
     /// Orders attempts from old to young, equally at every shard. A retry keeps its rank among other
     /// requests, and precedes its own earlier attempts. An attempt that takes no locks is the oldest.
     pub(crate) fn get_age_key(&self) -> impl Ord {

@@ -71,7 +71,7 @@ impl Participant {
                 (count, reply)
             }
             Status::Uncovered(_, reply) => (0, self.resolve_position(reply)),
-            Status::Locked(_) | Status::Queued(_) => {
+            Status::Locked(_) | Status::Queued(..) => {
                 self.cancel_wait(&status, context);
                 return None;
             }

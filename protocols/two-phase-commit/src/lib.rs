@@ -77,7 +77,8 @@ choreography! {
         watched_prefix: Option<Key>,
         /// The watched keys that were written. The including role removes them.
         changed_keys: BTreeSet<Key>,
-        /// The time after which the abort of an undecided transaction is requested.
+        /// The time after which the abort of an undecided transaction is requested. A slow disk
+        /// extends it up to fourfold.
         parameter prepare_timeout: Duration = Duration::from_millis(500),
         /// The longest wait for one lock or one cut.
         parameter wait_timeout: Duration = Duration::from_millis(800),

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// Its levels are `DECIDED` and `REMOVED`.
 const RELEASED: Signal = Signal::new("locks.released");
 const DECIDED: u64 = 1;
-const REMOVED: u64 = 2;
+const REMOVED: u64 = u64::MAX;
 
 #[pavane::data]
 struct Holder {
@@ -156,7 +156,12 @@ impl Locks {
     }
 
     /// Holds once the transaction is decided and the commits that waited for it have run.
-    pub(crate) fn is_removed(&self, id: TransactionId) -> Condition {
-        RELEASED.with(&id).until_level(self.get_level(id), REMOVED)
+    ///
+    /// Only `REMOVED` reaches a level above `DECIDED`, and waits end in the order of their levels, so
+    /// the waiter with the lowest `start_cut` gets the locks. In the order of arrival, shards would
+    /// give them to different transactions.
+    pub(crate) fn is_removed(&self, id: TransactionId, start_cut: u64) -> Condition {
+        let level = start_cut.saturating_add(DECIDED + 1);
+        RELEASED.with(&id).until_level(self.get_level(id), level)
     }
 }

@@ -8,6 +8,12 @@ use sequencer::{AppliedState, Decision, Progress, TransactionId};
 
 pub(crate) const TRANSACTION_APPLIED: Signal = Signal::new("participant.transaction_applied");
 
+/// On a slow disk a part expires only after this many syncs, since its transaction may wait at another
+/// shard for several holders, each of which takes two (journal/contention.md).
+const PREPARE_SYNC_COUNT: u32 = 8;
+/// The multiple of `prepare_timeout` after which it expires in any case.
+const MAX_PREPARE_TIMEOUT_FACTOR: u32 = 4;
+
 /// The counters of a shard.
 #[pavane::data]
 #[derive(Copy, Default)]
@@ -28,7 +34,8 @@ pub enum Status<T> {
     /// It waits for the decision on this transaction.
     Locked(TransactionId),
     /// Like `Locked`, but it also lets the commits that wait for that transaction go first.
-    Queued(TransactionId),
+    /// Waiters continue in the order of the number, which is their [`Header::start_cut`].
+    Queued(TransactionId, u64),
     /// It has this result once so many entries of the shard's log have positions.
     Uncovered(u64, T),
 }
@@ -81,7 +88,7 @@ impl Participant {
         match *status {
             Status::Done(_) => Condition::Ready,
             Status::Locked(id) => self.locks.is_decided(id),
-            Status::Queued(id) => self.locks.is_removed(id),
+            Status::Queued(id, start_cut) => self.locks.is_removed(id, start_cut),
             Status::Uncovered(count, _) => self.source.is_covered(count),
         }
     }
@@ -112,6 +119,10 @@ impl Participant {
         attempt: &Attempt,
         context: &mut Context,
     ) -> Status<Reply> {
+        if let Some(id) = self.find_committed_blocker(attempt) {
+            // Applying the slice here would let this attempt overtake the older ones that wait.
+            return Status::Queued(id, attempt.get_start_cut());
+        }
         self.apply_slices(context);
         let commit = &attempt.commit;
         if let Some(id) = self.locks.find_earlier_attempt(commit) {
@@ -162,7 +173,7 @@ impl Participant {
             Status::Done(reply) | Status::Uncovered(_, reply) => {
                 Status::Done(self.resolve_position(reply))
             }
-            Status::Locked(_) | Status::Queued(_) => {
+            Status::Locked(_) | Status::Queued(..) => {
                 self.cancel_wait(&status, context);
                 self.begin_attempt(attempt, context)
             }
@@ -235,6 +246,13 @@ impl Participant {
         Some(self.queue_behind(id, attempt))
     }
 
+    /// Returns a transaction that blocks a prepare, if its decision has arrived but is not applied.
+    fn find_committed_blocker(&self, attempt: &Attempt) -> Option<TransactionId> {
+        attempt.get_part()?;
+        let id = self.locks.find_blocker(&attempt.commit, true)?;
+        self.source.has_decision(id).then_some(id)
+    }
+
     fn queue_behind(&self, id: TransactionId, attempt: &Attempt) -> Status<Reply> {
         let is_younger = self
             .store
@@ -244,7 +262,7 @@ impl Participant {
         if is_younger {
             Status::Done(Reply::Busy)
         } else {
-            Status::Queued(id)
+            Status::Queued(id, attempt.get_start_cut())
         }
     }
 
@@ -314,7 +332,11 @@ impl Participant {
     fn prepare_part(&mut self, id: TransactionId, attempt: &Attempt, context: &mut Context) {
         self.store.prepare_part(attempt.clone());
         self.locks.acquire_locks(id, &attempt.commit);
-        self.prepare_timers.set(id, self.prepare_timeout, context);
+        let timeout = (context.get_sync_delay() * PREPARE_SYNC_COUNT).clamp(
+            self.prepare_timeout,
+            self.prepare_timeout * MAX_PREPARE_TIMEOUT_FACTOR,
+        );
+        self.prepare_timers.set(id, timeout, context);
         self.source.has_prepared = true;
     }
 

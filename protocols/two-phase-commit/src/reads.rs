@@ -130,7 +130,7 @@ impl Participant {
     ) -> Status<Reading> {
         match status {
             Status::Done(_) | Status::Uncovered(..) => status.confirm_coverage(),
-            Status::Locked(_) | Status::Queued(_) => self.read_newest(query),
+            Status::Locked(_) | Status::Queued(..) => self.read_newest(query),
         }
     }
 

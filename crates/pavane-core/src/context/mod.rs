@@ -149,7 +149,8 @@ impl Context<'_> {
         self.notify_level(signal, u64::MAX);
     }
 
-    /// Like [`Self::notify`], for the conditions that expect at most `level`.
+    /// Like [`Self::notify`], for the conditions that expect at most `level`. A running node
+    /// evaluates them from the lowest level up; the checker explores every order.
     pub fn notify_level(&mut self, signal: Signal, level: u64) {
         self.services.waiters.notify_level(signal, level);
     }

@@ -73,7 +73,7 @@ fn list_plain_scenarios() -> Vec<Scenario> {
                 |_: &commit::Request, response| *response != CommitResponse::Conflict,
             ),
         // The first attempt is delayed, and its condition holds again after its retry's conflict.
-        create_plain_store("delayed-attempt", 1, 1)
+        create_plain_store("delayed-attempt", 2, 1)
             .add_setup(Setup::request("gateway", create_commit(1, &[], &[1])))
             .add_request("gateway", create_commit(2, &[1], &[0]))
             .add_client(

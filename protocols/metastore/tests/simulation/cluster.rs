@@ -35,6 +35,8 @@ pub struct Cluster {
     pub delay_probability: f64,
     /// The nodes that neither send nor receive messages, nor get requests.
     pub isolated_nodes: Vec<usize>,
+    /// A shard receives its messages once in this many ticks.
+    round_tick_count: u32,
     /// By the time of arrival and a unique number.
     pub messages: BTreeMap<(Duration, u64), Message>,
 }
@@ -54,7 +56,18 @@ impl Cluster {
             loss_probability: 0.0,
             delay_probability: 0.0,
             isolated_nodes: Vec::new(),
+            round_tick_count: 1,
             messages: BTreeMap::new(),
+        }
+    }
+
+    /// Paces each shard like the leader of a log that takes one batch in each `interval`.
+    pub fn set_shard_rounds(&mut self, interval: Duration, sync_latency: Duration) {
+        self.round_tick_count = interval.div_duration_f64(TICK).round() as u32;
+        for machine in &mut self.machines[..SHARD_COUNT] {
+            machine.sync_latency = sync_latency;
+            let node = machine.node.as_mut().expect("the shard runs");
+            node.set_sync_delay(sync_latency);
         }
     }
 
@@ -69,12 +82,16 @@ impl Cluster {
     /// Sends `request` and runs until it is answered.
     pub fn call<C: Call>(&mut self, request: &C) -> Result<C::Response, Refusal> {
         let token = self.send_request(request);
+        self.wait_for_response::<C>(token)
+    }
+
+    pub fn wait_for_response<C: Call>(&mut self, token: u64) -> Result<C::Response, Refusal> {
         let deadline = self.now + Duration::from_secs(60);
         loop {
             if let Some(response) = self.take_response::<C>(token) {
                 return response;
             }
-            assert!(self.now < deadline, "{request:?} has no response");
+            assert!(self.now < deadline, "`{}` has no response", C::NAME);
             self.run_tick();
         }
     }
@@ -108,7 +125,13 @@ impl Cluster {
         } else {
             3
         };
-        let arrival = self.now + TICK * self.random.random_range(1..=tick_limit);
+        let mut arrival = self.now + TICK * self.random.random_range(1..=tick_limit);
+        let receiver = message.header.receiver.get_node_index().unwrap();
+        if receiver < SHARD_COUNT {
+            let phase = self.round_tick_count * receiver as u32 / SHARD_COUNT as u32;
+            let tick = arrival.div_duration_f64(TICK).round() as u32 + phase;
+            arrival = TICK * (tick.next_multiple_of(self.round_tick_count) - phase);
+        }
         let number = self.allocate_number();
         let is_isolated = [message.header.sender, message.header.receiver]
             .iter()

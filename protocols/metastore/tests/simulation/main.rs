@@ -2,11 +2,20 @@
 
 mod batching;
 mod cluster;
+mod contention;
 mod history;
 mod leases;
 mod requests;
 
-use metastore::{Condition, Write, commit};
+use cluster::SHARD_COUNT;
+use metastore::{Condition, Write, commit, compute_shard_index};
+
+/// Returns a key that starts with `prefix` and is on the shard at `shard_index`.
+fn find_key(prefix: &str, shard_index: usize) -> String {
+    let mut keys = (0..).map(|number| format!("{prefix}{number}"));
+    keys.find(|key| compute_shard_index(key.as_bytes(), SHARD_COUNT) == shard_index)
+        .unwrap()
+}
 
 fn create_put(request_id: u64, pairs: &[(&str, &str)]) -> commit::Request {
     let writes = pairs.iter().map(|&(key, value)| Write {

@@ -1,9 +1,9 @@
 //! Retries, paging, retention and limits.
 
 use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT};
-use crate::{add_condition, create_put};
+use crate::{add_condition, create_put, find_key};
 use metastore::limits::{MAX_RESPONSE_BYTES, MAX_VALUE_BYTES};
-use metastore::{CommitResponse, Key, commit, compute_shard_index, read, read_log, scan};
+use metastore::{CommitResponse, Key, commit, read, read_log, scan};
 use pavane::RefusalKind;
 use std::time::Duration;
 
@@ -326,11 +326,7 @@ fn overlapping_retries_of_a_transaction_do_not_abort_each_other() {
 #[test]
 fn requests_for_a_stopped_shard_leave_capacity_for_the_others() {
     let mut cluster = Cluster::start(0, &[("request_limit", 36)]);
-    let find_key = |shard_index| {
-        let mut keys = (0..).map(|number| format!("key{number}"));
-        keys.find(|key| compute_shard_index(key.as_bytes(), SHARD_COUNT) == shard_index)
-    };
-    let [stopped_key, served_key] = [0, 1].map(|index| find_key(index).unwrap());
+    let [stopped_key, served_key] = [0, 1].map(|index| find_key("key", index));
     let create_read = |key: &str| read::Request {
         keys: vec![key.into()],
     };

@@ -48,6 +48,8 @@ choreography! {
         parameter coordinator_limit: u32 = 3,
     }
 
+    // Expiry and renewal, at the shard of the lease.
+
     /// Starts the timers of the stored leases.
     on start watch at grantor: Grantor {
         grantor.{ self.watch_leases(context); }
@@ -96,6 +98,8 @@ choreography! {
         }
         return coordinator.(None);
     }
+
+    // The holder, which reaches the shard through a coordinator.
 
     /// Runs a commit on one shard through a coordinator, or through another after a timeout.
     procedure submit_commit(shard: Member, commit: Commit) -> Outcome at holder: Holder {

@@ -90,6 +90,8 @@ choreography! {
     node gateway { Gateway }
     node storage { Storage }
 
+    // Commits and reads of keys. Those on one shard join a batch, and run alone only if it fails them.
+
     /// Applies `writes` atomically if all `conditions` hold. A retry with the same ids applies once.
     on request commit(
         client_id: ClientId,
@@ -198,6 +200,8 @@ choreography! {
         gateway.{ self.batches.end_batch(id, context); }
     }
 
+    // Reads at a cut, which may involve every shard.
+
     /// Returns at most `limit` items whose keys start with `prefix` and are above `after`.
     on request scan(#[serde(default)] prefix: Key, after: Option<Key>, limit: u32) -> ScanResponse
         at gateway: Gateway limit (self.page_limit)
@@ -264,6 +268,8 @@ choreography! {
             storage_count: context.count_members::<Storage>() as u32,
         });
     }
+
+    // Leases of clients. Every change but a renewal is a commit on the key of the lease.
 
     /// Grants the lease `name` to `holder`, if it is free.
     on request acquire_lease(client_id: ClientId, request_id: u64, name: Key, holder: ByteString, ttl_ms: u64)
@@ -361,6 +367,8 @@ choreography! {
             None => { refuse gateway.(refuse_as_unavailable()); }
         }
     }
+
+    // Leases of the storage nodes, which acquire, renew and hand them off by themselves.
 
     /// Spreads the leases `names` over the storage nodes. Each acquires and renews its own, and hands
     /// each off to the next node about every `handoff_interval_ms`.

@@ -119,7 +119,7 @@ choreography! {
                     continue;
                 }
 
-            // Every path from here returns or fails.
+            // Counted in advance: the loop continues from here only if the attempt has failed.
             coordinator.{ failures.count_failure(); }
             if let Reply::Finished(outcome) = coordinator.(reply) {
                 return coordinator.(outcome);
@@ -238,7 +238,7 @@ choreography! {
                     continue;
                 }
 
-            // Every path from here returns or fails.
+            // Counted in advance: the loop continues from here only if the attempt has failed.
             coordinator.{ failures.count_failure(); }
             wait coordinator.(self.subscriber.is_covered(shard, reading.required_count))
                 timeout (self.subscriber.cut_timeout) else { continue; }

@@ -239,7 +239,7 @@ impl Engine<'_> {
         if !is_new && !sets.get_set(set).is_included_in(sets.get_set(actor_set)) {
             return false;
         }
-        let session = sets.model.get_session(end.value);
+        let (session, old_members) = (sets.model.get_session(end.value), state.members.clone());
         for (member, set) in state.members.iter_mut().enumerate() {
             if member == actor {
                 *set = actor_set;
@@ -250,6 +250,7 @@ impl Engine<'_> {
         if let Err(index) = state.center.constraints.binary_search(&constraint) {
             state.center.constraints.insert(index, constraint);
         }
-        true
+        // The initiator's own reply after the end stays unmarked, unless it is dropped as dead.
+        state.members != old_members
     }
 }

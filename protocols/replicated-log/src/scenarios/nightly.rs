@@ -9,7 +9,7 @@ use super::bounds::{
 use pavane::checker::prelude::*;
 
 #[rustfmt::skip]
-const MANY_ELECTIONS: Bounds = Bounds { elections: 4, writes: 3, can_all_restart: true, ..NONE };
+const MANY_ELECTIONS: Bounds = Bounds { elections: 4, writes: 3, ..NONE };
 #[rustfmt::skip]
 const MIXED: Bounds = Bounds { elections: 2, writes: 2, reads: 1, catch_ups: 1, can_all_restart: true, ..NONE };
 #[rustfmt::skip]
@@ -28,6 +28,9 @@ fn list_sizes() -> Vec<Scenario> {
         }
     }
     scenarios.extend([3, 13].map(create_figure_8));
+    scenarios.push(create_scenario("elections-and-restarts", 13, Bounds {
+        use_pre_vote: false, can_all_restart: true, ..MANY_ELECTIONS
+    }));
     for size in [13, 14] {
         let cold = Bounds { writes: 1, can_all_restart: true, disks: &[Disk::Intact], ..NONE };
         // The even size also checks the log with `use_pre_vote` turned off.
@@ -78,6 +81,7 @@ fn list_extended() -> Vec<Scenario> {
     vec![
         create_scenario("election", 63, Bounds { elections: 2, writes: 1, ..NONE }),
         create_scenario("restarts", 63, RESTARTS),
+        create_scenario("pre-votes-and-restarts", 13, Bounds { can_all_restart: true, ..MANY_ELECTIONS }),
         create_scenario("mixed-with-rejoin", 13, Bounds { rejoins: 1, ..MIXED }),
         create_scenario("all-budgets", 13, Bounds { elections: 4, writes: 3, rejoins: 2, ..MIXED }),
     ]

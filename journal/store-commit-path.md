@@ -49,7 +49,7 @@ A client that times out and retries at another gateway breaks it: with rounds of
 other for over 15 s, and each abort floor took other transactions along. The independent check found it. Such
 attempts are now ordered by wait-die like any others, and the same retry commits in 0.3 s. Four clients that
 contend for 12 keys and retry every 200 ms still took up to 12 s, because each duplicate takes its turn at the
-locks. Joining duplicates in the gateway would bound that, and was not built.
+locks. The gateway now joins them ([contention.md](contention.md)).
 
 ## Locks
 

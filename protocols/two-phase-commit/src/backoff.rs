@@ -3,6 +3,16 @@
 use crate::{Attempt, Coordinator};
 use pavane::prelude::*;
 
+/// An attempt that is busy at one shard locks its keys at all others until it is aborted. Transactions
+/// on more shards than this therefore retry less often, or they would keep each other out and every
+/// hot key locked (journal/contention.md).
+const MIN_WIDTH: usize = 16;
+/// Wider transactions retry like those on this many shards.
+const MAX_WIDTH: usize = 64;
+/// The retries that follow quickly at any width, since one short lock is the usual cause.
+const QUICK_RETRY_COUNT: u32 = 2;
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+
 /// The failed attempts of one operation.
 #[pavane::data]
 #[derive(Copy, Default)]
@@ -44,5 +54,43 @@ impl Coordinator {
     /// Returns how long the attempt after `failures` waits for a shard.
     pub fn get_reply_timeout(&self, failures: Failures) -> Duration {
         self.reply_timeout * (1 + u32::from(failures.is_retry()))
+    }
+}
+
+/// Returns the attempts with a busy lock that a transaction on `shard_count` shards may make.
+pub(crate) fn scale_busy_limit(busy_limit: u32, shard_count: usize) -> u32 {
+    let width = shard_count.clamp(MIN_WIDTH, MAX_WIDTH);
+    (busy_limit as usize * MIN_WIDTH).div_ceil(width) as u32
+}
+
+/// Returns the longest delay after `busy_count` attempts with a busy lock. Up to [`MIN_WIDTH`] shards it
+/// grows slowly, because the oldest transactions, which get the key next, sleep longest.
+pub(crate) fn compute_max_backoff(busy_count: u32, shard_count: usize) -> Duration {
+    let extra_width = shard_count.clamp(MIN_WIDTH, MAX_WIDTH) - MIN_WIDTH;
+    let slow_count = busy_count.saturating_sub(QUICK_RETRY_COUNT);
+    let wide_delay = Duration::from_millis(extra_width as u64) * slow_count.saturating_pow(2);
+    (Duration::from_millis(3) * busy_count + wide_delay).min(MAX_BACKOFF)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wide_transactions_make_fewer_attempts_but_at_least_one() {
+        let list_limits =
+            |busy_limit| [2, 16, 32, 64, 1000].map(|count| scale_busy_limit(busy_limit, count));
+        assert_eq!(list_limits(40), [40, 40, 20, 10, 10]);
+        assert_eq!(list_limits(1), [1; 5]);
+    }
+
+    #[test]
+    fn only_the_later_retries_of_wide_transactions_are_slow() {
+        let list_delays_ms = |shard_count| {
+            [1, 2, 3, 5, 39, u32::MAX]
+                .map(|count| compute_max_backoff(count, shard_count).as_millis())
+        };
+        assert_eq!(list_delays_ms(16), [3, 6, 9, 15, 117, 1000]);
+        assert_eq!(list_delays_ms(64), [3, 6, 57, 447, 1000, 1000]);
     }
 }

@@ -35,7 +35,7 @@ pub use undo::UndoQueue;
 use pavane::prelude::*;
 use sequencer::{TransactionId, Verdict};
 use std::collections::{BTreeSet, VecDeque};
-use transaction::{Retries, Tally, Vote, draw_backoff};
+use transaction::{Retries, Tally, Vote};
 
 choreography! {
     protocol TwoPhaseCommit;
@@ -49,7 +49,8 @@ choreography! {
         parameter reply_timeout: Duration = Duration::from_secs(2),
         /// The weight of [`Failures`] at which an operation gives up.
         parameter timeout_limit: u32 = 10,
-        /// The number of attempts with a busy lock after which a transaction fails.
+        /// The number of attempts with a busy lock after which a transaction fails. One on more than
+        /// 16 shards gets proportionally fewer, down to a quarter.
         parameter busy_limit: u32 = 40,
     }
 
@@ -139,9 +140,9 @@ choreography! {
     /// Runs a transaction until it has an outcome.
     procedure commit_across_shards(plan: Plan) -> Outcome at coordinator: Coordinator {
         let mut retries: Retries = coordinator.(Retries::default());
-        while coordinator.(self.can_retry(&retries)) {
+        while coordinator.(self.can_retry(&plan, &retries)) {
             if coordinator.(retries.busy_count > 0) {
-                sleep coordinator.(draw_backoff(retries.busy_count, context));
+                sleep coordinator.(plan.draw_backoff(retries.busy_count, context));
             }
 
             // Phase 1: every shard checks its conditions, takes its locks and votes.

@@ -1,5 +1,6 @@
 //! How a coordinator splits a commit over several shards, and combines their votes.
 
+use crate::backoff::{compute_max_backoff, scale_busy_limit};
 use crate::{Action, Attempt, Commit, Coordinator, Failures, Header, Outcome, Part};
 use pavane::prelude::*;
 use sequencer::{Progress, Transaction};
@@ -111,6 +112,12 @@ impl Plan {
         }
     }
 
+    /// Returns a random delay for the retry after `busy_count` attempts with a busy lock.
+    pub(crate) fn draw_backoff(&self, busy_count: u32, context: &Context) -> Duration {
+        let maximum = compute_max_backoff(busy_count, self.parts.len());
+        context.draw_duration(maximum / 4, maximum)
+    }
+
     pub(crate) fn list_shards(&self) -> MemberSet {
         self.parts.list_members()
     }
@@ -158,8 +165,9 @@ pub(crate) struct Retries {
 }
 
 impl Coordinator {
-    pub(crate) fn can_retry(&self, retries: &Retries) -> bool {
-        self.can_attempt(retries.failures) && retries.busy_count < self.busy_limit
+    pub(crate) fn can_retry(&self, plan: &Plan, retries: &Retries) -> bool {
+        self.can_attempt(retries.failures)
+            && retries.busy_count < scale_busy_limit(self.busy_limit, plan.parts.len())
     }
 
     pub(crate) fn create_header(
@@ -180,11 +188,4 @@ impl Coordinator {
             start_cut: *retries.start_cut.get_or_insert(base_cut),
         }
     }
-}
-
-/// Returns a random delay that grows with `busy_count`, so that the retries on an oversubscribed key
-/// stay few. It grows slowly, because the oldest transactions, which get the key next, sleep longest.
-pub(crate) fn draw_backoff(busy_count: u32, context: &Context) -> Duration {
-    let maximum = Duration::from_millis(3) * busy_count;
-    context.draw_duration(maximum / 4, maximum)
 }

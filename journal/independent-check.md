@@ -134,5 +134,6 @@ of the 7 mutations was detected with seeds 1, 2 and 3.
 ## Open
 
 - With syncs of 150 ms, a contended transaction still took up to 25 s on a loaded machine.
+  [contention.md](contention.md) has the causes and their fixes.
 - Once, with `read-without-a-majority-round`, no lease was seen to expire for 120 s after the final
-  restart. The cause is unknown. It has not occurred on unmodified code.
+  restart. The cause is unknown. It has not occurred on unmodified code; the same page has what was ruled out.

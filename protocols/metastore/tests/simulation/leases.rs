@@ -7,6 +7,7 @@ use metastore::{
     get_holder_statistics, get_lease, get_lease_key, hand_off_lease, release_assigned_leases,
     release_lease, renew_lease, scan,
 };
+use rand::Rng;
 use std::time::Duration;
 
 const TTL_MS: u64 = 1000;
@@ -192,4 +193,30 @@ fn storage_nodes_renew_hand_off_and_release_their_leases() {
     cluster.call(&release_assigned_leases::Request {}).unwrap();
     cluster.run_for(TTL / 2);
     assert_eq!(count_leases(&mut cluster), 0);
+}
+
+/// A fenced write locks the lease, and its expiry waits without a timeout. Here such writes lose their
+/// gateways, and their shards restart from checkpoints that hold their parts.
+#[test]
+fn a_lease_expires_after_crashes_during_fenced_writes() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::start(seed, &[("checkpoint_bytes", 256)]);
+        let token = expect_token(acquire(&mut cluster, "holder", 1));
+        cluster.loss_probability = 0.05;
+        for request_id in 1..=cluster.random.random_range(20..300) {
+            let put = create_put(request_id, &[(&format!("key{}", request_id % 16), "value")]);
+            cluster.send_request(&add_condition(put, get_lease_key(b"disk"), Some(token)));
+            cluster.run_for(Duration::from_millis(5));
+            if cluster.random.random_bool(0.1) {
+                let node_index = cluster.random.random_range(0..STORAGE_NODES[0]);
+                cluster.restart_node(node_index);
+            }
+        }
+        cluster.loss_probability = 0.0;
+        (0..STORAGE_NODES[0]).for_each(|node_index| cluster.restart_node(node_index));
+        cluster.run_for(TTL * 5 / 4);
+        let name = "disk".into();
+        let lease = cluster.call(&get_lease::Request { name });
+        assert_eq!(lease, Ok(None), "seed {seed}");
+    }
 }

@@ -99,7 +99,7 @@ pub struct CheckArguments {
     /// Runs only every N-th of the selected scenarios, beginning with number I, from 1
     #[arg(long, value_name = "I/N", value_parser = parse_partition)]
     pub partition: Option<(usize, usize)>,
-    /// Saves unfinished searches in this directory, and resumes them from it
+    /// Saves unfinished searches in this directory, and resumes them from it. The random and oracle engines save nothing
     #[arg(long, value_name = "DIRECTORY")]
     pub checkpoint: Option<PathBuf>,
     /// The time between two checkpoints [default: 600]

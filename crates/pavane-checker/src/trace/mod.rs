@@ -16,8 +16,8 @@ use crate::semantics::{GlobalState, Input, Semantics, Step};
 use crate::transitions::Transitions;
 use crate::violation::Violation;
 
-/// The version of the trace format.
-pub const FORMAT_VERSION: u32 = 1;
+/// The version of the trace format. Version 1 hashed messages and states differently.
+pub const FORMAT_VERSION: u32 = 2;
 
 /// The content of a trace file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,7 +53,8 @@ pub struct TraceStep {
     pub outcome: u32,
     /// What the step does.
     pub description: String,
-    /// A hash of the whole state after the step.
+    /// A hash of the whole state after the step. It is empty in a trace loaded from version 1, and
+    /// `description` then identifies the step.
     pub state: String,
 }
 
@@ -80,12 +81,16 @@ impl Trace {
         let text = text.trim_start_matches('\u{feff}');
         let reject = |error: serde_json::Error| fail(format!("not a trace: {error}"));
         let Header { version } = serde_json::from_str(text).map_err(reject)?;
-        if version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&version) {
             return Err(fail(format!(
-                "trace format version {version}, expected {FORMAT_VERSION}"
+                "trace format version {version}, expected 1 to {FORMAT_VERSION}"
             )));
         }
-        serde_json::from_str(text).map_err(reject)
+        let mut trace: Self = serde_json::from_str(text).map_err(reject)?;
+        if version == 1 {
+            trace.steps.iter_mut().for_each(|step| step.state.clear());
+        }
+        Ok(trace)
     }
 
     /// Writes the trace file, and creates its directory.

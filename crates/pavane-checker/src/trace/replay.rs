@@ -98,9 +98,13 @@ fn run_steps(
     recorder.record_initial_state(&state);
     for (number, recorded) in (1..).zip(steps) {
         semantics.list_steps_where(&state, |node| node == recorded.node as usize, &mut list);
+        let has_hashes = !recorded.state.is_empty();
         let is_recorded = |next: &&EnabledStep<'_>| {
             next.step.outcome == recorded.outcome
-                && format_input(transitions, next.step.input) == recorded.input
+                && match has_hashes {
+                    true => format_input(transitions, next.step.input) == recorded.input,
+                    false => describe_step(transitions, &state, next.step) == recorded.description,
+                }
         };
         let Some(enabled) = list.steps.iter().find(is_recorded) else {
             let description = &recorded.description;
@@ -109,7 +113,7 @@ fn run_steps(
             )));
         };
         recorder.run_step(&semantics, &mut state, enabled)?;
-        if format_state(&semantics, &state) != recorded.state {
+        if has_hashes && format_state(&semantics, &state) != recorded.state {
             return Ok(ReplayEnd::Diverged(format!(
                 "step {number} has another result than recorded"
             )));

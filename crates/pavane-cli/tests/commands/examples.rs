@@ -67,3 +67,11 @@ fn every_example_answers_requests() {
         }
     }
 }
+
+#[test]
+fn trace_of_version_0_1_0_reproduces_its_violation() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let arguments = "replay --no-html tests/fixtures/trace-0.1.0.json";
+    let output = run_command(&mut create_command(directory, arguments), 1);
+    assert_contains(&output.stdout, "right: Some(2)");
+}

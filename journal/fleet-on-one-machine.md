@@ -146,6 +146,33 @@ Single runs at 206,000 offered. The hosts' noise is as large as most of these ef
 Replacing the manifest freed a block, which this file system discards at once. It now exchanges two files. Its effect was
 not measured.
 
+## Groups in step
+
+An idle leader starts a batch at once, and a stalled disk releases all leaders at once. With a plain interval they then stay in
+step. That would explain a mean sync of 2.5 ms where the C program, whose logs were evenly spread, took 1.0 ms. Each group now takes
+its batches on its own phase of the wall clock. **The gain is not shown**: the one comparison met a host that withheld cores, and the
+latency followed that. It was kept for the reasoning. Commit p50 and p99 at 206,000 offered, with the cores withheld:
+
+| Plain interval | Own phases |
+|---|---|
+| 59, 608 ms (0.3) | 153, 591 ms (5.6) |
+| 50, 164 ms (1.5) | 83, 342 ms (4.1) |
+| 87, 907 ms (10.2) | 50, 276 ms (3.7) |
+| 248, 879 ms (7.6) | 34, 89 ms (0.1) |
+
+## Losing and regaining a failure domain
+
+At 206,000 offered on 3 million keys, one replica of every group was killed, and started again 8 s later. The changes in a row
+were measured together.
+
+| Event | Before, one run | Cause | Change | After, two runs |
+|---|---|---|---|---|
+| Kill | 4,384 commits ended as `unknown` | Each of 13 leader changes timed out every frame that had sent to two groups | A frame keeps a bit for each group | 2 and 0 |
+| Start | All 65 groups held elections, 570,000 commits failed, and it had not recovered after 9 s | 65 recoveries, rebuilds and catch-ups at full speed; a leader read 8 MiB in one step | Pulls and rebuilds wait a multiple of the sync time; chunks of 512 KiB; recovery reads 256 KiB at a time | Back at 90% after 1.7 and 2.5 s, with no failed commit |
+
+A fixed rate for catch-up was dropped on paper: one that spares the fleet's disk never reaches the leader of a single busy shard.
+The idle I/O class was too, because continuous syncs would starve it.
+
 ## Not tried
 
 - Removing the copies of a batch on a follower (socket, payload, entry, record, aligned block). `memmove` is 6% of its time.

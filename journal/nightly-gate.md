@@ -52,6 +52,14 @@ withdraw, so the added condition changes almost nothing in production.
 subsumption the log has 2 to 3.6 times the states, but takes only 1.2 to 1.9 times as long, because
 the extra states reuse memoised sets.
 
+## Memory
+
+A cache of 13 GiB gave a process of 48 GiB. A counting allocator showed 3.5 GB live in a process of
+9.6 GB, so most of the excess is fragmentation: the sets of waiting states, and member states, outlive
+the tables around them. Turning off huge pages or mimalloc's purge delay changed nothing in short runs.
+Packing each batch into one allocation is the next thing to try. It is what keeps the pre-vote and the
+restarts, which each finish or nearly so at 4 elections and 3 writes, from running together.
+
 ## Rejected
 
 | Option | Why |
@@ -81,6 +89,10 @@ A hand-written test protocol for optional ends disagreed with the oracle, and th
 had merged the states of two nodes. Fingerprints were XXH3 with the node's index as the seed, and for an
 input of at most 16 bytes a change of the seed acts like a change of the input. Compiled roles are
 longer than that, so only the machines of the tests were affected. The seed is now spread over 64 bits.
+
+The long differential campaign did not end on the first version of optional ends. With dead messages
+turned off, an initiator's reply to its own ended gather is never dropped, and marking can repeat for
+ever. It now stops when nothing changes, and the campaign passes in 6 minutes.
 
 The random protocols did not detect `LateMarks` in 2,800 seeds, since it needs a reply that its own
 initiator causes. `late_reply_machine.rs` is that case.

@@ -62,7 +62,16 @@ fn loopback_topology_gets_names_groups_and_distinct_ports() {
         })
         .collect();
     assert_eq!(ports.len(), 7);
-    assert!(ports.iter().all(|&port| port < 32_768));
+    let range = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap();
+    let bounds = Vec::from_iter(
+        range
+            .split_whitespace()
+            .map(|bound| bound.parse::<u16>().unwrap()),
+    );
+    assert!(
+        ports.range(bounds[0]..=bounds[1]).next().is_none(),
+        "{ports:?} has an ephemeral port"
+    );
     assert!(!manifest.tls);
 }
 

@@ -106,6 +106,7 @@ static PROCEDURE: ProcedureInfo = ProcedureInfo {
     schema: SchemaHash::new(|_| ()),
     is_durable: false,
     has_regions: false,
+    has_returns: false,
     sites: &[SiteInfo {
         kind: SiteKind::Statement,
         line: line!(),
@@ -120,6 +121,7 @@ const fn create_empty_part<R: Role>(name: &'static str) -> PartInfo {
         name,
         role: R::INFO.id,
         points: &[],
+        has_unbounded_input: false,
         trigger: None,
         create: None,
         decode: |_| Err(io::Error::other("a handler's frame is never stored")),

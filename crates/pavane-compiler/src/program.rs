@@ -52,6 +52,8 @@ pub(crate) struct Procedure {
     pub messages: Vec<Message>,
     pub actions: Vec<Action>,
     pub regions: Vec<Region>,
+    /// Whether it has a `return;` without a value.
+    pub has_returns: bool,
     pub sites: Vec<Site>,
     /// The procedure's own body, then the blocks of its `par` statements.
     pub bodies: Vec<Body>,

@@ -74,12 +74,18 @@ pub fn simulate_program(
         ("Node.retransmit_interval", DELAY * 2),
     ];
     let parameters = parameters.map(|(name, value)| (name.into(), ParameterValue::Duration(value)));
+    let mut parameters = Parameters(parameters.into());
+    if seed % 4 >= 2 {
+        // Each durable frame then pauses until all of its messages are acknowledged.
+        let name = "Node.unacknowledged_limit".into();
+        parameters.0.insert(name, ParameterValue::Integer(1));
+    }
     let mut simulation = Simulation {
         kind,
         config: NodeConfig {
             membership: Membership::new(system, &[(kind.name, NODE_COUNT as usize)])?.into(),
             node_index: 0,
-            parameters: Arc::new(Parameters(parameters.into())),
+            parameters: Arc::new(parameters),
             seed: 0,
             mode: Mode::Production,
             volatile_fields: Vec::new(),

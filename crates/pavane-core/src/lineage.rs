@@ -7,10 +7,12 @@ use crate::{FrameId, Iteration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
-/// The greatest number of derivations that a child inherits, which keeps deep recursion linear.
+/// The number of derivations outside loops above which a child inherits a summary. It keeps deep
+/// recursion linear.
 const MAX_DERIVATION_COUNT: usize = 256;
 
-/// The arguments of [`FrameId::derive_child`] for one call or `par` block.
+/// The arguments of [`FrameId::derive_child`] for one call or `par` block. In a summary, the call may
+/// lead to the frame through further calls.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Derivation {
     pub caller: FrameId,
@@ -61,12 +63,30 @@ impl Lineage {
 
     /// Returns the lineage of a child that starts in a step with the derivations `calls`.
     pub(crate) fn create_child(&self, calls: &Self) -> Self {
-        let mut lineage = match self.by_child.len() {
+        let derivations = self.by_child.values();
+        let mut lineage = match derivations.filter(|call| call.iteration.is_empty()).count() {
             ..=MAX_DERIVATION_COUNT => self.clone(),
-            _ => Self::UNKNOWN,
+            _ => self.summarize_callers(calls),
         };
         lineage.add_lineage(calls);
         lineage
+    }
+
+    /// Returns, for each caller in `calls`, its outermost call and its calls inside loops. Only a
+    /// loop can leave messages without bound, so the omitted calls only delay their collection.
+    fn summarize_callers(&self, calls: &Self) -> Self {
+        let mut by_child = BTreeMap::new();
+        for call in calls.by_child.values() {
+            let mut child = call.caller;
+            let mut ancestors = self.list_derivations(child).peekable();
+            while let Some(ancestor) = ancestors.next() {
+                if !ancestor.iteration.is_empty() || ancestors.peek().is_none() {
+                    by_child.insert(child, ancestor.clone());
+                    child = ancestor.caller;
+                }
+            }
+        }
+        Self { by_child, ..*self }
     }
 
     /// Lists the derivation of `id`, then that of its caller, and so on.

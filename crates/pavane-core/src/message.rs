@@ -63,6 +63,9 @@ pub enum Delivery {
     Acknowledgement(Box<SequenceNumber>),
     /// Like `Sequenced`, with the lineage of the sending frame.
     SequencedWithLineage(Box<(SequenceNumber, Lineage)>),
+    /// The receiver has stored a sequenced message, but its mailbox is too long. The sending frame
+    /// pauses until a retransmission is acknowledged. The message has no payload.
+    Deferral(Box<SequenceNumber>),
 }
 
 /// Everything in a message except its payload.

@@ -159,6 +159,8 @@ pub struct ProcedureInfo {
     pub is_durable: bool,
     /// Whether it has a `within` or `scope`, whose interruption may leave other names waiting.
     pub has_regions: bool,
+    /// Whether it has a `return;`, by which a member of a group can end without telling other names.
+    pub has_returns: bool,
     /// The statements and branches. [`Context::mark_site`] indexes this slice.
     pub sites: &'static [SiteInfo],
 }
@@ -238,6 +240,8 @@ pub struct PartInfo {
     pub role: RoleId,
     /// The receives.
     pub points: &'static [PointInfo],
+    /// Whether the part receives in a loop or makes calls, so that its messages have no static bound.
+    pub has_unbounded_input: bool,
     /// The header, in the initiator's part of a procedure that has one.
     pub trigger: Option<TriggerInfo>,
     /// Creates a frame that is ready for every [`Arrival::Starts`] point.

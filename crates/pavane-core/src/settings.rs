@@ -45,8 +45,12 @@ define_settings! {
     checkpoint_ratio: usize = 2, 0;
     /// The payload bytes that a role accepts ahead of its storage before it sheds new instances.
     backlog_bytes: usize = 16 << 20, usize::MAX;
-    /// The number of frames in one role at which it sheds new instances.
+    /// The number of frames, or of unacknowledged messages, in one role at which it sheds new instances.
     frame_limit: usize = 1 << 20, usize::MAX;
+    /// The number of buffered messages of a durable frame above which their senders pause.
+    mailbox_limit: usize = 1 << 10, usize::MAX;
+    /// The number of unacknowledged messages of a durable frame at which it pauses.
+    unacknowledged_limit: usize = 1 << 14, usize::MAX;
     /// Whether stored fields and roles that this build lacks are discarded instead of refused.
     drop_unknown_fields: bool = false, false;
 }

@@ -90,6 +90,7 @@ impl Checker<'_> {
             }
             StatementKind::Return(None) => {
                 self.log.returns.push((span, self.open.is_in_par));
+                self.procedure.has_returns = true;
                 self.add_jump(Jump::Return, 0, output);
             }
             StatementKind::Return(Some(value)) => self.check_return(value, Effect::Return, output),

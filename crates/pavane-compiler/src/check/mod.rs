@@ -41,6 +41,7 @@ pub(crate) fn check_procedure(
             messages: Vec::new(),
             actions: Vec::new(),
             regions: Vec::new(),
+            has_returns: false,
             sites: Vec::new(),
             bodies: vec![Body::default()],
         },

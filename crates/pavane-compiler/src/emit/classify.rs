@@ -79,6 +79,13 @@ impl PartEmitter<'_> {
         })
     }
 
+    /// Returns whether the part receives in a loop, or has a call or `par` block with other names.
+    pub(super) fn has_unbounded_input(&self) -> bool {
+        let is_in_loop = |&id| !self.graph.list_message_loops(self.procedure, id).is_empty();
+        self.part.messages.iter().any(is_in_loop)
+            || self.list_calls().values().any(|(_, names)| names.len() > 1)
+    }
+
     /// Returns the last node and the participants of each call and `par` block, by ordinal.
     fn list_calls(&self) -> BTreeMap<u32, (usize, &[NameId])> {
         let procedure = self.procedure;

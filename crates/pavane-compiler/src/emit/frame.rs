@@ -266,6 +266,7 @@ impl PartEmitter<'_> {
             name.role.to_token_stream(),
             emit_option(trigger),
         );
+        let has_unbounded_input = self.has_unbounded_input();
         code! {
             static #info_static: pavane_core::PartInfo = pavane_core::PartInfo {
                 id: #id,
@@ -273,6 +274,7 @@ impl PartEmitter<'_> {
                 name: #name_text,
                 role: <#role as pavane_core::Role>::INFO.id,
                 points: &[#(#points),*],
+                has_unbounded_input: #has_unbounded_input,
                 trigger: #trigger,
                 create: #create,
                 decode: pavane_core::decode_frame::<#frame_type>,

@@ -155,7 +155,7 @@ impl<'a> ProcedureEmitter<'a> {
             let (line, text) = (site.span.start().line as u32, &site.text);
             code!(pavane_core::SiteInfo { kind: pavane_core::SiteKind::#kind, line: #line, text: #text })
         });
-        let has_regions = !procedure.regions.is_empty();
+        let (has_regions, has_returns) = (!procedure.regions.is_empty(), procedure.has_returns);
         let schema = emit_schema_hash(self.list_encoded_types());
         let qualified_name = format!("{protocol}::{name}");
         let ids = self.parts.iter().zip(0..=u8::MAX).map(|(items, index)| {
@@ -174,6 +174,7 @@ impl<'a> ProcedureEmitter<'a> {
                 schema: #schema,
                 is_durable: #is_durable,
                 has_regions: #has_regions,
+                has_returns: #has_returns,
                 sites: &[#(#sites),*],
             };
             #(#ids)*

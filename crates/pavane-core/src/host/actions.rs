@@ -84,6 +84,7 @@ impl Host {
         let entries = self.entries.slots.iter();
         entries
             .filter(move |(_, entry)| u64::from(entry.step_time_seconds) < time_seconds)
+            .filter(|(_, entry)| !entry.is_tombstone())
             .map(|(slot, _)| self.get_frame_status(slot))
     }
 

@@ -1,5 +1,6 @@
 //! Exactly-once delivery of durable messages: sequence numbers, retransmission and deduplication.
 
+use super::flow::Windows;
 use crate::{
     Delivery, Durable, Header, Lineage, Message, Output, RoleId, SequenceNumber, Table, encode,
 };
@@ -8,11 +9,14 @@ use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// The number of unacknowledged messages per channel that one retransmission repeats.
+/// The number of messages in one batch of a retransmission.
 const RETRANSMIT_COUNT: usize = 256;
 
 /// The encoded peer, part and nonce of a channel. Members have no order of their own.
 type ChannelKey = Vec<u8>;
+
+/// The channel and index of a sent message.
+pub(super) type MessageKey = (ChannelKey, u64);
 
 /// The indices that were delivered on one channel.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -24,11 +28,13 @@ struct Delivered {
 
 #[derive(Default)]
 pub(super) struct Channels {
-    unacknowledged: Table<(ChannelKey, u64), Message>,
+    unacknowledged: Table<MessageKey, Message>,
     delivered: Table<ChannelKey, Delivered>,
     /// Volatile: each start uses new channels, so an old disk cannot repeat a sequence number.
     pub next_indices: BTreeMap<ChannelKey, u64>,
     pub next_retransmission: Option<Duration>,
+    retransmission_count: usize,
+    pub windows: Windows,
 }
 
 impl Channels {
@@ -40,14 +46,21 @@ impl Channels {
     pub fn clear_volatile_state(&mut self) {
         self.next_indices.clear();
         self.next_retransmission = None;
+        self.windows = Windows::default();
     }
 
     pub fn has_unacknowledged(&self) -> bool {
         !self.unacknowledged.is_empty()
     }
 
-    pub fn list_unacknowledged(&self) -> impl Iterator<Item = &Message> {
-        self.unacknowledged.values()
+    pub fn count_unacknowledged(&self) -> usize {
+        self.unacknowledged.len()
+    }
+
+    /// Lists the unacknowledged messages that their receiver may not have stored.
+    pub fn list_in_flight(&self) -> impl Iterator<Item = &Message> {
+        let entries = self.unacknowledged.iter();
+        entries.filter_map(|(key, message)| (!self.windows.is_deferred(key)).then_some(message))
     }
 
     /// Numbers `message`, and keeps it until it is acknowledged.
@@ -57,7 +70,7 @@ impl Channels {
         role: RoleId,
         nonce: u64,
         lineage: Option<Lineage>,
-    ) {
+    ) -> MessageKey {
         let channel = encode(&(message.header.receiver, message.header.part, nonce));
         let next_index = self.next_indices.entry(channel.clone()).or_default();
         let index = std::mem::replace(next_index, *next_index + 1);
@@ -79,33 +92,46 @@ impl Channels {
         // A copy, because the payload would keep its whole arena alive.
         let payload = Bytes::copy_from_slice(&message.payload);
         self.unacknowledged.insert(
-            (channel, index),
+            (channel.clone(), index),
             Message {
                 header: message.header.clone(),
                 payload,
             },
         );
+        (channel, index)
     }
 
-    pub fn handle_acknowledgement(&mut self, header: &Header, number: &SequenceNumber) {
-        self.unacknowledged.remove(&(
-            encode(&(header.sender, header.part, number.nonce)),
-            number.index,
-        ));
+    /// Returns whether a paused frame may continue.
+    pub fn handle_acknowledgement(
+        &mut self,
+        header: &Header,
+        number: &SequenceNumber,
+        limit: usize,
+    ) -> bool {
+        let key = get_acknowledged_key(header, number);
+        self.unacknowledged.remove(&key);
+        self.windows.remove_message(&key, limit)
     }
 
-    pub fn retransmit_messages(&self, outputs: &mut Vec<Output>) {
-        let mut current = None;
-        let mut count = 0;
-        for ((channel, _), message) in self.unacknowledged.iter() {
-            count = if current.replace(channel) == Some(channel) {
-                count + 1
-            } else {
-                1
-            };
-            if count <= RETRANSMIT_COUNT {
-                outputs.push(Output::Message(message.clone()));
-            }
+    pub fn handle_deferral(&mut self, header: &Header, number: &SequenceNumber) {
+        let key = get_acknowledged_key(header, number);
+        if self.unacknowledged.contains_key(&key) {
+            self.windows.defer_message(key);
+        }
+    }
+
+    /// Repeats the oldest batch of each channel, and its other batches in rotation, because
+    /// deferred messages of other instances may fill the oldest one for ever.
+    pub fn retransmit_messages(&mut self, outputs: &mut Vec<Output>) {
+        self.retransmission_count = self.retransmission_count.wrapping_add(1);
+        let entries = Vec::from_iter(self.unacknowledged.iter());
+        for channel in entries.chunk_by(|(left, _), (right, _)| left.0 == right.0) {
+            let mut batches = channel.chunks(RETRANSMIT_COUNT);
+            let oldest = batches.next();
+            let index = self.retransmission_count.checked_rem(batches.len());
+            let rotating = index.and_then(|index| batches.nth(index));
+            let messages = oldest.into_iter().chain(rotating).flatten();
+            outputs.extend(messages.map(|&(_, message)| Output::Message(message.clone())));
         }
     }
 
@@ -133,11 +159,17 @@ fn get_incoming_key(header: &Header, number: &SequenceNumber) -> ChannelKey {
     encode(&(header.sender, number.role, header.part, number.nonce))
 }
 
-pub(super) fn create_acknowledgement(header: &Header, number: &SequenceNumber) -> Output {
+fn get_acknowledged_key(header: &Header, number: &SequenceNumber) -> MessageKey {
+    let channel = encode(&(header.sender, header.part, number.nonce));
+    (channel, number.index)
+}
+
+/// Returns the acknowledgement or deferral of the message with `header`.
+pub(super) fn create_answer(header: &Header, delivery: Delivery) -> Output {
     let header = Header {
         sender: header.receiver,
         receiver: header.sender,
-        delivery: Delivery::Acknowledgement(Box::new(*number)),
+        delivery,
         ..header.clone()
     };
     Output::Message(Message {

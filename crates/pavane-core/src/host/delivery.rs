@@ -1,6 +1,6 @@
 //! The delivery of messages to frames.
 
-use super::channels::create_acknowledgement;
+use super::channels::create_answer;
 use super::entry::Entry;
 use super::{Host, Surroundings};
 use crate::{Arrival, Delivery, Lineage, Message, PartInfo, Readiness, Wait, Wake};
@@ -59,9 +59,19 @@ impl Host {
 
     pub fn handle_acknowledgement(&mut self, message: &Message, number: &crate::SequenceNumber) {
         self.has_stepped = true;
+        let (channels, limit) = (
+            &mut self.services.channels,
+            self.settings.unacknowledged_limit,
+        );
+        if channels.handle_acknowledgement(&message.header, number, limit) {
+            self.resume_paused_frames();
+        }
+    }
+
+    pub fn handle_deferral(&mut self, message: &Message, number: &crate::SequenceNumber) {
         self.services
             .channels
-            .handle_acknowledgement(&message.header, number);
+            .handle_deferral(&message.header, number);
     }
 
     /// Delivers `message`, whose point is valid for `part`.
@@ -77,7 +87,8 @@ impl Host {
             _ => return self.deliver_message(surroundings, part, message, None),
         };
         let header = message.header.clone();
-        if !self.services.channels.is_duplicate(&header, &number) {
+        let is_duplicate = self.services.channels.is_duplicate(&header, &number);
+        if !is_duplicate {
             self.collector.note_message(&message);
             message.header.delivery = Delivery::Once;
             let lineage = (!surroundings.environment.is_checked()).then_some(&lineage);
@@ -85,9 +96,12 @@ impl Host {
             self.services.channels.record_delivery(&header, &number);
             self.has_stepped = true;
         }
-        self.services
-            .outputs
-            .push(create_acknowledgement(&header, &number));
+        let delivery = if self.is_deferral_needed(surroundings, &header, is_duplicate) {
+            Delivery::Deferral(Box::new(number))
+        } else {
+            Delivery::Acknowledgement(Box::new(number))
+        };
+        self.services.outputs.push(create_answer(&header, delivery));
         Ok(())
     }
 
@@ -105,6 +119,7 @@ impl Host {
         let point = &part.points[usize::from(message.header.point)];
         let existing_slot = self.entries.find_slot(message.header.frame);
         let slot = match existing_slot {
+            Some(slot) if self.entries.slots[slot].is_tombstone() => return Ok(()),
             Some(slot) if self.entries.slots[slot].part.id == part.id => slot,
             Some(_) => {
                 return Err(create_rejection(io::Error::other(
@@ -128,7 +143,11 @@ impl Host {
         if entry.frame.is_none() && point.arrival == Arrival::Starts {
             entry.frame = part.create.map(|create| create());
         }
-        let result = match entry.classify(&message) {
+        let readiness = match entry.classify(&message) {
+            Readiness::Ready if self.pause_if_congested(slot) => Readiness::Later,
+            readiness => readiness,
+        };
+        let result = match readiness {
             Readiness::Ready => self.consume_message(surroundings, slot, &message),
             Readiness::Never if existing_slot.is_some() => Ok(()),
             Readiness::Never => Err(io::Error::other("the message cannot start its part")),
@@ -138,6 +157,7 @@ impl Host {
                     payload: payload.into(),
                     ..message
                 });
+                self.entries.add_pending_call(slot);
                 self.block_frame(surroundings, slot);
                 self.store_frame(surroundings, slot);
             }),

@@ -35,12 +35,15 @@ pub(super) struct Extras {
     pub mailbox: Vec<Message>,
     pub key: Option<Vec<u8>>,
     pub lineage: Lineage,
+    /// The outermost caller, while the entry counts in [`Entries::count_pending_calls`].
+    pending_root: Option<FrameId>,
 }
 
 pub(super) struct Entry {
     pub id: FrameId,
     pub part: &'static PartInfo,
-    /// `None` while the entry only holds messages that overtook the start of the frame.
+    /// `None` while the entry only holds messages that overtook the start of the frame, and in
+    /// a tombstone.
     pub frame: Option<Box<dyn Frame>>,
     pub wait: Wait,
     /// In the order of arming.
@@ -58,6 +61,8 @@ pub(super) struct Entry {
     pub trigger_index: Option<u16>,
     pub registration: Registration,
     pub awaited_groups: AwaitedGroups,
+    /// Whether a child may have left a tombstone, which the collector can remove before this frame ends.
+    pub needs_tombstone: bool,
     generation: u32,
     is_addressable: bool,
 }
@@ -85,6 +90,7 @@ impl Entry {
             trigger_index: None,
             registration: Registration::None,
             awaited_groups: AwaitedGroups::None,
+            needs_tombstone: false,
             generation: 0,
             is_addressable: false,
         }
@@ -122,17 +128,31 @@ impl Entry {
         })
     }
 
+    /// Whether the entry only records that its durable frame has ended, so that messages are dropped.
+    pub fn is_tombstone(&self) -> bool {
+        self.wait == Wait::Done && self.frame.is_none()
+    }
+
+    /// Whether other names may keep sending to this durable frame, or to its calls, after its end.
+    pub fn can_end_before_senders(&self) -> bool {
+        let procedure = self.part.procedure;
+        self.part.has_unbounded_input
+            && (self.needs_tombstone
+                || procedure.has_regions
+                || (procedure.has_returns && self.id.is_shared()))
+    }
+
     /// Whether only abandonment ends the wait if the message never comes. The collector decides
     /// that for a durable frame.
     pub fn is_abandonable(&self) -> bool {
-        self.wait == Wait::Message && self.timeouts.is_empty()
+        matches!(self.wait, Wait::Message | Wait::Done) && self.timeouts.is_empty()
     }
 
     /// Whether the entry is durable, and only a further message or a child can wake it.
     pub fn is_passive(&self) -> bool {
         let is_ready = |message| self.classify(message) == Readiness::Ready;
         self.id.is_durable()
-            && matches!(self.wait, Wait::Message | Wait::Children)
+            && matches!(self.wait, Wait::Message | Wait::Children | Wait::Done)
             && self.timeouts.is_empty()
             && matches!(self.registration, Registration::None)
             && !self.list_mailbox().iter().any(is_ready)
@@ -157,6 +177,8 @@ pub(super) struct Entries {
     /// The slots of the frames that messages can reach. It holds no ids, so that it fits the cache.
     by_id: HashTable<u32>,
     by_key: BTreeMap<Vec<u8>, usize>,
+    /// By outermost caller, the number of durable calls that have messages and no frame.
+    pending_call_counts: BTreeMap<FrameId, usize>,
     last_generation: u32,
 }
 
@@ -185,6 +207,52 @@ impl Entries {
         (self.slots.get(slot)?.generation == handle.generation).then_some(slot)
     }
 
+    /// Returns the slot of the frame that owns the one at `slot`.
+    pub fn find_caller(&self, slot: usize) -> Option<usize> {
+        let entry = &self.slots[slot];
+        match (entry.get_key(), &entry.parents[..]) {
+            (None, &[parent]) => self.resolve_handle(parent),
+            _ => None,
+        }
+    }
+
+    /// Counts the entry at `slot` if it holds messages for a durable call that has not started.
+    pub fn add_pending_call(&mut self, slot: usize) {
+        let entry = &mut self.slots[slot];
+        if entry.frame.is_none()
+            && let Some(extras) = &mut entry.extras
+            && extras.pending_root.is_none()
+            && !extras.mailbox.is_empty()
+            && let Some(outermost) = extras.lineage.list_derivations(entry.id).last()
+        {
+            *self
+                .pending_call_counts
+                .entry(outermost.caller)
+                .or_default() += 1;
+            extras.pending_root = Some(outermost.caller);
+        }
+    }
+
+    #[inline]
+    pub fn remove_pending_call(&mut self, slot: usize) {
+        if let Some(extras) = &mut self.slots[slot].extras
+            && let Some(root) = extras.pending_root.take()
+            && let Some(count) = self.pending_call_counts.get_mut(&root)
+        {
+            *count -= 1;
+            if *count == 0 {
+                self.pending_call_counts.remove(&root);
+            }
+        }
+    }
+
+    /// Returns the number of pending calls with the same outermost caller as the one at `slot`.
+    pub fn count_pending_calls(&self, slot: usize) -> usize {
+        let extras = self.slots[slot].extras.as_ref();
+        let root = extras.and_then(|extras| extras.pending_root);
+        root.map_or(0, |root| self.pending_call_counts[&root])
+    }
+
     #[inline]
     pub fn insert(&mut self, mut entry: Entry) -> usize {
         if let Some(key) = entry.get_key() {
@@ -200,7 +268,8 @@ impl Entries {
     /// in its first step, or receives no messages, never pays for that.
     pub fn make_addressable(&mut self, slot: usize) {
         let entry = &mut self.slots[slot];
-        if entry.part.points.is_empty() || std::mem::replace(&mut entry.is_addressable, true) {
+        let has_no_input = entry.part.points.is_empty() && !entry.is_tombstone();
+        if has_no_input || std::mem::replace(&mut entry.is_addressable, true) {
             return;
         }
         let (id, name) = (entry.id, entry.part.procedure.name);
@@ -216,6 +285,7 @@ impl Entries {
     }
 
     pub fn remove(&mut self, slot: usize) {
+        self.remove_pending_call(slot);
         let entry = &self.slots[slot];
         if entry.is_addressable
             && let Ok(indexed) = self
@@ -234,6 +304,7 @@ impl Entries {
         self.slots.clear();
         self.by_id.clear();
         self.by_key.clear();
+        self.pending_call_counts.clear();
     }
 
     /// Lists the slots in an order that depends only on the state.

@@ -6,6 +6,7 @@ mod channels;
 mod collector;
 mod delivery;
 mod entry;
+mod flow;
 mod outputs;
 mod schedule;
 mod services;
@@ -250,9 +251,12 @@ impl Host {
         });
     }
 
-    /// Whether a durable instance runs here or has an unacknowledged message.
+    /// Whether a durable instance runs here or has an unacknowledged message. Tombstones do not count.
     pub fn has_durable_work(&self) -> bool {
+        let mut entries = self.entries.slots.iter();
         self.is_running
-            && (!self.stored_frames.is_empty() || self.services.channels.has_unacknowledged())
+            && (self.services.channels.has_unacknowledged()
+                || !self.stored_frames.is_empty()
+                    && entries.any(|(_, entry)| entry.id.is_durable() && !entry.is_tombstone()))
     }
 }

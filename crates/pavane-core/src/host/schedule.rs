@@ -32,7 +32,7 @@ impl Host {
             }
             let slot = ready.pop_front().expect("a frame is queued");
             (entry_count, state_count) = (entry_count - 1, state_count - 1);
-            if !self.entries.slots.contains(slot) {
+            if !self.entries.slots.contains(slot) || self.pause_if_congested(slot) {
                 continue;
             }
             if self.register_condition(surroundings, slot) {
@@ -62,6 +62,7 @@ impl Host {
                 .slots
                 .get(slot)
                 .is_some_and(|entry| entry.wait == Wait::Yield)
+                && !self.pause_if_congested(slot)
             {
                 self.wake_frame(surroundings, slot, Wake::Continue);
             }
@@ -106,7 +107,11 @@ impl Host {
                     continue;
                 };
                 match entry.timeouts.iter().min_by_key(|timeout| timeout.deadline) {
-                    Some(timeout) => self.fire_timeout(surroundings, slot, timeout.slot),
+                    Some(&timeout) => {
+                        if !self.pause_if_congested(slot) {
+                            self.fire_timeout(surroundings, slot, timeout.slot);
+                        }
+                    }
                     None if entry.id.is_durable() => self.add_suspect(slot, now),
                     None => self.wake_frame(surroundings, slot, Wake::Abandon),
                 }

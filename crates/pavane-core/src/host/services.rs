@@ -65,6 +65,8 @@ impl AwaitedGroups {
 
 /// What a step of a durable frame passes on to its messages and children.
 pub(crate) struct StepLineage {
+    /// The frame that runs.
+    pub id: FrameId,
     /// The lineage of the frame.
     pub frame: Lineage,
     /// The derivations of the step.
@@ -145,8 +147,12 @@ impl Services {
             && !is_network_reliable
         {
             let lineage = self.step_lineage.as_ref().map(|step| step.frame.clone());
-            self.channels
-                .add_message(&mut message, self.role, self.nonce, lineage);
+            let channels = &mut self.channels;
+            let key = channels.add_message(&mut message, self.role, self.nonce, lineage);
+            if let Some(step) = &self.step_lineage {
+                let limit = environment.settings.unacknowledged_limit;
+                channels.windows.add_message(key, step.id, limit);
+            }
         }
         self.outputs.push(Output::Message(message));
     }

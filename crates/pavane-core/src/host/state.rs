@@ -3,7 +3,7 @@
 use super::entry::{Child, Entries, Entry, Timeout};
 use super::{Host, Surroundings};
 use crate::codec::create_error;
-use crate::{FrameId, Lineage, Message, PartId, Wait, decode, encode};
+use crate::{FrameId, Lineage, Message, PartId, PartInfo, Wait, decode, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{io, time::Duration};
 
@@ -114,7 +114,7 @@ impl Host {
         for bytes in Vec::from_iter(self.stored_frames.values().cloned()) {
             let mut input = bytes.as_slice();
             let (version, procedure) = <(u8, String)>::deserialize(&mut input)?;
-            let (saved, lineage) = match version {
+            let (saved, lineage): (SavedEntry, _) = match version {
                 1 => (decode(input)?, Lineage::UNKNOWN),
                 FRAME_FORMAT_VERSION => decode(input)?,
                 _ => {
@@ -123,12 +123,21 @@ impl Host {
                     )));
                 }
             };
+            // A graceful stop does not wait for tombstones, so they may belong to another version.
+            if saved.wait == Wait::Done && self.find_part(saved.part).is_none() {
+                self.stored_frames.remove(&saved.id);
+                self.has_stepped = true;
+                continue;
+            }
             let entry = self.restore_entry(surroundings, saved).map_err(|error| {
                 create_error(format!(
                     "cannot resume a stored instance of procedure `{procedure}`: {error}; start the previous build and stop it gracefully, which drains its durable instances"
                 ))
             })?;
             self.entries.slots[entry.0].add_lineage(&lineage);
+            // The flag is not stored.
+            self.entries.slots[entry.0].needs_tombstone = true;
+            self.entries.add_pending_call(entry.0);
             restored.push(entry);
         }
         self.restore_links(&mut restored);
@@ -160,18 +169,18 @@ impl Host {
         }
     }
 
+    fn find_part(&self, id: PartId) -> Option<&'static PartInfo> {
+        let mut parts = self.get_program().parts.iter().copied();
+        parts.find(|part| part.list_accepted_ids().contains(&id))
+    }
+
     /// Returns the frame's slot, and its links for [`Self::restore_links`].
     pub(super) fn restore_entry(
         &mut self,
         surroundings: &mut Surroundings,
         saved: SavedEntry,
     ) -> io::Result<(usize, SavedLinks)> {
-        let part = self
-            .get_program()
-            .parts
-            .iter()
-            .find(|part| part.list_accepted_ids().contains(&saved.part));
-        let part = *part.ok_or_else(|| {
+        let part = self.find_part(saved.part).ok_or_else(|| {
             create_error("this build lacks the procedure or has another version of it")
         })?;
         let frame = saved.frame.as_deref().map(part.decode).transpose()?;

@@ -49,9 +49,7 @@ impl Host {
     ) -> Option<usize> {
         let mut failed_slot = None;
         while self.has_scoped_calls
-            && let entry = &self.entries.slots[slot]
-            && let (None, &[parent]) = (entry.get_key(), &entry.parents[..])
-            && let Some(parent_slot) = self.entries.resolve_handle(parent)
+            && let Some(parent_slot) = self.entries.find_caller(slot)
         {
             slot = parent_slot;
             if self.evaluate_condition(surroundings, slot).is_ready() {
@@ -102,6 +100,7 @@ impl Host {
         self.services.awaited_groups = AwaitedGroups::None;
         let has_lineage = entry.id.is_durable() && !surroundings.environment.is_checked();
         self.services.step_lineage = has_lineage.then(|| StepLineage {
+            id: entry.id,
             frame: entry.get_lineage().clone(),
             calls: Lineage::EMPTY,
         });
@@ -126,12 +125,37 @@ impl Host {
             self.services.effects = effects;
         }
         if wait == Wait::Done {
+            let is_eligible = has_lineage && !is_abandoned;
+            let tombstone = is_eligible.then(|| self.create_tombstone(slot)).flatten();
             self.finish_frame(slot, is_abandoned);
+            // A sender on an old disk can start a frame again, whose calls then end twice.
+            if let Some(entry) =
+                tombstone.filter(|entry| self.entries.find_slot(entry.id).is_none())
+            {
+                let slot = self.entries.insert(entry);
+                self.block_frame(surroundings, slot);
+                self.store_frame(surroundings, slot);
+            }
         } else {
             self.block_frame(surroundings, slot);
             self.store_frame(surroundings, slot);
         }
         Ok(())
+    }
+
+    /// Returns the entry that replaces the durable frame at `slot`, if its senders may outlive it.
+    /// Their messages would otherwise look as if they had overtaken its start, and pause them for ever.
+    fn create_tombstone(&mut self, slot: usize) -> Option<Entry> {
+        let entry = &self.entries.slots[slot];
+        if !entry.can_end_before_senders() {
+            return None;
+        }
+        let mut tombstone = Entry::new(entry.id, entry.part, None, Wait::Done);
+        tombstone.add_lineage(entry.get_lineage());
+        if let Some(caller) = self.entries.find_caller(slot) {
+            self.entries.slots[caller].needs_tombstone = true;
+        }
+        Some(tombstone)
     }
 
     fn apply_effect(&mut self, surroundings: &mut Surroundings, slot: usize, effect: Effect) {
@@ -165,6 +189,7 @@ impl Host {
                 let child_slot = existing_slot.unwrap_or_else(|| {
                     self.entries.insert(Entry::new(id, part, None, Wait::Yield))
                 });
+                self.entries.remove_pending_call(child_slot);
                 let child = &mut self.entries.slots[child_slot];
                 child.frame = Some(frame);
                 if let Some(step) = &self.services.step_lineage {
@@ -236,6 +261,9 @@ impl Host {
 
     fn finish_frame(&mut self, slot: usize, is_abandoned: bool) {
         self.abandon_children(slot);
+        if self.entries.slots[slot].id.is_durable() {
+            self.transfer_window(slot);
+        }
         let (child, entry) = (self.entries.get_handle(slot), &self.entries.slots[slot]);
         self.services.waiters.remove(entry.registration, slot);
         if entry.id.is_durable() {

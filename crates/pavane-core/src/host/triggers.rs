@@ -179,7 +179,10 @@ impl Host {
                 RefusalKind::Unavailable,
                 format!("the `when` guard of `{name}` is false on this node"),
             )
-        } else if self.is_overloaded() || !self.is_below_limit(surroundings, index) {
+        } else if self.is_overloaded()
+            || self.services.channels.count_unacknowledged() >= self.settings.frame_limit
+            || !self.is_below_limit(surroundings, index)
+        {
             Refusal::new(
                 RefusalKind::Overloaded,
                 format!("too many `{name}` requests are running on this node"),

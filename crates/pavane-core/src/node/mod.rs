@@ -175,7 +175,7 @@ impl Node {
     ) -> Result<(usize, Option<&'static PartInfo>), Rejection> {
         let header = &message.header;
         let role = match &header.delivery {
-            Delivery::Acknowledgement(number) => Some(number.role),
+            Delivery::Acknowledgement(number) | Delivery::Deferral(number) => Some(number.role),
             _ if header.part == PartId::COLLECTOR => read_receiving_role(message).ok(),
             _ => None,
         };
@@ -239,6 +239,10 @@ impl Node {
                 (Some(part), _) => host.handle_message(surroundings, part, message),
                 (None, Delivery::Acknowledgement(number)) => {
                     host.handle_acknowledgement(&message, number);
+                    Ok(())
+                }
+                (None, Delivery::Deferral(number)) => {
+                    host.handle_deferral(&message, number);
                     Ok(())
                 }
                 (None, _) => host

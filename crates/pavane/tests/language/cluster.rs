@@ -1,9 +1,9 @@
 //! Production nodes with a clock, disks and a network that a test controls.
 
-use pavane::__private::{Membership, Message, Mode, Node, NodeConfig, Output};
+use pavane::__private::{Membership, Message, Mode, Node, NodeConfig, Output, Parameters};
 use pavane::bytes::Bytes;
 use pavane::{Call, NodeKind, Refusal, System};
-use std::{collections::VecDeque, io, time::Duration};
+use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
 /// The default `abandon_timeout`.
 pub const ABANDON_TIMEOUT: Duration = Duration::from_secs(30);
@@ -27,12 +27,22 @@ impl Cluster {
 
     /// Starts one node on each of `logs`.
     pub fn recover(system: System, kind: NodeKind, logs: Vec<Log>) -> io::Result<Self> {
+        Self::recover_with_parameters(system, kind, logs, Parameters::default())
+    }
+
+    pub fn recover_with_parameters(
+        system: System,
+        kind: NodeKind,
+        logs: Vec<Log>,
+        parameters: Parameters,
+    ) -> io::Result<Self> {
+        let parameters = Arc::new(parameters);
         let membership = Membership::new(&system, &[(kind.name, logs.len())]).unwrap();
         let start_node = |(node_index, log): (usize, &Log)| {
             let config = NodeConfig {
                 membership: membership.clone().into(),
                 node_index,
-                parameters: Default::default(),
+                parameters: parameters.clone(),
                 seed: 0,
                 mode: Mode::Production,
                 volatile_fields: Vec::new(),

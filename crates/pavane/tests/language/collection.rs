@@ -5,6 +5,8 @@ use crate::cluster::{ABANDON_TIMEOUT, Cluster, get_receiver};
 use pavane::__private::{Message, PartId};
 
 const HOUR: Duration = Duration::from_secs(3_600);
+/// A recursion of two names to this depth exceeds the 256 derivations of a whole lineage.
+const DEPTH: u32 = 135;
 
 choreography! {
     protocol Garbage;
@@ -142,6 +144,30 @@ choreography! {
         }
     }
 
+    /// Each iteration leaves a late message at the bottom of a recursion.
+    durable on request recurse_in_loop(is_bound_once: bool) at a: Peer {
+        if a.(is_bound_once) {
+            let b: Peer = a.(get_peer(context, 1));
+            loop {
+                call time_out_at_depth(DEPTH) at a with b;
+                sleep a.(ABANDON_TIMEOUT);
+            }
+        }
+        loop {
+            let fresh: Peer = a.(get_peer(context, 1));
+            call time_out_at_depth(DEPTH) at a with fresh;
+            sleep a.(ABANDON_TIMEOUT);
+        }
+    }
+
+    procedure time_out_at_depth(depth: u32) at a: Peer with b: Peer {
+        if a.(depth == 0) {
+            call time_out() at a with b;
+        } else {
+            call time_out_at_depth(depth - 1) at a with b;
+        }
+    }
+
     durable on request wait_in_scope() -> u32 at a: Peer {
         scope a.(self.value == 0) {
             let b: Peer = a.(get_peer(context, 1));
@@ -243,10 +269,21 @@ fn messages_that_overtake_the_calls_of_later_iterations_are_kept() {
 #[test]
 fn messages_are_kept_in_a_recursion_that_exceeds_a_lineage() {
     let mut cluster = start_cluster();
-    cluster.send_request(0, recurse_ahead::Request { depth: 140 });
+    cluster.send_request(0, recurse_ahead::Request { depth: DEPTH });
     cluster.run_for(HOUR / 12);
     assert_eq!(*cluster.nodes[1].get_role::<Peer>().unwrap().stored, 7);
     assert_eq!(cluster.count_frames(), [0; 4]);
+}
+
+#[test]
+fn late_messages_in_a_deep_recursion_are_reclaimed_while_their_loop_runs() {
+    for is_bound_once in [true, false] {
+        let mut cluster = start_cluster();
+        cluster.send_request(0, recurse_in_loop::Request { is_bound_once });
+        cluster.run_for(ABANDON_TIMEOUT * 5 - DELAY);
+        let frame_count = cluster.count_frames()[1];
+        assert!(frame_count <= 3, "{frame_count}");
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod explorer;
 mod calls;
 mod cases;
 mod collection;
+mod flow;
 mod gathers;
 mod items;
 mod labels;

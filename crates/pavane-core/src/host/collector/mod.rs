@@ -5,7 +5,7 @@
 //! address can cause one, so this is a reachability problem across all roles:
 //!
 //! - An entry is *passive* if only a message or a child can wake it.
-//! - The roots are the other durable frames, and the unacknowledged messages.
+//! - The roots are the other durable frames, and the messages that may be in flight.
 //! - A passive entry that is not reachable from a root never takes another step.
 //!
 //! An entry that has been passive for `abandon_timeout` starts a [`Sweep`], which asks every role
@@ -17,8 +17,8 @@ mod sweep;
 
 use super::{Host, Surroundings};
 use crate::{
-    Delivery, FrameId, Header, Member, Membership, Message, Output, PartId, RoleId, Wait, Wake,
-    decode, encode,
+    Delivery, FrameId, Header, Member, Membership, Message, Output, PartId, RoleId, Wake, decode,
+    encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use references::{Watches, get_target, is_call_passed, list_message_references, list_references};
@@ -160,7 +160,10 @@ impl Host {
             return start_time.min(watch_deadline);
         }
         collector.round_time = Some(now);
-        self.abandon_passed_calls(surroundings);
+        let suspects = collector.suspects.iter();
+        let slots = suspects.filter_map(|&id| self.entries.find_slot(id));
+        let slots = slots.collect();
+        self.abandon_passed_calls(surroundings, slots);
         let collector = &mut self.collector;
         let suspects = std::iter::from_fn(|| collector.suspects.pop_first());
         let entries = suspects.filter_map(|id| self.entries.find_slot(id));
@@ -176,19 +179,20 @@ impl Host {
         now
     }
 
-    /// Ends the suspects that wait for a call which their caller has passed. No sweep would, as long
-    /// as that caller runs.
-    fn abandon_passed_calls(&mut self, surroundings: &mut Surroundings) {
+    /// Ends the entries at `slots` that wait for a call which their caller has passed. No sweep
+    /// would, as long as that caller runs.
+    pub(super) fn abandon_passed_calls(
+        &mut self,
+        surroundings: &mut Surroundings,
+        mut slots: Vec<usize>,
+    ) {
         let entries = self.entries.slots.iter().map(|(_, entry)| entry);
-        let running: BTreeMap<_, _> = entries
+        let started: BTreeMap<_, _> = entries
             .filter(|entry| entry.id.is_durable())
-            .filter_map(|entry| Some((entry.id, entry.frame.as_deref()?)))
+            .filter(|entry| entry.frame.is_some() || entry.is_tombstone())
+            .map(|entry| (entry.id, entry.frame.as_deref()))
             .collect();
-        let suspects = self.collector.suspects.iter();
-        let slots: Vec<_> = suspects
-            .filter_map(|&id| self.entries.find_slot(id))
-            .filter(|&slot| is_call_passed(&self.entries.slots[slot], &running))
-            .collect();
+        slots.retain(|&slot| is_call_passed(&self.entries.slots[slot], &started));
         // These entries have no frames, so ending one ends no other.
         for slot in slots {
             self.wake_frame(surroundings, slot, Wake::Abandon);
@@ -271,7 +275,7 @@ impl Host {
             now.saturating_add(self.settings.abandon_timeout),
         );
         let is_probed = |target: &FrameId| probe.targets.contains(target);
-        let messages = self.services.channels.list_unacknowledged();
+        let messages = self.services.channels.list_in_flight();
         let in_flight = messages.flat_map(list_message_references);
         let mut rooted: BTreeSet<_> = in_flight.filter(is_probed).collect();
         let mut edges = BTreeSet::new();
@@ -302,7 +306,7 @@ impl Host {
     fn abandon_garbage(&mut self, surroundings: &mut Surroundings, garbage: &BTreeSet<FrameId>) {
         let entries = self.entries.slots.iter();
         let handles: Vec<_> = entries
-            .filter(|(_, entry)| entry.wait == Wait::Message && entry.is_passive())
+            .filter(|(_, entry)| entry.is_abandonable() && entry.is_passive())
             .filter(|(_, entry)| garbage.contains(&get_target(entry)))
             .map(|(slot, _)| self.entries.get_handle(slot))
             .collect();

@@ -28,13 +28,18 @@ pub(super) fn get_target(entry: &Entry) -> FrameId {
 }
 
 /// Returns whether `entry` holds messages for a called frame that has ended or was skipped. That
-/// is so if its innermost caller among `running` is past the call that leads to it.
-pub(super) fn is_call_passed(entry: &Entry, running: &BTreeMap<FrameId, &dyn Frame>) -> bool {
+/// is so if its innermost caller among `started` is past the call that leads to it. A tombstone,
+/// which has no frame, is past every call.
+pub(super) fn is_call_passed(
+    entry: &Entry,
+    started: &BTreeMap<FrameId, Option<&dyn Frame>>,
+) -> bool {
     let mut derivations = entry.get_lineage().list_derivations(entry.id);
-    let innermost = derivations.find_map(|call| Some((running.get(&call.caller)?, call)));
+    let innermost = derivations.find_map(|call| Some((started.get(&call.caller)?, call)));
     entry.frame.is_none()
-        && innermost
-            .is_some_and(|(caller, call)| caller.has_passed_call(call.site, &call.iteration))
+        && innermost.is_some_and(|(caller, call)| {
+            caller.is_none_or(|frame| frame.has_passed_call(call.site, &call.iteration))
+        })
 }
 
 fn list_targets(id: FrameId) -> [FrameId; 2] {

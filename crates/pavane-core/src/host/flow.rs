@@ -1,0 +1,157 @@
+//! Flow control of durable messages: a frame pauses while its earlier messages are outstanding.
+//!
+//! A receiver stores every message, but answers with a deferral instead of an acknowledgement while
+//! the mailbox exceeds `mailbox_limit`. A message counts against the frame that sent it, and then
+//! against that frame's caller. A frame thus waits only for messages that precede its next action in
+//! program order, never for another instance or `par` block. See `journal/durable-flow-control.md`.
+
+use super::channels::MessageKey;
+use super::{Host, Surroundings};
+use crate::{FrameId, Header, Wait};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The unacknowledged messages that count against one frame.
+#[derive(Default)]
+struct Window {
+    keys: BTreeSet<MessageKey>,
+    deferred_count: usize,
+}
+
+/// The windows of a role. They are volatile, and empty in the checker.
+#[derive(Default)]
+pub(super) struct Windows {
+    by_frame: BTreeMap<FrameId, Window>,
+    owners: BTreeMap<MessageKey, FrameId>,
+    /// The unacknowledged messages that their receiver has stored.
+    deferred: BTreeSet<MessageKey>,
+    /// The frames whose window has a deferred message or `unacknowledged_limit` messages.
+    congested: BTreeSet<FrameId>,
+    /// The frames whose step was postponed.
+    paused_slots: BTreeSet<usize>,
+}
+
+impl Windows {
+    pub fn add_message(&mut self, key: MessageKey, owner: FrameId, limit: usize) {
+        let window = self.by_frame.entry(owner).or_default();
+        window.deferred_count += usize::from(self.deferred.contains(&key));
+        window.keys.insert(key.clone());
+        self.owners.insert(key, owner);
+        if window.deferred_count > 0 || window.keys.len() >= limit {
+            self.congested.insert(owner);
+        }
+    }
+
+    pub fn defer_message(&mut self, key: MessageKey) {
+        let owner = self.owners.get(&key).copied();
+        if self.deferred.insert(key)
+            && let Some(owner) = owner
+        {
+            self.by_frame.entry(owner).or_default().deferred_count += 1;
+            self.congested.insert(owner);
+        }
+    }
+
+    pub fn is_deferred(&self, key: &MessageKey) -> bool {
+        self.deferred.contains(key)
+    }
+
+    /// Returns whether the removal ends the congestion of a frame.
+    pub fn remove_message(&mut self, key: &MessageKey, limit: usize) -> bool {
+        let was_deferred = self.deferred.remove(key);
+        let Some(owner) = self.owners.remove(key) else {
+            return false;
+        };
+        let window = self.by_frame.entry(owner).or_default();
+        window.keys.remove(key);
+        window.deferred_count -= usize::from(was_deferred);
+        let is_empty = window.keys.is_empty();
+        let is_open = is_empty || (window.deferred_count == 0 && window.keys.len() < limit);
+        if is_empty {
+            self.by_frame.remove(&owner);
+        }
+        is_open && self.congested.remove(&owner)
+    }
+}
+
+impl Host {
+    /// Returns whether the frame at `slot` must postpone its step, because it or a caller is
+    /// congested. [`Self::resume_paused_frames`] then queues it again.
+    #[inline]
+    pub(super) fn pause_if_congested(&mut self, slot: usize) -> bool {
+        let (windows, entries) = (&mut self.services.channels.windows, &self.entries);
+        let is_paused = !windows.congested.is_empty()
+            && std::iter::successors(Some(slot), |&slot| entries.find_caller(slot))
+                .any(|slot| windows.congested.contains(&entries.slots[slot].id));
+        if is_paused {
+            windows.paused_slots.insert(slot);
+        }
+        is_paused
+    }
+
+    pub(super) fn resume_paused_frames(&mut self) {
+        for slot in std::mem::take(&mut self.services.channels.windows.paused_slots) {
+            if self.pause_if_congested(slot) {
+                continue;
+            }
+            let (entry, waiters) = (&self.entries.slots[slot], &mut self.services.waiters);
+            self.next_timeout = self.next_timeout.min(entry.get_deadline());
+            waiters.ready.push_back(slot);
+            if entry.wait == Wait::Yield {
+                waiters.yielded.push(slot);
+            }
+        }
+    }
+
+    /// Passes the window of the frame at `slot`, which ends, to its caller.
+    pub(super) fn transfer_window(&mut self, slot: usize) {
+        let (windows, entries) = (&mut self.services.channels.windows, &self.entries);
+        let id = entries.slots[slot].id;
+        windows.paused_slots.remove(&slot);
+        let Some(window) = windows.by_frame.remove(&id) else {
+            return;
+        };
+        windows.congested.remove(&id);
+        let caller = entries.find_caller(slot).map(|slot| entries.slots[slot].id);
+        for key in window.keys {
+            match caller {
+                Some(caller) => {
+                    windows.add_message(key, caller, self.settings.unacknowledged_limit)
+                }
+                None => _ = windows.owners.remove(&key),
+            }
+        }
+    }
+
+    /// If the message with `header` is buffered, returns by how much its backlog exceeds
+    /// `mailbox_limit`. The backlog is its mailbox, or the pending calls of its outermost caller.
+    fn find_excess(&self, header: &Header) -> Option<usize> {
+        let slot = self.entries.find_slot(header.frame)?;
+        let mailbox = self.entries.slots[slot].list_mailbox();
+        let backlog = mailbox.len().max(self.entries.count_pending_calls(slot));
+        let mut headers = mailbox.iter().rev().map(|message| &message.header);
+        (backlog > self.settings.mailbox_limit
+            && headers.any(|other| {
+                (other.point, other.sender, &other.iteration)
+                    == (header.point, header.sender, &header.iteration)
+            }))
+        .then(|| backlog - self.settings.mailbox_limit)
+    }
+
+    /// Returns whether the acknowledgement of the delivered message with `header` must wait.
+    pub(super) fn is_deferral_needed(
+        &mut self,
+        surroundings: &mut Surroundings,
+        header: &Header,
+        is_duplicate: bool,
+    ) -> bool {
+        if surroundings.environment.is_checked() {
+            return false;
+        }
+        // Messages for calls that have ended must not pause their sender until the next sweep.
+        if !is_duplicate && self.find_excess(header) == Some(1) {
+            let slots = self.entries.slots.iter().map(|(slot, _)| slot).collect();
+            self.abandon_passed_calls(surroundings, slots);
+        }
+        self.find_excess(header).is_some()
+    }
+}

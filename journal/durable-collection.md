@@ -55,9 +55,13 @@ caller runs, the message stands for the outermost one. A durable frame or messag
 about 70 for each name of each enclosing call. Volatile instances and the checker carry nothing. Frames
 and messages of version 0.1.0 have no lineage, and keep the first rule.
 
-Not done: a bound on one mailbox. A loop that multicasts for ever to a name that was bound once adds 76 bytes
-in each iteration at a member that has returned. A record of the ended frame would stop that, but not the same
-growth at a member that is blocked or slow, which needs flow control.
+A whole lineage is quadratic in a recursion, so beyond 256 derivations a child first inherited none, and its late
+messages stayed while the instance ran. It now inherits a summary: the outermost call of each name, and the calls inside
+loops. Skipping a call is sound, since a caller that is past a call is past all that it leads to. Only a loop can
+repeat a late message, so nothing accumulates. The format is unchanged. A recursion with a loop at every level
+keeps all its derivations.
+
+[Flow control](durable-flow-control.md) bounds the mailbox of an entry that stays reachable.
 
 ## Planted bugs
 

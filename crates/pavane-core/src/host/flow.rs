@@ -24,8 +24,9 @@ pub(super) struct Windows {
     owners: BTreeMap<MessageKey, FrameId>,
     /// The unacknowledged messages that their receiver has stored.
     deferred: BTreeSet<MessageKey>,
-    /// The frames whose window has a deferred message or `unacknowledged_limit` messages.
-    congested: BTreeSet<FrameId>,
+    /// The frames whose window has a deferred message or `unacknowledged_limit` messages, each with
+    /// the children that it has started since. Older children may be what unblocks the receiver.
+    congested: BTreeMap<FrameId, BTreeSet<FrameId>>,
     /// The frames whose step was postponed.
     paused_slots: BTreeSet<usize>,
 }
@@ -37,7 +38,7 @@ impl Windows {
         window.keys.insert(key.clone());
         self.owners.insert(key, owner);
         if window.deferred_count > 0 || window.keys.len() >= limit {
-            self.congested.insert(owner);
+            self.congested.entry(owner).or_default();
         }
     }
 
@@ -47,7 +48,14 @@ impl Windows {
             && let Some(owner) = owner
         {
             self.by_frame.entry(owner).or_default().deferred_count += 1;
-            self.congested.insert(owner);
+            self.congested.entry(owner).or_default();
+        }
+    }
+
+    #[inline]
+    pub fn add_child(&mut self, caller: FrameId, child: FrameId) {
+        if let Some(children) = self.congested.get_mut(&caller) {
+            children.insert(child);
         }
     }
 
@@ -69,19 +77,26 @@ impl Windows {
         if is_empty {
             self.by_frame.remove(&owner);
         }
-        is_open && self.congested.remove(&owner)
+        is_open && self.congested.remove(&owner).is_some()
     }
 }
 
 impl Host {
-    /// Returns whether the frame at `slot` must postpone its step, because it or a caller is
-    /// congested. [`Self::resume_paused_frames`] then queues it again.
+    /// Returns whether the frame at `slot` must postpone its step, because it is congested or a
+    /// congested caller started it. [`Self::resume_paused_frames`] then queues it again.
     #[inline]
     pub(super) fn pause_if_congested(&mut self, slot: usize) -> bool {
         let (windows, entries) = (&mut self.services.channels.windows, &self.entries);
-        let is_paused = !windows.congested.is_empty()
-            && std::iter::successors(Some(slot), |&slot| entries.find_caller(slot))
-                .any(|slot| windows.congested.contains(&entries.slots[slot].id));
+        if windows.congested.is_empty() {
+            return false;
+        }
+        let slots = std::iter::successors(Some(slot), |&slot| entries.find_caller(slot));
+        let ids = slots.map(|slot| entries.slots[slot].id);
+        let is_paused = windows.congested.contains_key(&entries.slots[slot].id)
+            || ids.clone().zip(ids.skip(1)).any(|(child, caller)| {
+                let children = windows.congested.get(&caller);
+                children.is_some_and(|children| children.contains(&child))
+            });
         if is_paused {
             windows.paused_slots.insert(slot);
         }
@@ -107,11 +122,14 @@ impl Host {
         let (windows, entries) = (&mut self.services.channels.windows, &self.entries);
         let id = entries.slots[slot].id;
         windows.paused_slots.remove(&slot);
+        let caller = entries.find_caller(slot).map(|slot| entries.slots[slot].id);
+        if let Some(children) = caller.and_then(|caller| windows.congested.get_mut(&caller)) {
+            children.remove(&id);
+        }
         let Some(window) = windows.by_frame.remove(&id) else {
             return;
         };
         windows.congested.remove(&id);
-        let caller = entries.find_caller(slot).map(|slot| entries.slots[slot].id);
         for key in window.keys {
             match caller {
                 Some(caller) => {

@@ -194,6 +194,7 @@ impl Host {
                 child.frame = Some(frame);
                 if let Some(step) = &self.services.step_lineage {
                     child.add_lineage(&step.frame.create_child(&step.calls));
+                    self.services.channels.windows.add_child(step.id, id);
                 }
                 self.link_child(slot, child_slot, branch, true);
                 self.queue_first_step(child_slot);

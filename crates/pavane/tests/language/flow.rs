@@ -96,6 +96,24 @@ choreography! {
         }
     }
 
+    /// The second block releases the receiver of the first, which has ended at `a` by then.
+    durable on request release_in_par(count: u32) at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        par {
+            wait b.(self.value > 0);
+            let mut index: u32 = a.(0);
+            while a.(index < count) {
+                a.{ index += 1; }
+                a.(1) -> b.x: u32;
+                b.{ self.stored.set(*self.stored + x); }
+            }
+        } and {
+            sleep a.(DELAY * 5);
+            a.(1) -> b.value: u32;
+            b.{ self.value = value; }
+        }
+    }
+
     on request open_gate() at a: Peer {
         a.{ self.value = 1; }
     }
@@ -165,6 +183,15 @@ fn a_paused_frame_pauses_its_own_sender() {
     cluster.run_for(DELAY * 100);
     assert!(get_stored(&mut cluster, 2) >= 100);
     assert_eq!(get_stored(&mut cluster, 2), get_stored(&mut cluster, 0));
+}
+
+#[test]
+fn deferred_messages_of_one_par_block_do_not_pause_another() {
+    let mut cluster = start_cluster();
+    let count = MAILBOX_LIMIT * 3;
+    cluster.send_request(0, release_in_par::Request { count });
+    cluster.run_for(DELAY * 10);
+    assert_eq!(get_stored(&mut cluster, 1), count);
 }
 
 #[test]
@@ -249,4 +276,16 @@ fn deferred_messages_do_not_retain_a_frame_that_nothing_else_reaches() {
     cluster.run_for(ABANDON_TIMEOUT * 2);
     assert_eq!(cluster.count_frames(), [0; 3]);
     assert!(!cluster.nodes.iter().any(|node| node.has_durable_work()));
+}
+
+#[test]
+fn a_build_without_the_procedure_of_a_tombstone_starts() {
+    use crate::collection as other;
+    let mut cluster = start_cluster();
+    cluster.send_request(0, multicast::Request {});
+    cluster.run_for(DELAY);
+    assert_eq!(cluster.count_frames()[2], 1);
+    let logs = vec![Log::new(), Log::new(), cluster.logs.remove(2)];
+    let cluster = Cluster::recover(other::describe_system(), other::nodes::peer(), logs).unwrap();
+    assert_eq!(cluster.count_frames(), [0; 3]);
 }

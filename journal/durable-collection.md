@@ -59,7 +59,7 @@ A whole lineage is quadratic in a recursion, so beyond 256 derivations a child f
 messages stayed while the instance ran. It now inherits a summary: the outermost call of each name, and the calls inside
 loops. Skipping a call is sound, since a caller that is past a call is past all that it leads to. Only a loop can
 repeat a late message, so nothing accumulates. The format is unchanged. A recursion with a loop at every level
-keeps all its derivations.
+keeps all its derivations. The language tests and 77 random programs also pass if every child inherits a summary.
 
 [Flow control](durable-flow-control.md) bounds the mailbox of an entry that stays reachable.
 

@@ -43,6 +43,7 @@ A message to an ended frame looks like one that overtook the start, so flow cont
 ever. A tombstone for every frame would cost a sweep for every instance. The compiler therefore marks the parts
 that receive in a loop or make calls, and the procedures with `return;` or a region. Only there can a name end while
 a sender continues. A restored frame of such a part always leaves one, since it does not know whether a child did.
+Of 1,500 random programs, 36% now leave an entry for the collector in some schedule. Before, 14% of 11,200 did.
 
 ## The deduplication table
 

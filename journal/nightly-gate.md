@@ -58,7 +58,7 @@ A cache of 13 GiB gave a process of 48 GiB. A counting allocator showed 3.5 GB l
 9.6 GB, so most of the excess is fragmentation: the sets of waiting states, and member states, outlive
 the tables around them. Turning off huge pages or mimalloc's purge delay changed nothing in short runs.
 Packing each batch into one allocation is the next thing to try. It is what keeps the pre-vote and the
-restarts, which each finish or nearly so at 4 elections and 3 writes, from running together.
+restarts, which each finish at 4 elections and 3 writes, from running together.
 
 ## Rejected
 

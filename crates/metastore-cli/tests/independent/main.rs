@@ -7,6 +7,7 @@ mod checks;
 mod client;
 mod cluster;
 mod driver;
+mod eviction;
 mod history;
 mod http;
 mod keys;

@@ -11,8 +11,13 @@ use crate::cluster::Cluster;
 use crate::history::{Counts, add_count};
 use crate::settings::{Settings, TIMEOUT, get_test_directory};
 
-const ROUND_COUNT: usize = 9;
-const CLIENTS_PER_ROUND: usize = 120;
+const ROUND_COUNT: usize = 4;
+/// The first counter that a shard evicts allocates a filter of 32 MiB. No checkpoint pass ends after
+/// that in this test, so the earlier rounds have only timestamps.
+const FIRST_COUNTER_ROUND: usize = 2;
+const CLIENTS_PER_ROUND: usize = 150;
+/// These puts evict no further client, so the log is compacted beyond the last eviction.
+const FILLER_PUTS_PER_ROUND: usize = 450;
 /// Request ids from this one on are timestamps, and lower ones are counters.
 const MIN_TIMESTAMP: u64 = 1 << 50;
 
@@ -31,8 +36,8 @@ fn send_request(run: &Run, gateway_index: usize, procedure: &str, body: &Value) 
 }
 
 /// Returns the only commit of a new client: a put or a transaction, which may have a false condition.
-fn create_commit(client_index: usize, random: &mut StdRng) -> Value {
-    let request_id = match random.random_bool(0.5) {
+fn create_commit(client_index: usize, round_index: usize, random: &mut StdRng) -> Value {
+    let request_id = match round_index < FIRST_COUNTER_ROUND || random.random_bool(0.5) {
         true => MIN_TIMESTAMP + client_index as u64,
         false => random.random_range(1..100),
     };
@@ -54,8 +59,16 @@ fn create_commit(client_index: usize, random: &mut StdRng) -> Value {
     })
 }
 
-/// Restarts every node, or replaces one replica of each group after another with an empty disk. After
-/// the latter, every replica has its table of clients from a checkpoint pass of another.
+fn create_filler_put(index: usize) -> Value {
+    json!({
+        "client_id": "filler",
+        "request_id": MIN_TIMESTAMP + index as u64,
+        "conditions": [],
+        "writes": [{"key": format!("filler-{}", index % 30), "value": "x".repeat(1024)}],
+    })
+}
+
+/// Restarts every node, or gives each replica of each group an empty disk, one after another.
 fn inject_fault(cluster: &Cluster, round_index: usize) {
     if round_index % 2 == 1 {
         cluster.apply_action("kill", &cluster.nodes);
@@ -77,7 +90,7 @@ fn inject_fault(cluster: &Cluster, round_index: usize) {
 }
 
 #[test]
-#[ignore = "sends 6,000 sequential commits to a second cluster"]
+#[ignore = "sends 8,400 sequential commits to a second cluster"]
 fn requests_of_evicted_clients_apply_once() {
     let settings = Settings {
         topology_path: get_test_directory().join("topologies/eviction.toml"),
@@ -89,8 +102,11 @@ fn requests_of_evicted_clients_apply_once() {
     let mut commits = Vec::new();
     let mut counts = Counts::new();
     for round_index in 0..ROUND_COUNT {
-        for _ in 0..CLIENTS_PER_ROUND {
-            let commit = create_commit(commits.len(), &mut random);
+        for index in 0..CLIENTS_PER_ROUND + FILLER_PUTS_PER_ROUND {
+            let commit = match index < CLIENTS_PER_ROUND {
+                true => create_commit(commits.len(), round_index, &mut random),
+                false => create_filler_put(commits.len()),
+            };
             let outcome = send_request(&run, 0, "commit", &commit)
                 .unwrap_or_else(|| panic!("the new request {commit} is refused as expired"));
             add_count(&mut counts, &format!("new: {}", outcome["status"]), 1);

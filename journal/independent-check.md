@@ -20,6 +20,7 @@ wrote none of the store. [docs/testing.md](../docs/testing.md) describes it.
 | A node exits after a failed write or sync | Injected `ENOSPC` and `EIO` |
 | Fencing, handoff, and no expiry before `ttl_ms` | porcupine-rs and log replay; expiry times by the latter only |
 | A refusal has no effect | Refused commits that are not repeated must be absent from the log |
+| No request of an evicted client applies again | `eviction.rs` |
 | Retention, limits | Not checked |
 | Projection, replay of traces, complete exploration | Not visible in a client's history |
 
@@ -130,6 +131,31 @@ After the wait-die fix, on the shared 32-core machine at a load average near 90.
 
 With 5 replicas the fleet outgrew the 3 GB of disk that it had, and was stopped before any check. Each
 of the 7 mutations was detected with seeds 1, 2 and 3.
+
+## Repeated after phased passes, eviction and flow control
+
+Another model that wrote none of the store repeated the check with new seeds. No run on unmodified code
+failed, and none was repeated. [docs/testing.md](../docs/testing.md#results) has the counts. `long.toml`
+(seed 211, 84 faults, 38,165 operations) and `tls.toml` (seed 307, 108 faults, 55,794) also passed at
+`afc405e`, before durable flow control. The mutations were not run again after that change.
+
+- **The rate.** Without faults, for 6 s each at a load average of 65 to 120, the fleet committed 47,594,
+  50,894 and 53,337 a second of 50,000, 100,000 and 200,000 offered. The check therefore began at 50,000.
+- **Faults under load.** At that rate and a load average near 200, a restart of all nodes took 45 to 86 s
+  until every probe had committed, so only 6 faults began during the load. A second run at 20,000 had
+  every kind under load. The third, on the later commit, was sized to the time that remained.
+- **The fleet did not compact.** In the first run, the replicas that were inspected freed nothing after
+  the preload, and the cluster took 33 GB. In the second, replica 0 of all 64 shards still had its first segment after
+  280 s. A change of leader restarts a pass, and a checkpoint needs eight; that this is the cause was read
+  from the code, not measured. On `long.toml` and `tls.toml` a replica's first segment was also not always freed,
+  and no run counts its rebuilds.
+- **Checking** took 130 s in the first run and 3.4 s in the second. Only the first had unread
+  positions, whose lease transfers the ordering hint omits. That this is the cause is a guess.
+- **Eviction was not covered**, so `eviction.rs` is new. Its first version passed even with a rebuild that omitted
+  the floors, or the filter. The first evicted counter allocates 32 MiB, which no pass of so small a
+  run finishes writing. With timestamps first, and puts that evict nobody, the omitted floors make a
+  transaction apply twice, at positions 1 and 567. The rebuild of the filter remains uncovered. On unmodified
+  code, with seed 509, 5,428 retries were `expired` and 572 returned their first outcome.
 
 ## Open
 

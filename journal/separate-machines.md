@@ -2,153 +2,147 @@
 
 ## Problem
 
-Every earlier run shared one kernel, one disk and loopback, and few used TLS. Two questions need
-separate machines: whether acknowledged commits survive a power loss, and which rate the 1,000-node
-fleet holds at a commit p99 of 50 ms on at most 200 cores. The target is 200,000 per second for 30
-minutes.
-
-No fault lost a commit. **The speed target is missed.** The fleet served 190,000 commits per second for
-30 minutes, at a p99 of about 270 ms, and no measured rate held a p99 of 50 ms. The closest was 40,000
-per second, at 50 to 68 ms.
+The target is 200,000 commits per second for 30 minutes, at a commit p99 of 50 ms, with TLS, on at most 200
+cores. [The first attempt](#the-first-attempt) served 189,975 at a p99 of 260 ms, and left 442 million answers
+unverified. The second served **204,326 for 30 minutes, with every answer verified, at a p99 of 158 ms: the
+latency target is still missed**.
+[docs/performance.md](../docs/performance.md#1000-nodes-on-separate-machines) has the figures.
 
 ## Hardware
 
-AMD EPYC virtual machines with 4 GiB per core, and ext4 on a loop device of 8 GiB. All connections use
-TLS. Packets pass through a user-space tunnel that runs on each machine's own cores, and an idle round
-trip takes 2 ms. The hosts are shared: processor speeds differ by up to a factor of two, and in
-every sample some machines lost more than half a core to CPU steal. Each figure is from one run, so
-differences under about 20% mean little.
+AMD EPYC virtual machines on shared hosts, with 4 GiB per core. Packets pass through a user-space tunnel on each
+machine's own cores, which is two single-threaded relays in series. An idle round trip takes 2 ms. Processor
+speeds differ by up to a factor of two, and CPU steal moves from host to host within minutes. **Each row below is
+one run of 10 to 12 s, and the same settings gave a p99 of 55 ms and of 86 ms three minutes apart**, so only
+large differences mean anything.
 
-## Durability
+## Layout
 
-Eight shards and the sequencer had one replica on each of five 2-core machines. Two more machines ran
-a gateway and three storage nodes each, and one ran the load. `checkpoint_bytes` was 4 MiB, so that
-faults met checkpoint passes. The build was bf72eeb. The load was `file-system.toml` without its own
-faults, at `--rate 5000 --duration 200 --read-back`.
+A commit takes 3.5 round trips in sequence behind the gateway, and waits for two batches. The round trip depends
+on the packets per second at each tunnel, and hardly on bytes: a UDP ping from a shard's machine took about 2.6 ms
+at 6,000 sent packets per second, 4 ms at 13,000 and 8 ms at 22,000. A machine has one tunnel whatever its
+size, so many small machines beat a few large ones, whose cores stayed 40% idle.
 
-**989,534 commits were acknowledged, and 2,567,243 reads and scans answered. All were verified against
-the log, as was every key afterwards: no violation.** There were also 180,737 conflicts, 30,194
-refused commits and 129 that timed out.
+All rows offer 206,000 commits per second on 1 million keys. Latencies are the median over the load processes.
 
-| Fault | Effect on commits, at a resolution of 250 ms |
+| Shard machines | Gateways | `batch_interval` | Ping p50 | Commit p50 | p99 |
+|---|---|---|---|---|---|
+| 10 of 8 cores, logs on a loop device | 12, on 6 machines of 8 cores | 6 ms | Not measured | 58 | 99 |
+| 10 of 8 cores | The same | 12 ms | 4 | 48 | 85 |
+| The same | 9, each on its own machine | 12 ms | 7 | 47 | 93 |
+| 20 of 4 cores | 16, each on 4 cores | 8 ms | 3.9 | 41 | 80 |
+| The same | The same | 12 ms | 3.2 | 38 | 71 |
+| 25 of 4 cores | 12, each on 4 cores | 10 ms | 2.7 | 35 | 62 |
+| The same, with gateways and sequencer on the hosts with the least steal | | 10 ms | 2.7 | 32 | 59 |
+
+Each gateway shares its machine with one load process, so that hop is TLS over loopback.
+With ten load processes on their own machines instead, one run of 10 s on 1 million keys and other hosts had a p50
+of 49 ms and a p99 of 104 ms.
+
+The log reader has its own machine and gateway. When it shared a gateway with a sixth of the load, that sixth had a
+p99 of 190 to 370 ms, against 80 to 100 ms for the others.
+
+## Settings
+
+| Change, by itself | p50; p99 before | After | Kept |
+|---|---|---|---|
+| Logs on a loop device instead of the machine's disk. A sync takes 4.1 instead of 0.8 ms | 32; 59 | 41; 88 | No |
+| `cut_interval` from 3 to 1 ms, with the sequencer's flush interval from 0.5 to 1 ms | 32; 59 | 31; 55 | Yes |
+| `wake_paced_peers` at the sequencer, twice | 35; 86 and 30; 56 | 33; 77 and 29; 74 | Yes, for the p50 |
+| No `surplus_replica_interval` at shards | 32; 59 | 37; 77 | No |
+| `batch_interval` from 10 to 8 ms | 31; 55 | 32; 59 | No |
+| `SCHED_BATCH` | 32; 59 | 33; 70 | No |
+| Gateway and load process pinned to one core each | 30; 56 | 32; 82 | No |
+| Reno instead of the kernel's BBR between machines, twice | 32; 77 and 48; 85 | 34; 76 and 48; 84 | No |
+| An idle-priority busy loop on each core (8-core machines, loop device) | 56; 95 | 88; 161 | No |
+
+The wrong guesses: that BBR's pacing delays the small batches, as it does on loopback; that keeping the cores awake
+would help, as it does on one machine (here the syncs took twice as long, presumably because the loops compete with
+the loop device's workers); and that a shorter `batch_interval` would shorten commits. Below the time of a round it
+only stops the gateways from holding their output, which multiplies their packets.
+
+## What sets the p99
+
+One slow host. Each shard machine leads 3 to 5% of the commits, and each gateway carries 8%, so the p99 is that of
+the worst machine. In consecutive runs, with small changes of settings, the pooled p99 was 59, 65, 187 and 328 ms, while steal on one shard machine
+went from 0 to 2 of its 4 cores; the p50 stayed at 32 to 36 ms. Slow followers are already avoided. **A slow leader
+is not**: it keeps its office as long as its rounds complete. Handing leadership to a faster replica is the next
+thing to build. It needs a transfer without an election timeout, and a measure of slowness that a loaded but healthy
+leader does not trip.
+
+The 40 machines of the long run were chosen from 55 by their steal in the short runs.
+
+## The run of 30 minutes
+
+Build f73bfe3 acknowledged 367,793,265 commits and answered 1,112,376,356 reads, with 3,066,136 conflicts. The log
+reader then read every key back. The storage nodes renewed leases 6,050,106 times and handed off 613,624.
+
+Choosing hosts did not last. Two of the twelve gateway machines, one of them among the best before, lost 0.7 cores
+on average, and the others at most 0.2. Their load processes could use no other gateway, and had a p99 of 281 and
+443 ms. The other ten had 71 to 97 ms, and even the median process was within 50 ms in only
+171 of the 1,800 seconds. Of all commits, 88.5% took at most 50 ms.
+
+| Consumer, mean over the run | Cores of 160 |
 |---|---|
-| Power loss of one replica machine, and 1 s later of a second | Back to the offered rate within 0.75 s |
-| Power loss of all five, twice | Back to the offered rate 1.5 s and 3.7 s after the start command |
-| Power loss of all seven servers | Back 2.5 s after the replicas' start command, 0.6 s after the gateways' |
-| Two replica machines and one gateway cut off for 7 s | The other gateway served after 0.5 s; full rate 1.6 s after the heal |
-| Two replica machines receive nothing for 7 s | Back within 0.75 s |
-| Two replica machines can receive but not send for 7 s | Erratic, at times under 10% of the rate, until 3.7 s after the heal. The cause is not known |
-| Two replica machines paused for 6 to 7 s | Back 0.5 s after the second pause |
-| The replicas' clocks stepped by up to 2 hours, and back | None visible |
-| Two disks limited to 100 operations per second for 11 s | None visible |
-| One disk full for 20 s | None visible. Three of its nine nodes exited with the error, and rejoined after a restart |
+| The tunnels' relays | 33.4 |
+| Kernel workers, at least | 7.8 |
+| Shards | 16.9 |
+| Gateways | 8.6 |
+| Load processes | 6.0 |
+| Storage nodes, and the sequencer | 0.9 and 0.6 |
+| Stolen by the hosts | 7.4 |
+| Idle | 72.2 |
 
-A power loss here kills the processes without closing their connections, and drops the unsynced page
-cache. It keeps direct writes, which the write-ahead log uses. So the test shows that no commit is
-acknowledged before its write, and that recovery works, but **it could not detect a missing
-`fdatasync`**. The machines lose power within a second of each other, not at one instant.
+The machines exchanged 883 MB and 330,000 packets per second. A shard machine's anonymous memory was 1.9, 2.2 and
+2.4 GiB after 5, 15 and 30 minutes; the run was too short to show where that ends.
 
-## The fleet
+## Faults
 
-| Machines | Cores each | Ran |
+The cold restart ran under load on the cluster of the long run, with its logs: 4,561,576 commits were acknowledged
+around it, and 1,439,880 were refused or timed out. A power loss can be simulated only on the loop device, and for a
+whole zone only if the machines are grouped at their creation, so the other faults ran on a new cluster of 50 machines
+of 4 cores, for 100 s on 10 million keys. Ten load machines and the log reader's machine stayed up. Between faults
+the p50 there was 50 to 65 ms.
+
+| Second | Fault | Commits per second, in thousands, for each half second from then |
 |---|---|---|
-| 25 | 4 | 64 shards of 5 replicas |
-| 5 | 4 | The sequencer's replicas, and 651 storage nodes |
-| 16 | 3 | One gateway each |
-| 8 | 4 | One load process each, and a gateway for its log reader |
+| 19.5 | Power loss of zone a: 5 shard machines, 2 gateways and the sequencer's rank 0 | 39, 313, 248, 207 |
+| 28 | Its nodes start | 203, 157, 77, 372, 204 |
+| 51.5 | Zone c receives, but cannot send | 157, 162, 194, 164, 166, 166, 234, 269, 209 |
+| 59.5 | The partition ends | 208, 182, 226, 208 |
+| 75.5 | Power loss of all 39 servers | 102, 0 |
+| 79.3 | All nodes start | 0 for 3.2 s, then 12, 51, 54, 144, 230, 359 |
 
-[`machines.toml`](../protocols/metastore/topologies/machines.toml) is this topology with the final
-settings, less the last eight gateways. Each load process ran `reference.toml` with an eighth of its
-rate, clients and connections, and `coalescing_threshold = 2000`. One assigned the 10,000 leases.
-Each process verifies its answers against the whole log, so the store served **eight log readers,
-where the workload has one**. Percentiles are per process, and are given as a range over the processes.
+**19,072,631 commits were acknowledged. Every answer was verified against the log, and every key was read back: no
+violation**, as after the cold restart. Of 1,192,913 failed commits, all but 24 followed the last power loss.
 
-### The run of 30 minutes
+- The 3 s of the partition match the load generator's `silence_timeout_ms`, after which the clients of the zone's two
+  gateways move. The erratic behaviour of the first attempt did not recur.
+- The cause of the dip after the zone's restart is not known.
+- After a restart of all storage nodes no lease was held, because the load generator assigns them only once. After the
+  power loss only 18 of the 662 answered its request for statistics, although all served. Presumably the surviving
+  gateway sent it on connections that had ended silently; that was not examined.
+- A power loss here kills the processes without closing their connections, and drops the unsynced page cache. It keeps
+  direct writes, which the write-ahead log uses, so **it could not detect a missing `fdatasync`**.
+  [docs/testing.md](../docs/testing.md#power-loss) has the test that does.
 
-It offered 208,000 commits per second on 10 million keys, with `max_coalescing_delay_us = 3000`. The
-nodes were build 4f035f7 with `--profile production`.
+## The first attempt
 
-| Measure | Result |
+Build 4f035f7 ran on 54 machines of 3 or 4 cores, with logs on the loop device, 16 gateways, and eight load
+processes on their own machines. It offered 208,000 commits per second for 30 minutes, and acknowledged 189,975 at a
+p50 of 62 to 74 ms and a p99 of 259 to 277 ms. The tunnels took 53 cores, kernel workers 18, shards 25 and gateways
+12. The best p99 at any rate was 50 to 68 ms, at 40,000 per second. Eight gateways on the load's machines saturated,
+and fewer syncs did not help.
+
+A smaller cluster (8 shards, 5,000 commits per second, build bf72eeb) lost none of 989,534 commits in power losses,
+partitions, pauses, clock steps of two hours, slow disks and a full disk. It recovered within 3.7 s of each, but was
+erratic while two of five machines could receive and not send.
+
+| Defect that it found | Fix |
 |---|---|
-| Acknowledged commits | 341,982,392, or **189,975 per second**: 196,783 in the first minute, 184,586 in the last |
-| Commit p50; p99; p99.9 | 62–74 ms; **259–277 ms**; 426–442 ms |
-| p99 of transactions on all 64 shards | 465–500 ms |
-| Conflicts; refusals; timeouts | 32,398,889; 53,838; 0 |
-| Reads | 1,123,012,117 |
-| Leases | 5,880,590 renewals, 596,342 handoffs, no loss |
-| Violations | None. Five processes verified every answer, and one of them read all keys back |
-| Answers not checked against the log | 441,840,147, of the other three processes |
-| Elections without an injected fault | 2, at shards |
-| Disk of a machine with 13 replicas | 3.9 to 4.0 GiB after 5, 16 and 26 minutes |
-| Cold restart before the run, from SIGKILL of all nodes | All 1,000 serve after 9.6 s, and after 8.7 s in another trial. The page cache was kept |
-
-Three log readers fell behind the retention, after about 1, 3 and 12 minutes. Their processes no
-longer learned the versions that others wrote, so 14 to 23% of their commits conflicted, against 1.3
-to 2.8% in the other five. That accounts for most of the gap to the offered rate. It also lightened
-the load on the store.
-
-Latency rose at the end: the median of the per-second p99 was 130 to 148 ms over the run, and 205 to
-226 ms over its last five minutes. Right afterwards, 12,000 commits per second through local gateways
-took 52 to 58 ms at p50 and 105 to 111 ms at p99, and reads only 17 to 22 ms at p50. Before the run,
-commits had taken 9 to 12 ms longer than reads. That points to the sequencer. **Whether its host had
-become busy, or its cost grows with its uptime, is not known.**
-
-### Where the time goes
-
-A 20 s sample from the fifth minute of that run, summed over the machines:
-
-| Consumer | Cores |
-|---|---|
-| The virtual machines' packet relays | 53 |
-| Kernel workers, for the loop device and the network | 18 |
-| Shards | 25 |
-| Gateways, for the load and for six log readers | 8.7 and 3.0 |
-| The sequencer's leader, and the storage nodes | 1.1 |
-| Load processes | 5.3 |
-| Stolen by the hosts | 7.3 |
-
-No node process exceeded 62% of a core. The bottleneck is the delay of the tunnel. A commit takes 4.5
-round trips in sequence: client to gateway, the three legs from gateway to shard to sequencer to
-gateway, and two majority rounds. Under this load a ping from a gateway's machine took 3 to 7 ms at
-the median and 8 to 21 ms at p98. From a load machine, where it queues behind pages of the log, it
-took 16 to 53 ms at p98.
-
-Pacing trades one delay for the other: a shorter interval sends more packets, which queue longer. The
-packet rate follows from the connection count and the intervals far more than from the commit rate, so
-a lower rate buys little.
-
-### What was tried
-
-These runs lasted 10 to 20 s on 2 million keys, except the last. Intervals are in milliseconds: the
-shards' `batch_interval`, `cut_interval`, and `max_flush_interval` at replicas and at gateways. The
-build changed between some rows, and most rows change several settings, so no gain is isolated.
-
-| Offered | Intervals | Change | p50, ms | p99, ms |
-|---|---|---|---|---|
-| 200,000 | 6, 4, 4, 4 | Log readers at the load's gateways | 51–57 | Infinite: 2% refused |
-| 50,000 | 6, 4, 4, 4 | The same | 37–41 | 136–174 |
-| 200,000 | 5, 4, 0.5, 3 | Separate gateways for the readers | 55–63 | Infinite: a retry storm |
-| 200,000 | 6, 4, 1, 3 | `reply_timeout = "4s"` | 65–74 | 440–460 |
-| 200,000 | 6, 4, 1, 3 | Rarer checkpoints; four load processes | 54–68 | 195–241 |
-| 200,000 | 6, 4, 1, 3 | Eight again; at most 3 or 4 leaders per machine | 54–63 | 107–128 |
-| 210,000 | 7, 5, 1, 4 | `surplus_replica_interval = "20ms"` | 69–80 | 138–160 |
-| 200,000 | 6, 4, 1, 3 | Local gateways: one on each load machine serves its load | 51–149 | From 161; five saturated and refused |
-| 100,000 | 6, 4, 1, 3 | Local gateways | 39–57 | 67–147 |
-| 40,000 | 6, 4, 1, 3 | Local gateways | 30–38 | 48–89 |
-| 40,000 | 4, 3, 0.5, 2 | Local gateways; 60 s on 10 million keys | 30–40 | 50–68 |
-
-The wrong guesses were that the pacing intervals made up the latency, that fewer syncs would lower it,
-and that local gateways would. Eight local gateways save a round trip but saturate, and more of them
-need more load processes, each with its own copy of the log.
-
-One gateway machine, which lost half of its cores to steal, was replaced after the third row.
-
-## Defects that these runs found
-
-| Defect | State |
-|---|---|
-| Certificates used P-384, at 3 ms of CPU per handshake. `cluster status` reported hundreds of serving nodes as unreachable | Fixed: P-256, and `status` uses all cores. Ed25519 failed, because OpenSSL 3.0 cannot load the keys that `ring` writes |
-| With TLS, the load started before its handshakes had ended, which added 300 ms to the first requests | Fixed |
-| A retry storm. After a failover the hot shard answered nothing in time until the load stopped: it received 7 million messages, 30 times as many as other leaders. Presumably its replies queued for longer than `reply_timeout`, then 1 s, so each request was sent ten times | Not seen again with 4 s. The default is now 2 s with a backoff, which was not measured here. A shard still admits requests whatever its output queue holds |
-| Nothing balances leaders over machines. The machine with the most had a ping p98 of 22 ms, and those without any 3 to 7 ms | Since addressed by [ranks](leader-placement.md). Before the later runs, each machine's leaders beyond three were paused until others were elected |
-| Each load process must receive the whole log, 70 MB/s at this rate, and on a slow machine it falls behind the retention | Fixed: one process follows it and [forwards digests](load-generator.md#one-log-reader-for-several-processes) |
+| Certificates used P-384, at 3 ms of CPU per handshake. `cluster status` reported hundreds of serving nodes as unreachable | P-256, and `status` uses all cores. Ed25519 failed, because OpenSSL 3.0 cannot load the keys that `ring` writes |
+| With TLS, the load started before its handshakes had ended, which added 300 ms to the first requests | It waits for them |
+| After a failover the hot shard's replies queued for longer than `reply_timeout`, then 1 s, and each request was sent ten times | 2 s, with a backoff ([store-commit-path.md](store-commit-path.md)) |
+| Nothing balanced leaders. The machine with the most had a ping p98 of 22 ms, and those without any 3 to 7 ms | [leader-placement.md](leader-placement.md) |
+| Each load process read the whole log, and three fell behind its retention | One reader forwards a digest ([load-generator.md](load-generator.md)) |
+| Latency rose after 25 minutes | Not explained, and not seen again: the p50 of each two minutes stayed within 30 to 37 ms |

@@ -163,3 +163,10 @@ failed, and none was repeated. [docs/testing.md](../docs/testing.md#results) has
   [contention.md](contention.md) has the causes and their fixes.
 - Once, with `read-without-a-majority-round`, no lease was seen to expire for 120 s after the final
   restart. The cause is unknown. It has not occurred on unmodified code; the same page has what was ruled out.
+
+## An attempt at peak load
+
+`fleet.toml` at `5f45199` on an otherwise idle 32-core machine, with seed 701 and 206,000 commits a second offered for 90 s on
+500,000 keys. It passed: 20 faults, 233,423 operations linearized, no violation. It says little about peak load. Its first two
+faults restarted every node and took all of the 90 s, so the background load committed only 42,000 a second, lost its log reader
+and left 14.6 million of its own answers unverified. A check at peak needs a schedule that begins with the faults of a minority.

@@ -102,6 +102,10 @@ pub struct InitialState {
     pub messages: Vec<Vec<u8>>,
     /// The state of the observer.
     pub observer: Vec<u8>,
+    /// The coverage sites that the start of the nodes and the setup reached.
+    pub sites: Vec<u64>,
+    /// The events that the observer has read.
+    pub events: Vec<Vec<u8>>,
 }
 
 /// The cause of a step that needs no message.
@@ -325,6 +329,11 @@ pub trait Machine: Send + Sync {
     /// its executions by one frame apart.
     fn identify_receive(&self, _message: &[u8]) -> (u64, u64) {
         (0, 0)
+    }
+
+    /// Returns the index of the client of a [`MessageKind::Request`], and its index in that client.
+    fn identify_request(&self, _message: &[u8]) -> Option<(u32, u32)> {
+        None
     }
 
     /// Hashes the frame that waits for `reply` in `state`. In states with one hash, the same replies

@@ -1,7 +1,7 @@
 //! The encodings of node states and messages, and access to a decoded node.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pavane_core::{Member, Message, Mode, Node, NodeConfig, decode, encode, rename_members};
@@ -92,7 +92,7 @@ type CachedNode = (Node, Option<Vec<u8>>);
 
 thread_local! {
     /// The id of the last machine on this thread, and its nodes. A node cannot move between threads.
-    static NODES: RefCell<(u64, HashMap<usize, CachedNode>)> = RefCell::default();
+    static NODES: RefCell<(u64, BTreeMap<usize, CachedNode>)> = RefCell::default();
 }
 
 impl SystemMachine {

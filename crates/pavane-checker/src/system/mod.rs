@@ -355,6 +355,13 @@ impl Machine for SystemMachine {
         receive.unwrap_or_default()
     }
 
+    fn identify_request(&self, bytes: &[u8]) -> Option<(u32, u32)> {
+        match Envelope::decode_message(bytes) {
+            Envelope::Request(request) => Some((request.client_index, request.request_index)),
+            _ => None,
+        }
+    }
+
     fn identify_gather(&self, index: usize, state: &[u8], reply: &[u8]) -> u128 {
         let id = Envelope::decode_message(reply)
             .into_message()

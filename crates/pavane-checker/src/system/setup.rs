@@ -41,8 +41,8 @@ pub(super) fn create_initial_state(machine: &SystemMachine) -> Result<InitialSta
         machine,
         state: InitialState {
             nodes: vec![Vec::new(); node_count],
-            messages: Vec::new(),
             observer,
+            ..InitialState::default()
         },
         inboxes: vec![VecDeque::new(); node_count],
         active_nodes: BTreeSet::new(),
@@ -126,6 +126,8 @@ impl SetupRun<'_> {
             observed.violation.map(in_setup).map_or(Ok(()), Err)?;
             self.state.observer = observed.observer;
         }
+        self.state.sites.extend(outcome.sites);
+        self.state.events.extend(outcome.events);
         Ok(())
     }
 

@@ -130,6 +130,7 @@ impl<M: TypedMachine> Machine for Encoded<M> {
             nodes: nodes.iter().map(encode_value).collect(),
             messages: messages.iter().map(encode_value).collect(),
             observer: vec![0],
+            ..InitialState::default()
         })
     }
 

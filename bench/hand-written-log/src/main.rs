@@ -173,6 +173,8 @@ impl Protocol for HandWrittenLog {
 
 static KINDS: [KindInfo; 1] = [KindInfo {
     name: "replica",
+    is_optional: false,
+    is_scalable: false,
     roles: &[
         HostedRole {
             info: Leader::INFO,

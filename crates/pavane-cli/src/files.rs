@@ -34,6 +34,17 @@ pub fn create_directory(path: &Path) -> Result<()> {
     fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))
 }
 
+/// Creates `path` and its missing ancestors, accessible to their owner only.
+pub fn create_private_directory(path: &Path) -> Result<()> {
+    use std::os::unix::fs::DirBuilderExt;
+
+    fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(path)
+        .with_context(|| format!("cannot create {}", path.display()))
+}
+
 /// Writes a file only if its contents differ, since cargo rebuilds by modification time. Returns
 /// whether they did.
 pub fn update_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<bool> {

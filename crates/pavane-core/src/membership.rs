@@ -81,6 +81,23 @@ impl Membership {
         })
     }
 
+    /// Checks that each role of a kind that is not `#[optional]` has a member.
+    ///
+    /// # Errors
+    /// A message that names the first such kind.
+    pub fn verify_required_roles(&self, system: &System) -> Result<(), String> {
+        for kind in system.kinds.iter().filter(|kind| !kind.is_optional) {
+            let mut roles = kind.roles.iter().map(|hosted| &hosted.info);
+            if let Some(role) = roles.find(|role| self.find_members(role.id).is_none()) {
+                return Err(format!(
+                    "no node hosts role `{}`: add a `[[group]]` of kind `{}`, or declare that `node` item `#[optional]`",
+                    role.name, kind.name
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// Whether replicated roles run on their logs.
     pub fn is_replication_enabled(&self) -> bool {
         self.is_replication_enabled

@@ -19,6 +19,10 @@ pub struct KindInfo {
     pub name: &'static str,
     /// The roles.
     pub roles: &'static [HostedRole],
+    /// `#[optional]`: whether a cluster may have no member of these roles.
+    pub is_optional: bool,
+    /// `#[scalable]`: whether nodes of this kind may be added to a cluster, also while it runs.
+    pub is_scalable: bool,
 }
 
 impl KindInfo {

@@ -4,6 +4,7 @@
 //! certificate has the name [`NODE_DNS_NAME`], so a client cannot act as a peer.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -55,10 +56,13 @@ pub fn generate_certificates(directory: &Path, hosts: &[&str]) -> Result<(), Con
     // The directory appears complete or not at all, since its presence means "already generated".
     let temporary_directory = directory.with_added_extension("tmp");
     let create_error = |error| ConfigError::from_io(directory, error);
-    std::fs::create_dir_all(&temporary_directory).map_err(create_error)?;
+    std::fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(&temporary_directory)
+        .map_err(create_error)?;
     for (name, text) in files {
-        let mode = if name.ends_with(".key") { 0o600 } else { 0o644 };
-        write_file_atomically(&temporary_directory.join(name), text.as_bytes(), mode)?;
+        write_file_atomically(&temporary_directory.join(name), text.as_bytes(), 0o600)?;
     }
     std::fs::rename(&temporary_directory, directory).map_err(create_error)
 }

@@ -222,17 +222,17 @@ fn stored_cluster_keeps_its_id_and_ports_and_refuses_other_nodes() {
     assert!(
         error
             .to_string()
-            .contains("has `shard-2-0` where the stored cluster has `gateway-0`"),
+            .contains("but the stored cluster has `count = 2, replicas = 3`"),
         "{error}"
     );
     assert_eq!(directory.load_manifest().unwrap(), second);
 
-    std::fs::write(directory.get_manifest_path(), r#"{"version": 2}"#).unwrap();
+    std::fs::write(directory.get_manifest_path(), r#"{"version": 3}"#).unwrap();
     let error = directory.load_manifest().unwrap_err();
     assert!(
         error
             .to_string()
-            .contains("manifest version 2 is not supported"),
+            .contains("manifest version 3 is not supported"),
         "{error}"
     );
 }
@@ -270,4 +270,119 @@ fn each_rank_is_spread_over_machines_and_domains() {
         };
         assert!(expected.contains(&count), "{name} has {count} of rank 0");
     }
+}
+
+/// Two shards of three replicas and one gateway, on machines given as `(name, host, other keys)`.
+fn format_topology(machines: &[(&str, &str, &str)]) -> String {
+    let tables = machines.iter().map(|(name, host, keys)| {
+        format!("[[machine]]\nname = '{name}'\nhost = '{host}.invalid'\n{keys}\n")
+    });
+    let groups = "[[group]]\nkind = 'shard'\ncount = 2\nreplicas = 3\n[[group]]\nkind = 'gateway'\ncount = 1\n";
+    groups.to_owned() + &tables.collect::<String>()
+}
+
+const A: (&str, &str, &str) = ("a", "a", "");
+const B: (&str, &str, &str) = ("b", "b", "");
+const C: (&str, &str, &str) = ("c", "c", "");
+const D: (&str, &str, &str) = ("d", "d", "");
+
+fn update_manifest(previous: &Manifest, text: &str) -> Result<Manifest, String> {
+    let mut topology = parse_topology(text);
+    topology.scalable_kinds = ["gateway".to_owned(), "shard".to_owned()].into();
+    Manifest::resolve_topology(&topology, Some(previous)).map_err(|error| error.to_string())
+}
+
+fn list_assignments(manifest: &Manifest) -> Vec<(&str, &str, u32, u64)> {
+    let nodes = manifest.nodes.iter();
+    nodes
+        .map(|node| (&*node.name, &*node.address, node.rank, node.generation))
+        .collect()
+}
+
+#[test]
+fn added_reordered_and_renamed_machines_move_no_node() {
+    let temporary = tempfile::tempdir().unwrap();
+    let directory = ClusterDirectory::new(temporary.path());
+    let current = resolve_topology(&format_topology(&[A, B, C]));
+    let mut json = serde_json::to_value(&current).unwrap();
+    json["version"] = 1.into();
+    json.as_object_mut().unwrap().remove("machines");
+    for node in json["nodes"].as_array_mut().unwrap() {
+        node.as_object_mut()
+            .unwrap()
+            .retain(|key, _| key != "rank" && key != "generation");
+    }
+    std::fs::write(directory.get_manifest_path(), json.to_string()).unwrap();
+    for previous in [&current, &directory.load_manifest().unwrap()] {
+        for machines in [
+            &[D, A, B, ("e", "e", ""), C][..],
+            &[C, A, B],
+            &[("x", "a", ""), ("y", "b", ""), C],
+            &[A, B, ("c", "c", "domain = 'z'")],
+        ] {
+            let manifest = update_manifest(previous, &format_topology(machines)).unwrap();
+            assert_eq!(list_assignments(&manifest), list_assignments(&current));
+        }
+    }
+}
+
+#[test]
+fn topology_that_contradicts_the_placement_is_refused() {
+    let original = format_topology(&[A, B, C]);
+    let previous = resolve_topology(&original);
+    for (text, expected) in [
+        (format_topology(&[A, B, D]), "`pavane cluster replace c`"),
+        (
+            format_topology(&[A, B, ("c", "c", "kinds = ['gateway']"), D]),
+            "its `kinds` lack `shard`",
+        ),
+        (
+            format_topology(&[A, B, ("c", "c", "domain = 'a'"), D]),
+            "would share the failure domain `a`",
+        ),
+        (
+            format_topology(&[("a", "b", ""), ("b", "a", ""), C]),
+            "which is that of machine `b`",
+        ),
+        (
+            original.replace("replicas = 3", "replicas = 2"),
+            "has `count = 2, replicas = 2`",
+        ),
+        (
+            original.replace("count = 2", "count = 3"),
+            "has `count = 3, replicas = 3`",
+        ),
+        (
+            original.replace("count = 1", "count = 0"),
+            "kind `gateway` has `count = 0`",
+        ),
+        (
+            format!("[[group]]\nkind = 'cache'\n{original}"),
+            "declares `#[scalable]`",
+        ),
+    ] {
+        let message = update_manifest(&previous, &text).unwrap_err();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn added_and_moved_nodes_leave_the_others_unchanged() {
+    let previous = resolve_topology(&format_topology(&[A, B, C]));
+    let text = format_topology(&[A, B, C, D]).replace("count = 1", "count = 2");
+    let mut manifest = update_manifest(&previous, &text).unwrap();
+    assert_eq!(manifest.nodes[..7], previous.nodes);
+    assert_eq!(manifest.nodes[7].address, "d.invalid:7000");
+
+    assert!(
+        manifest
+            .move_node(0, Some("b"))
+            .unwrap_err()
+            .contains("failure domain")
+    );
+    manifest.move_node(0, None).unwrap();
+    assert_eq!(manifest.nodes[0].address, "d.invalid:7001");
+    assert!(manifest.nodes[0].generation > 0);
+    assert_eq!(manifest.nodes[1..7], previous.nodes[1..]);
+    assert_eq!(update_manifest(&manifest, &text).unwrap(), manifest);
 }

@@ -1,7 +1,8 @@
 //! The data directory: its lock, its owner, and setting corrupt files aside.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -9,6 +10,10 @@ use crate::error::IoContext;
 use crate::manifest::{MANIFEST_NAME, Manifest};
 use crate::segment::parse_segment_sequence;
 use crate::{Error, Identity, Options, Recovery, Result};
+
+/// Stored data is accessible to its owner only.
+pub(crate) const FILE_MODE: u32 = 0o600;
+const DIRECTORY_MODE: u32 = 0o700;
 
 /// Holds the lock, which is on the directory itself so that no file can go stale or be copied.
 pub(crate) struct LockedDirectory {
@@ -51,6 +56,7 @@ impl Directory {
             Err(TryLockError::WouldBlock) => return Err(Error::Locked { path }),
             result => result.map_err(io::Error::from).add_context("lock", &path)?,
         }
+        restrict_access(&path);
         Ok(Self {
             locked: Arc::new(LockedDirectory { path, handle }),
             identity,
@@ -120,6 +126,21 @@ impl Directory {
     }
 }
 
+/// Removes the group's and others' access to `directory` and its entries, which an earlier release or
+/// a copy may have granted. A file of another owner, such as a mount point, keeps its mode.
+fn restrict_access(directory: &Path) {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    let paths = entries
+        .map(|entry| entry.path())
+        .filter(|path| !path.is_symlink());
+    for path in paths.chain([directory.to_owned()]) {
+        let mode = fs::metadata(&path).map_or(0, |metadata| metadata.permissions().mode());
+        if mode & 0o077 != 0 {
+            _ = fs::set_permissions(&path, Permissions::from_mode(mode & DIRECTORY_MODE));
+        }
+    }
+}
+
 fn sync_directory(path: &Path) -> Result<()> {
     File::open(path)
         .and_then(|handle| handle.sync_all())
@@ -132,6 +153,10 @@ fn create_directory(path: &Path) -> Result<()> {
         return Ok(());
     };
     create_directory(parent)?;
-    fs::create_dir_all(path).add_context("create", path)?;
+    DirBuilder::new()
+        .recursive(true)
+        .mode(DIRECTORY_MODE)
+        .create(path)
+        .add_context("create", path)?;
     sync_directory(parent)
 }

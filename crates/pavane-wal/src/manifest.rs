@@ -4,11 +4,12 @@ use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::ops::Range;
+use std::os::unix::fs::OpenOptionsExt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
-use crate::directory::LockedDirectory;
+use crate::directory::{FILE_MODE, LockedDirectory};
 use crate::error::IoContext;
 use crate::{Error, FORMAT_VERSION, Result};
 
@@ -106,6 +107,7 @@ impl Manifest {
         bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
         let path = directory.path.join(TEMPORARY_NAME);
         let mut options = File::options();
+        options.mode(FILE_MODE);
         let mut file = (options.write(true).create(true).truncate(false).open(&path))
             .add_context("create", &path)?;
         file.write_all(&bytes)

@@ -3,12 +3,14 @@
 use std::fs::{File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use crate::block::{
     BLOCK_BYTES, BODY, BatchHeader, Block, BlockBuffer, BlockState, get_salt, seal_block,
     unseal_block,
 };
+use crate::directory::FILE_MODE;
 use crate::error::IoContext;
 use crate::{Error, FORMAT_VERSION, Result};
 
@@ -41,7 +43,6 @@ fn get_position(block_index: u32) -> u64 {
 fn open_direct(options: &OpenOptions, path: &Path) -> io::Result<File> {
     #[cfg(target_os = "linux")]
     {
-        use std::os::unix::fs::OpenOptionsExt;
         let flags = rustix::fs::OFlags::DIRECT.bits() as i32;
         match options.clone().custom_flags(flags).open(path) {
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
@@ -72,8 +73,11 @@ impl Segment {
         prewrite: bool,
     ) -> Result<Self> {
         let path = get_segment_path(directory, sequence);
-        let file = open_direct(OpenOptions::new().write(true).create(true), &path)
-            .add_context("create", &path)?;
+        let file = open_direct(
+            OpenOptions::new().write(true).create(true).mode(FILE_MODE),
+            &path,
+        )
+        .add_context("create", &path)?;
         let mut segment = Self::from_file(file, path, sequence)?;
         segment.salt = rand::random();
         segment.extend_file(block_count, prewrite)?;

@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use pavane_runtime::config::{ClusterDirectory, Topology};
 
 use super::{Cluster, get_executable_path};
-use crate::files::{copy_executable, lock_directory};
+use crate::files::{copy_executable, create_private_directory, lock_directory};
 use crate::harness::build_nodes;
 use crate::workspace::PackageArguments;
 
@@ -103,6 +103,7 @@ impl InstallArguments {
         };
         let source_directory = self.prepare_executables(&kinds)?;
 
+        create_private_directory(directory.get_root())?;
         let _lock = lock_directory(directory.get_root())?;
         let previous_manifest = directory.load_manifest().ok();
         let manifest = match &topology {

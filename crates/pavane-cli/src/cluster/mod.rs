@@ -1,6 +1,7 @@
 //! `pavane cluster`: runs each node as a process of its own.
 
 mod install;
+mod majority;
 mod process;
 mod restart;
 mod signal;
@@ -108,7 +109,8 @@ pub enum ClusterCommand {
     },
     /// Stops and starts nodes gracefully, one at a time, to roll out what `init` or `up` installed
     ///
-    /// Each node, and its replica group, serves again before the next one stops.
+    /// Each node, and its replica group, serves again before the next one stops. A restart that would
+    /// take a group below its voting majority is refused.
     Restart {
         /// Node names. Defaults to all that run on this host
         #[arg(value_name = "NODE")]
@@ -177,6 +179,16 @@ impl Cluster {
                 })
         };
         names.iter().map(find_node).collect()
+    }
+
+    /// Lists `nodes` and the other replicas of their groups, in index order.
+    fn list_group_nodes(&self, nodes: &[&NodeEntry]) -> Vec<&NodeEntry> {
+        let is_listed = |node: &NodeEntry| nodes.iter().any(|listed| listed.name == node.name);
+        let groups = self.manifest.list_groups();
+        groups
+            .filter(|group| group.iter().any(is_listed))
+            .flatten()
+            .collect()
     }
 
     fn select_local_nodes(&self, machine: Option<&str>) -> Result<Vec<&NodeEntry>> {

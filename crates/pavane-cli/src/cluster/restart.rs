@@ -5,9 +5,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use pavane_runtime::config::NodeEntry;
 
+use super::majority::verify_majorities;
 use super::start::{Goal, spawn_nodes, wait_for_nodes};
-use super::status::{StatusClient, list_problems};
-use super::{Cluster, signal, summarize_items};
+use super::status::{NodeReport, NodeState, StatusClient, list_problems};
+use super::{Cluster, signal};
 use crate::output::print_line;
 
 /// Restarts the nodes that run on this host.
@@ -23,6 +24,10 @@ pub fn restart_running_nodes(cluster: &Cluster, timeout: Duration) -> Result<()>
 
 /// Ends at the first node that does not come back, so that a bad executable stops only one node.
 pub fn restart_nodes(cluster: &Cluster, nodes: &[&NodeEntry], timeout: Duration) -> Result<()> {
+    let reports = StatusClient::new(cluster)?.query_nodes(&cluster.list_group_nodes(nodes))?;
+    for node in nodes {
+        verify_restart(&reports, node).context("no node was stopped")?;
+    }
     for (index, node) in nodes.iter().enumerate() {
         restart_node(cluster, node, timeout).with_context(|| {
             let node_count = nodes.len();
@@ -36,27 +41,27 @@ pub fn restart_nodes(cluster: &Cluster, nodes: &[&NodeEntry], timeout: Duration)
     Ok(())
 }
 
+/// A replica that is paused or unreachable may still be voting.
+fn verify_restart(reports: &[NodeReport], node: &NodeEntry) -> Result<()> {
+    verify_majorities(reports, |report| {
+        let is_silent = matches!(report.state, NodeState::Paused | NodeState::Unreachable);
+        report.name == node.name && (is_silent || report.counts_in_quorums())
+    })
+}
+
 fn restart_node(cluster: &Cluster, node: &NodeEntry, timeout: Duration) -> Result<()> {
-    let is_in_group = |other: &&NodeEntry| {
-        other.name == node.name || (node.group.is_some() && other.group == node.group)
-    };
-    let group: Vec<_> = cluster.manifest.nodes.iter().filter(is_in_group).collect();
-    let problems = list_problems(&StatusClient::new(cluster)?.query_nodes(&group)?);
-    let was_serving = problems.is_empty();
-    if !was_serving && group.len() > 1 {
-        eprintln!(
-            "warning: `{}` restarts without a wait for its group: {}",
-            node.name,
-            summarize_items(problems.into_iter(), "; ")
-        );
-    }
+    let group = cluster.list_group_nodes(&[node]);
+    let reports = StatusClient::new(cluster)?.query_nodes(&group)?;
+    verify_restart(&reports, node)?;
     signal::stop_nodes(cluster, [node])?;
     let mut started = spawn_nodes(cluster, &[node])?;
-    // The replica must vote again before the next one stops, or the group would lose its majority.
-    // A group that did not serve may need the later restarts to recover, so it is not awaited.
-    if was_serving {
-        wait_for_nodes(cluster, &group, Goal::Serving, timeout, &mut started)
+    // The replica must vote again before the next one stops. Only a majority of others can admit it.
+    let (awaited_nodes, goal) = if list_problems(&reports).is_empty() {
+        (group, Goal::Serving)
+    } else if verify_majorities(&reports, |report| report.name == node.name).is_ok() {
+        (vec![node], Goal::Voting)
     } else {
-        wait_for_nodes(cluster, &[node], Goal::Answering, timeout, &mut started)
-    }
+        (vec![node], Goal::Answering)
+    };
+    wait_for_nodes(cluster, &awaited_nodes, goal, timeout, &mut started)
 }

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::net::{TcpListener, ToSocketAddrs, UdpSocket};
+use std::os::unix::fs::OpenOptionsExt;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,7 @@ use rustix::process::{Resource, getrlimit};
 use super::process::spawn_process;
 use super::status::{NodeReport, NodeState, StatusClient, list_problems};
 use super::{Cluster, get_executable_path, summarize_items};
-use crate::files::{create_directory, lock_directory};
+use crate::files::{create_private_directory, lock_directory};
 use crate::output::{ProgressLine, format_count, print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -26,6 +27,8 @@ const MAX_LOG_EXCERPT_BYTES: u64 = 2000;
 pub enum Goal {
     /// Each node has recovered its data and answers status queries.
     Answering,
+    /// Each node counts in the quorums of its group.
+    Voting,
     /// Each node serves and each group has a leader.
     Serving,
 }
@@ -76,10 +79,11 @@ fn verify_port(cluster: &Cluster, node: &NodeEntry) -> Result<()> {
 fn spawn_node<'a>(cluster: &Cluster, node: &'a NodeEntry) -> Result<StartedNode<'a>> {
     let root = cluster.directory.get_root();
     let log_path = cluster.get_log_path(node);
-    create_directory(log_path.parent().expect("a log is in a directory"))?;
+    create_private_directory(log_path.parent().expect("a log is in a directory"))?;
     let log_file = File::options()
         .append(true)
         .create(true)
+        .mode(0o600)
         .open(&log_path)
         .with_context(|| format!("cannot open {}", log_path.display()))?;
     let log_offset = log_file.metadata()?.len();
@@ -132,7 +136,7 @@ pub fn start_nodes(
 pub fn spawn_nodes<'a>(cluster: &Cluster, nodes: &[&'a NodeEntry]) -> Result<Vec<StartedNode<'a>>> {
     verify_file_limit(cluster)?;
     let _lock = lock_directory(cluster.directory.get_root())?;
-    create_directory(&cluster.get_pid_directory())?;
+    create_private_directory(&cluster.get_pid_directory())?;
     let mut stopped_nodes = Vec::new();
     for node in nodes {
         match cluster.find_process(node)? {
@@ -195,12 +199,13 @@ pub fn wait_for_nodes(
             .iter_mut()
             .try_for_each(|node| node.verify_running(cluster))?;
         let is_ready = |report: &&NodeReport| match goal {
-            Goal::Answering => matches!(report.state, NodeState::Running | NodeState::Serving),
+            Goal::Answering => report.has_answered(),
+            Goal::Voting => report.counts_in_quorums(),
             Goal::Serving => report.state == NodeState::Serving,
         };
         let ready_count = reports.iter().filter(is_ready).count();
         let problems = list_problems(&reports);
-        if ready_count == nodes.len() && (goal == Goal::Answering || problems.is_empty()) {
+        if ready_count == nodes.len() && (goal != Goal::Serving || problems.is_empty()) {
             return Ok(());
         }
         ensure!(

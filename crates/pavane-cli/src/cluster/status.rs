@@ -31,11 +31,11 @@ pub enum NodeState {
 /// One element of `nodes` in the JSON output.
 #[derive(Clone, Debug, Serialize)]
 pub struct NodeReport {
-    name: String,
-    kind: String,
-    group: Option<String>,
-    is_leader: Option<bool>,
-    is_voting: Option<bool>,
+    pub name: String,
+    pub kind: String,
+    pub group: Option<String>,
+    pub is_leader: Option<bool>,
+    pub is_voting: Option<bool>,
     pid: Option<u32>,
     data_directory: PathBuf,
     http_address: String,
@@ -87,6 +87,15 @@ impl NodeReport {
         self.term = status.term;
         self.problem = status.problem;
         self.stuck_instances = status.stuck_instances;
+    }
+
+    pub fn has_answered(&self) -> bool {
+        matches!(self.state, NodeState::Serving | NodeState::Running)
+    }
+
+    /// A node whose roles report no voting status counts while it answers.
+    pub fn counts_in_quorums(&self) -> bool {
+        self.has_answered() && self.is_voting != Some(false)
     }
 
     fn format_state(&self) -> String {
@@ -190,7 +199,7 @@ fn hide_deposed_leaders(reports: &mut [NodeReport]) {
     }
 }
 
-fn is_same_group(left: &NodeReport, right: &NodeReport) -> bool {
+pub fn is_same_group(left: &NodeReport, right: &NodeReport) -> bool {
     left.group.is_some() && left.group == right.group
 }
 
@@ -203,11 +212,9 @@ fn describe_group_problem(replicas: &[NodeReport]) -> Option<String> {
     {
         return None;
     }
-    let is_absent =
-        |replica: &&NodeReport| !matches!(replica.state, NodeState::Serving | NodeState::Running);
     let absent_names: Vec<_> = replicas
         .iter()
-        .filter(is_absent)
+        .filter(|replica| !replica.has_answered())
         .map(|replica| replica.name.as_str())
         .collect();
     let voting_count = replicas

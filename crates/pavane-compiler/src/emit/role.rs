@@ -144,10 +144,14 @@ pub(super) fn emit_nodes(choreography: &Choreography, roles: &Roles) -> TokenStr
     let (mut functions, mut kinds) = (Vec::new(), Vec::new());
     for node in &choreography.nodes {
         let (name, name_text) = (&node.name, node.name.unraw().to_string());
-        let attributes = emit_documented(
-            &node.attributes,
-            &format!("Returns the node kind `{name}`."),
-        );
+        let mut attributes = node.attributes.clone();
+        let [is_optional, is_scalable] = ["optional", "scalable"].map(|flag| {
+            let is_flag = |attribute: &mut syn::Attribute| {
+                matches!(&attribute.meta, syn::Meta::Path(path) if path.is_ident(flag))
+            };
+            attributes.extract_if(.., is_flag).count() > 0
+        });
+        let attributes = emit_documented(&attributes, &format!("Returns the node kind `{name}`."));
         let paths: Vec<_> = node
             .roles
             .iter()
@@ -169,6 +173,8 @@ pub(super) fn emit_nodes(choreography: &Choreography, roles: &Roles) -> TokenStr
             pavane_core::KindInfo {
                 name: #name_text,
                 roles: &[#(pavane_core::HostedRole { info: <#paths as pavane_core::Role>::INFO, is_replicated: #flags }),*],
+                is_optional: #is_optional,
+                is_scalable: #is_scalable,
             }
         });
     }

@@ -1,8 +1,8 @@
 //! The layout of a cluster's data directory.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
@@ -51,7 +51,11 @@ impl ClusterDirectory {
             .then(|| self.load_manifest())
             .transpose()?;
         let manifest = Manifest::resolve_topology(topology, previous.as_ref())?;
-        fs::create_dir_all(&self.root).map_err(|error| ConfigError::from_io(&self.root, error))?;
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(&self.root)
+            .map_err(|error| ConfigError::from_io(&self.root, error))?;
         if manifest.tls && !self.get_tls_directory().exists() {
             let hosts: Vec<_> = manifest
                 .nodes
@@ -83,18 +87,23 @@ impl ClusterDirectory {
         })?;
         let create_error = |error| ConfigError::from_message(&path, error);
         let Header { version } = serde_json::from_slice(&bytes).map_err(create_error)?;
-        if version != MANIFEST_VERSION {
-            let message =
-                format!("manifest version {version} is not supported; expected {MANIFEST_VERSION}");
+        if !(1..=MANIFEST_VERSION).contains(&version) {
+            let message = format!(
+                "manifest version {version} is not supported; expected at most {MANIFEST_VERSION}"
+            );
             return Err(ConfigError::from_message(&path, message));
         }
-        serde_json::from_slice(&bytes).map_err(create_error)
+        let mut manifest: Manifest = serde_json::from_slice(&bytes).map_err(create_error)?;
+        if version == 1 {
+            manifest.migrate_from_version_1();
+        }
+        Ok(manifest)
     }
 
     /// Replaces the manifest atomically.
     pub fn save_manifest(&self, manifest: &Manifest) -> Result<(), ConfigError> {
         let bytes = serde_json::to_vec_pretty(manifest).expect("a manifest has only string keys");
-        write_file_atomically(&self.get_manifest_path(), &bytes, 0o644)
+        write_file_atomically(&self.get_manifest_path(), &bytes, 0o600)
     }
 }
 

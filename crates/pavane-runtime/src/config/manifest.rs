@@ -5,11 +5,13 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::placement::{assign_addresses, place_nodes, rank_replicas};
-use super::{ConfigError, ParameterValue, Settings, SettingsOverrides, Topology};
+use super::placement::{list_machines, place_nodes, rank_replicas};
+use super::{ConfigError, MachineSpec, ParameterValue, Settings, SettingsOverrides, Topology};
 
-/// The format version of the manifest file.
-pub const MANIFEST_VERSION: u32 = 1;
+/// The format version of the manifest file. Version 1 had no machines, ranks or generations.
+pub const MANIFEST_VERSION: u32 = 2;
+/// The factor of the counter in [`NodeEntry::generation`].
+const GENERATION_STRIDE: u64 = 1_000_000_000;
 
 /// Distinguishes clusters, so that a node refuses another cluster's peers, clients and data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,9 +56,30 @@ pub struct NodeEntry {
     pub domain: Option<String>,
     /// `host:port`. Peers, typed clients and HTTP clients share this one port.
     pub address: String,
+    /// Its rank in its replica group, from 0. At the cluster's creation, the nodes of each rank are
+    /// spread evenly over machines and failure domains, so leaders are too if low ranks are preferred.
+    #[serde(default)]
+    pub rank: u32,
+    /// 0 for a node that is where the cluster's creation put it. Each later assignment of an address
+    /// raises it, and a process of a lower generation no longer belongs to the cluster.
+    #[serde(default)]
+    pub generation: u64,
 }
 
 impl NodeEntry {
+    /// Returns the host of its address.
+    pub fn get_host(&self) -> &str {
+        crate::tls::get_host(&self.address)
+    }
+
+    /// A generation is a counter followed by a hash of the address. Two copies of a manifest thus
+    /// agree if they receive the same change, and one wins if they receive different ones.
+    pub(super) fn advance_generation(&mut self) {
+        let hash = xxhash_rust::xxh3::xxh3_64(self.address.as_bytes());
+        self.generation = (self.generation / GENERATION_STRIDE + 1) * GENERATION_STRIDE
+            + hash % GENERATION_STRIDE;
+    }
+
     /// Returns whether both nodes are replicas of one group.
     pub fn is_same_group(&self, other: &Self) -> bool {
         self.group.is_some() && self.group == other.group
@@ -80,39 +103,23 @@ pub struct Manifest {
     pub runtime: SettingsOverrides,
     /// Runtime settings by node kind, on top of `runtime`.
     pub runtime_by_kind: BTreeMap<String, SettingsOverrides>,
-    /// The nodes. The nodes of one group are adjacent.
+    /// The machines, including those without a node.
+    #[serde(default)]
+    pub machines: Vec<MachineSpec>,
+    /// The nodes. Those of one group are adjacent. Stored data refers to nodes by index, so the list
+    /// only grows, at its end.
     pub nodes: Vec<NodeEntry>,
 }
 
 impl Manifest {
-    /// Resolves `topology`. With the `previous` manifest of the cluster, it keeps the cluster id
-    /// and the loopback ports, and refuses a change to the list of nodes, because stored data
-    /// refers to nodes by index.
+    /// Resolves `topology`. With the `previous` manifest of the cluster, it keeps the cluster id and
+    /// each node's index, machine and port, and refuses a topology that contradicts them.
     pub fn resolve_topology(
         topology: &Topology,
         previous: Option<&Self>,
     ) -> Result<Self, ConfigError> {
-        let mut nodes = place_nodes(topology);
-        let previous_nodes = previous.map_or(&[][..], |manifest| &manifest.nodes);
-        let get_name = |nodes: &[NodeEntry], index: usize| {
-            nodes
-                .get(index)
-                .map_or("no node".to_owned(), |node| format!("`{}`", node.name))
-        };
-        if previous.is_some() {
-            for index in 0..nodes.len().max(previous_nodes.len()) {
-                let (name, previous_name) =
-                    (get_name(&nodes, index), get_name(previous_nodes, index));
-                if name != previous_name {
-                    let message = format!(
-                        "the topology has {name} where the stored cluster has {previous_name}; \
-                         the nodes of a cluster cannot change, so use a new data directory"
-                    );
-                    return Err(ConfigError::from_message(&topology.path, message));
-                }
-            }
-        }
-        assign_addresses(topology, &mut nodes, previous_nodes)?;
+        let nodes = place_nodes(topology, previous)
+            .map_err(|message| ConfigError::from_message(&topology.path, message))?;
         Ok(Self {
             version: MANIFEST_VERSION,
             cluster_id: previous
@@ -130,8 +137,21 @@ impl Manifest {
                 .iter()
                 .map(|spec| (spec.kind.clone(), spec.runtime.clone()))
                 .collect(),
+            machines: topology.machines.clone(),
             nodes,
         })
+    }
+
+    /// Derives what a manifest of version 1 lacks.
+    pub(super) fn migrate_from_version_1(&mut self) {
+        self.version = MANIFEST_VERSION;
+        self.machines = list_machines(&self.nodes);
+        rank_replicas(&mut self.nodes);
+    }
+
+    /// Lists the replica groups, and each other node as a group of one.
+    pub fn list_groups(&self) -> impl Iterator<Item = &[NodeEntry]> {
+        self.nodes.chunk_by(NodeEntry::is_same_group)
     }
 
     /// Returns the index of the node called `name`.
@@ -144,10 +164,9 @@ impl Manifest {
         self.nodes.iter().filter(move |node| node.kind == kind)
     }
 
-    /// Returns each node's rank in its replica group, from 0. The nodes of each rank are spread evenly
-    /// over machines and failure domains, so leaders are too if the lowest rank is preferred.
+    /// Returns each node's [`NodeEntry::rank`].
     pub fn rank_replicas(&self) -> Vec<usize> {
-        rank_replicas(&self.nodes)
+        self.nodes.iter().map(|node| node.rank as usize).collect()
     }
 
     /// Returns the parameter overrides of the nodes of `kind`.

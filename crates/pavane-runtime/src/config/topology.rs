@@ -29,6 +29,9 @@ pub struct Topology {
     pub runtime: SettingsOverrides,
     /// Whether connections use mutual TLS. Always true if a machine is not on loopback.
     pub tls: bool,
+    /// The kinds whose `count` may exceed that of the stored cluster. The protocol determines them,
+    /// so a parsed topology has none.
+    pub scalable_kinds: BTreeSet<String>,
 }
 
 /// The nodes of one kind.
@@ -51,7 +54,7 @@ pub struct GroupSpec {
 }
 
 /// A machine that hosts nodes.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MachineSpec {
     /// The machine's name in commands.
@@ -216,6 +219,7 @@ impl Topology {
             parameters,
             runtime: file.runtime,
             tls,
+            scalable_kinds: BTreeSet::new(),
         })
     }
 }
@@ -269,7 +273,7 @@ fn validate_machines(
     machines: &[Spanned<MachineSpec>],
     groups: &[Spanned<GroupSpec>],
 ) -> Result<(), Mistake> {
-    let mut names = BTreeSet::new();
+    let (mut names, mut endpoints) = (BTreeSet::new(), BTreeSet::new());
     for spanned in machines {
         let machine = spanned.get_ref();
         let name = &machine.name;
@@ -280,6 +284,12 @@ fn validate_machines(
             format!("machine `{name}` lists kind `{kind}`, which has no `[[group]]` table")
         } else if machine.first_port == Some(0) {
             format!("`first_port` of machine `{name}` must be at least 1")
+        } else if (machine.first_port.is_some() || !machine.is_loopback())
+            && !endpoints.insert((machine.get_host(), machine.first_port))
+        {
+            format!(
+                "machine `{name}` has the host and ports of another; give them different `first_port` values"
+            )
         } else if machine.is_loopback() != machines[0].get_ref().is_loopback() {
             format!(
                 "machine `{name}` mixes loopback and other hosts, which cannot reach each other"

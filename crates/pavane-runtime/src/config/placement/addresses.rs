@@ -1,0 +1,121 @@
+//! The address of each node.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, Ipv6Addr, TcpListener};
+use std::ops::RangeInclusive;
+
+use super::machines::find_machine;
+use crate::config::port_counter::reserve_port_block;
+use crate::config::{MachineSpec, Manifest, NodeEntry};
+
+const DEFAULT_FIRST_PORT: u16 = 7000;
+const LOOPBACK_PORTS: RangeInclusive<u16> = 10_000..=u16::MAX;
+const DEFAULT_EPHEMERAL_PORTS: RangeInclusive<u16> = 32_768..=u16::MAX;
+
+pub(super) fn get_port(address: &str) -> Option<u16> {
+    address.rsplit_once(':')?.1.parse().ok()
+}
+
+fn format_address(machine: Option<&MachineSpec>, port: u16) -> String {
+    let host = machine.map_or("127.0.0.1", MachineSpec::get_host);
+    match host.parse::<Ipv6Addr>() {
+        Ok(_) => format!("[{host}]:{port}"),
+        Err(_) => format!("{host}:{port}"),
+    }
+}
+
+/// Returns `None` if the nodes of `machine` take free loopback ports.
+fn get_first_port(machine: &MachineSpec) -> Option<u16> {
+    let default = (!machine.is_loopback()).then_some(DEFAULT_FIRST_PORT);
+    machine.first_port.or(default)
+}
+
+/// Returns the ports that the kernel gives to outgoing connections.
+fn read_ephemeral_ports() -> RangeInclusive<u16> {
+    let text = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
+    let range = text.ok().and_then(|text| {
+        let mut bounds = text.split_whitespace().map(str::parse);
+        Some(bounds.next()?.ok()?..=bounds.next()?.ok()?)
+    });
+    range.unwrap_or(DEFAULT_EPHEMERAL_PORTS)
+}
+
+/// Lists loopback ports from index `start_index` on. `ephemeral_ports` come last, because an outgoing
+/// connection could take the port of a node that is down or has yet to start.
+fn list_candidate_ports(
+    ephemeral_ports: RangeInclusive<u16>,
+    start_index: usize,
+) -> impl Iterator<Item = u16> {
+    let (last, mut first): (Vec<_>, Vec<_>) =
+        LOOPBACK_PORTS.partition(|port| ephemeral_ports.contains(port));
+    let rotation = start_index % first.len().max(1);
+    first.rotate_left(rotation);
+    first.into_iter().chain(last)
+}
+
+/// Gives the nodes that the `previous` manifest has the hosts of `machines`. A node keeps its port,
+/// and loses its address if its machine has a new `first_port`.
+pub(super) fn update_addresses(
+    machines: &[MachineSpec],
+    nodes: &mut [NodeEntry],
+    previous: &Manifest,
+) {
+    for (node, previous_node) in nodes.iter_mut().zip(&previous.nodes) {
+        let machine = find_machine(machines, node);
+        let first_port = machine.and_then(get_first_port);
+        let previous_machine = find_machine(&previous.machines, previous_node);
+        let keeps_port =
+            first_port.is_none() || first_port == previous_machine.and_then(get_first_port);
+        let port = get_port(&node.address).filter(|_| keeps_port);
+        node.address = port.map_or_else(String::new, |port| format_address(machine, port));
+    }
+}
+
+/// Gives each of `nodes` that has no address the lowest unassigned port of its machine, or a loopback
+/// port that is free now. It avoids `reserved_addresses`.
+pub(super) fn assign_addresses(
+    machines: &[MachineSpec],
+    nodes: &mut [NodeEntry],
+    reserved_addresses: &[&str],
+) -> Result<(), String> {
+    let missing_count = nodes.iter().filter(|node| node.address.is_empty()).count();
+    let mut free_ports =
+        list_candidate_ports(read_ephemeral_ports(), reserve_port_block(missing_count))
+            .filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
+    let mut addresses = BTreeSet::from_iter(reserved_addresses.iter().map(ToString::to_string));
+    for node in nodes.iter().filter(|node| !node.address.is_empty()) {
+        if !addresses.insert(node.address.clone()) {
+            return Err(format!(
+                "two nodes have the address {}; give their machines different `first_port` values",
+                node.address
+            ));
+        }
+    }
+    let mut port_ranges = BTreeMap::new();
+    for node in nodes.iter_mut().filter(|node| node.address.is_empty()) {
+        let machine = find_machine(machines, node);
+        let ports: &mut dyn Iterator<Item = u16> = match machine.and_then(get_first_port) {
+            Some(first_port) => port_ranges
+                .entry(node.machine.clone())
+                .or_insert(first_port..=u16::MAX),
+            None => &mut free_ports,
+        };
+        node.address = ports
+            .map(|port| format_address(machine, port))
+            .find(|address| addresses.insert(address.clone()))
+            .ok_or_else(|| format!("no port is left for node `{}`", node.name))?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ephemeral_ports_are_the_last_candidates() {
+        let ports = Vec::from_iter(list_candidate_ports(16_384..=32_767, 50_000));
+        assert_eq!(ports.len(), LOOPBACK_PORTS.len());
+        assert!(ports.ends_with(&Vec::from_iter(16_384..=32_767)));
+    }
+}

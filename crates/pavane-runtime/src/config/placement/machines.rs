@@ -1,0 +1,159 @@
+//! The machine of each node.
+
+use std::collections::BTreeMap;
+
+use super::addresses::get_port;
+use crate::config::{MachineSpec, Manifest, NodeEntry};
+
+pub(super) fn find_machine<'a>(
+    machines: &'a [MachineSpec],
+    node: &NodeEntry,
+) -> Option<&'a MachineSpec> {
+    let name = node.machine.as_ref()?;
+    machines.iter().find(|machine| machine.name == *name)
+}
+
+fn set_machine(node: &mut NodeEntry, machine: Option<&MachineSpec>) {
+    node.machine = machine.map(|machine| machine.name.clone());
+    node.domain = machine.map(|machine| machine.get_domain().to_owned());
+}
+
+/// Lists the machines that host `nodes`.
+pub(in crate::config) fn list_machines(nodes: &[NodeEntry]) -> Vec<MachineSpec> {
+    let mut machines = Vec::new();
+    for node in nodes {
+        if let (Some(name), None) = (&node.machine, find_machine(&machines, node)) {
+            machines.push(MachineSpec {
+                name: name.clone(),
+                host: Some(node.get_host().to_owned()),
+                domain: node.domain.clone(),
+                first_port: get_port(&node.address),
+                kinds: None,
+            });
+        }
+    }
+    machines
+}
+
+/// Gives each of `nodes` that has no machine the one with the fewest nodes of its kind, then the fewest
+/// nodes, among the candidates whose failure domain holds no replica of its group.
+pub(super) fn assign_machines(
+    machines: &[MachineSpec],
+    nodes: &mut [NodeEntry],
+    is_candidate: impl Fn(&MachineSpec) -> bool,
+) -> Result<(), String> {
+    if machines.is_empty() {
+        return Ok(());
+    }
+    // The number of nodes by machine and kind.
+    let mut counts = BTreeMap::<&str, BTreeMap<String, u32>>::new();
+    for node in &*nodes {
+        if let Some(machine) = find_machine(machines, node) {
+            let kind_counts = counts.entry(&machine.name).or_default();
+            *kind_counts.entry(node.kind.clone()).or_default() += 1;
+        }
+    }
+    for group in nodes.chunk_by_mut(NodeEntry::is_same_group) {
+        while let Some(index) = group.iter().position(|node| node.machine.is_none()) {
+            let NodeEntry { name, kind, .. } = &group[index];
+            let is_eligible = |machine: &&MachineSpec| {
+                let domain = Some(machine.get_domain());
+                is_candidate(machine)
+                    && machine.accepts_kind(kind)
+                    && group.iter().all(|node| node.domain.as_deref() != domain)
+            };
+            let get_load = |machine: &&MachineSpec| {
+                let kind_counts = counts.get(machine.name.as_str())?;
+                Some((
+                    kind_counts.get(kind).copied(),
+                    kind_counts.values().sum::<u32>(),
+                ))
+            };
+            let machine = machines.iter().filter(is_eligible).min_by_key(get_load);
+            let machine = machine.ok_or_else(|| {
+                format!(
+                    "node `{name}` needs a machine that accepts kind `{kind}`, in a failure domain that holds no other replica of its group"
+                )
+            })?;
+            let kind_counts = counts.entry(&machine.name).or_default();
+            *kind_counts.entry(kind.clone()).or_default() += 1;
+            set_machine(&mut group[index], Some(machine));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the machine at `host`, if exactly one is there.
+fn find_by_host<'a>(machines: &'a [MachineSpec], host: &str) -> Option<&'a MachineSpec> {
+    let mut matches = machines.iter().filter(|machine| machine.get_host() == host);
+    matches.next().filter(|_| matches.next().is_none())
+}
+
+/// Returns the entry of `machines` for the machine that hosts `node` in the `previous` manifest. A
+/// machine is identified by its name or, if it was renamed, by its host.
+fn identify_machine<'a>(
+    machines: &'a [MachineSpec],
+    previous: &Manifest,
+    node: &NodeEntry,
+) -> Result<&'a MachineSpec, String> {
+    let NodeEntry { name, kind, .. } = node;
+    let (machine_name, host) = (node.machine.as_deref().unwrap_or_default(), node.get_host());
+    let find_renamed = || {
+        find_by_host(&previous.machines, host)?;
+        let is_new = |name: &str| previous.machines.iter().all(|machine| machine.name != name);
+        find_by_host(machines, host).filter(|machine| is_new(&machine.name))
+    };
+    let machine = find_machine(machines, node).or_else(find_renamed).ok_or_else(|| {
+        format!(
+            "machine `{machine_name}` hosts node `{name}`, but is not in the topology; list it until `pavane cluster replace {machine_name}` has moved its nodes"
+        )
+    })?;
+    if !machine.accepts_kind(kind) {
+        return Err(format!(
+            "machine `{machine_name}` hosts node `{name}`, but its `kinds` lack `{kind}`; first run `pavane cluster move {name}`"
+        ));
+    }
+    let new_host = machine.get_host();
+    if new_host != host
+        && let Some(other) = previous
+            .nodes
+            .iter()
+            .find(|node| node.get_host() == new_host)
+    {
+        return Err(format!(
+            "machine `{machine_name}` changes its host from {host} to {new_host}, which is that of machine `{}`; relocate nodes with `pavane cluster move`",
+            other.machine.as_deref().unwrap_or_default()
+        ));
+    }
+    Ok(machine)
+}
+
+/// Returns the nodes of the `previous` manifest, with the names and domains that `machines` has.
+pub(super) fn update_machines(
+    machines: &[MachineSpec],
+    previous: &Manifest,
+) -> Result<Vec<NodeEntry>, String> {
+    let mut nodes = previous.nodes.clone();
+    for node in &mut nodes {
+        let is_placed = node.machine.is_some() && !machines.is_empty();
+        let machine = is_placed.then(|| identify_machine(machines, previous, node));
+        set_machine(node, machine.transpose()?);
+    }
+    Ok(nodes)
+}
+
+/// Refuses two replicas of one group in one failure domain.
+pub(super) fn verify_domains(nodes: &[NodeEntry]) -> Result<(), String> {
+    let mut names = BTreeMap::new();
+    for node in nodes {
+        if let (Some(group), Some(domain)) = (&node.group, &node.domain)
+            && let Some(other) = names.insert((group, domain), &node.name)
+        {
+            return Err(format!(
+                "replicas `{other}` and `{0}` would share the failure domain `{domain}`; first run `pavane cluster move {0}`",
+                node.name
+            ));
+        }
+    }
+    Ok(())
+}

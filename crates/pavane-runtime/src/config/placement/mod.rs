@@ -1,0 +1,161 @@
+//! Assigns each node a name, a machine and an address. A recorded assignment changes only when an
+//! operator moves the node or edits its machine.
+
+mod addresses;
+mod machines;
+
+use std::collections::BTreeMap;
+
+use super::{GroupSpec, Manifest, NodeEntry, Topology};
+use addresses::{assign_addresses, update_addresses};
+pub(super) use machines::list_machines;
+use machines::{assign_machines, update_machines, verify_domains};
+
+/// Lists the nodes of `topology` in index order. Those of the `previous` manifest come first.
+pub(super) fn place_nodes(
+    topology: &Topology,
+    previous: Option<&Manifest>,
+) -> Result<Vec<NodeEntry>, String> {
+    let machines = &topology.machines;
+    let mut nodes: Vec<_> = topology.groups.iter().flat_map(create_nodes).collect();
+    let Some(previous) = previous else {
+        assign_machines(machines, &mut nodes, |_| true)?;
+        assign_addresses(machines, &mut nodes, &[])?;
+        rank_replicas(&mut nodes);
+        return Ok(nodes);
+    };
+    verify_sizes(topology, previous)?;
+    nodes.retain(|node| previous.find_node(&node.name).is_none());
+    nodes.splice(..0, update_machines(machines, previous)?);
+    assign_machines(machines, &mut nodes, |_| true)?;
+    verify_domains(&nodes)?;
+    update_addresses(machines, &mut nodes, previous);
+    assign_addresses(machines, &mut nodes, &[])?;
+    for (index, node) in nodes.iter_mut().enumerate() {
+        if previous.nodes.get(index).map(|node| &node.address) != Some(&node.address) {
+            node.advance_generation();
+        }
+    }
+    Ok(nodes)
+}
+
+impl Manifest {
+    /// Gives the node at `node_index` a new address and generation, on the machine called `target`,
+    /// or else on the best other one. Without machines, it gets a new port.
+    ///
+    /// # Errors
+    /// The reason for which no such machine can host the node.
+    pub fn move_node(&mut self, node_index: usize, target: Option<&str>) -> Result<(), String> {
+        if let Some(name) = target
+            && self.machines.iter().all(|machine| machine.name != name)
+        {
+            return Err(format!(
+                "the cluster has no machine `{name}`; add it to the topology and run `pavane cluster init`"
+            ));
+        }
+        let mut nodes = self.nodes.clone();
+        let source = nodes[node_index].machine.take();
+        nodes[node_index].domain = None;
+        nodes[node_index].address.clear();
+        assign_machines(&self.machines, &mut nodes, |machine| match target {
+            Some(name) => machine.name == name,
+            None => Some(&machine.name) != source.as_ref(),
+        })?;
+        assign_addresses(
+            &self.machines,
+            &mut nodes,
+            &[&self.nodes[node_index].address],
+        )?;
+        nodes[node_index].advance_generation();
+        self.nodes = nodes;
+        Ok(())
+    }
+}
+
+/// Lists the nodes of `spec`, without machines and addresses.
+fn create_nodes(spec: &GroupSpec) -> impl Iterator<Item = NodeEntry> {
+    (0..spec.count).flat_map(move |index| {
+        let prefix = format!("{}-{index}", spec.kind);
+        (0..spec.replicas.unwrap_or(1)).map(move |replica_index| NodeEntry {
+            name: match spec.replicas {
+                Some(_) => format!("{prefix}-{replica_index}"),
+                None => prefix.clone(),
+            },
+            kind: spec.kind.clone(),
+            group: spec.replicas.map(|_| prefix.clone()),
+            machine: None,
+            domain: None,
+            address: String::new(),
+            rank: 0,
+            generation: 0,
+        })
+    })
+}
+
+/// Refuses each change of a `count` or `replicas`, except further single nodes of a scalable kind.
+fn verify_sizes(topology: &Topology, previous: &Manifest) -> Result<(), String> {
+    // The stored and the requested values of `count` and `replicas`, by kind.
+    let mut sizes = BTreeMap::<&str, [(u32, Option<u32>); 2]>::new();
+    for group in previous.list_groups() {
+        let [(count, replicas), _] = sizes.entry(&group[0].kind).or_default();
+        *count += 1;
+        *replicas = group[0].group.as_ref().map(|_| group.len() as u32);
+    }
+    for spec in topology.groups.iter().filter(|spec| spec.count > 0) {
+        sizes.entry(&spec.kind).or_default()[1] = (spec.count, spec.replicas);
+    }
+    for (kind, [stored, requested]) in sizes {
+        let is_growth = requested.0 > stored.0 && stored.1.or(requested.1).is_none();
+        if stored == requested || (is_growth && topology.scalable_kinds.contains(kind)) {
+            continue;
+        }
+        let [stored, requested] = [stored, requested].map(|size| match size {
+            (count, Some(replicas)) => format!("count = {count}, replicas = {replicas}"),
+            (count, None) => format!("count = {count}"),
+        });
+        let rule = match is_growth {
+            true => "nodes can be added only to a kind that the protocol declares `#[scalable]`",
+            false => {
+                "stored data depends on these numbers, so restore them or use a new data directory"
+            }
+        };
+        return Err(format!(
+            "kind `{kind}` has `{requested}`, but the stored cluster has `{stored}`; {rule}"
+        ));
+    }
+    Ok(())
+}
+
+/// Sets each node's rank in its replica group, from 0, or 0 outside a group. The nodes of each rank
+/// are spread evenly over machines, then over failure domains, then over replica indices.
+pub(super) fn rank_replicas(nodes: &mut [NodeEntry]) {
+    let mut ranks = vec![0; nodes.len()];
+    let (mut machine_counts, mut domain_counts) = (BTreeMap::new(), BTreeMap::new());
+    let mut start = 0;
+    for (group_index, group) in nodes.chunk_by(NodeEntry::is_same_group).enumerate() {
+        let mut unranked: Vec<_> = (start..start + group.len()).collect();
+        unranked.rotate_left(group_index % group.len());
+        start += group.len();
+        for rank in (0..group.len()).filter(|_| group[0].group.is_some()) {
+            let get_counts = |&position: &usize| {
+                let node = &nodes[unranked[position]];
+                (
+                    machine_counts.get(&(rank, &node.machine)).copied(),
+                    domain_counts.get(&(rank, &node.domain)).copied(),
+                )
+            };
+            let position = (0..unranked.len()).min_by_key(get_counts);
+            let index = unranked.remove(position.expect("each rank has a node"));
+            ranks[index] = rank;
+            *machine_counts
+                .entry((rank, &nodes[index].machine))
+                .or_insert(0) += 1;
+            *domain_counts
+                .entry((rank, &nodes[index].domain))
+                .or_insert(0) += 1;
+        }
+    }
+    for (node, rank) in nodes.iter_mut().zip(ranks) {
+        node.rank = rank as u32;
+    }
+}

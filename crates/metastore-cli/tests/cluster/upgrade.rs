@@ -6,19 +6,17 @@ use serde_json::{Value, json};
 
 use crate::support::{Cluster, call_gateway, expect_success, post_json};
 
-const ARCHIVE_PATH: &str = concat!(
-    env!("CARGO_MANIFEST_DIR"),
-    "/tests/fixtures/stored-cluster-0.1.0.tar.xz"
-);
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 
 fn read_text(cluster: &Cluster, file_name: &str) -> String {
     std::fs::read_to_string(cluster.get_directory().join(file_name)).unwrap()
 }
 
-fn start_stored_cluster() -> Cluster {
+fn start_stored_cluster(release: &str) -> Cluster {
     let cluster = Cluster::create_empty();
     let mut command = Command::new("tar");
-    command.args(["-xJf", ARCHIVE_PATH, "-C"]);
+    let archive_path = format!("{FIXTURE_DIRECTORY}/stored-cluster-{release}.tar.xz");
+    command.args(["-xJf", &archive_path, "-C"]);
     expect_success(command.arg(cluster.get_directory()).output().unwrap());
 
     // The stored ports may be in use. An address without a port gets a free one.
@@ -53,8 +51,17 @@ fn verify_exchanges(gateway: &str, exchanges: &[Value]) {
 }
 
 #[test]
-fn released_data_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
-    let cluster = start_stored_cluster();
+fn data_of_0_1_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
+    verify_released_data("0.1.0");
+}
+
+#[test]
+fn data_of_0_2_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
+    verify_released_data("0.2.0");
+}
+
+fn verify_released_data(release: &str) {
+    let cluster = start_stored_cluster(release);
     let gateway = &cluster.list_gateways()[0];
     let read_array = |file_name| -> Vec<Value> {
         serde_json::from_str(&read_text(&cluster, file_name)).unwrap()

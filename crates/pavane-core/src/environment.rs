@@ -68,7 +68,6 @@ pub(crate) struct Environment {
     pub sync_delay: Duration,
     pub disk: Option<Box<dyn Disk>>,
     pub is_voting: Option<bool>,
-    pub problem: Option<String>,
     /// The options to take in checked mode; choices past its end take option 0.
     pub choices: Vec<usize>,
     pub observations: Observations,
@@ -88,7 +87,6 @@ impl Environment {
             sync_delay: Duration::ZERO,
             disk: None,
             is_voting: None,
-            problem: None,
             choices: Vec::new(),
             observations: Observations::default(),
             is_tracing: false,

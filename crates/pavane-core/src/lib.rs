@@ -26,6 +26,7 @@ mod parameters;
 mod port;
 mod prefetch;
 mod program;
+mod recovery;
 mod request;
 mod role;
 mod schema;
@@ -59,6 +60,7 @@ pub use program::{
     ProcedureInfo, Readiness, SiteInfo, SiteKind, TriggerInfo, TriggerKind, Wait, Wake,
     decode_frame,
 };
+pub use recovery::Recovery;
 pub use request::{Call, Refusal, RefusalKind, RequestInfo};
 pub use role::{Family, Field, Ordered, Protocol, ProtocolInfo, Role, RoleInfo, RoleState};
 pub use schema::{OpaqueType, Schema, SchemaHash, SchemaHasher, TypeProbe};

@@ -1,5 +1,6 @@
 //! The interface through which a replicated log drives the role that it stores.
 
+use crate::Recovery;
 use crate::host::Host;
 use bytes::Bytes;
 
@@ -86,6 +87,25 @@ impl Port {
         self.host.is_running = true;
         self.host.services.nonce = term;
         self.is_start_pending = true;
+        self.set_recovery(Recovery {
+            id: Recovery::derive_id(&term),
+            ..Recovery::default()
+        });
+    }
+
+    /// Sets the result of `Context::get_recovery`, in the step that calls [`Self::start_role`].
+    /// Otherwise each term counts as a recovery.
+    pub fn set_recovery(&mut self, recovery: Recovery) {
+        assert!(
+            self.is_start_pending,
+            "set_recovery was called without start_role"
+        );
+        self.host.services.recovery = Some(recovery);
+    }
+
+    /// Returns what the running role last passed to `Context::set_problem`.
+    pub fn get_problem(&self) -> Option<&str> {
+        self.host.services.problem.as_deref()
     }
 
     /// Stops the role, if it runs, and drops its frames and held outputs. If it has uncommitted

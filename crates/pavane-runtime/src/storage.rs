@@ -11,6 +11,7 @@ use pavane_core::{Disk, Node, Write};
 use pavane_wal::{Directory, Identity, Options, Reader, Writer};
 
 use crate::NodeError;
+use crate::config::DiskHistory;
 use crate::network::Waker;
 
 /// After a longer sync the next one is never inline, so that a slow disk does not block the node.
@@ -29,10 +30,12 @@ impl Disk for LogDisk {
 
 /// Locks the data directory at `path`, replays it into a node from `create_node`, and starts that
 /// node. If the data is corrupt and `is_replica`, the files are set aside and the node starts empty.
+/// A node without a replicated role is not started if its data is lost.
 pub(crate) fn recover_node(
     path: &Path,
     identity: Identity,
     is_replica: bool,
+    history: &mut DiskHistory,
     create_node: impl Fn() -> Node,
 ) -> Result<(Node, Writer), NodeError> {
     let directory = Directory::lock(path, identity)?;
@@ -40,7 +43,7 @@ pub(crate) fn recover_node(
         path: path.to_owned(),
         error,
     };
-    let replay_log = || -> Result<_, NodeError> {
+    let mut replay_log = || -> Result<_, NodeError> {
         let mut node = create_node();
         let mut recovery = directory.recover(Options::default())?;
         while let Some((offset, record)) = recovery.read_record()? {
@@ -51,7 +54,18 @@ pub(crate) fn recover_node(
         }
         let writer = recovery.finish()?;
         node.set_disk(Box::new(LogDisk(writer.create_reader())));
-        node.start(rand::random()).map_err(create_error)?;
+        let is_log_empty = writer.get_end_offset() == 0;
+        let recovery = history.describe_recovery(is_log_empty);
+        if !is_log_empty {
+            history.mark_stored()?;
+        }
+        // A log decides itself whether its other replicas still have the data.
+        let has_lost_data =
+            recovery.has_lost_disk && !recovery.accepts_loss && node.get_port().is_none();
+        if !has_lost_data {
+            node.start_after_recovery(rand::random(), recovery)
+                .map_err(create_error)?;
+        }
         Ok((node, writer))
     };
     match replay_log() {
@@ -97,6 +111,7 @@ pub(crate) struct Completion {
 /// which is group commit.
 pub(crate) struct Storage {
     writer: Arc<Mutex<Writer>>,
+    history: DiskHistory,
     appends: Option<mpsc::SyncSender<Append>>,
     completions: mpsc::Receiver<Result<Completion, NodeError>>,
     thread: Option<JoinHandle<()>>,
@@ -109,7 +124,7 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    pub fn spawn(writer: Writer, waker: Waker) -> io::Result<Self> {
+    pub fn spawn(writer: Writer, history: DiskHistory, waker: Waker) -> io::Result<Self> {
         let writer = Arc::new(Mutex::new(writer));
         let thread_writer = writer.clone();
         let (appends, append_receiver) = mpsc::sync_channel::<Append>(1);
@@ -125,6 +140,7 @@ impl Storage {
             .spawn(append_records)?;
         Ok(Self {
             writer,
+            history,
             appends: Some(appends),
             completions,
             thread: Some(thread),
@@ -148,6 +164,7 @@ impl Storage {
         };
         self.is_writing = false;
         self.last_duration = completion.duration;
+        self.history.mark_stored()?;
         node.handle_synced(completion.end_offset);
         Ok(Some(completion))
     }

@@ -1,7 +1,7 @@
 //! The local code of the [`Leader`] role.
 
 use crate::Leader;
-use crate::messages::{Append, Ballot, Entry, Position, Term};
+use crate::messages::{Append, Ballot, Entry, Epoch, Position, Term};
 use pavane::prelude::*;
 
 /// Until its first entry is committed, a leader sends heartbeats this many times as often: the
@@ -19,6 +19,7 @@ const MAX_QUORUM_TIMEOUT_COUNT: u32 = 10;
 #[derive(Default)]
 pub struct Tenure {
     term: Term,
+    epoch: Epoch,
     /// The end of the leader's log.
     last: Position,
     /// The last entry that this leader has committed.
@@ -61,8 +62,14 @@ impl Tenure {
             previous,
             entries: Vec::from_iter(payload.map(|payload| Entry { term, payload })),
             commit_index: self.committed.map_or(0, |entry| entry.index),
+            problem: None,
         }
     }
+}
+
+fn add_problem(append: Append, context: &Context) -> Append {
+    let problem = context.get_port().get_problem().map(String::from);
+    Append { problem, ..append }
 }
 
 impl Leader {
@@ -81,6 +88,12 @@ impl Leader {
         self.get_term() == entry.term && self.get_committed_entry() >= Some(entry)
     }
 
+    /// Returns what a rejoining replica must know before it votes, once `entry` is committed.
+    pub(crate) fn create_admission(&self, entry: Position) -> Option<Min<(Position, Epoch)>> {
+        let epoch = self.tenure.as_ref()?.epoch;
+        self.has_committed(entry).then_some(Min((entry, epoch)))
+    }
+
     fn get_tenure(&mut self) -> &mut Tenure {
         self.tenure
             .as_mut()
@@ -93,6 +106,7 @@ impl Leader {
         self.quorum_timer.set(self.quorum_timeout, context);
         let tenure = self.tenure.insert(Tenure {
             term: ballot.term,
+            epoch: ballot.epoch,
             last: ballot.last,
             is_batch_pending: true,
             ..Tenure::default()
@@ -138,6 +152,9 @@ impl Leader {
     pub(crate) fn start_role(&mut self, context: &mut Context) {
         self.get_tenure().has_started_role = true;
         context.get_port_mut().start_role(self.get_term());
+        context
+            .get_port_mut()
+            .set_recovery(self.get_tenure().epoch.into());
     }
 
     pub(crate) fn can_append(&self, context: &Context) -> bool {
@@ -157,11 +174,11 @@ impl Leader {
         tenure.is_batch_pending = true;
         let payload = context.get_port_mut().take_batch();
         let has_entry = std::mem::take(&mut tenure.needs_entry) || !payload.is_empty();
-        tenure.create_append(has_entry.then_some(payload))
+        add_problem(tenure.create_append(has_entry.then_some(payload)), context)
     }
 
-    pub(crate) fn create_heartbeat(&mut self) -> Append {
-        self.get_tenure().create_append(None)
+    pub(crate) fn create_heartbeat(&mut self, context: &Context) -> Append {
+        add_problem(self.get_tenure().create_append(None), context)
     }
 
     /// Makes the next batch an entry even if it is empty, and returns its position.

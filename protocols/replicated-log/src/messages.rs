@@ -47,6 +47,51 @@ pub struct Ballot {
     pub term: Term,
     /// The end of the candidate's log.
     pub last: Position,
+    /// The latest epoch that the candidate knows.
+    pub epoch: Epoch,
+}
+
+/// The terms from one `recover` to the next. Within an epoch, running processes vouch for every
+/// committed entry. Between two, only disks do, and all of them may be old copies.
+#[pavane::data]
+#[derive(Copy, Default, PartialOrd, Ord)]
+pub struct Epoch {
+    /// The first term.
+    pub term: Term,
+    /// Distinguishes epochs even if old disks repeat `term`.
+    pub id: u64,
+    pub restore_time_ms: u64,
+    pub accepts_loss: bool,
+}
+
+impl From<Epoch> for Recovery {
+    fn from(epoch: Epoch) -> Self {
+        Self {
+            id: epoch.id,
+            has_lost_disk: false,
+            restore_time_ms: epoch.restore_time_ms,
+            accepts_loss: epoch.accepts_loss,
+        }
+    }
+}
+
+/// What some replicas know about their disks. See [`Recovery`].
+#[pavane::data]
+#[derive(Copy)]
+pub struct DiskReport {
+    pub has_lost_log: bool,
+    pub restore_time_ms: u64,
+    pub accepts_loss: bool,
+}
+
+impl Join for DiskReport {
+    fn join(self, other: Self) -> Self {
+        Self {
+            has_lost_log: self.has_lost_log || other.has_lost_log,
+            restore_time_ms: self.restore_time_ms.max(other.restore_time_ms),
+            accepts_loss: self.accepts_loss || other.accepts_loss,
+        }
+    }
 }
 
 /// Raft's `AppendEntries`: a segment of the log of the leader of `term`.
@@ -58,6 +103,8 @@ pub struct Append {
     pub previous: Position,
     pub entries: Vec<Entry>,
     pub commit_index: u64,
+    /// Why the replicated role does not serve, for the status of the followers.
+    pub problem: Option<String>,
 }
 
 /// Asks for the entries that a replica lacks.

@@ -5,7 +5,7 @@
 //! count. Timers drive all retries, and each retry is a new instance.
 
 use crate::leader::{Round, Tenure};
-use crate::messages::{Append, Ballot, Chunk, Elected, Position, Pull, Term};
+use crate::messages::{Append, Ballot, Chunk, DiskReport, Elected, Epoch, Position, Pull, Term};
 use crate::replica::{Backlog, CatchUp, VotingStatus};
 use pavane::prelude::*;
 
@@ -21,6 +21,18 @@ choreography! {
         durable term: Cell<Term>,
         /// The term and payload of each entry.
         durable log: SpillSequence<Term>,
+        /// Whether `log` is empty because the node lost its disk, and not because the group is new.
+        durable has_lost_log: Cell<bool>,
+        /// The latest epoch. A replica learns it by its vote in `recover`, or by its admission.
+        epoch: Epoch,
+        /// [`Recovery::id`] of this node.
+        boot_id: u64,
+        /// [`Recovery::restore_time_ms`] of this node.
+        restore_time_ms: u64,
+        /// [`Recovery::accepts_loss`] of this node.
+        accepts_loss: bool,
+        /// Why the replicated role does not serve, according to the leader.
+        role_problem: Option<String>,
         /// The highest index that is known to be committed.
         commit_index: u64,
         /// Whether votes and acknowledgements count. After a start they do not: the disk may be old.
@@ -89,7 +101,7 @@ choreography! {
     // Leader election (5.2, 5.4.1).
 
     on start start_replica at replica: Replica {
-        replica.{ self.suspect_leader(context); }
+        replica.{ self.inspect_disk(context.get_recovery()); self.suspect_leader(context); }
     }
 
     /// From here on `has_leader` is false, so the replica grants pre-votes.
@@ -139,7 +151,7 @@ choreography! {
         // The role starts once the replica on this node has applied that entry.
         if leader.(self.get_term() == ballot.term) {
             let own_replica: Replica = leader.(context.get_member());
-            leader.(self.create_heartbeat()) -> own_replica.heartbeat: Append;
+            leader.(self.create_heartbeat(context)) -> own_replica.heartbeat: Append;
             own_replica.{ self.accept_append(heartbeat, context); }
         }
     }
@@ -165,7 +177,7 @@ choreography! {
     /// A heartbeat names the leader's last entry, so it also retries a lost round: a replica
     /// acknowledges it if it has that entry, and otherwise catches up.
     on timer send_heartbeat at leader: Leader from self.heartbeat_timer limit (256) {
-        let heartbeat: Append = leader.(self.create_heartbeat());
+        let heartbeat: Append = leader.(self.create_heartbeat(context));
         call replicate(heartbeat) at leader;
     }
 
@@ -213,28 +225,31 @@ choreography! {
         joiner.(()) -> leaders._: () when (self.tenure.is_some());
         let entry: Position = leaders.(self.request_entry());
         wait leaders.(self.has_committed(entry) || self.get_term() != entry.term);
-        leaders.(self.has_committed(entry).then_some(Min(entry)))? -> joiner.admission: join Min<Position>
+        leaders.(self.create_admission(entry))? -> joiner.admission: join Min<(Position, Epoch)>
             until count(1) or timeout (self.quorum_timeout);
-        if let Some(Min(entry)) = joiner.(admission.into_value()) {
-            joiner.{ self.admit(entry, context); }
+        if let Some(Min((entry, epoch))) = joiner.(admission.into_value()) {
+            joiner.{ self.epoch = self.epoch.max(epoch); self.admit(entry, context); }
         }
     }
 
     /// Elects a leader when no majority is voting: at bootstrap, or after a majority restarted.
     /// Every replica must vote, and the leader's first entry admits them all. A voter's frame dies
     /// with its node, so all rounds reach the same processes, and these were all alive at once.
+    /// A group that has lost every log is not bootstrapped again.
     #[allow(partial_gather)]
     on timer recover at candidate: Replica from self.recovery_timer when (!self.has_leader()) limit (32) {
         let ballot: Ballot = candidate.(self.create_ballot());
         candidate.{ self.recovery_timer.set(self.draw_recovery_delay(context), context); }
         let voters: [Replica] = candidate.(context.list_group());
         candidate.(ballot) -> voters.proposal: Ballot;
-        voters.(self.grant_recovery(proposal, candidate, context))? -> candidate.pre_votes: join ()
+        voters.(self.grant_recovery(proposal, candidate, context))? -> candidate.pre_votes: join DiskReport
             until all or timeout (self.quorum_timeout);
-        if candidate.(!pre_votes.is_met() || !self.can_campaign(ballot)) {
+        let disks: Option<DiskReport> = candidate.(pre_votes.into_value());
+        if candidate.(!disks.is_some_and(|disks| disks.allows_recovery(ballot)) || !self.can_campaign(ballot)) {
             return;
         }
 
+        let ballot: Ballot = candidate.(self.begin_epoch(ballot, disks.expect("all replicas replied")));
         let ballot: Ballot = candidate.(self.begin_campaign(ballot, context));
         candidate.(ballot) -> voters.ballot: Ballot;
         voters.(self.grant_vote(ballot, candidate, context))? -> candidate.votes: join ()

@@ -338,7 +338,12 @@ impl StepBuilder<'_> {
 
     fn boot_node(&mut self, node: &mut Node, disk: Option<&[u8]>) {
         node.decode_disk(disk).expect("a node decodes its own disk");
-        if let Err(error) = node.start(u64::from(self.header.restart_count) + 1) {
+        let restart_count = u64::from(self.header.restart_count);
+        let recovery = pavane_core::Recovery {
+            has_lost_disk: disk.is_none() && restart_count > 0,
+            ..Default::default()
+        };
+        if let Err(error) = node.start_after_recovery(restart_count + 1, recovery) {
             panic!("the node cannot start: {error}");
         }
     }

@@ -5,7 +5,8 @@ mod generated;
 use crate::environment::Environment;
 use crate::host::Services;
 use crate::{
-    Data, Event, FrameId, Member, MemberSet, Ordered, Output, PartInfo, Port, Role, Signal,
+    Data, Event, FrameId, Member, MemberSet, Ordered, Output, PartInfo, Port, Recovery, Role,
+    Signal,
 };
 use std::time::Duration;
 
@@ -28,6 +29,15 @@ impl Context<'_> {
     /// or the term in a replicated role. In the checker, different members may have the same one.
     pub fn get_boot_nonce(&self) -> u64 {
         self.services.nonce
+    }
+
+    /// Returns where the role's durable state comes from.
+    ///
+    /// # Panics
+    /// Outside the first step of an `on start` procedure.
+    pub fn get_recovery(&self) -> Recovery {
+        (self.services.recovery)
+            .expect("get_recovery is called in the first step of an `on start` procedure")
     }
 
     fn find_members<R: Role>(&self) -> Option<&MemberSet> {
@@ -177,9 +187,37 @@ impl Context<'_> {
         self.environment.is_voting = Some(is_voting);
     }
 
-    /// Reports in the node's status why it or its group is not serving, or clears that report.
+    /// Reports in the node's status why this role is not serving, or clears that report.
     pub fn set_problem(&mut self, problem: Option<String>) {
-        self.environment.problem = problem;
+        self.services.problem = problem;
+    }
+
+    /// Returns the name of `member` in `pavane cluster status`, for problems and error messages only.
+    /// The checker gets only the node kind, because it permutes members.
+    pub fn format_member(&self, member: Member) -> String {
+        let membership = &self.environment.config.membership;
+        let node_index = member.get_node_index();
+        let group_index = (member.get_group_index())
+            .or_else(|| node_index.map(|index| membership.get_group_index(index)))
+            .expect("a member is a group or a node");
+        let groups = membership.list_groups();
+        let Some(group) = groups.get(group_index) else {
+            return format!("{member:?}");
+        };
+        let kind = group.kind.name;
+        if self.environment.is_checked() {
+            return kind.to_owned();
+        }
+        let earlier_groups = groups[..group_index].iter();
+        let number = earlier_groups
+            .filter(|other| other.kind.name == kind)
+            .count();
+        match node_index {
+            Some(index) if group.nodes.len() > 1 => {
+                format!("{kind}-{number}-{}", index - group.nodes.start)
+            }
+            _ => format!("{kind}-{number}"),
+        }
     }
 
     pub(crate) fn get_deadline(&self, duration: Duration) -> Duration {

@@ -76,6 +76,10 @@ pub(crate) struct StepLineage {
 pub(crate) struct Services {
     pub member: Member,
     pub nonce: u64,
+    /// `Some` while the role's `on start` procedures take their first steps.
+    pub recovery: Option<crate::Recovery>,
+    /// Why the role does not serve.
+    pub problem: Option<String>,
     /// The outputs that no record covers yet.
     pub outputs: Vec<Output>,
     pub effects: Vec<Effect>,
@@ -96,6 +100,8 @@ impl Services {
         Self {
             member,
             nonce: 0,
+            recovery: None,
+            problem: None,
             outputs: Vec::new(),
             effects: Vec::new(),
             result: None,
@@ -110,6 +116,7 @@ impl Services {
 
     /// Also discards what a step that panicked has left behind.
     pub(super) fn clear_volatile_state(&mut self) {
+        self.problem = None;
         let mut channels = std::mem::take(&mut self.channels);
         channels.clear_volatile_state();
         *self = Self {

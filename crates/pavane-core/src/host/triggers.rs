@@ -169,7 +169,12 @@ impl Host {
         payload: &[u8],
     ) {
         let name = self.triggers[index].part.procedure.name;
-        let refusal = if !self.is_running {
+        let refusal = if !self.is_running && self.services.member.get_node_index().is_some() {
+            Refusal::new(
+                RefusalKind::Unavailable,
+                format!("the role of `{name}` is not started; the node's status says why"),
+            )
+        } else if !self.is_running {
             Refusal::new(
                 RefusalKind::Unavailable,
                 format!("`{name}` is served by the leader, which is not this node"),

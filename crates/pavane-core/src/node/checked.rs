@@ -72,7 +72,7 @@ impl Node {
     /// field or frame holds its member.
     pub fn encode_state(&mut self, output: &mut Vec<u8>) {
         if let Some(port) = &mut self.port {
-            encode_into(&port.applied_index, output);
+            encode_into(&(port.applied_index, &port.host.services.problem), output);
             port.host.encode_state(output);
         }
         self.hosts
@@ -82,11 +82,15 @@ impl Node {
 
     /// Replaces the state with the output of [`Node::encode_state`] on a node of the same kind.
     pub fn decode_state(&mut self, mut input: &[u8]) -> io::Result<()> {
-        if let Some(port) = &mut self.port {
-            (port.applied_index, port.is_start_pending) = (u64::deserialize(&mut input)?, false);
-        }
         // The port comes first, because the conditions of the other roles may read it.
-        for host_index in (self.hosts.len()..self.count_hosts()).chain(0..self.hosts.len()) {
+        if let Some(port) = &mut self.port {
+            let (applied_index, problem) = BorshDeserialize::deserialize(&mut input)?;
+            (port.applied_index, port.is_start_pending) = (applied_index, false);
+            let (host, mut surroundings) = self.get_host(self.hosts.len());
+            host.decode_state(&mut surroundings, &mut input)?;
+            host.services.problem = problem;
+        }
+        for host_index in 0..self.hosts.len() {
             let (host, mut surroundings) = self.get_host(host_index);
             host.decode_state(&mut surroundings, &mut input)?;
         }

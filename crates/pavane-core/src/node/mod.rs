@@ -9,7 +9,7 @@ use crate::environment::Environment;
 use crate::host::{Host, Surroundings, read_receiving_role};
 use crate::{
     Delivery, FrameStatus, Member, Message, NodeConfig, NodeKind, Output, PartId, PartInfo, Port,
-    Rejection, RequestInfo, Role,
+    Recovery, Rejection, RequestInfo, Role,
 };
 use std::{collections::HashMap, io, time::Duration};
 
@@ -96,6 +96,13 @@ impl Node {
     /// # Errors
     /// If the stored data is incomplete, or holds a durable instance that this build cannot resume.
     pub fn start(&mut self, boot_nonce: u64) -> io::Result<()> {
+        self.start_after_recovery(boot_nonce, Recovery::default())
+    }
+
+    /// Like [`Node::start`], with what the caller knows about the disk. The id of `recovery` is
+    /// derived from `boot_nonce`.
+    pub fn start_after_recovery(&mut self, boot_nonce: u64, recovery: Recovery) -> io::Result<()> {
+        let id = Recovery::derive_id(&boot_nonce);
         for host_index in 0..self.hosts.len() {
             let host = &mut self.hosts[host_index];
             if !host.storage.is_whole() {
@@ -106,7 +113,12 @@ impl Node {
             }
             host.finish_recovery();
             host.services.nonce = boot_nonce;
-            self.run_input(host_index, |host, surroundings| host.start(surroundings))?;
+            host.services.recovery = Some(Recovery { id, ..recovery });
+            self.run_input(host_index, |host, surroundings| {
+                let result = host.start(surroundings);
+                host.services.recovery = None;
+                result
+            })?;
         }
         Ok(())
     }
@@ -159,6 +171,7 @@ impl Node {
             let (host, mut surroundings) = self.get_host(self.hosts.len());
             host.start(&mut surroundings)
                 .unwrap_or_else(|error| panic!("cannot start the replicated role: {error}"));
+            host.services.recovery = None;
         }
         if self.environment.is_checked() {
             self.settle_state();
@@ -201,7 +214,11 @@ impl Node {
             }
             (host_index, Some(part))
         };
-        if host_index == self.hosts.len() && self.get_leadership().is_none() {
+        let is_running = match self.hosts.get(host_index) {
+            Some(host) => host.is_running,
+            None => self.get_leadership().is_some(),
+        };
+        if !is_running {
             return Err(Rejection::NotLeader);
         }
         Ok((host_index, part))

@@ -180,6 +180,11 @@ impl Node {
         self.list_hosts().any(Host::has_durable_work)
     }
 
+    /// Whether [`Node::start`] was called.
+    pub fn is_started(&self) -> bool {
+        self.hosts.iter().all(|host| host.is_running)
+    }
+
     /// Returns the number of frames in all roles.
     pub fn count_frames(&self) -> usize {
         self.list_hosts().map(Host::count_frames).sum()
@@ -197,8 +202,9 @@ impl Node {
         self.environment.is_voting
     }
 
-    /// Returns what the roles last passed to `Context::set_problem`.
+    /// Returns the first problem that a role has passed to `Context::set_problem`.
     pub fn get_problem(&self) -> Option<&str> {
-        self.environment.problem.as_deref()
+        self.list_hosts()
+            .find_map(|host| host.services.problem.as_deref())
     }
 }

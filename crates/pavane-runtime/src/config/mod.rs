@@ -1,7 +1,9 @@
 //! What a cluster consists of: the topology that a user writes, and the manifest resolved from it.
 
 mod directory;
+mod disk_history;
 mod manifest;
+mod markers;
 mod placement;
 mod port_counter;
 mod settings;
@@ -13,7 +15,9 @@ use std::path::{Path, PathBuf};
 
 pub use directory::ClusterDirectory;
 pub(crate) use directory::write_file_atomically;
+pub(crate) use disk_history::DiskHistory;
 pub use manifest::{ClusterId, MANIFEST_VERSION, Manifest, NodeEntry};
+pub use markers::{RestoreMarker, StorageMarker};
 pub use settings::{Settings, SettingsOverrides};
 pub(crate) use topology::is_loopback_host;
 pub use topology::{GroupSpec, MAX_NODE_COUNT, MachineSpec, ParameterValue, Topology};

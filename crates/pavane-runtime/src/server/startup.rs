@@ -11,7 +11,9 @@ use pavane_wal::Identity;
 
 use super::{Clients, Control, Router, Server};
 use crate::NodeError;
-use crate::config::{ClusterDirectory, ConfigError, Manifest, NodeEntry, is_loopback_host};
+use crate::config::{
+    ClusterDirectory, ConfigError, DiskHistory, Manifest, NodeEntry, is_loopback_host,
+};
 use crate::network::{Connections, Peers, resolve_address};
 use crate::storage::{Storage, recover_node};
 use crate::tls;
@@ -55,7 +57,8 @@ impl Server {
             node: entry.name.clone(),
         };
         let path = directory.get_node_directory(name);
-        let (node, writer) = recover_node(&path, identity, is_replica, || {
+        let mut history = DiskHistory::load(directory, name, manifest.cluster_id)?;
+        let (node, writer) = recover_node(&path, identity, is_replica, &mut history, || {
             Node::new(kind, config.clone())
         })?;
 
@@ -76,7 +79,7 @@ impl Server {
             "listening"
         );
         Ok(Self {
-            storage: Storage::spawn(writer, control.waker.clone())?,
+            storage: Storage::spawn(writer, history, control.waker.clone())?,
             peers: Peers::new(
                 &manifest,
                 node_index,

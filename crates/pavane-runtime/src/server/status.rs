@@ -11,6 +11,9 @@ use crate::admin::{AdminRequest, NodeStatus, Partition, StuckInstance};
 /// A frame counts as stuck after this long without a step.
 const STUCK_SECONDS: u64 = 2;
 
+const LOST_DATA_PROBLEM: &str = "its stored data is lost: the data directory is empty, and no replica has a copy. \
+    Put the directory back, or run `pavane cluster restore` or `pavane cluster accept-loss`";
+
 impl Server {
     /// Returns the JSON result of `request`.
     pub(super) fn handle_admin_request(
@@ -29,6 +32,7 @@ impl Server {
     fn get_problem(&self) -> Option<&str> {
         self.stop_time
             .map(|_| "the node is stopping")
+            .or((!self.node.is_started()).then_some(LOST_DATA_PROBLEM))
             .or(self.node.get_problem())
     }
 

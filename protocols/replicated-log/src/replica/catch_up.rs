@@ -132,6 +132,7 @@ impl Replica {
                 previous,
                 entries,
                 commit_index: self.commit_index,
+                problem: None,
             },
         }
     }

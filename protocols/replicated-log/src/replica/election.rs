@@ -2,7 +2,7 @@
 
 use super::{Backlog, CatchUp};
 use crate::Replica;
-use crate::messages::{Ballot, Term};
+use crate::messages::{Ballot, DiskReport, Term};
 use pavane::prelude::*;
 
 const MAX_BACKOFF_EXPONENT: u64 = 3;
@@ -79,6 +79,7 @@ impl Replica {
         Ballot {
             term: *self.term + 1,
             last: self.get_last(),
+            epoch: self.epoch,
         }
     }
 
@@ -107,13 +108,14 @@ impl Replica {
         ballot: Ballot,
         candidate: Member,
         context: &mut Context,
-    ) -> Option<()> {
+    ) -> Option<DiskReport> {
         let is_preferred = self.election_rank == 0
             && self.election_rank_count > 1
             && candidate != context.get_member()
             && ballot.last <= self.get_last();
         self.grant_pre_vote(ballot, context)
             .filter(|()| !is_preferred)
+            .map(|()| self.create_disk_report())
     }
 
     /// Whether no term, leader or entry has appeared since the pre-vote for `ballot` began.
@@ -146,6 +148,7 @@ impl Replica {
         }
         self.can_vote(ballot).then(|| {
             self.observe_term(ballot.term);
+            self.epoch = self.epoch.max(ballot.epoch);
             let timeout = self.apply_backoff(self.election_timeout);
             self.set_leader_timer(timeout, context);
             // The vote leaves only after a sync, and the candidate needs time to use it.

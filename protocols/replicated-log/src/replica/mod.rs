@@ -3,6 +3,7 @@
 mod catch_up;
 mod election;
 mod log;
+mod recovery;
 mod rejoin;
 mod replication;
 

@@ -47,12 +47,17 @@ impl Replica {
     /// Publishes the voting status, and the reason why this replica or its group is not serving.
     pub(crate) fn report_status(&self, context: &mut Context) {
         let problem = match (self.has_leader(), self.is_voting()) {
-            (true, true) => None,
+            (true, true) => self.role_problem.as_deref(),
             (true, false) => {
                 Some("rejoining: copying the log, until a majority without this replica admits it")
             }
             (false, true) => Some(
                 "no leader: an election needs a majority of voting replicas, or else all replicas",
+            ),
+            (false, false) if *self.has_lost_log && !self.accepts_loss => Some(
+                "its stored data is lost, and no leader has supplied a copy. A group is bootstrapped only once: \
+                 if all of its data directories are empty, put one back, or run `pavane cluster restore` or \
+                 `pavane cluster accept-loss`",
             ),
             (false, false) => Some(
                 "no leader, and not voting since its start: unless a majority is voting, the group needs all replicas",

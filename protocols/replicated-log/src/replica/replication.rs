@@ -15,6 +15,10 @@ impl Replica {
         }
         self.observe_term(append.term);
         self.trust_leader(context);
+        if self.role_problem != append.problem {
+            self.role_problem.clone_from(&append.problem);
+            self.report_status(context);
+        }
         if !self.matches_leader(append.previous) {
             self.defer_append(append);
             return None;
@@ -29,6 +33,9 @@ impl Replica {
         let last_index = append.previous.index + append.entries.len() as u64;
         self.merge_entries(append.previous, append.entries);
         self.commit_index = self.commit_index.max(append.commit_index.min(last_index));
+        if *self.has_lost_log && last_index > 0 {
+            self.has_lost_log.set(false);
+        }
         self.complete_admission(context);
     }
 

@@ -85,6 +85,10 @@ pub fn create_register_model() -> SequentialModel<BTreeMap<u32, String>> {
 
 pub fn add_log_properties(scenario: Scenario) -> Scenario {
     scenario
+        .add_node_invariant("a voting replica has an epoch", |node| {
+            node.get_role::<Replica>()
+                .is_none_or(|replica| !replica.is_voting() || replica.epoch.term > 0)
+        })
         .add_event_monitor("one leader per term", record_election)
         .add_pair_invariant(
             "later leaders have every acknowledged entry",

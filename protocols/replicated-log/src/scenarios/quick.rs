@@ -1,7 +1,34 @@
 //! The quick suite: every procedure, in groups of up to three.
 
-use super::bounds::{Bounds, NONE, create_compacted_scenario, create_scenario, enable_timers};
+use super::bounds::{
+    Bounds, KIND, NONE, create_compacted_scenario, create_scenario, enable_timers,
+};
+use crate::{Elected, Replica};
 use pavane::checker::prelude::*;
+
+/// Every replica may lose its disk after the first election.
+fn create_emptied_group(name: &str, size: usize) -> Scenario {
+    create_scenario(name, size, NONE)
+        .limit_starts("recover", 1)
+        .add_event_monitor(
+            "a group is bootstrapped once",
+            |is_bootstrapped: &mut bool, event: &Elected| match std::mem::replace(
+                is_bootstrapped,
+                true,
+            ) && event.last.index == 0
+            {
+                true => Err(format!(
+                    "the leader of term {} has an empty log",
+                    event.term
+                )),
+                false => Ok(()),
+            },
+        )
+        .expect_node("a replica loses its log", |node| {
+            node.get_role::<Replica>()
+                .is_some_and(|replica| *replica.has_lost_log)
+        })
+}
 
 #[rustfmt::skip]
 pub fn list_scenarios() -> Vec<Scenario> {
@@ -33,5 +60,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
         scenarios.push(create_scenario("bootstrap", size, Bounds { has_leader: false, recoveries: 2, ..cold }));
         scenarios.push(create_scenario("cold-restart", size, Bounds { recoveries: 1, reads: 1, ..cold }));
     }
+    scenarios.extend([
+        create_emptied_group("emptied-group", 3).allow_restarts_per_node(KIND, 1, &[Disk::Empty]),
+        create_emptied_group("emptied-twice", 1).allow_restarts_per_node(KIND, 2, &[Disk::Intact, Disk::Empty]),
+    ]);
     scenarios
 }

@@ -1,0 +1,23 @@
+//! What a starting role knows about the origin of its durable state.
+
+/// The last occasion on which a role's durable state was read from disks that may be old copies or
+/// empty. For a role on the node's own disk, that is each start. For a replicated role, it is each
+/// start of its group without a running majority, and not a failover.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Recovery {
+    /// A hash that differs between all recoveries of one member.
+    pub id: u64,
+    /// Whether the node's disk is empty, although the node has stored data before.
+    pub has_lost_disk: bool,
+    /// The Unix time at which an operator last restored the state or accepted its loss, or 0.
+    pub restore_time_ms: u64,
+    /// Whether the operator has just accepted that acknowledged changes may be missing.
+    pub accepts_loss: bool,
+}
+
+impl Recovery {
+    /// Returns an id that depends on all of `parts`.
+    pub fn derive_id(parts: &impl borsh::BorshSerialize) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&crate::encode(parts))
+    }
+}

@@ -1,0 +1,108 @@
+//! The files that tell a first start, a lost disk and a restored one apart.
+
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterDirectory, ClusterId, ConfigError, write_file_atomically};
+
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    version: u32,
+    #[serde(flatten)]
+    contents: T,
+}
+
+/// States that a node has stored data. It lies outside the node's directory, and so outlasts it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageMarker {
+    /// The cluster of the data.
+    pub cluster_id: ClusterId,
+    /// The time of the last [`RestoreMarker`] with which the node stored data, or 0.
+    pub restore_time_ms: u64,
+}
+
+/// States that an operator has restored a node's directory, or has accepted it as it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreMarker {
+    /// The Unix time of that command.
+    pub time_ms: u64,
+    /// Whether acknowledged changes may be missing. It applies to one start.
+    pub accepts_loss: bool,
+}
+
+impl ClusterDirectory {
+    fn get_storage_marker_path(&self, name: &str) -> PathBuf {
+        self.get_root().join(format!("markers/{name}.json"))
+    }
+
+    fn get_restore_marker_path(&self, name: &str) -> PathBuf {
+        self.get_node_directory(name).join("restore.json")
+    }
+
+    /// Reads the storage marker of the node called `name`.
+    pub fn load_storage_marker(&self, name: &str) -> Result<Option<StorageMarker>, ConfigError> {
+        load_marker(&self.get_storage_marker_path(name))
+    }
+
+    /// Durably replaces the storage marker of the node called `name`.
+    pub fn save_storage_marker(
+        &self,
+        name: &str,
+        marker: StorageMarker,
+    ) -> Result<(), ConfigError> {
+        save_marker(&self.get_storage_marker_path(name), marker)
+    }
+
+    /// Reads the restore marker of the node called `name`.
+    pub fn load_restore_marker(&self, name: &str) -> Result<Option<RestoreMarker>, ConfigError> {
+        load_marker(&self.get_restore_marker_path(name))
+    }
+
+    /// Durably replaces the restore marker of the stopped node called `name`.
+    pub fn save_restore_marker(
+        &self,
+        name: &str,
+        marker: RestoreMarker,
+    ) -> Result<(), ConfigError> {
+        save_marker(&self.get_restore_marker_path(name), marker)
+    }
+}
+
+fn load_marker<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, ConfigError> {
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result.map_err(|error| ConfigError::from_io(path, error))?,
+    };
+    let create_error = |error| ConfigError::from_message(path, error);
+    let Versioned { version, contents } = serde_json::from_slice(&bytes).map_err(create_error)?;
+    if version != FORMAT_VERSION {
+        let message = format!("version {version} is not supported; expected {FORMAT_VERSION}");
+        return Err(ConfigError::from_message(path, message));
+    }
+    serde_json::from_value(contents).map_err(create_error)
+}
+
+fn save_marker(path: &Path, contents: impl Serialize) -> Result<(), ConfigError> {
+    let directory = path.parent().expect("a marker is in a directory");
+    let create_directory = || {
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(directory)?;
+        File::open(directory.join(".."))?.sync_all()
+    };
+    create_directory().map_err(|error| ConfigError::from_io(directory, error))?;
+    let marker = Versioned {
+        version: FORMAT_VERSION,
+        contents,
+    };
+    let bytes = serde_json::to_vec(&marker).expect("a marker has only string keys");
+    write_file_atomically(path, &bytes, 0o600)
+}

@@ -10,17 +10,23 @@ from __future__ import annotations
 import argparse
 import http.client
 import json
+import os
 import ssl
 import sys
 import time
 import uuid
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 RETRIABLE_STATUS_CODES = frozenset({429, 500, 503, 504})
 RETRY_DELAY_SECONDS = 0.05
+
+# A key or a value. The store returns `str` if the bytes are UTF-8.
+ByteString = str | bytes
+KeyType = TypeVar("KeyType", bound=ByteString)
 
 
 class RequestRefusedError(Exception):
@@ -31,15 +37,34 @@ class RequestRefusedError(Exception):
 class Item:
     """A key with its value and version. Both are None for an absent key."""
 
-    key: str
-    value: str | None
+    key: ByteString
+    value: ByteString | None
     version: int | None
 
 
-class MetastoreClient:
-    """Sends one request at a time, and retries it at one gateway after another.
+@dataclass
+class _Session:
+    """The connections and ids of one caller at a time."""
 
-    A client is not thread-safe: create one for each thread.
+    connections: list[http.client.HTTPConnection]
+    client_id: str = field(default_factory=lambda: str(uuid.uuid4()))
+    request_id: int = 0
+
+    def close(self) -> None:
+        for connection in self.connections:
+            connection.close()
+
+
+def _decode_bytes(value: Any) -> Any:
+    """Convert JSON's form of bytes that are not UTF-8, an array of numbers."""
+    return bytes(value) if isinstance(value, list) else value
+
+
+class MetastoreClient:
+    """Retries each request at one gateway after another.
+
+    Threads and forked processes may share a client. Each concurrent call has its own
+    connection and client id.
     """
 
     def __init__(
@@ -52,17 +77,16 @@ class MetastoreClient:
         """Create a client of the gateways at `addresses`, each `host:port`. It connects lazily."""
         if not addresses:
             raise ValueError("`addresses` must name at least one gateway")
-        self._connections = [
-            http.client.HTTPSConnection(
-                address, timeout=attempt_timeout_seconds, context=tls_context
-            )
-            if tls_context
-            else http.client.HTTPConnection(address, timeout=attempt_timeout_seconds)
-            for address in addresses
-        ]
+        self._addresses = list(addresses)
+        self._tls_context = tls_context
         self._timeout_seconds = timeout_seconds
-        self._client_id = str(uuid.uuid4())
-        self._request_id = 0
+        self._attempt_timeout_seconds = attempt_timeout_seconds
+        # By process id. There is no lock, because a child could inherit it in the locked state.
+        self._idle_sessions: dict[int, list[_Session]] = {}
+
+    def __getstate__(self) -> dict[str, Any]:
+        """Keep the sessions out of a copied or pickled client."""
+        return {**vars(self), "_idle_sessions": {}}
 
     @classmethod
     def open_directory(cls, data_directory: Path, timeout_seconds: float = 30.0) -> MetastoreClient:
@@ -78,33 +102,40 @@ class MetastoreClient:
 
     def close(self) -> None:
         """Close the connections."""
-        for connection in self._connections:
-            connection.close()
+        for session in self._idle_sessions.pop(os.getpid(), []):
+            session.close()
 
-    def read_keys(self, keys: Sequence[str]) -> list[Item]:
+    def read_keys(self, keys: Sequence[ByteString]) -> list[Item]:
         """Return the items of `keys`, in order, from one point of the log."""
+        if isinstance(keys, ByteString):
+            raise TypeError(f"`keys` must be a sequence of keys, such as [{keys!r}]")
         items = self.call_procedure("read", {"keys": list(keys)})["items"]
-        return [Item(item["key"], item["value"], item["version"]) for item in items]
+        return [
+            Item(_decode_bytes(item["key"]), _decode_bytes(item["value"]), item["version"])
+            for item in items
+        ]
 
     def commit_writes(
-        self, writes: Mapping[str, str | None], conditions: Mapping[str, int | None] | None = None
+        self,
+        writes: Mapping[KeyType, ByteString | None],
+        conditions: Mapping[KeyType, int | None] | None = None,
     ) -> int | None:
         """Apply `writes` atomically if each key of `conditions` has the given version.
 
         A value of None deletes a key, and a version of None requires it to be absent.
         Return the commit's position in the log, or None after a conflict.
         """
-        # With ids from the clock, the store can forget an idle client and still refuse old ids.
-        self._request_id = max(self._request_id + 1, time.time_ns() // 1000)
-        request = {
-            "client_id": self._client_id,
-            "request_id": self._request_id,
+        request: dict[str, object] = {
             "conditions": [
                 {"key": key, "version": version} for key, version in (conditions or {}).items()
             ],
             "writes": [{"key": key, "value": value} for key, value in writes.items()],
         }
-        response = self.call_procedure("commit", request)
+        with self._acquire_session() as session:
+            # With ids from the clock, the store can forget an idle client and still refuse old ids.
+            session.request_id = max(session.request_id + 1, time.time_ns() // 1000)
+            request |= {"client_id": session.client_id, "request_id": session.request_id}
+            response = self._send_request(session, "commit", request)
         return int(response["position"]) if response["status"] == "committed" else None
 
     def call_procedure(self, name: str, request: Mapping[str, object]) -> Any:
@@ -112,10 +143,38 @@ class MetastoreClient:
 
         Raise TimeoutError if no gateway answers in time; a commit may then still take effect.
         """
-        body = json.dumps(request).encode()
+        with self._acquire_session() as session:
+            return self._send_request(session, name, request)
+
+    @contextmanager
+    def _acquire_session(self) -> Iterator[_Session]:
+        sessions = self._idle_sessions.get(os.getpid(), [])
+        # This drops the sessions of a parent process, whose id may be reused.
+        self._idle_sessions = {os.getpid(): sessions}
+        try:
+            session = sessions.pop()
+        except IndexError:
+            session = _Session([self._create_connection(address) for address in self._addresses])
+        try:
+            yield session
+        except BaseException:
+            # After an interrupt, a connection may still receive the response.
+            session.close()
+            raise
+        finally:
+            sessions.append(session)
+
+    def _create_connection(self, address: str) -> http.client.HTTPConnection:
+        timeout = self._attempt_timeout_seconds
+        if self._tls_context:
+            return http.client.HTTPSConnection(address, timeout=timeout, context=self._tls_context)
+        return http.client.HTTPConnection(address, timeout=timeout)
+
+    def _send_request(self, session: _Session, name: str, request: Mapping[str, object]) -> Any:
+        body = json.dumps(request, default=lambda value: list(memoryview(value))).encode()
         deadline = time.monotonic() + self._timeout_seconds
         while True:
-            connection = self._connections[0]
+            connection = session.connections[0]
             try:
                 connection.request("POST", f"/v1/{name}", body)
                 response = connection.getresponse()
@@ -129,7 +188,7 @@ class MetastoreClient:
                 if response.status not in RETRIABLE_STATUS_CODES:
                     raise RequestRefusedError(f"`{name}` was refused with {cause}")
             connection.close()
-            self._connections.append(self._connections.pop(0))
+            session.connections.append(session.connections.pop(0))
             if time.monotonic() >= deadline:
                 raise TimeoutError(f"`{name}` failed for {self._timeout_seconds} s; last, {cause}")
             time.sleep(RETRY_DELAY_SECONDS)

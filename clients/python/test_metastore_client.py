@@ -1,5 +1,6 @@
 """Tests the client against a real cluster with mutual TLS. `pavane` must be on the PATH."""
 
+import multiprocessing
 import subprocess
 import sys
 import tempfile
@@ -66,6 +67,41 @@ class ClientTest(unittest.TestCase):
         with ThreadPoolExecutor(3) as executor:
             results = executor.map(increment_repeatedly, [self.create_client() for _ in range(3)])
         self.assertEqual(sorted(count for counts in results for count in counts), [*range(1, 31)])
+
+    def write_and_read_keys(self, prefix: str) -> None:
+        for key in (f"{prefix}/{index}" for index in range(30)):
+            self.assertIsNotNone(self.client.commit_writes({key: key}))
+            [item] = self.client.read_keys([key])
+            self.assertEqual((item.key, item.value), (key, key))
+
+    def test_forked_processes_share_no_connection_or_client_id(self) -> None:
+        position = self.client.commit_writes({"parent": ""})
+        context = multiprocessing.get_context("fork")
+        workers = [
+            context.Process(target=self.write_and_read_keys, args=(f"process-{index}",))
+            for index in range(8)
+        ]
+        for worker in workers:
+            worker.start()
+        self.write_and_read_keys("parent")
+        for worker in workers:
+            worker.join()
+        self.assertEqual([worker.exitcode for worker in workers], [0] * 8)
+        log = self.client.call_procedure("read_log", {"from": position, "limit": 1000})
+        self.assertEqual(len({entry["client_id"] for entry in log["entries"]}), 9)
+
+    def test_threads_share_one_client(self) -> None:
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(self.write_and_read_keys, (f"thread-{index}" for index in range(8))))
+
+    def test_bytes_that_are_not_text_are_preserved(self) -> None:
+        self.client.commit_writes({b"\xfe": b"\xff\x00"})
+        [item] = self.client.read_keys([b"\xfe"])
+        self.assertEqual((item.key, item.value), (b"\xfe", b"\xff\x00"))
+
+    def test_one_key_is_not_read_as_a_sequence_of_characters(self) -> None:
+        with self.assertRaisesRegex(TypeError, "`keys`"):
+            self.client.read_keys("ab")
 
     def test_request_times_out_without_a_gateway(self) -> None:
         self.run_cluster_command("kill", "gateway-0", "gateway-1")

@@ -194,8 +194,13 @@ impl<'a> Recorder<'a> {
                         .extend(self.answers.verify_item(key, Some(item?)));
                     next_key = key + 1;
                 }
-                self.items
-                    .extend((next_key..keys.end).map(ReadItem::from_absent_key));
+                if !reader.read_has_more()? {
+                    self.items
+                        .extend((next_key..keys.end).map(ReadItem::from_absent_key));
+                } else if next_key == keys.start {
+                    // A client could not continue after an empty page.
+                    return None;
+                }
             }
             _ => return None,
         }
@@ -237,7 +242,7 @@ impl<'a> Recorder<'a> {
 
 #[cfg(test)]
 mod tests {
-    use metastore::{Item, ReadResponse};
+    use metastore::{Item, ReadResponse, ScanResponse};
     use smallvec::smallvec;
 
     use super::*;
@@ -246,6 +251,10 @@ mod tests {
 
     /// Answers `body` with the present `keys`, in a store that has only keys 0 and 2.
     fn list_violations(body: Body, keys: &[u32]) -> Vec<ViolationKind> {
+        list_page_violations(body, keys, false)
+    }
+
+    fn list_page_violations(body: Body, keys: &[u32], has_more: bool) -> Vec<ViolationKind> {
         let run = Run::new(
             Workload::parse(include_str!(
                 "../../../../protocols/metastore/workloads/file-system.toml"
@@ -262,9 +271,11 @@ mod tests {
                 version: Some(1),
             }
         };
-        let payload = pavane::encode(&ReadResponse {
-            items: keys.iter().map(build_item).collect(),
-        });
+        let items = keys.iter().map(build_item).collect();
+        let payload = match body {
+            Body::Scan { .. } => pavane::encode(&ScanResponse { items, has_more }),
+            _ => pavane::encode(&ReadResponse { items }),
+        };
         let arrival = Arrival {
             scheduled_us: 0,
             operation_index: 0,
@@ -314,6 +325,14 @@ mod tests {
                 [ViolationKind::MalformedResponse]
             );
         }
+    }
+
+    #[test]
+    fn partial_page_claims_only_the_keys_up_to_its_last() {
+        let check_page = |keys| list_page_violations(Body::Scan { keys: 0..4 }, keys, true);
+        assert_eq!(check_page(&[0]), []);
+        assert_eq!(check_page(&[2]), [ViolationKind::WrongRead]);
+        assert_eq!(check_page(&[]), [ViolationKind::MalformedResponse]);
     }
 
     #[test]

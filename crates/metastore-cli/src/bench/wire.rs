@@ -95,6 +95,11 @@ impl<'a> ItemReader<'a> {
         (value.is_some() == version.is_some()).then(|| (key, version.zip(value)))
     }
 
+    /// Reads the field that follows the items of a `ScanResponse`.
+    pub fn read_has_more(self) -> Option<bool> {
+        pavane::decode(self.input).ok()
+    }
+
     fn read_array<const N: usize>(&mut self) -> Option<[u8; N]> {
         self.input.split_off(..N)?.try_into().ok()
     }

@@ -45,9 +45,9 @@ impl KeySpace {
         self.template.len()
     }
 
-    /// The length of the prefix that the keys of one group share.
+    /// The length of the prefix that the keys of one group share, with the `}` that selects its shard.
     pub fn get_group_prefix_length(&self) -> usize {
-        self.digit_offset + INDEX_DIGIT_COUNT
+        self.digit_offset + INDEX_DIGIT_COUNT + usize::from(self.group_size > 1)
     }
 
     /// The indices of the group of `index`, in key order.
@@ -140,6 +140,15 @@ mod tests {
             assert!((0..1000).all(|index| keys.parse_key(&keys.format_key(index)) == Some(index)));
         }
         assert_eq!(build_key_space(7).format_key(76), b"k/{0000000a}0006..");
+    }
+
+    #[test]
+    fn group_prefix_contains_the_whole_tag() {
+        let keys = build_key_space(7);
+        assert_eq!(
+            &keys.format_key(76)[..keys.get_group_prefix_length()],
+            b"k/{0000000a}"
+        );
     }
 
     #[test]

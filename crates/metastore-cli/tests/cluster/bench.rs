@@ -94,6 +94,32 @@ fn several_processes_share_the_reference_mix_and_one_log_reader() {
 }
 
 #[test]
+fn scans_of_large_groups_verify() {
+    let cluster = Cluster::start("small");
+    let original =
+        std::fs::read_to_string(get_protocol_path("workloads/file-system.toml")).unwrap();
+    let (workload, _faults) = original.split_once("[[faults]]").unwrap();
+    let workload_path = cluster.get_directory().join("workload.toml");
+    std::fs::write(
+        &workload_path,
+        workload.replace("group_size = 16", "group_size = 1000"),
+    )
+    .unwrap();
+    let arguments = "--rate 100 --duration 2";
+    let report = wait_for_report(spawn_bench(
+        &cluster,
+        workload_path.to_str().unwrap(),
+        arguments,
+    ));
+    let mut operations = report["operations"].as_array().unwrap().iter();
+    let scans = operations.find(|operation| operation["name"] == "list_directory");
+    assert!(
+        scans.unwrap()["success_count"].as_u64() > Some(0),
+        "{report:#}"
+    );
+}
+
+#[test]
 fn every_operation_verifies_while_nodes_fail() {
     let cluster = Cluster::start("small");
     let original =

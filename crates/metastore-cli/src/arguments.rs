@@ -1,9 +1,12 @@
 //! The command line.
 
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
+use clap::builder::{OsStringValueParser, TypedValueParser};
 use clap::{Args, Parser, Subcommand};
-use metastore::{Condition, Write};
+use metastore::{ByteString, Condition, Write};
 use metastore_cli::bench;
 use metastore_cli::workload::Fault;
 
@@ -55,8 +58,8 @@ pub struct ConnectionArguments {
 pub enum Command {
     /// Write a key.
     Put {
-        key: String,
-        value: String,
+        key: ByteArgument,
+        value: ByteArgument,
         /// Write only if the key has this version.
         #[arg(long, value_name = "VERSION", conflicts_with = "if_absent")]
         if_version: Option<u64>,
@@ -67,11 +70,11 @@ pub enum Command {
     /// Print the values of keys, from one point of the log.
     Get {
         #[arg(required = true)]
-        keys: Vec<String>,
+        keys: Vec<ByteArgument>,
     },
     /// Delete a key.
     Delete {
-        key: String,
+        key: ByteArgument,
         /// Delete only if the key has this version.
         #[arg(long, value_name = "VERSION")]
         if_version: Option<u64>,
@@ -79,10 +82,10 @@ pub enum Command {
     /// List the keys with a prefix, with their versions and values.
     Scan {
         #[arg(default_value = "")]
-        prefix: String,
+        prefix: ByteArgument,
         /// Start after this key.
         #[arg(long, value_name = "KEY")]
-        after: Option<String>,
+        after: Option<ByteArgument>,
         /// Print at most this many keys.
         #[arg(long)]
         limit: Option<u64>,
@@ -111,19 +114,19 @@ pub enum Command {
 #[derive(Args)]
 pub struct CommitArguments {
     /// Write a key. The first `=` ends the key.
-    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_write)]
+    #[arg(long, value_name = "KEY=VALUE", value_parser = OsStringValueParser::new().try_map(parse_write))]
     pub put: Vec<Write>,
     /// Delete a key.
     #[arg(long, value_name = "KEY")]
-    pub delete: Vec<String>,
+    pub delete: Vec<ByteArgument>,
     /// Require a key to have a version.
-    #[arg(long, value_name = "KEY=VERSION", value_parser = parse_condition)]
+    #[arg(long, value_name = "KEY=VERSION", value_parser = OsStringValueParser::new().try_map(parse_condition))]
     pub if_version: Vec<Condition>,
     /// Require a key to be absent.
     #[arg(long, value_name = "KEY")]
-    pub if_absent: Vec<String>,
+    pub if_absent: Vec<ByteArgument>,
     /// Require a lease to have a fencing token.
-    #[arg(long, value_name = "NAME=TOKEN", value_parser = parse_condition)]
+    #[arg(long, value_name = "NAME=TOKEN", value_parser = OsStringValueParser::new().try_map(parse_condition))]
     pub if_lease: Vec<Condition>,
 }
 
@@ -131,30 +134,30 @@ pub struct CommitArguments {
 pub enum LeaseCommand {
     /// Take a free lease, and print its fencing token.
     Acquire {
-        name: String,
+        name: ByteArgument,
         #[command(flatten)]
         grant: GrantArguments,
     },
     /// Restart the lease's time to live. The token stays the same.
-    Renew { name: String, token: u64 },
+    Renew { name: ByteArgument, token: u64 },
     /// Pass the lease to another holder, and print the new token.
     HandOff {
-        name: String,
+        name: ByteArgument,
         token: u64,
         #[command(flatten)]
         grant: GrantArguments,
     },
     /// Free the lease.
-    Release { name: String, token: u64 },
+    Release { name: ByteArgument, token: u64 },
     /// Print the lease's holder, token and time to live.
-    Get { name: String },
+    Get { name: ByteArgument },
 }
 
 #[derive(Args)]
 pub struct GrantArguments {
     /// The name of the new holder.
     #[arg(long)]
-    pub holder: String,
+    pub holder: ByteArgument,
     /// The time after which the lease expires unless it is renewed.
     #[arg(long, default_value_t = 10_000)]
     pub ttl_ms: u64,
@@ -188,23 +191,46 @@ pub struct BenchArguments {
     pub options: bench::Options,
 }
 
-fn parse_write(text: &str) -> Result<Write, String> {
-    let (key, value) = text.split_once('=').ok_or("expected `=` after the key")?;
+/// The bytes of an argument, which need not be UTF-8.
+#[derive(Clone)]
+pub struct ByteArgument(ByteString);
+
+impl From<OsString> for ByteArgument {
+    fn from(argument: OsString) -> Self {
+        Self(argument.as_bytes().into())
+    }
+}
+
+impl From<ByteArgument> for ByteString {
+    fn from(argument: ByteArgument) -> Self {
+        argument.0
+    }
+}
+
+fn parse_write(argument: OsString) -> Result<Write, String> {
+    let bytes = argument.as_bytes();
+    let index = bytes
+        .iter()
+        .position(|&byte| byte == b'=')
+        .ok_or("expected `=` after the key")?;
     Ok(Write {
-        key: key.into(),
-        value: Some(value.into()),
+        key: bytes[..index].into(),
+        value: Some(bytes[index + 1..].into()),
     })
 }
 
-fn parse_condition(text: &str) -> Result<Condition, String> {
-    let (key, version) = text
-        .rsplit_once('=')
+fn parse_condition(argument: OsString) -> Result<Condition, String> {
+    let bytes = argument.as_bytes();
+    let index = bytes
+        .iter()
+        .rposition(|&byte| byte == b'=')
         .ok_or("expected `=` before the number")?;
+    let version = String::from_utf8_lossy(&bytes[index + 1..]);
     let version = version
         .parse()
         .map_err(|error| format!("{version:?} is not a version: {error}"))?;
     Ok(Condition {
-        key: key.into(),
+        key: bytes[..index].into(),
         version: Some(version),
     })
 }

@@ -1,12 +1,11 @@
 //! What each command sends and prints.
 
-use std::io::{Write as _, stdout};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use metastore::{
-    CommitResponse, Condition, LeaseResponse, Write, acquire_lease, get_lease, get_lease_key,
+    CommitResponse, Condition, Key, LeaseResponse, Write, acquire_lease, get_lease, get_lease_key,
     hand_off_lease, read, read_log, release_lease, renew_lease, scan,
 };
 use metastore_cli::bench::run_bench;
@@ -15,9 +14,10 @@ use metastore_cli::{Gateways, StoreClient};
 use serde::Serialize;
 
 use crate::arguments::{
-    Arguments, BenchArguments, Command, CommitArguments, ConnectionArguments, GrantArguments,
-    LeaseCommand,
+    Arguments, BenchArguments, ByteArgument, Command, CommitArguments, ConnectionArguments,
+    GrantArguments, LeaseCommand,
 };
+use crate::output::{format_entry, format_field, format_item, print_line};
 
 const PAGE_LENGTH: u64 = 4096;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
@@ -48,11 +48,11 @@ pub async fn run_command(
             if_absent,
         } => {
             session
-                .write_key(&key, Some(value), if_version, if_absent)
+                .write_key(key, Some(value), if_version, if_absent)
                 .await?
         }
         Command::Delete { key, if_version } => {
-            session.write_key(&key, None, if_version, false).await?
+            session.write_key(key, None, if_version, false).await?
         }
         Command::Commit(arguments) => session.commit_arguments(arguments).await?,
         Command::Get { keys } => session.print_values(keys).await?,
@@ -146,28 +146,28 @@ struct Session {
 }
 
 impl Session {
-    fn print_result(
+    /// Returns false if nobody reads the output any more.
+    fn print_result<Text: Into<Vec<u8>>>(
         &self,
         result: &impl Serialize,
-        format_text: impl FnOnce() -> String,
-    ) -> Result<()> {
-        let line = if self.is_json {
-            serde_json::to_string(result)?
+        format_text: impl FnOnce() -> Text,
+    ) -> Result<bool> {
+        print_line(if self.is_json {
+            serde_json::to_vec(result)?
         } else {
-            format_text()
-        };
-        Ok(writeln!(stdout(), "{line}")?)
+            format_text().into()
+        })
     }
 
     async fn write_key(
         &self,
-        key: &str,
-        value: Option<String>,
+        key: ByteArgument,
+        value: Option<ByteArgument>,
         version: Option<u64>,
         must_be_absent: bool,
     ) -> Result<bool> {
         let condition = (must_be_absent || version.is_some()).then(|| Condition {
-            key: key.into(),
+            key: key.clone().into(),
             version,
         });
         self.commit_writes(
@@ -188,10 +188,15 @@ impl Session {
             if_absent,
             if_lease,
         } = arguments;
-        writes.extend(delete.into_iter().map(|key| Write {
-            key: key.into(),
-            value: None,
-        }));
+        for key in delete.into_iter().map(Key::from) {
+            ensure!(
+                !writes
+                    .iter()
+                    .any(|write| write.key == key && write.value.is_some()),
+                "both --put and --delete name the key {key:?}; remove one of them"
+            );
+            writes.push(Write { key, value: None });
+        }
         ensure!(
             !writes.is_empty(),
             "a commit needs at least one --put or --delete"
@@ -218,7 +223,7 @@ impl Session {
         Ok(response != CommitResponse::Conflict)
     }
 
-    async fn print_values(&self, keys: Vec<String>) -> Result<bool> {
+    async fn print_values(&self, keys: Vec<ByteArgument>) -> Result<bool> {
         let response = self
             .client
             .call(&read::Request {
@@ -226,13 +231,16 @@ impl Session {
             })
             .await?;
         self.print_result(&response, || {
-            let lines = response.items.iter().map(|item| {
-                item.value
-                    .as_ref()
-                    .map(ToString::to_string)
-                    .unwrap_or_default()
-            });
-            lines.collect::<Vec<_>>().join("\n")
+            let values = response
+                .items
+                .iter()
+                .map(|item| item.value.as_deref().unwrap_or_default());
+            let format_value = if response.items.len() == 1 {
+                <[u8]>::to_vec
+            } else {
+                format_field
+            };
+            values.map(format_value).collect::<Vec<_>>().join(&b'\n')
         })?;
         let absent_items = response.items.iter().filter(|item| item.value.is_none());
         Ok(absent_items
@@ -243,8 +251,8 @@ impl Session {
 
     async fn print_keys(
         &self,
-        prefix: String,
-        after: Option<String>,
+        prefix: ByteArgument,
+        after: Option<ByteArgument>,
         mut remaining_count: u64,
     ) -> Result<()> {
         let mut request = scan::Request {
@@ -256,14 +264,9 @@ impl Session {
             request.limit = remaining_count.min(PAGE_LENGTH) as u32;
             let page = self.client.call(&request).await?;
             for item in page.items {
-                self.print_result(&item, || {
-                    format!(
-                        "{}\t{}\t{}",
-                        item.key,
-                        item.version.unwrap_or_default(),
-                        item.value.clone().unwrap_or_default()
-                    )
-                })?;
+                if !self.print_result(&item, || format_item(&item))? {
+                    return Ok(());
+                }
                 request.after = Some(item.key);
                 remaining_count -= 1;
             }
@@ -294,21 +297,9 @@ impl Session {
                 })
                 .await?;
             for entry in &page.entries {
-                self.print_result(entry, || {
-                    let writes = entry.writes.iter().map(|write| match &write.value {
-                        Some(value) => {
-                            format!("\t{}={}", write.key, value.to_string().escape_debug())
-                        }
-                        None => format!("\t{} deleted", write.key),
-                    });
-                    format!(
-                        "{}\t{}\t{}{}",
-                        entry.position,
-                        entry.client_id,
-                        entry.request_id,
-                        writes.collect::<String>()
-                    )
-                })?;
+                if !self.print_result(entry, || format_entry(entry))? {
+                    return Ok(());
+                }
             }
             from += page.entries.len() as u64;
             remaining_count -= page.entries.len() as u64;

@@ -2,8 +2,8 @@
 
 mod arguments;
 mod commands;
+mod output;
 
-use std::io;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -19,14 +19,6 @@ const ERROR_EXIT_CODE: u8 = 2;
 async fn main() -> ExitCode {
     match commands::run_command(arguments::Arguments::parse()).await {
         Ok(exit_code) => exit_code,
-        // The reader of the output, such as `head`, has all that it needs.
-        Err(error)
-            if error
-                .downcast_ref::<io::Error>()
-                .is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) =>
-        {
-            ExitCode::SUCCESS
-        }
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::from(ERROR_EXIT_CODE)

@@ -1,5 +1,7 @@
 //! The client commands of `metastore`.
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::process::Command;
 
 use serde_json::Value;
@@ -77,6 +79,46 @@ fn keys_are_written_read_scanned_and_logged() {
 }
 
 #[test]
+fn arguments_and_output_preserve_every_byte() {
+    let cluster = &Cluster::start("single");
+    let run_binary_command = |arguments: &[&[u8]]| {
+        let mut command = cluster.create_metastore_command(&[]);
+        command.args(arguments.iter().map(|bytes| OsStr::from_bytes(bytes)));
+        let output = command.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        output.stdout
+    };
+    run_binary_command(&[b"put", b"a\xfe", b"\xff\x01"]);
+    run_binary_command(&[b"commit", b"--put", b"b=\xff\nc\t1"]);
+    assert_eq!(run_binary_command(&[b"get", b"b"]), b"\xff\nc\t1\n");
+    // A separator inside a value must not begin another row or field.
+    assert_eq!(
+        run_binary_command(&[b"get", b"b", b"a\xfe"]),
+        b"\"\\xff\\nc\\t1\"\n\xff\x01\n"
+    );
+    for (command, first_row_end) in [
+        (&b"scan"[..], &b"\t\xff\x01\n"[..]),
+        (b"log", b"\ta\xfe=\xff\x01\n"),
+    ] {
+        let output = run_binary_command(&[command]);
+        let rows: Vec<_> = output.split_inclusive(|&byte| byte == b'\n').collect();
+        assert!(
+            rows.len() == 2 && rows[0].ends_with(first_row_end),
+            "{rows:?}"
+        );
+    }
+}
+
+#[test]
+fn conflict_is_no_success_when_the_output_is_closed() {
+    let cluster = &Cluster::start("single");
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let mut command = cluster.create_metastore_command(&["put", "a", "1", "--if-version", "7"]);
+    assert_eq!(command.stdout(writer).status().unwrap().code(), Some(1));
+}
+
+#[test]
 fn handoff_fences_the_previous_holder() {
     let cluster = &Cluster::start("small");
     let get_token = |arguments: &str| {
@@ -127,6 +169,10 @@ fn usage_errors_name_their_cause() {
         ("get a", "--data-dir DIR or --endpoints"),
         ("get a --endpoints localhost", "HOST:PORT"),
         ("commit --put a", "expected `=`"),
+        (
+            "commit --delete k --put k=1 --endpoints localhost:1",
+            "both --put and --delete",
+        ),
         ("put a 1 --client-id a", "--request-id"),
     ] {
         let output = Command::new(env!("CARGO_BIN_EXE_metastore"))

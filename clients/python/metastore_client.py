@@ -102,7 +102,10 @@ class MetastoreClient:
 
     def close(self) -> None:
         """Close the connections."""
-        for session in self._idle_sessions.pop(os.getpid(), []):
+        self._close_sessions(os.getpid())
+
+    def _close_sessions(self, process_id: int) -> None:
+        for session in self._idle_sessions.pop(process_id, []):
             session.close()
 
     def read_keys(self, keys: Sequence[ByteString]) -> list[Item]:
@@ -148,9 +151,10 @@ class MetastoreClient:
 
     @contextmanager
     def _acquire_session(self) -> Iterator[_Session]:
-        sessions = self._idle_sessions.get(os.getpid(), [])
-        # This drops the sessions of a parent process, whose id may be reused.
-        self._idle_sessions = {os.getpid(): sessions}
+        # The id of a parent process may be reused. Closing an inherited socket sends nothing.
+        for process_id in self._idle_sessions.keys() - {os.getpid()}:
+            self._close_sessions(process_id)
+        sessions = self._idle_sessions.setdefault(os.getpid(), [])
         try:
             session = sessions.pop()
         except IndexError:

@@ -8,8 +8,8 @@ use pavane::runtime::client::codec;
 use pavane::{encode, read_slice};
 use pavane_core::Message;
 use pavane_fuzz::cluster::{Cluster, GATEWAYS, SEQUENCER};
-use pavane_simulation::TICK;
 use pavane_fuzz::{SEPARATOR, create_node, list_message_codecs};
+use pavane_simulation::TICK;
 
 const REQUESTS: &str = r#"
 commit {"client_id":"a","request_id":1,"writes":[{"key":"a","value":"1"}]}

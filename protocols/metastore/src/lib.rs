@@ -35,7 +35,7 @@ use responses::{convert_lease_outcome, convert_outcome, refuse_as_unavailable};
 use routing::{ReadRoute, Route, find_shard, plan_commit};
 use sequencer::Snapshot;
 use std::collections::BTreeMap;
-use storage_node::{Instruction, Policy, Rotation, get_successor, sum_statistics};
+use storage_node::{Instruction, Policy, Rotation, get_successor};
 use transactions::{RequestIds, Transactions};
 use two_phase_commit::{Action, Attempt, Batch, BatchReply, Commit, Failures, Outcome};
 
@@ -95,7 +95,7 @@ choreography! {
     /// Applies `writes` atomically if all `conditions` hold. A retry with the same ids applies once.
     on request commit(
         client_id: ClientId,
-        request_id: u64,
+        #[serde(with = "two_phase_commit::json_integer")] request_id: u64,
         #[serde(default)] conditions: Vec<Condition>,
         #[serde(default)] writes: Vec<Write>,
     ) -> CommitResponse at gateway: Gateway limit (self.request_limit) {
@@ -130,9 +130,9 @@ choreography! {
         }
     }
 
-    /// Runs a commit on several shards, or shares the outcome of a running request with its ids.
+    /// Runs a commit on several shards, or shares the outcome of a running request with its ids and content.
     procedure run_transaction(commit: Commit) -> Outcome at gateway: Gateway {
-        let ids: RequestIds = gateway.((commit.client_id.clone(), commit.request_id));
+        let ids: RequestIds = gateway.((commit.client_id.clone(), commit.request_id, commit.hash_content()));
         if gateway.(self.transactions.add_request(&ids)) {
             let outcome: Outcome =
                 call two_phase_commit::commit_across_shards(plan_commit(commit, context)) at gateway;
@@ -272,9 +272,13 @@ choreography! {
     // Leases of clients. Every change but a renewal is a commit on the key of the lease.
 
     /// Grants the lease `name` to `holder`, if it is free.
-    on request acquire_lease(client_id: ClientId, request_id: u64, name: Key, holder: ByteString, ttl_ms: u64)
-        -> LeaseResponse at gateway: Gateway
-    {
+    on request acquire_lease(
+        client_id: ClientId,
+        #[serde(with = "two_phase_commit::json_integer")] request_id: u64,
+        name: Key,
+        holder: ByteString,
+        ttl_ms: u64,
+    ) -> LeaseResponse at gateway: Gateway {
         let transfer: Transfer = gateway.(Transfer {
             client_id,
             request_id,
@@ -292,7 +296,7 @@ choreography! {
     /// Grants the lease `name` to `holder` under a new token, if `token` is current.
     on request hand_off_lease(
         client_id: ClientId,
-        request_id: u64,
+        #[serde(with = "two_phase_commit::json_integer")] request_id: u64,
         name: Key,
         token: u64,
         holder: ByteString,
@@ -313,9 +317,12 @@ choreography! {
     }
 
     /// Frees the lease `name`, if `token` is current.
-    on request release_lease(client_id: ClientId, request_id: u64, name: Key, token: u64)
-        -> LeaseResponse at gateway: Gateway
-    {
+    on request release_lease(
+        client_id: ClientId,
+        #[serde(with = "two_phase_commit::json_integer")] request_id: u64,
+        name: Key,
+        token: u64,
+    ) -> LeaseResponse at gateway: Gateway {
         let transfer: Transfer = gateway.(Transfer {
             client_id,
             request_id,
@@ -377,8 +384,11 @@ choreography! {
     {
         match gateway.(Instruction::create_assignment(&names, ttl_ms, handoff_interval_ms, context)) {
             Ok(instruction) => {
-                let statistics: HolderStatistics = call instruct_storage(instruction) at gateway;
-                return gateway.(statistics);
+                let result: Result<HolderStatistics, Refusal> = call instruct_storage(instruction) at gateway;
+                match gateway.(result) {
+                    Ok(statistics) => { return gateway.(statistics); }
+                    Err(refusal) => { refuse gateway.(refusal); }
+                }
             }
             Err(refusal) => { refuse gateway.(refusal); }
         }
@@ -386,25 +396,44 @@ choreography! {
 
     /// Makes the storage nodes release all of their leases.
     on request release_assigned_leases() -> HolderStatistics at gateway: Gateway limit (self.page_limit) {
-        let statistics: HolderStatistics = call instruct_storage(Instruction::Release) at gateway;
-        return gateway.(statistics);
+        let result: Result<HolderStatistics, Refusal> = call instruct_storage(Instruction::Release) at gateway;
+        match gateway.(result) {
+            Ok(statistics) => { return gateway.(statistics); }
+            Err(refusal) => { refuse gateway.(refusal); }
+        }
     }
 
     /// Returns the lease activity of the storage nodes.
     on request get_holder_statistics() -> HolderStatistics at gateway: Gateway limit (self.page_limit) {
-        let statistics: HolderStatistics = call instruct_storage(Instruction::Report) at gateway;
-        return gateway.(statistics);
+        let result: Result<HolderStatistics, Refusal> = call instruct_storage(Instruction::Report) at gateway;
+        match gateway.(result) {
+            Ok(statistics) => { return gateway.(statistics); }
+            Err(refusal) => { refuse gateway.(refusal); }
+        }
     }
 
-    /// Sends `instruction` to all storage nodes, and sums the statistics of those that answer.
-    procedure instruct_storage(instruction: Instruction) -> HolderStatistics at gateway: Gateway {
-        let nodes: [Storage] = gateway.(context.list_members::<Storage>());
-        let shares: MemberMap<Instruction> =
-            gateway.(nodes.map_members(|node| instruction.select_share(node, context)));
-        gateway.(|node| shares[node]) -> nodes.share: Instruction;
-        nodes.(self.apply_instruction(share, context)) -> gateway.replies: HolderStatistics
-            until all or timeout (self.coordinator.reply_timeout);
-        return gateway.(sum_statistics(&replies));
+    /// Sends `instruction` to all storage nodes, and again to those that do not answer. It succeeds
+    /// only once all have.
+    procedure instruct_storage(instruction: Instruction) -> Result<HolderStatistics, Refusal> at gateway: Gateway {
+        let mut pending: MemberSet = gateway.(context.list_members::<Storage>());
+        let mut total: HolderStatistics = gateway.(HolderStatistics::default());
+        let mut failures: Failures = gateway.(Failures::default());
+        while gateway.(!pending.is_empty() && self.coordinator.can_attempt(failures)) {
+            let nodes: [Storage] = gateway.(pending.clone());
+            let shares: MemberMap<Instruction> =
+                gateway.(nodes.map_members(|node| instruction.select_share(node, context)));
+            gateway.(|node| shares[node]) -> nodes.share: Instruction;
+            nodes.(self.apply_instruction(share, context)) -> gateway.replies: HolderStatistics
+                until all or timeout (self.coordinator.reply_timeout);
+            gateway.{
+                total.add_replies(&replies, &mut pending);
+                failures.count_missing_reply();
+            }
+        }
+        if gateway.(!pending.is_empty()) {
+            return gateway.(Err(instruction.refuse_as_incomplete(pending.len(), context)));
+        }
+        return gateway.(Ok(total));
     }
 
     /// Makes the next storage node responsible for a lease. Until it confirms, this one stays so,

@@ -102,7 +102,7 @@ pub struct StoreDescription {
 #[pavane::data(json)]
 #[derive(Copy, Default)]
 pub struct HolderStatistics {
-    /// The nodes that answered.
+    /// The number of storage nodes. All of them answered.
     pub node_count: u64,
     /// The leases that they hold now.
     pub held_count: u64,
@@ -126,6 +126,11 @@ pub(crate) fn convert_outcome(outcome: Outcome) -> Result<CommitResponse, Refusa
             RefusalKind::Expired,
             "request_id is below the window of recorded outcomes; an earlier attempt of it may have committed. \
              For a new request, use the Unix time in microseconds as request_id",
+        )),
+        Outcome::Reused => Err(Refusal::new(
+            RefusalKind::Invalid,
+            "client_id and request_id were already used by a request with other content; this request \
+             had no effect. Give each new request a new request_id",
         )),
         Outcome::Unknown => Err(Refusal::new(
             RefusalKind::Unknown,

@@ -38,13 +38,16 @@ fn list_shard_indices<'a>(keys: impl Iterator<Item = &'a Key>, context: &Context
     indices
 }
 
-/// Returns the index of the shard that records the outcome of `commit`: that of its first key.
-fn find_home_index(commit: &Commit, context: &Context) -> usize {
-    find_shard_index(commit.iter_keys().next().map_or(&[], |key| key), context)
+/// Returns the shard that records the outcome of `commit`: that of its least written key, or else of
+/// its least key. It must not depend on the order of the writes or conditions.
+fn find_home(commit: &Commit, context: &Context) -> Member {
+    let written_key = commit.writes.iter().map(|write| &write.key).min();
+    let key = written_key.or_else(|| commit.iter_keys().min());
+    find_shard(key.map_or(&[], |key| key), context)
 }
 
 pub(crate) fn plan_commit(commit: Commit, context: &Context) -> Plan {
-    let home = context.get_member_at::<Shard>(find_home_index(&commit, context));
+    let home = find_home(&commit, context);
     Plan::new(commit, home, |key| find_shard(key, context))
 }
 
@@ -68,7 +71,11 @@ impl Gateway {
         context: &Context,
     ) -> Result<Route, Refusal> {
         validate_commit(&commit)?;
-        let (backlog, home_index) = (&mut self.commit_backlog, find_home_index(&commit, context));
+        let first_key = commit.iter_keys().next().map_or(&[][..], |key| key);
+        let (backlog, home_index) = (
+            &mut self.commit_backlog,
+            find_shard_index(first_key, context),
+        );
         let is_at_home = |key: &Key| find_shard_index(key, context) == home_index;
         if commit.iter_keys().skip(1).all(is_at_home) {
             backlog.add_request(&[home_index], self.request_limit)?;

@@ -72,21 +72,34 @@ impl Instruction {
             .step_by(context.count_members::<Storage>());
         Self::Assign(keys.cloned().collect(), *policy)
     }
+
+    /// Returns the refusal for an instruction that `missing_count` nodes did not answer.
+    pub(crate) fn refuse_as_incomplete(&self, missing_count: usize, context: &Context) -> Refusal {
+        let node_count = context.count_members::<Storage>();
+        let cause = format!("{missing_count} of {node_count} storage nodes did not answer");
+        match self {
+            Self::Report => Refusal::new(RefusalKind::Unavailable, cause),
+            Self::Assign(..) | Self::Release => Refusal::new(
+                RefusalKind::Unknown,
+                format!("{cause}; the others have applied the request, and it can be repeated"),
+            ),
+        }
+    }
 }
 
-pub(crate) fn sum_statistics(replies: &Replies<HolderStatistics>) -> HolderStatistics {
-    replies
-        .iter_ordered::<Storage>()
-        .fold(HolderStatistics::default(), |sum, (_, node)| {
-            HolderStatistics {
-                node_count: sum.node_count + node.node_count,
-                held_count: sum.held_count + node.held_count,
-                acquisition_count: sum.acquisition_count + node.acquisition_count,
-                renewal_count: sum.renewal_count + node.renewal_count,
-                handoff_count: sum.handoff_count + node.handoff_count,
-                loss_count: sum.loss_count + node.loss_count,
-            }
-        })
+impl HolderStatistics {
+    /// Adds the statistics in `replies`, and removes their senders from `pending`.
+    pub(crate) fn add_replies(&mut self, replies: &Replies<Self>, pending: &mut MemberSet) {
+        for (node, statistics) in replies.iter_ordered::<Storage>() {
+            pending.remove(node);
+            self.node_count += statistics.node_count;
+            self.held_count += statistics.held_count;
+            self.acquisition_count += statistics.acquisition_count;
+            self.renewal_count += statistics.renewal_count;
+            self.handoff_count += statistics.handoff_count;
+            self.loss_count += statistics.loss_count;
+        }
+    }
 }
 
 /// Returns the next storage node in a ring, so that each node connects to only two others.

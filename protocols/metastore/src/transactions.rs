@@ -9,8 +9,8 @@ use two_phase_commit::{ClientId, Outcome};
 
 const FINISHED: Signal = Signal::new("transactions.finished");
 
-/// A client id and a request id.
-pub type RequestIds = (ClientId, u64);
+/// A client id, a request id and a content hash.
+pub type RequestIds = (ClientId, u64, u64);
 
 #[pavane::data]
 #[derive(Default)]

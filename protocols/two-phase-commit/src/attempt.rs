@@ -11,7 +11,10 @@ pub enum Action {
     /// Apply it. All of its keys are on this shard.
     Apply,
     /// Record that another shard has found a conflict.
-    RecordConflict,
+    RecordConflict {
+        /// [`Commit::hash_content`] of the whole transaction.
+        content_hash: u64,
+    },
     /// Lock its keys, which are this shard's part of a transaction.
     Prepare(Part),
 }
@@ -25,6 +28,8 @@ pub struct Part {
     pub is_home: bool,
     /// The same at all shards.
     pub header: Header,
+    /// [`Commit::hash_content`] of the whole transaction.
+    pub content_hash: u64,
 }
 
 /// Describes one attempt of a transaction.
@@ -71,7 +76,15 @@ impl Attempt {
     pub(crate) fn get_part(&self) -> Option<&Part> {
         match &self.action {
             Action::Prepare(part) => Some(part),
-            Action::Apply | Action::RecordConflict => None,
+            Action::Apply | Action::RecordConflict { .. } => None,
+        }
+    }
+
+    pub(crate) fn get_content_hash(&self) -> u64 {
+        match self.action {
+            Action::Apply => self.commit.hash_content(),
+            Action::RecordConflict { content_hash }
+            | Action::Prepare(Part { content_hash, .. }) => content_hash,
         }
     }
 
@@ -101,8 +114,7 @@ impl Attempt {
 #[pavane::data]
 #[derive(Copy)]
 pub enum Reply {
-    /// The request has this outcome. From a shard other than its home, it can only be a conflict,
-    /// and is not yet recorded.
+    /// The request has this outcome. A conflict from a shard other than its home is not yet recorded.
     Finished(Outcome),
     /// The commit is in the shard's log, and a cut will give it a position.
     Appended {

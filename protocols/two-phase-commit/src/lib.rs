@@ -8,6 +8,8 @@ mod attempt;
 mod backoff;
 mod batch;
 mod byte_string;
+mod content_hash;
+pub mod json_integer;
 mod locks;
 mod participant;
 mod reads;
@@ -32,6 +34,7 @@ pub use types::{
 };
 pub use undo::UndoQueue;
 
+use participant::OUTCOME_MARK_COUNT;
 use pavane::prelude::*;
 use sequencer::{TransactionId, Verdict};
 use std::collections::{BTreeSet, VecDeque};
@@ -78,6 +81,8 @@ choreography! {
         watched_prefix: Option<Key>,
         /// The watched keys that were written. The including role removes them.
         changed_keys: BTreeSet<Key>,
+        /// The ends of the queue of outcomes at the latest runs of `age_outcomes`, from the newest.
+        outcome_marks: VecDeque<u64>,
         /// The time after which the abort of an undecided transaction is requested. A slow disk
         /// extends it up to fourfold.
         parameter prepare_timeout: Duration = Duration::from_millis(500),
@@ -85,10 +90,14 @@ choreography! {
         parameter wait_timeout: Duration = Duration::from_millis(800),
         /// The least time for which replaced entries are kept, up to 32 MiB of them.
         parameter version_retention: Duration = Duration::from_secs(1),
-        /// The least number of this shard's latest outcomes that a retry finds.
-        parameter outcome_window: u32 = 1 << 18,
-        /// The clients without such an outcome beyond which some are forgotten. It applies separately
-        /// to those whose request ids are timestamps and to the others.
+        /// The least time for which a retry finds its outcome. A shipped client retries for 30 s, and a
+        /// gateway continues its last attempt for 14 s.
+        parameter outcome_retention: Duration = Duration::from_secs(50),
+        /// So many of the latest outcomes are kept whatever their age.
+        parameter min_outcome_count: u32 = 1 << 18,
+        /// The number of outcomes beyond which the oldest are dropped, despite the previous two.
+        parameter outcome_window: u32 = 1 << 25,
+        /// The clients that also keep the last of their dropped outcomes. Others keep only its request id.
         parameter idle_client_limit: u32 = 1 << 18,
     }
 
@@ -182,7 +191,7 @@ choreography! {
             coordinator.(header.id) -> voters.id: TransactionId;
             voters.{ self.abort_part(id, coordinator, context); }
 
-            if let Tally::Finished(outcome) = coordinator.(tally) {
+            if let Tally::Finished(outcome) | Tally::Rejected(outcome) = coordinator.(tally) {
                 return coordinator.(outcome);
             }
             if coordinator.(tally == Tally::Conflict) {
@@ -210,6 +219,13 @@ choreography! {
     /// Asks the sequencer to abort a transaction whose coordinator may be lost.
     on timer expire_part(id: TransactionId) at participant: Participant from self.prepare_timers {
         participant.{ self.request_abort(id); }
+    }
+
+    /// Measures the age of outcomes. Later commits drop the expired ones. A new leader starts again.
+    on timer age_outcomes at participant: Participant every (self.outcome_retention / OUTCOME_MARK_COUNT)
+        when (self.store.count_outcomes() > self.min_outcome_count as usize / 2)
+    {
+        participant.{ self.mark_outcomes(); }
     }
 
     /// Frees the entries that reads at a cut no longer need.

@@ -14,6 +14,9 @@ const PREPARE_SYNC_COUNT: u32 = 8;
 /// The multiple of `prepare_timeout` after which it expires in any case.
 const MAX_PREPARE_TIMEOUT_FACTOR: u32 = 4;
 
+/// The age of outcomes is measured in this fraction of `outcome_retention`.
+pub(crate) const OUTCOME_MARK_COUNT: u32 = 16;
+
 /// The counters of a shard.
 #[pavane::data]
 #[derive(Copy, Default)]
@@ -68,6 +71,7 @@ impl<T> Status<T> {
 impl Participant {
     /// Derives the volatile fields from the durable ones.
     pub(crate) fn restore_state(&mut self, context: &mut Context) {
+        self.store.migrate_outcomes();
         for attempt in self.prepared.take_parts() {
             self.store.prepare_part(attempt);
         }
@@ -130,9 +134,8 @@ impl Participant {
             // running. If the two aborted each other, neither would commit.
             return self.queue_behind(id, attempt);
         }
-        if attempt.is_home()
-            && let Some(status) = self.find_recorded_outcome(commit)
-        {
+        let content_hash = attempt.get_content_hash();
+        if let Some(status) = self.find_recorded_outcome(attempt, content_hash) {
             return status;
         }
         if attempt
@@ -143,7 +146,8 @@ impl Participant {
         }
         if let Some(required_count) = self.find_conflict(attempt) {
             if attempt.is_home() {
-                self.store.record_conflict(commit, self.get_retry_limits());
+                self.store
+                    .record_conflict(commit, content_hash, self.get_retry_limits());
             }
             return self.require_coverage(required_count, Reply::Finished(Outcome::Conflict));
         }
@@ -154,7 +158,7 @@ impl Participant {
             self.prepare_part(part.header.id, attempt, context);
             return Status::Done(Reply::Prepared);
         }
-        let (index, version) = self.append_commit(commit, true);
+        let (index, version) = self.append_commit(commit, Some(content_hash));
         let reply = Reply::Appended { index, version };
         if attempt.is_retry {
             Status::Uncovered(index + 1, reply)
@@ -197,14 +201,21 @@ impl Participant {
         }
         let is_valid = self.find_conflict(&attempt).is_none();
         if is_valid {
-            self.append_commit(&attempt.commit, false);
+            self.append_commit(&attempt.commit, None);
         }
         Status::Done(is_valid)
     }
 
-    fn find_recorded_outcome(&self, commit: &Commit) -> Option<Status<Reply>> {
-        Some(match self.store.get_request_status(commit) {
-            RequestStatus::New => return None,
+    /// Every shard of a transaction looks, because before version 0.3.0 the home depended on the
+    /// order of the writes.
+    fn find_recorded_outcome(&self, attempt: &Attempt, content_hash: u64) -> Option<Status<Reply>> {
+        let status = self.store.get_request_status(&attempt.commit, content_hash);
+        Some(match status {
+            RequestStatus::Reused if attempt.is_home() => {
+                Status::Done(Reply::Finished(Outcome::Reused))
+            }
+            // Only the home can rule out that this content has committed as well.
+            RequestStatus::New | RequestStatus::Reused => return None,
             RequestStatus::Expired => Status::Done(Reply::Finished(Outcome::Expired)),
             RequestStatus::Conflict => self.require_coverage(
                 self.counters.progress.count,
@@ -271,7 +282,7 @@ impl Participant {
     /// A prepared write may yet make a condition hold, unless the expected version is already past.
     /// Such a condition is left to the lock check, which makes the attempt wait.
     fn find_conflict(&self, attempt: &Attempt) -> Option<u64> {
-        if attempt.action == Action::RecordConflict {
+        if matches!(attempt.action, Action::RecordConflict { .. }) {
             return Some(0);
         }
         attempt.commit.conditions.iter().find_map(|condition| {
@@ -286,7 +297,8 @@ impl Participant {
     }
 
     /// Applies `commit` as the next entry of the shard's log, and returns its index and version.
-    fn append_commit(&mut self, commit: &Commit, is_recorded: bool) -> (u64, u64) {
+    /// With a `content_hash`, its outcome is recorded.
+    fn append_commit(&mut self, commit: &Commit, content_hash: Option<u64>) -> (u64, u64) {
         let counters = &mut *self.counters;
         let index = counters.progress.count;
         counters.version += 1;
@@ -303,13 +315,22 @@ impl Participant {
             commit,
             index,
             version,
-            is_recorded,
+            content_hash,
         });
         (index, version)
     }
 
+    pub(crate) fn mark_outcomes(&mut self) {
+        self.outcome_marks.truncate(OUTCOME_MARK_COUNT as usize);
+        self.outcome_marks
+            .push_front(self.store.get_outcome_range().end);
+    }
+
     fn get_retry_limits(&self) -> RetryLimits {
+        let expired_mark = self.outcome_marks.get(OUTCOME_MARK_COUNT as usize);
         RetryLimits {
+            expired_end: expired_mark.copied().unwrap_or(0),
+            min_outcome_count: self.min_outcome_count,
             outcome_window: self.outcome_window,
             idle_client_limit: self.idle_client_limit,
         }
@@ -361,12 +382,16 @@ impl Participant {
             }
             Some(Reply::Busy) => Vote {
                 abort_floor: self.source.applied.abort_floor,
-                ..Vote::new(Tally::Busy)
+                ..Vote::new(match self.locks.find_earlier_attempt(&attempt.commit) {
+                    Some(_) => Tally::Undecided,
+                    None => Tally::Busy,
+                })
             },
-            Some(Reply::Finished(outcome)) if attempt.is_home() => {
-                Vote::new(Tally::Finished(outcome))
-            }
-            Some(Reply::Finished(_)) => Vote::new(Tally::Conflict),
+            Some(Reply::Finished(outcome)) => Vote::new(match outcome {
+                Outcome::Conflict if !attempt.is_home() => Tally::Conflict,
+                Outcome::Conflict | Outcome::Expired => Tally::Rejected(outcome),
+                _ => Tally::Finished(outcome),
+            }),
             Some(Reply::Appended { .. } | Reply::TimedOut) | None => Vote::new(Tally::TimedOut),
         }
     }
@@ -452,10 +477,8 @@ impl Participant {
                 .trim_history(first_index, self.source.applied.first_position);
             // A retry needs the position of its commit for as long as its outcome is recorded.
             let window_start = self
-                .counters
-                .progress
-                .count
-                .saturating_sub(self.outcome_window.into());
+                .store
+                .find_first_recorded_index(self.counters.progress.count);
             self.source.forget_positions(first_index.min(window_start));
         }
     }

@@ -1,20 +1,29 @@
 //! How a coordinator splits a commit over several shards, and combines their votes.
 
 use crate::backoff::{compute_max_backoff, scale_busy_limit};
+use crate::content_hash::combine_hashes;
 use crate::{Action, Attempt, Commit, Coordinator, Failures, Header, Outcome, Part};
 use pavane::prelude::*;
 use sequencer::{Progress, Transaction};
 
 /// The verdict of some votes. A later variant overrides an earlier one.
+///
+/// An earlier attempt that committed looks like a conflict to the shards without its outcome, and
+/// before version 0.3.0 any shard could be the home. So a conflict stands only if no shard may know
+/// of such an attempt.
 #[pavane::data]
 #[derive(Copy, PartialOrd, Ord)]
 pub(crate) enum Tally {
     Prepared,
     Busy,
-    TimedOut,
     /// A shard other than the home has found a conflict.
     Conflict,
-    /// The home knows the outcome. Elsewhere, an earlier attempt that committed is a conflict.
+    /// The home has recorded a conflict, or a shard may have forgotten the request.
+    Rejected(Outcome),
+    /// Like `Busy`, for an undecided attempt with the same ids.
+    Undecided,
+    TimedOut,
+    /// A shard has recorded that the request committed, or that its ids belong to another.
     Finished(Outcome),
 }
 
@@ -71,6 +80,7 @@ pub struct Plan {
     /// Each shard's part, and the index of each of its writes in the whole commit.
     parts: MemberMap<(Commit, Vec<u32>)>,
     byte_count: u64,
+    content_hash: u64,
 }
 
 impl Plan {
@@ -79,7 +89,7 @@ impl Plan {
     pub fn new(commit: Commit, home: Member, find_shard: impl Fn(&[u8]) -> Member) -> Self {
         let shards: MemberSet = commit.iter_keys().map(|key| find_shard(key)).collect();
         let mut parts = shards.map_members(|_| (commit.clone_ids(), Vec::new()));
-        let byte_count = commit.count_log_bytes();
+        let (byte_count, content_hash) = (commit.count_log_bytes(), commit.hash_content());
         for condition in commit.conditions {
             let (part, _) = parts
                 .get_mut(find_shard(&condition.key))
@@ -97,6 +107,7 @@ impl Plan {
             home,
             parts,
             byte_count,
+            content_hash,
         }
     }
 
@@ -105,10 +116,12 @@ impl Plan {
     /// shards interchangeable for the checker.
     pub fn from_parts(parts: &MemberMap<Commit>, home: Member) -> Self {
         let byte_counts = parts.map_values(|_, part| part.count_log_bytes());
+        let hashes = parts.map_values(|_, part| part.hash_content());
         Self {
             home,
             parts: parts.map_values(|_, part| (part.clone(), Vec::new())),
             byte_count: byte_counts.list_sorted_values().into_iter().sum(),
+            content_hash: combine_hashes(hashes.list_sorted_values().into_iter().copied()),
         }
     }
 
@@ -130,12 +143,14 @@ impl Plan {
                 write_indices,
                 is_home: shard == self.home,
                 header,
+                content_hash: self.content_hash,
             }),
         )
     }
 
     pub(crate) fn create_conflict_attempt(&self) -> Attempt {
-        Attempt::new(self.parts[self.home].0.clone_ids(), Action::RecordConflict)
+        let (ids, content_hash) = (self.parts[self.home].0.clone_ids(), self.content_hash);
+        Attempt::new(ids, Action::RecordConflict { content_hash })
     }
 
     pub(crate) fn create_transaction(&self, header: Header, vote: Vote) -> Transaction {

@@ -19,7 +19,9 @@ const MIN_ENTRY_BYTES: usize = 64;
 pub struct Condition {
     /// The key.
     pub key: Key,
-    /// The expected version. `None` requires the key to be absent.
+    /// The expected version. `None` requires the key to be absent; JSON must give it as `null`, not
+    /// omit it.
+    #[serde(deserialize_with = "serde::Deserialize::deserialize")]
     pub version: Option<u64>,
 }
 
@@ -111,6 +113,8 @@ pub enum Outcome {
     Conflict,
     /// The outcome of this request id is no longer recorded. This attempt had no effect.
     Expired,
+    /// A request with other conditions or writes has these ids. This one has no effect.
+    Reused,
     /// The retries ran out. It may or may not take effect.
     Unknown,
 }
@@ -134,6 +138,7 @@ pub struct LogEntry {
     /// [`Commit::client_id`].
     pub client_id: ClientId,
     /// [`Commit::request_id`].
+    #[serde(with = "crate::json_integer")]
     pub request_id: u64,
     /// The version that the written keys got.
     pub version: u64,

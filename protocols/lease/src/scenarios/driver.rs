@@ -94,7 +94,7 @@ choreography! {
             match outcome {
                 Outcome::Committed { position, .. } => context.emit(&FencedWrite { token, position }),
                 Outcome::Conflict => context.emit(&StaleToken),
-                Outcome::Expired | Outcome::Unknown => {}
+                Outcome::Expired | Outcome::Reused | Outcome::Unknown => {}
             }
         }
     }

@@ -62,6 +62,17 @@ fn list_quick_scenarios() -> Vec<Scenario> {
         create_restart_scenario("participant-restart", "participant"),
         create_restart_scenario("sequencer-restart", "sequencer"),
         create_restart_scenario("coordinator-restart", "driver"),
+        create_scenario("aging-outcomes", 1, 1, 1)
+            .set_parameter("min_outcome_count", 0)
+            .set_parameter("outcome_window", 8)
+            .add_client(
+                Client::new()
+                    .send("driver", create_put(1, false))
+                    .send("driver", create_put(2, false))
+                    .send("driver", create_put(3, false))
+                    .send("driver", create_put(1, false)),
+            )
+            .limit_starts("age_outcomes", 2),
         create_scenario("retried-put", 1, 2, 1)
             .add_client(
                 Client::new()

@@ -1,7 +1,7 @@
 //! The sequential specification of the store: one map, and one log without gaps.
 
 use crate::{Commit, Item, Key, LogEntry, Outcome, Value};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A store that runs one request at a time. Each method tells whether a response is possible.
 ///
@@ -16,13 +16,28 @@ pub struct Model {
     conflicts: Vec<Commit>,
 }
 
+/// Whether two commits differ at most in the order of their conditions and of writes to different keys.
+fn is_retry(left: &Commit, right: &Commit) -> bool {
+    let [left, right] = [left, right].map(|commit| {
+        let conditions =
+            (commit.conditions.iter()).map(|condition| (&condition.key, condition.version));
+        let writes = commit.writes.iter().map(|write| (&write.key, &write.value));
+        (
+            commit.clone_ids(),
+            BTreeSet::from_iter(conditions),
+            BTreeMap::from_iter(writes),
+        )
+    });
+    left == right
+}
+
 impl Model {
     /// Runs `commit`. `outcome` is `None` if the client does not know it.
     pub fn apply_commit(&mut self, commit: &Commit, outcome: Option<Outcome>) -> bool {
-        if self.conflicts.contains(commit) {
+        if self.conflicts.iter().any(|other| is_retry(commit, other)) {
             return outcome.is_none_or(|outcome| outcome == Outcome::Conflict);
         }
-        if let Some(index) = self.log.iter().position(|entry| entry.0 == *commit) {
+        if let Some(index) = self.log.iter().position(|entry| is_retry(commit, &entry.0)) {
             return self.confirm_entry(index, outcome);
         }
         let results: Vec<_> = commit

@@ -1,6 +1,7 @@
 //! How a change alters a store's contents, on the leader and on a follower.
 
 use super::key_table::PREFETCH_KEY_COUNT;
+use super::legacy_outcomes::LegacyOutcome;
 use super::outcomes::{Link, RecordedOutcome};
 use super::record::{Change, Payload, Record, read_change, write_payload};
 use super::{Contents, Entry, Location};
@@ -31,8 +32,10 @@ impl Contents {
             let Change::Commit { link, payload, .. } = change else {
                 return None;
             };
-            if let Some(link) = link {
-                self.outcomes.clients.prefetch_record(link.client_number);
+            if link.is_some() {
+                self.outcomes
+                    .queue
+                    .prefetch_bucket(payload.get_request_key());
             }
             Some(payload)
         });
@@ -96,13 +99,30 @@ impl Contents {
             Location::Index(index) => self.singles.push(index, payload.bytes),
             Location::Position(position) => self.transactions.push(position, payload.bytes),
         }
-        if let Some(link) = link {
-            let outcome = RecordedOutcome {
-                request_id: payload.request_id,
-                location: Some(location),
-                version: payload.version,
-            };
-            self.outcomes.add_outcome(link, outcome);
+        let (location, version) = (Some(location), payload.version);
+        match link {
+            Some(Link::Queue {
+                index,
+                content_hash,
+            }) => {
+                let key = payload.get_request_key();
+                let outcome = RecordedOutcome::new(key, content_hash, location, version);
+                self.outcomes.queue.push_back(index, outcome);
+            }
+            Some(Link::Legacy {
+                index,
+                client_number,
+            }) => {
+                let outcome = LegacyOutcome {
+                    request_id: payload.request_id,
+                    location,
+                    version,
+                };
+                self.legacy_outcomes
+                    .queue
+                    .insert(index, (client_number, outcome));
+            }
+            None => {}
         }
         Ok(())
     }
@@ -135,19 +155,40 @@ impl Contents {
     }
 
     pub(super) fn apply_record(&mut self, record: Record) {
+        let legacy = &mut self.legacy_outcomes;
         match record {
-            Record::AddConflict { link, request_id } => {
-                let outcome = RecordedOutcome {
+            Record::LegacyConflict { link, request_id } => {
+                let outcome = LegacyOutcome {
                     request_id,
                     location: None,
                     version: 0,
                 };
-                self.outcomes.add_outcome(link, outcome);
+                legacy
+                    .queue
+                    .insert(link.index, (link.client_number, outcome));
             }
-            Record::AddClient { number, client_id } => {
-                self.outcomes.clients.add_client(number, client_id)
+            Record::LegacyClient { number, client_id } => {
+                legacy.clients.insert(number, (client_id, None));
             }
-            Record::ForgetClients(eviction) => self.outcomes.clients.apply_eviction(*eviction),
+            Record::LegacyTrim { start } => legacy.drop_prefix(start),
+            Record::LegacyEviction(eviction) => {
+                legacy.apply_eviction(*eviction, &mut self.outcomes)
+            }
+            Record::MigrateOutcomes => std::mem::take(legacy).migrate_outcomes(&mut self.outcomes),
+            Record::AddConflict {
+                index,
+                key,
+                content_hash,
+            } => {
+                let outcome = RecordedOutcome::new(key, content_hash, None, 0);
+                self.outcomes.queue.push_back(index, outcome);
+            }
+            Record::ForgetClients(floors) => {
+                for key in floors {
+                    self.outcomes.clients.remove_client(key.client_key);
+                    self.outcomes.forgotten.insert_client(key);
+                }
+            }
             Record::TrimOutcomes { start } => self.outcomes.drop_prefix(start),
             Record::TrimHistory { index, position } => {
                 self.singles.drop_prefix(index);

@@ -2,22 +2,23 @@
 //!
 //! Passes are phased. Each writes the parts and the entries of one phase, and that of phase 0 also everything else.
 
-use super::clients::ClientRecord;
-use super::forgotten::{Block, Floors};
+use super::clients::{ClientRecord, PARTITION_COUNT};
+use super::forgotten::{Block, LegacyFloors};
 use super::history::{History, iter_pairs};
+use super::outcomes::{ClientKey, RecordedOutcome, RequestKey};
 use super::parts::{read_part, write_part};
 use super::record::convert_legacy_payload;
 use super::{Contents, Entry, Payload, Store};
 use crate::Key;
 use borsh::{BorshDeserialize, BorshSerialize};
-use pavane::{PHASE_COUNT, decode, encode, encode_into, read_slice};
+use pavane::{PHASE_COUNT, decode, encode, encode_into, read_slice, write_slice};
 use sequencer::TransactionId;
 use std::{fmt, io};
 
-/// Queues are written at this fraction of the speed of the rest of a pass. A rebuild gets their newer
+/// Histories are written at this fraction of the speed of the rest of a pass. A rebuild gets their newer
 /// elements from the changes, and under load most older ones are trimmed before their turn comes.
 /// See journal/checkpoint-passes.md.
-const QUEUE_SLOWDOWN: usize = 4;
+const HISTORY_SLOWDOWN: usize = 4;
 
 /// An entry that a pass skips counts for this much of a chunk, which bounds the time of one step.
 const SKIPPED_ENTRY_BYTES: usize = 16;
@@ -25,7 +26,7 @@ const SKIPPED_ENTRY_BYTES: usize = 16;
 /// A chunk counts for at least this much of a delay, so that a tiny limit does not stall the pass.
 const MIN_DELAY_STEP_BYTES: usize = 1 << 10;
 
-/// The outcomes, or the blocks of the filter, in one element.
+/// The outcomes, forgotten clients or blocks of the filter, in one element.
 const GROUP_LENGTH: usize = 512;
 
 /// What the next chunk writes. Clients follow the outcomes, which change them when they expire.
@@ -36,7 +37,8 @@ enum Stage {
     Transactions,
     Singles,
     Outcomes,
-    Clients { number: u32 },
+    Clients { partition: usize },
+    Forgotten { start: ClientKey },
     Filter { index: u32 },
 }
 
@@ -57,8 +59,8 @@ struct Cursor {
 enum Element {
     /// Written by version 0.1.0, whose passes had no phases. An entry follows.
     LegacyEntry,
-    /// A chunk of the queue follows.
-    Outcomes,
+    /// Written by versions before 0.3.0. A chunk of their queue follows.
+    LegacyOutcomes,
     /// Written by version 0.1.0. A record without `has_counter_id` follows.
     LegacyClient {
         number: u32,
@@ -70,15 +72,15 @@ enum Element {
         index: u64,
         position: u64,
     },
-    /// A record follows.
-    Client {
+    /// Written by version 0.2.0. A record with `has_counter_id` follows.
+    LegacyClassifiedClient {
         number: u32,
     },
-    /// Blocks follow, from this index on.
-    Filter {
+    /// Written by version 0.2.0. Blocks follow, from this index on.
+    LegacyFilter {
         index: u32,
     },
-    Floors(Floors),
+    LegacyFloors(LegacyFloors),
     /// The bytes of a segment follow.
     Transactions,
     /// The bytes of a segment follow.
@@ -90,6 +92,21 @@ enum Element {
     /// A part follows.
     Part,
     PartsEnd,
+    /// The outcomes below this index follow, from the newest.
+    Outcomes {
+        end: u64,
+    },
+    Clients(Vec<ClientRecord>),
+    ExactFloors(Vec<RequestKey>),
+    SharedFloors(Vec<RequestKey>),
+    Filter(Vec<(u32, Block)>),
+}
+
+fn create_request_key((&client_key, &request_id): (&ClientKey, &u64)) -> RequestKey {
+    RequestKey {
+        client_key,
+        request_id,
+    }
 }
 
 fn convert_legacy_segment(bytes: &[u8]) -> io::Result<Vec<u8>> {
@@ -135,7 +152,10 @@ impl Contents {
                 end_length = end_length.saturating_sub(next.delay_bytes);
                 let start_length = output.len();
                 self.write_queue_element(&mut next, output);
-                next.delay_bytes = (output.len() - start_length) * (QUEUE_SLOWDOWN - 1);
+                next.delay_bytes = match next.stage {
+                    Stage::Outcomes => 0,
+                    _ => (output.len() - start_length) * (HISTORY_SLOWDOWN - 1),
+                };
             } else if let Stage::Parts { start } = next.stage {
                 next = self.create_cursor(self.write_next_part(start, output));
             } else if let Stage::Entries { start } = &next.stage {
@@ -152,10 +172,10 @@ impl Contents {
             } else {
                 let (index, position) = (self.singles.start, self.transactions.start);
                 encode_into(&Element::HistoryStart { index, position }, output);
-                encode_into(
-                    &Element::Floors(self.outcomes.clients.forgotten.floors),
-                    output,
-                );
+                let forgotten = &self.outcomes.forgotten;
+                let floors = forgotten.shared_floors.iter().map(create_request_key);
+                encode_into(&Element::SharedFloors(floors.collect()), output);
+                encode_into(&Element::LegacyFloors(forgotten.legacy_floors), output);
                 return true;
             }
         }
@@ -245,18 +265,21 @@ impl Contents {
 
     /// Writes the newest outcomes below the index `end`, and returns the index of the oldest of them.
     fn write_outcomes(&self, end: u64, output: &mut Vec<u8>) -> u64 {
-        let mut chunk = Vec::new();
-        let index = self
-            .outcomes
-            .queue
-            .write_chunk(end, GROUP_LENGTH, &mut chunk);
-        encode_into(&(Element::Outcomes, chunk), output);
-        index
+        let range = self.outcomes.queue.get_range();
+        let end = end.min(range.end);
+        let start = end.saturating_sub(GROUP_LENGTH as u64).max(range.start);
+        encode_into(&Element::Outcomes { end }, output);
+        write_slice(output, |output| {
+            for index in (start..end).rev() {
+                self.outcomes.queue.get_outcome(index).write_outcome(output);
+            }
+        });
+        start
     }
 
     /// Writes some elements that belong to no queue, and returns the stage after them.
     fn write_elements(&self, stage: Stage, output: &mut Vec<u8>) -> Option<Stage> {
-        let clients = &self.outcomes.clients;
+        let (clients, forgotten) = (&self.outcomes.clients, &self.outcomes.forgotten);
         Some(match stage {
             Stage::Parts { .. } | Stage::Entries { .. } => {
                 unreachable!("write_chunk handles these stages")
@@ -268,21 +291,35 @@ impl Contents {
                 if self.outcomes.queue.get_range().is_empty() {
                     self.write_outcomes(u64::MAX, output);
                 }
-                Stage::Clients { number: 0 }
+                Stage::Clients { partition: 0 }
             }
-            Stage::Clients { number } => match clients.list_records().get(number as usize) {
-                Some(record) => {
-                    encode_into(&(Element::Client { number }, record), output);
-                    Stage::Clients { number: number + 1 }
+            Stage::Clients { partition } => {
+                let mut partitions = (partition..PARTITION_COUNT)
+                    .map(|index| (index, clients.list_partition(index)));
+                let Some((index, records)) = partitions.find(|pair| !pair.1.is_empty()) else {
+                    return Some(Stage::Forgotten { start: 0 });
+                };
+                encode_into(&Element::Clients(records), output);
+                Stage::Clients {
+                    partition: index + 1,
                 }
-                None => Stage::Filter { index: 0 },
-            },
+            }
+            Stage::Forgotten { start } => {
+                let mut floors = forgotten.exact_floors.range(start..);
+                let group = floors.by_ref().take(GROUP_LENGTH).map(create_request_key);
+                encode_into(&Element::ExactFloors(group.collect()), output);
+                match floors.next() {
+                    Some((&start, _)) => Stage::Forgotten { start },
+                    None => Stage::Filter { index: 0 },
+                }
+            }
             Stage::Filter { index } => {
-                let remaining = &clients.forgotten.list_blocks()[index as usize..];
-                let blocks = remaining.chunks(GROUP_LENGTH).next()?;
-                encode_into(&(Element::Filter { index }, blocks), output);
+                let mut blocks =
+                    (forgotten.filter.range(index..)).map(|(&index, &block)| (index, block));
+                let group = blocks.by_ref().take(GROUP_LENGTH);
+                encode_into(&Element::Filter(group.collect()), output);
                 Stage::Filter {
-                    index: index + blocks.len() as u32,
+                    index: blocks.next()?.0,
                 }
             }
         })
@@ -307,31 +344,55 @@ impl Contents {
                         .set_entry(Entry::read_entry(input)?, self.get_due_phase(), |_| ())
                 }
                 Element::Reset => {
-                    (self.singles, self.transactions, self.outcomes) = Default::default()
+                    (self.singles, self.transactions) = Default::default();
+                    (self.outcomes, self.legacy_outcomes) = Default::default();
                 }
-                Element::Outcomes => self.outcomes.queue.apply_chunk(read_slice(input)?)?,
+                Element::Outcomes { end } => {
+                    let (queue, mut bytes) = (&mut self.outcomes.queue, read_slice(input)?);
+                    queue.move_end(end.max(queue.get_range().end));
+                    for index in (0..end).rev() {
+                        if bytes.is_empty() {
+                            break;
+                        }
+                        queue.restore_outcome(index, RecordedOutcome::read_outcome(&mut bytes)?);
+                    }
+                }
+                Element::Clients(records) => {
+                    for (index, floor) in records {
+                        self.outcomes.clients.raise_floor(index, floor);
+                    }
+                }
+                Element::ExactFloors(keys) => {
+                    for key in keys {
+                        self.outcomes.forgotten.insert_client(key);
+                    }
+                }
+                Element::SharedFloors(keys) => {
+                    for key in keys {
+                        self.outcomes.forgotten.raise_shared_floor(key);
+                    }
+                }
+                Element::Filter(blocks) => {
+                    for (index, block) in blocks {
+                        self.outcomes.forgotten.merge_block(index, block)?;
+                    }
+                }
+                Element::LegacyOutcomes => {
+                    self.legacy_outcomes.restore_outcomes(read_slice(input)?)?
+                }
                 Element::LegacyClient { number } => {
-                    let (client_id, end_index, highest_request_id, floor) =
-                        BorshDeserialize::deserialize(input)?;
-                    let record = ClientRecord {
-                        client_id,
-                        end_index,
-                        highest_request_id,
-                        floor,
-                        has_counter_id: true,
-                    };
-                    self.outcomes.clients.restore_record(number, record);
+                    self.legacy_outcomes.restore_client(number, input)?
                 }
-                Element::Client { number } => self
-                    .outcomes
-                    .clients
-                    .restore_record(number, ClientRecord::deserialize(input)?),
-                Element::Filter { index } => {
-                    let blocks = Vec::<Block>::deserialize(input)?;
-                    let forgotten = &mut self.outcomes.clients.forgotten;
-                    forgotten.restore_blocks(index as usize, &blocks)?;
+                Element::LegacyClassifiedClient { number } => {
+                    self.legacy_outcomes.restore_client(number, input)?;
+                    let _has_counter_id = bool::deserialize(input)?;
                 }
-                Element::Floors(floors) => self.outcomes.clients.forgotten.floors = floors,
+                Element::LegacyFilter { index } => {
+                    for (index, block) in (index..=u32::MAX).zip(Vec::deserialize(input)?) {
+                        self.outcomes.forgotten.merge_block(index, block)?;
+                    }
+                }
+                Element::LegacyFloors(floors) => self.outcomes.forgotten.legacy_floors = floors,
                 Element::LegacyTransactions => self
                     .transactions
                     .restore_segment(&convert_legacy_segment(read_slice(input)?)?),
@@ -365,9 +426,8 @@ impl BorshSerialize for Store {
         let contents = &self.contents;
         (
             contents.list_entries(),
-            &contents.outcomes.queue,
-            contents.outcomes.clients.list_records(),
-            &contents.outcomes.clients.forgotten,
+            &contents.outcomes,
+            &contents.legacy_outcomes,
         )
             .serialize(writer)?;
         (&contents.singles, &contents.transactions, contents.phase).serialize(writer)?;
@@ -391,11 +451,8 @@ impl BorshDeserialize for Store {
                 |_| (),
             );
         }
-        contents.outcomes.queue = BorshDeserialize::deserialize_reader(reader)?;
-        for (record, number) in Vec::deserialize_reader(reader)?.into_iter().zip(0..) {
-            contents.outcomes.clients.restore_record(number, record);
-        }
-        contents.outcomes.clients.forgotten = BorshDeserialize::deserialize_reader(reader)?;
+        (contents.outcomes, contents.legacy_outcomes) =
+            BorshDeserialize::deserialize_reader(reader)?;
         (contents.singles, contents.transactions, contents.phase) =
             BorshDeserialize::deserialize_reader(reader)?;
         (contents.parts, contents.is_restoring_parts) =

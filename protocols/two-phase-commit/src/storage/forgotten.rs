@@ -1,97 +1,142 @@
 //! What a shard keeps of the clients that it has forgotten: enough to refuse all of their requests,
-//! in bounded memory. See journal/forgetting-clients.md.
+//! in bounded memory. See journal/deduplication.md.
+//!
+//! The contents do not depend on the order of insertions, so a rebuild may get them in any order.
 
-use std::io;
+use super::outcomes::{CLASS_COUNT, ClientKey, RequestKey, hash_client_id};
+use std::{collections::BTreeMap, io};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Request ids from here on count as timestamps. In microseconds since 1970, it lies in 2005.
-pub const MIN_TIMESTAMP_ID: u64 = 1 << 50;
+/// So many clients keep their own highest request id, in about 25 bytes each.
+const EXACT_CLIENT_LIMIT: usize = 1 << 22;
+/// Further clients share this many highest request ids, each within one class.
+const SHARED_FLOOR_COUNT: u64 = 1 << 16;
 
-/// 32 MiB. The filter then contains a new client id with a probability of 0.007% after 10 million.
-const BLOCK_COUNT: usize = 1 << 19;
+const BLOCK_COUNT: u32 = 1 << 19;
 const BLOCK_WORD_COUNT: usize = 8;
 
-/// One block of a split block Bloom filter. A client id sets one bit in each word.
+/// Version 0.2.0 did not add clients to the filter whose request ids were all at least this.
+const MIN_LEGACY_TIMESTAMP: u64 = 1 << 50;
+
+/// One block of a split block Bloom filter. A client sets one bit in each word.
 pub type Block = [u64; BLOCK_WORD_COUNT];
 
-/// The highest request ids of forgotten clients.
+/// The highest request ids of the clients that version 0.2.0 forgot.
 #[pavane::data]
 #[derive(Copy, Default)]
-pub struct Floors {
+pub struct LegacyFloors {
     /// Of the clients whose request ids were all timestamps.
     pub timestamp: u64,
     /// Of the other clients.
     pub counter: u64,
 }
 
-/// Covers every request of a forgotten client, and few others.
-///
-/// A new timestamp exceeds its floor. A new client that counts from 1 is below its floor, so a filter
-/// of client ids tells it from the forgotten ones.
+/// Covers every request of a forgotten client. Up to [`EXACT_CLIENT_LIMIT`] it covers no request of
+/// another client.
 #[pavane::data]
 #[derive(Default)]
 pub struct ForgottenClients {
-    pub floors: Floors,
-    /// Empty until the first client with counter ids is forgotten.
-    filter: Vec<Block>,
-}
-
-/// Returns the hash of `client_id` for the filter. It is part of the stored format.
-pub fn hash_for_filter(client_id: &[u8]) -> u64 {
-    xxh3_64_with_seed(client_id, 2)
+    /// The highest request id of each class. A new timestamp exceeds it, and needs no lookup.
+    class_floors: [u64; CLASS_COUNT],
+    /// The highest request ids of the clients with the lowest keys.
+    pub exact_floors: BTreeMap<ClientKey, u64>,
+    /// Those of the other clients, by key modulo [`SHARED_FLOOR_COUNT`].
+    pub shared_floors: BTreeMap<ClientKey, u64>,
+    /// The nonzero blocks of a filter of those other clients.
+    pub filter: BTreeMap<u32, Block>,
+    pub legacy_floors: LegacyFloors,
 }
 
 /// Returns the index of the block of `hash`, and its bits there.
-fn locate_bits(hash: u64) -> (usize, Block) {
+fn locate_bits(hash: u64) -> (u32, Block) {
     let bits = xxh3_64_with_seed(&hash.to_le_bytes(), 0);
     let block = std::array::from_fn(|index| 1 << (bits >> (6 * index) & 63));
-    (hash as usize % BLOCK_COUNT, block)
+    (hash as u32 % BLOCK_COUNT, block)
+}
+
+/// The block must not depend on the bits that select the class and the shared floor.
+fn hash_for_filter(client_key: ClientKey) -> u64 {
+    client_key.rotate_right(SHARED_FLOOR_COUNT.ilog2())
+}
+
+fn raise_floor(floor: &mut u64, request_id: u64) {
+    *floor = request_id.max(*floor);
 }
 
 impl ForgottenClients {
-    /// Whether a forgotten client may have sent this request.
-    pub fn may_contain(&self, client_id: &[u8], request_id: u64) -> bool {
-        if (MIN_TIMESTAMP_ID..=self.floors.timestamp).contains(&request_id) {
+    /// Whether a forgotten client may have sent the request of `client_id` with this `key`.
+    pub fn may_contain(&self, client_id: &[u8], key: RequestKey) -> bool {
+        let RequestKey {
+            client_key,
+            request_id,
+        } = key;
+        let LegacyFloors { timestamp, counter } = self.legacy_floors;
+        if (MIN_LEGACY_TIMESTAMP..=timestamp).contains(&request_id)
+            || (request_id <= counter && self.has_hash(hash_client_id(client_id)))
+        {
             return true;
         }
-        if self.filter.is_empty() || request_id > self.floors.counter {
-            return false;
-        }
-        let (index, bits) = locate_bits(hash_for_filter(client_id));
-        let mut words = self.filter[index].iter().zip(bits);
-        words.all(|(word, bit)| word & bit != 0)
+        let shared_key = client_key % SHARED_FLOOR_COUNT;
+        request_id <= self.class_floors[key.get_class()]
+            && (Some(&request_id) <= self.exact_floors.get(&client_key)
+                || (Some(&request_id) <= self.shared_floors.get(&shared_key)
+                    && self.has_hash(hash_for_filter(client_key))))
     }
 
-    /// Adds the client id with this result of [`hash_for_filter`].
+    /// Adds the client whose highest request has this `key`.
+    pub fn insert_client(&mut self, key: RequestKey) {
+        self.insert_with_limit(key, EXACT_CLIENT_LIMIT);
+    }
+
+    fn insert_with_limit(&mut self, key: RequestKey, exact_limit: usize) {
+        raise_floor(&mut self.class_floors[key.get_class()], key.request_id);
+        raise_floor(
+            self.exact_floors.entry(key.client_key).or_default(),
+            key.request_id,
+        );
+        if self.exact_floors.len() > exact_limit
+            && let Some((client_key, request_id)) = self.exact_floors.pop_last()
+        {
+            self.insert_hash(hash_for_filter(client_key));
+            self.raise_shared_floor(RequestKey {
+                client_key,
+                request_id,
+            });
+        }
+    }
+
+    pub fn raise_shared_floor(&mut self, key: RequestKey) {
+        let shared_key = key.client_key % SHARED_FLOOR_COUNT;
+        raise_floor(&mut self.class_floors[key.get_class()], key.request_id);
+        raise_floor(
+            self.shared_floors.entry(shared_key).or_default(),
+            key.request_id,
+        );
+    }
+
+    fn has_hash(&self, hash: u64) -> bool {
+        let (index, bits) = locate_bits(hash);
+        let has_bits = |block: &Block| block.iter().zip(bits).all(|(word, bit)| word & bit != 0);
+        self.filter.get(&index).is_some_and(has_bits)
+    }
+
     pub fn insert_hash(&mut self, hash: u64) {
         let (index, bits) = locate_bits(hash);
-        self.merge_block(index, bits);
-    }
-
-    pub fn list_blocks(&self) -> &[Block] {
-        &self.filter
-    }
-
-    /// Restores the elements of [`Self::list_blocks`] from `first_index` on.
-    pub fn restore_blocks(&mut self, first_index: usize, blocks: &[Block]) -> io::Result<()> {
-        if first_index + blocks.len() > BLOCK_COUNT {
-            return Err(io::Error::other(format!(
-                "{} blocks from index {first_index} exceed the filter's {BLOCK_COUNT}",
-                blocks.len()
-            )));
-        }
-        for (index, &block) in (first_index..).zip(blocks) {
-            self.merge_block(index, block);
-        }
-        Ok(())
+        (self.merge_block(index, bits)).expect("locate_bits returns an index in the filter");
     }
 
     /// Sets `bits` in the block at `index`.
-    fn merge_block(&mut self, index: usize, bits: Block) {
-        self.filter.resize(BLOCK_COUNT, Block::default());
-        for (word, bit) in self.filter[index].iter_mut().zip(bits) {
-            *word |= bit;
+    pub fn merge_block(&mut self, index: u32, bits: Block) -> io::Result<()> {
+        if index >= BLOCK_COUNT {
+            let message = format!("blocks from index {index} exceed the filter's {BLOCK_COUNT}");
+            return Err(io::Error::other(message));
         }
+        if bits != Block::default() {
+            for (word, bit) in self.filter.entry(index).or_default().iter_mut().zip(bits) {
+                *word |= bit;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -99,17 +144,42 @@ impl ForgottenClients {
 mod tests {
     use super::*;
 
-    #[test]
-    fn filter_contains_every_inserted_id_and_no_other_while_sparse() {
+    const MICROSECONDS: u64 = 1_800_000_000_000_000;
+
+    fn insert_clients(numbers: impl Iterator<Item = u32>, request_id: u64) -> ForgottenClients {
         let mut forgotten = ForgottenClients::default();
-        forgotten.floors.counter = 5;
-        for number in 0..10_000u32 {
-            forgotten.insert_hash(hash_for_filter(&number.to_le_bytes()));
+        for number in numbers {
+            forgotten.insert_with_limit(RequestKey::new(&number.to_le_bytes(), request_id), 1000);
         }
-        for number in 0..20_000u32 {
-            let client_id = number.to_le_bytes();
-            assert_eq!(forgotten.may_contain(&client_id, 5), number < 10_000);
-            assert!(!forgotten.may_contain(&client_id, 6));
+        forgotten
+    }
+
+    fn is_refused(forgotten: &ForgottenClients, number: u32, request_id: u64) -> bool {
+        let client_id = number.to_le_bytes();
+        forgotten.may_contain(&client_id, RequestKey::new(&client_id, request_id))
+    }
+
+    #[test]
+    fn clients_beyond_the_exact_limit_stay_refused_in_any_order_of_insertion() {
+        for request_id in [0, 5, MICROSECONDS, u64::MAX - 1] {
+            let forgotten = insert_clients(0..10_000, request_id);
+            assert_eq!(forgotten.exact_floors.len(), 1000);
+            assert!(forgotten == insert_clients((0..10_000).rev(), request_id));
+            for number in 0..20_000 {
+                assert_eq!(is_refused(&forgotten, number, request_id), number < 10_000);
+                assert!(!is_refused(&forgotten, number, request_id + 1));
+            }
+        }
+    }
+
+    #[test]
+    fn a_saturated_filter_refuses_no_request_id_of_another_class() {
+        let mut forgotten = insert_clients(0..100_000, MICROSECONDS * 1000);
+        let blocks = (0..BLOCK_COUNT).map(|index| (index, [u64::MAX; BLOCK_WORD_COUNT]));
+        forgotten.filter = blocks.collect();
+        for number in 99_000..101_000 {
+            assert!(!is_refused(&forgotten, number, MICROSECONDS));
+            assert!(!is_refused(&forgotten, number, 1));
         }
     }
 }

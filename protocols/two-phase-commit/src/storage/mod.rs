@@ -12,11 +12,13 @@ mod forgotten;
 mod history;
 mod key_index;
 mod key_table;
+mod legacy_outcomes;
 mod outcome_queue;
 mod outcomes;
 mod partition;
 mod parts;
 mod record;
+mod retries;
 #[cfg(test)]
 mod tests;
 
@@ -25,17 +27,19 @@ pub(crate) use history::History;
 pub(crate) use outcomes::RequestStatus;
 pub use parts::LegacyParts;
 pub(crate) use record::Payload;
+pub(crate) use retries::RetryLimits;
 
-use crate::{Attempt, ClientId, Commit, Key};
+use crate::{Attempt, Commit, Key};
 use key_table::KeyTable;
-use outcomes::{Link, Outcomes};
+use legacy_outcomes::LegacyOutcomes;
+use outcomes::{Outcomes, RequestKey};
 use pavane::{Durable, encode_into};
 use record::{Change, Record, read_change, write_commit, write_decision, write_payload};
 use sequencer::{Decision, TransactionId};
 use std::{collections::BTreeMap, io};
 
-/// The most outcomes that are forgotten in one step.
-const EXPIRY_STEP_COUNT: u64 = 1024;
+/// The typical size of an outcome in a checkpoint.
+const OUTCOME_BYTES: usize = 30;
 
 /// Where a commit is stored.
 #[pavane::data]
@@ -47,13 +51,6 @@ pub(crate) enum Location {
     Position(u64),
 }
 
-/// How much a shard keeps for retries.
-#[derive(Clone, Copy)]
-pub(crate) struct RetryLimits {
-    pub outcome_window: u32,
-    pub idle_client_limit: u32,
-}
-
 /// A commit that is about to be stored.
 pub(crate) enum Append<'a> {
     /// A commit on this shard alone.
@@ -61,8 +58,8 @@ pub(crate) enum Append<'a> {
         commit: &'a Commit,
         index: u64,
         version: u64,
-        /// Whether its outcome is recorded.
-        is_recorded: bool,
+        /// `None` if its outcome is not recorded.
+        content_hash: Option<u64>,
     },
     /// A prepared part. Its outcome is recorded if this shard is its home.
     Part(Decision),
@@ -85,6 +82,8 @@ struct Contents {
     /// By [`Location::Position`].
     transactions: History,
     outcomes: Outcomes,
+    /// Empty once [`Store::migrate_outcomes`] has run.
+    legacy_outcomes: LegacyOutcomes,
     parts: BTreeMap<TransactionId, Attempt>,
     /// Whether a rebuild has yet to get all parts. A decision may name one that is missing, so until
     /// then only the parts follow the changes, and the passes restore the rest.
@@ -108,11 +107,12 @@ impl Store {
 
     /// Overlaps the cache misses of coming lookups of `keys`, and of running `commits`.
     pub(crate) fn prefetch_batch(&self, keys: &[Key], commits: &[Commit]) {
-        for commit in commits {
-            self.contents
-                .outcomes
-                .clients
-                .prefetch_client(&commit.client_id);
+        let Outcomes { queue, clients, .. } = &self.contents.outcomes;
+        let requests =
+            (commits.iter()).map(|commit| RequestKey::new(&commit.client_id, commit.request_id));
+        for key in requests.clone() {
+            queue.prefetch_bucket(key);
+            clients.prefetch_floor(key.client_key);
         }
         let conditions = commits.iter().flat_map(|commit| &commit.conditions);
         let read_keys = keys
@@ -125,6 +125,7 @@ impl Store {
         self.contents
             .table
             .prefetch_entries(read_keys.map(|key| Entry::create_absent(key)).chain(writes));
+        requests.for_each(|key| queue.prefetch_element(key));
     }
 
     /// Calls `visit` with each entry from the key `start` on, in order, until it returns false.
@@ -136,12 +137,6 @@ impl Store {
         self.contents
             .table
             .visit_entries(start, |entry, _| visit(entry));
-    }
-
-    pub(crate) fn get_request_status(&self, commit: &Commit) -> RequestStatus {
-        self.contents
-            .outcomes
-            .get_status(&commit.client_id, commit.request_id)
     }
 
     pub(crate) fn iter_singles(&self, first_index: u64) -> impl Iterator<Item = (u64, &[u8])> {
@@ -167,10 +162,10 @@ impl Store {
             Append::Single {
                 commit,
                 version,
-                is_recorded,
+                content_hash,
                 ..
             } => {
-                let link = is_recorded.then(|| self.create_link(commit, limits));
+                let link = content_hash.map(|hash| self.create_link(hash));
                 let start = self.changes.len();
                 write_commit(location, link, &mut self.changes, |output| {
                     write_payload(commit, version, &[], output)
@@ -180,15 +175,15 @@ impl Store {
             }
             Append::Part(decision) => {
                 let attempt = &self.contents.parts[&decision.id];
-                let ids = attempt.is_home().then(|| attempt.commit.clone_ids());
-                let link = ids.map(|ids| self.create_link(&ids, limits));
+                let link =
+                    (attempt.is_home()).then(|| self.create_link(attempt.get_content_hash()));
                 write_decision(decision, link, &mut self.changes);
                 self.contents
                     .apply_change(Change::Decision(decision, link), observe)
             }
         }
         .expect("the store encoded the change");
-        self.expire_outcomes(limits.outcome_window.into());
+        self.trim_outcomes(limits);
     }
 
     /// Returns the undecided parts of transactions.
@@ -206,52 +201,6 @@ impl Store {
 
     pub(crate) fn abort_part(&mut self, id: TransactionId) {
         self.log_record(Record::Abort(id));
-    }
-
-    pub(crate) fn record_conflict(&mut self, commit: &Commit, limits: RetryLimits) {
-        let link = self.create_link(commit, limits);
-        self.log_record(Record::AddConflict {
-            link,
-            request_id: commit.request_id,
-        });
-        self.expire_outcomes(limits.outcome_window.into());
-    }
-
-    fn create_link(&mut self, commit: &Commit, limits: RetryLimits) -> Link {
-        let known_number = self
-            .contents
-            .outcomes
-            .clients
-            .find_number(&commit.client_id);
-        let number = known_number.unwrap_or_else(|| self.add_client(&commit.client_id, limits));
-        self.contents
-            .outcomes
-            .create_link(number, commit.request_id)
-    }
-
-    /// Returns the number of the new client.
-    fn add_client(&mut self, client_id: &ClientId, limits: RetryLimits) -> u32 {
-        let Outcomes { queue, clients } = &self.contents.outcomes;
-        let idle_limit = limits.idle_client_limit as usize;
-        if let Some(eviction) = clients.plan_eviction(queue.get_range().start, idle_limit) {
-            self.log_record(Record::ForgetClients(Box::new(eviction)));
-        }
-        let number = self.contents.outcomes.clients.get_next_number();
-        self.log_record(Record::AddClient {
-            number,
-            client_id: client_id.clone(),
-        });
-        number
-    }
-
-    /// Forgets all but the latest `window` outcomes, once enough of them are due.
-    fn expire_outcomes(&mut self, window: u64) {
-        let range = self.contents.outcomes.queue.get_range();
-        if range.end - range.start > window + EXPIRY_STEP_COUNT.min(window / 8) {
-            self.log_record(Record::TrimOutcomes {
-                start: range.end - window,
-            });
-        }
     }
 
     /// Drops the single-shard commits below `index` and the transactions below `position`.
@@ -291,7 +240,8 @@ impl Durable for Store {
     }
 
     fn get_phased_bytes(&self) -> Option<u64> {
-        Some(self.contents.table.get_byte_count() as u64)
+        // The outcomes are also written once in each cycle of passes.
+        Some((self.contents.table.get_byte_count() + self.count_outcomes() * OUTCOME_BYTES) as u64)
     }
 
     fn set_phase(&mut self, phase: u8) {

@@ -1,151 +1,299 @@
-//! The latest outcomes of a shard, in the order in which they were recorded.
+//! The latest outcomes of a shard in the order in which they were recorded, with a hash index.
+//!
+//! As in DEFLATE, a bucket points to its newest element and each element to the previous one, so
+//! trimming the queue does not touch the index. The index is never rehashed: a table of another
+//! size takes the further elements, and the previous one is dropped with its last element.
 
-use super::Location;
-use super::outcomes::RecordedOutcome;
-use borsh::BorshDeserialize;
-use pavane::{encode_into, prefetch_range};
+use super::outcomes::{RecordedOutcome, RequestKey};
+use borsh::{BorshDeserialize, BorshSerialize};
+use pavane::{prefetch_range, prefetch_value};
 use std::collections::VecDeque;
-use std::{io, ops::Range};
+use std::{fmt, io, ops::Range};
 
+/// Elements are stored in pages, so that growth copies none.
+const PAGE_LENGTH: u64 = 1024;
+const MIN_BUCKET_COUNT: usize = 16;
 /// An append prefetches the element that lies this far ahead.
 const PREFETCH_DISTANCE: usize = 8;
 
-/// One outcome, in half a cache line.
-#[pavane::data]
-#[derive(Copy)]
-pub struct Element {
-    pub request_id: u64,
-    /// 0 for a conflict; otherwise an index or a position, above two bits that say which.
-    location_bits: u64,
-    version: u64,
-    pub client_number: u32,
-    /// See [`Link::get_chain`](super::outcomes::Link::get_chain).
-    pub chain: u32,
+/// The lowest 31 bits of an index, above a set bit. The default points to nothing.
+type Pointer = u32;
+
+fn create_pointer(index: u64) -> Pointer {
+    (index as u32) << 1 | 1
+}
+
+/// A [`RecordedOutcome`] in 40 bytes.
+#[derive(Clone, Copy, Default)]
+struct Element {
+    key: RequestKey,
+    previous: Pointer,
+    content_hash: [u8; 6],
+    location_bits: [u8; 7],
+    version: [u8; 7],
+}
+
+/// Returns the lowest `N` bytes of `value`.
+pub fn pack_integer<const N: usize>(value: u64) -> [u8; N] {
+    std::array::from_fn(|index| value.to_le_bytes()[index])
+}
+
+/// The inverse of [`pack_integer`].
+pub fn unpack_integer<const N: usize>(packed: [u8; N]) -> u64 {
+    let mut bytes = [0; 8];
+    bytes[..N].copy_from_slice(&packed);
+    u64::from_le_bytes(bytes)
 }
 
 impl Element {
-    pub fn new(outcome: RecordedOutcome, client_number: u32, chain: u32) -> Self {
-        let location_bits = match outcome.location {
-            None => 0,
-            Some(Location::Index(index)) => index << 2 | 1,
-            Some(Location::Position(position)) => position << 2 | 2,
-        };
+    fn new(outcome: RecordedOutcome, previous: Pointer) -> Self {
         Self {
-            request_id: outcome.request_id,
-            location_bits,
-            version: outcome.version,
-            client_number,
-            chain,
+            key: outcome.key,
+            previous,
+            content_hash: pack_integer(outcome.content_hash),
+            location_bits: pack_integer(outcome.location_bits),
+            version: pack_integer(outcome.version),
         }
     }
 
-    pub fn get_outcome(&self) -> RecordedOutcome {
-        let location = match self.location_bits & 3 {
-            0 => None,
-            1 => Some(Location::Index(self.location_bits >> 2)),
-            _ => Some(Location::Position(self.location_bits >> 2)),
-        };
+    fn get_outcome(&self) -> RecordedOutcome {
         RecordedOutcome {
-            request_id: self.request_id,
-            location,
-            version: self.version,
+            key: self.key,
+            content_hash: unpack_integer(self.content_hash),
+            location_bits: unpack_integer(self.location_bits),
+            version: unpack_integer(self.version),
         }
+    }
+}
+
+/// The buckets of the elements from the end of the previous table up to `end`.
+#[derive(Clone)]
+struct BucketTable {
+    end: u64,
+    heads: Vec<Pointer>,
+}
+
+impl BucketTable {
+    fn new(end: u64, queue_length: usize) -> Self {
+        let heads = vec![0; queue_length.next_power_of_two().max(MIN_BUCKET_COUNT)];
+        Self { end, heads }
+    }
+
+    fn is_sized_for(&self, queue_length: usize) -> bool {
+        (self.heads.len() / 8..=self.heads.len() * 2).contains(&queue_length.max(MIN_BUCKET_COUNT))
+    }
+
+    fn find_bucket(&self, key: RequestKey) -> usize {
+        key.compute_hash() as usize & (self.heads.len() - 1)
     }
 }
 
 /// Elements keep their indices when a prefix is dropped.
-#[pavane::data]
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct OutcomeQueue {
-    start: u64,
-    elements: VecDeque<Element>,
+    range: Range<u64>,
+    /// The first page begins at the multiple of `PAGE_LENGTH` at or below the start of `range`.
+    pages: VecDeque<Vec<Element>>,
+    tables: VecDeque<BucketTable>,
 }
 
 impl OutcomeQueue {
     pub fn get_range(&self) -> Range<u64> {
-        self.start..self.start.saturating_add(self.elements.len() as u64)
+        self.range.clone()
     }
 
-    pub fn get(&self, index: u64) -> Option<&Element> {
-        self.elements.get(index.checked_sub(self.start)? as usize)
+    pub fn get_length(&self) -> usize {
+        (self.range.end - self.range.start) as usize
     }
 
-    /// A ring touches all of its capacity, so doubling would make up to half of its memory waste.
-    fn reserve_element(&mut self) {
-        if self.elements.len() == self.elements.capacity() {
-            self.elements.reserve_exact(self.elements.len() / 8 + 1);
+    /// Returns the page of `index`, and its offset there.
+    fn locate_element(&self, index: u64) -> (usize, usize) {
+        let page = index / PAGE_LENGTH - self.range.start / PAGE_LENGTH;
+        (page as usize, (index % PAGE_LENGTH) as usize)
+    }
+
+    fn get_element(&self, index: u64) -> &Element {
+        let (page, offset) = self.locate_element(index);
+        &self.pages[page][offset]
+    }
+
+    fn get_element_mut(&mut self, index: u64) -> &mut Element {
+        let (page, offset) = self.locate_element(index);
+        &mut self.pages[page][offset]
+    }
+
+    /// Returns the outcome at `index`, which must be in the queue.
+    pub fn get_outcome(&self, index: u64) -> RecordedOutcome {
+        self.get_element(index).get_outcome()
+    }
+
+    /// Returns the index below `end` that `pointer` refers to, if it is still in the queue.
+    fn resolve_pointer(&self, pointer: Pointer, end: u64) -> Option<u64> {
+        let distance = create_pointer(end).wrapping_sub(pointer) >> 1;
+        let index = end.checked_sub(distance.into())?;
+        (pointer != 0 && (self.range.start..end).contains(&index)).then_some(index)
+    }
+
+    /// Iterates over the indices of a bucket, from the newest.
+    fn iter_bucket(&self, head: Pointer) -> impl Iterator<Item = u64> {
+        std::iter::successors(self.resolve_pointer(head, self.range.end), |&index| {
+            self.resolve_pointer(self.get_element(index).previous, index)
+        })
+    }
+
+    pub fn find_outcome(&self, key: RequestKey) -> Option<RecordedOutcome> {
+        (self.tables.iter().rev())
+            .flat_map(|table| self.iter_bucket(table.heads[table.find_bucket(key)]))
+            .map(|index| self.get_element(index))
+            .find(|element| element.key == key)
+            .map(Element::get_outcome)
+    }
+
+    fn find_newest_head(&self, key: RequestKey) -> Option<&Pointer> {
+        let table = self.tables.back()?;
+        Some(&table.heads[table.find_bucket(key)])
+    }
+
+    /// Starts to load the bucket of `key`.
+    pub fn prefetch_bucket(&self, key: RequestKey) {
+        if let Some(head) = self.find_newest_head(key) {
+            prefetch_value(head);
+        }
+    }
+
+    /// Starts to load the first element that [`Self::find_outcome`] compares with `key`.
+    pub fn prefetch_element(&self, key: RequestKey) {
+        let head = self.find_newest_head(key);
+        if let Some(index) = head.and_then(|&head| self.resolve_pointer(head, self.range.end)) {
+            prefetch_value(self.get_element(index));
         }
     }
 
     /// Continues at `end`, if that is not the end. A rebuild begins in the middle of the queue.
-    fn move_end(&mut self, end: u64) {
-        if end != self.get_range().end {
-            self.elements.clear();
-            self.start = end;
+    pub fn move_end(&mut self, end: u64) {
+        if end != self.range.end {
+            *self = Self::default();
+            self.range = end..end;
         }
     }
 
-    pub fn push(&mut self, index: u64, element: Element) {
+    pub fn push_back(&mut self, index: u64, outcome: RecordedOutcome) {
         self.move_end(index);
-        self.reserve_element();
-        let slot: *const Element = self.elements.push_back_mut(element);
-        prefetch_range(slot.wrapping_add(PREFETCH_DISTANCE), 1);
+        let length = self.get_length();
+        if !(self.tables.back()).is_some_and(|table| table.is_sized_for(length)) {
+            self.tables.push_back(BucketTable::new(index, length));
+        }
+        self.range.end = index.saturating_add(1);
+        let table = self.tables.back_mut().expect("a table was added");
+        let bucket = table.find_bucket(outcome.key);
+        let previous = std::mem::replace(&mut table.heads[bucket], create_pointer(index));
+        table.end = self.range.end;
+
+        let (page, offset) = self.locate_element(index);
+        if page == self.pages.len() {
+            let capacity = if page == 0 { 0 } else { PAGE_LENGTH };
+            self.pages.push_back(Vec::with_capacity(capacity as usize));
+        }
+        let elements = &mut self.pages[page];
+        elements.resize(offset, Element::default());
+        elements.push(Element::new(outcome, previous));
+        prefetch_range(
+            elements.as_ptr().wrapping_add(offset + PREFETCH_DISTANCE),
+            1,
+        );
+    }
+
+    /// Prepends `outcome` if `index` directly precedes the queue.
+    pub fn restore_outcome(&mut self, index: u64, outcome: RecordedOutcome) {
+        let (start, length) = (self.range.start, self.get_length());
+        if start.checked_sub(1) != Some(index) {
+            return;
+        }
+        if length == 0 {
+            return self.push_back(index, outcome);
+        }
+        if start.is_multiple_of(PAGE_LENGTH) {
+            let page = vec![Element::default(); PAGE_LENGTH as usize];
+            self.pages.push_front(page);
+        }
+        if !self.tables[0].is_sized_for(length) {
+            self.tables.push_front(BucketTable::new(start, length));
+        }
+        let bucket = self.tables[0].find_bucket(outcome.key);
+        match self.iter_bucket(self.tables[0].heads[bucket]).last() {
+            Some(oldest) => self.get_element_mut(oldest).previous = create_pointer(index),
+            None => self.tables[0].heads[bucket] = create_pointer(index),
+        }
+        self.range.start = index;
+        *self.get_element_mut(index) = Element::new(outcome, 0);
     }
 
     /// Removes the elements below the index `start`.
-    pub fn drain_prefix(&mut self, start: u64) -> impl Iterator<Item = Element> {
-        let count = self.iter_prefix(start).len();
-        self.start += count as u64;
-        self.elements.drain(..count)
+    pub fn drop_prefix(&mut self, start: u64) {
+        let start = start.clamp(self.range.start, self.range.end);
+        self.pages.drain(..self.locate_element(start).0);
+        self.tables.retain(|table| table.end > start);
+        self.range.start = start;
     }
 
-    /// Iterates over the elements below the index `end`.
-    pub fn iter_prefix(
-        &self,
-        end: u64,
-    ) -> impl ExactSizeIterator<Item = &Element> + DoubleEndedIterator {
-        let count = end
-            .saturating_sub(self.start)
-            .min(self.elements.len() as u64);
-        self.elements.range(..count as usize)
+    fn list_outcomes(&self) -> Vec<RecordedOutcome> {
+        Vec::from_iter(self.get_range().map(|index| self.get_outcome(index)))
     }
+}
 
-    /// Appends at most `count` elements below the index `end`, from the newest, and returns the index
-    /// of the last one. The format is that of a chunk of `pavane::Sequence`, which version 0.1.0 used.
-    pub fn write_chunk(&self, end: u64, count: usize, output: &mut Vec<u8>) -> u64 {
-        let elements = self.iter_prefix(end);
-        let mut index = self.start + elements.len() as u64;
-        encode_into(&index, output);
-        for element in elements.rev().take(count) {
-            encode_into(
-                &(
-                    0u8,
-                    element.get_outcome(),
-                    element.client_number,
-                    element.chain,
-                ),
-                output,
-            );
-            index -= 1;
+/// The encoding omits the index.
+impl BorshSerialize for OutcomeQueue {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.range.start, self.list_outcomes()).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for OutcomeQueue {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut queue = Self::default();
+        queue.move_end(u64::deserialize_reader(reader)?);
+        for outcome in Vec::deserialize_reader(reader)? {
+            queue.push_back(queue.range.end, outcome);
         }
-        index
+        Ok(queue)
     }
+}
 
-    /// Prepends the elements of a chunk that are not yet held.
-    pub fn apply_chunk(&mut self, mut chunk: &[u8]) -> io::Result<()> {
-        let mut end = u64::deserialize(&mut chunk)?;
-        self.move_end(end.max(self.get_range().end));
-        while !chunk.is_empty() {
-            let (_, outcome, client_number, chain): (u8, _, _, _) =
-                BorshDeserialize::deserialize(&mut chunk)?;
-            if end == self.start && end > 0 {
-                self.reserve_element();
-                self.elements
-                    .push_front(Element::new(outcome, client_number, chain));
-                self.start -= 1;
+impl fmt::Debug for OutcomeQueue {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.list_outcomes().fmt(formatter)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn buckets_stay_short_for_every_order_of_request_ids() {
+        const START: u64 = (1 << 32) - 30_000;
+        let orders: [fn(u64) -> u64; 3] = [|index| index, |index| !index, |index| index << 24];
+        for get_request_id in orders {
+            let create_outcome = |index| {
+                let key = RequestKey::new(b"client", get_request_id(index));
+                RecordedOutcome::new(key, 1, None, index)
+            };
+            let mut queue = OutcomeQueue::default();
+            for index in START + 20_000..START + 40_000 {
+                queue.push_back(index, create_outcome(index));
             }
-            end = end.saturating_sub(1);
+            for index in (START..START + 20_000).rev() {
+                queue.restore_outcome(index, create_outcome(index));
+            }
+            queue.drop_prefix(START + 5000);
+            for index in START..START + 41_000 {
+                let outcome = create_outcome(index);
+                let expected = queue.range.contains(&index).then_some(outcome);
+                assert_eq!(queue.find_outcome(outcome.key), expected);
+            }
+            let mut heads = queue.tables.iter().flat_map(|table| &table.heads);
+            assert!(heads.all(|&head| queue.iter_bucket(head).count() <= 16));
+            assert!(queue.tables.len() <= 8);
         }
-        Ok(())
     }
 }

@@ -1,12 +1,67 @@
-//! The outcomes of a shard's latest requests, which make retries apply once.
+//! The outcomes of a shard's requests, which make retries apply once. See journal/deduplication.md.
 //!
-//! Outcomes form one queue, so that a follower records one without a lookup. Those of one client
-//! are chained from its newest. See journal/store-memory-layout.md.
+//! An outcome moves from the queue to the floor of its client, and from there to the forgotten
+//! clients. Each of the three has a bounded size.
 
 use super::Location;
 use super::clients::Clients;
-use super::forgotten::MIN_TIMESTAMP_ID;
-use super::outcome_queue::{Element, OutcomeQueue};
+use super::forgotten::ForgottenClients;
+use super::outcome_queue::{OutcomeQueue, pack_integer, unpack_integer};
+use super::record::{read_integer, write_integer};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::io;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The content hash of the requests that versions before 0.3.0 stored.
+pub const UNKNOWN_CONTENT_HASH: u64 = 0;
+
+/// These separate counters, timestamps in seconds, milliseconds, microseconds and nanoseconds, and
+/// the remaining request ids. They are part of the stored format.
+const CLASS_BOUNDS: [u64; CLASS_COUNT - 1] = [
+    1 << 30,
+    1 << 40,
+    1 << 50,
+    1 << 52,
+    1 << 60,
+    1 << 62,
+    1 << 63,
+];
+pub const CLASS_COUNT: usize = 8;
+
+/// The hash of a client id, whose lowest bits are the class of its request ids. Ids of different
+/// classes are never compared.
+pub type ClientKey = u64;
+
+/// It is part of the stored format.
+pub fn hash_client_id(client_id: &[u8]) -> u64 {
+    xxh3_64_with_seed(client_id, 2)
+}
+
+/// Identifies a request.
+#[pavane::data]
+#[derive(Copy, Default)]
+pub struct RequestKey {
+    pub client_key: ClientKey,
+    pub request_id: u64,
+}
+
+impl RequestKey {
+    pub fn new(client_id: &[u8], request_id: u64) -> Self {
+        let class = CLASS_BOUNDS.partition_point(|&bound| bound <= request_id);
+        Self {
+            client_key: hash_client_id(client_id) & !(CLASS_COUNT as u64 - 1) | class as u64,
+            request_id,
+        }
+    }
+
+    pub fn get_class(self) -> usize {
+        self.client_key as usize % CLASS_COUNT
+    }
+
+    pub fn compute_hash(self) -> u64 {
+        xxh3_64_with_seed(&self.request_id.to_le_bytes(), self.client_key)
+    }
+}
 
 /// What is known of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,6 +72,8 @@ pub enum RequestStatus {
         version: u64,
     },
     Conflict,
+    /// Its ids are recorded with other content.
+    Reused,
     /// It is not recorded, and may be among the requests that were forgotten.
     Expired,
 }
@@ -25,133 +82,121 @@ pub enum RequestStatus {
 #[pavane::data]
 #[derive(Copy)]
 pub struct RecordedOutcome {
-    pub request_id: u64,
-    /// `None` for a conflict.
-    pub location: Option<Location>,
+    pub key: RequestKey,
+    pub content_hash: u64,
+    /// 0 for a conflict; otherwise an index or a position, above two bits that say which.
+    pub location_bits: u64,
     pub version: u64,
 }
 
+pub fn write_content_hash(content_hash: u64, output: &mut Vec<u8>) {
+    output.extend(pack_integer::<6>(content_hash));
+}
+
+pub fn read_content_hash(input: &mut &[u8]) -> io::Result<u64> {
+    <[u8; 6]>::deserialize(input).map(unpack_integer)
+}
+
 impl RecordedOutcome {
-    fn get_status(&self) -> RequestStatus {
-        self.location.map_or(RequestStatus::Conflict, |location| {
-            RequestStatus::Committed {
-                location,
-                version: self.version,
-            }
+    /// `location` is `None` for a conflict.
+    pub fn new(
+        key: RequestKey,
+        content_hash: u64,
+        location: Option<Location>,
+        version: u64,
+    ) -> Self {
+        let location_bits = match location {
+            None => 0,
+            Some(Location::Index(index)) => index << 2 | 1,
+            Some(Location::Position(position)) => position << 2 | 2,
+        };
+        Self {
+            key,
+            content_hash,
+            location_bits,
+            version,
+        }
+    }
+
+    pub fn get_location(&self) -> Option<Location> {
+        match self.location_bits & 3 {
+            0 => None,
+            1 => Some(Location::Index(self.location_bits >> 2)),
+            _ => Some(Location::Position(self.location_bits >> 2)),
+        }
+    }
+
+    /// Appends the encoding for checkpoints.
+    pub fn write_outcome(&self, output: &mut Vec<u8>) {
+        output.extend(self.key.client_key.to_le_bytes());
+        for value in [self.key.request_id, self.location_bits, self.version] {
+            write_integer(value, output);
+        }
+        write_content_hash(self.content_hash, output);
+    }
+
+    pub fn read_outcome(input: &mut &[u8]) -> io::Result<Self> {
+        Ok(Self {
+            key: RequestKey {
+                client_key: u64::deserialize(input)?,
+                request_id: read_integer(input)?,
+            },
+            location_bits: read_integer(input)?,
+            version: read_integer(input)?,
+            content_hash: read_content_hash(input)?,
         })
     }
 }
 
-/// Where a new outcome goes. The leader computes it, so that it also applies during a rebuild.
-#[pavane::data]
-#[derive(Copy)]
-pub struct Link {
-    /// The index in the queue.
-    pub index: u64,
-    pub client_number: u32,
-    /// The distance to the client's previous outcome, or 0 if that is not in the queue.
-    distance: u32,
-    /// Whether the request id exceeds those of all earlier outcomes of the client.
-    is_highest: bool,
-}
-
-impl Link {
-    /// Returns `distance` in the upper 31 bits, and `is_highest` in the lowest.
-    pub fn get_chain(&self) -> u32 {
-        self.distance << 1 | u32::from(self.is_highest)
-    }
-
-    pub fn from_chain(index: u64, client_number: u32, chain: u32) -> Self {
-        Self {
-            index,
-            client_number,
-            distance: chain >> 1,
-            is_highest: chain & 1 == 1,
-        }
-    }
+/// Where the outcome of a commit goes. The leader logs it, so that it also applies during a rebuild.
+#[derive(Clone, Copy)]
+pub enum Link {
+    /// To `index` in the queue.
+    Queue { index: u64, content_hash: u64 },
+    /// To `index` in the queue of a version before 0.3.0.
+    Legacy { index: u64, client_number: u32 },
 }
 
 /// The latest outcomes, and what remains of earlier ones.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Outcomes {
     pub queue: OutcomeQueue,
     pub clients: Clients,
+    pub forgotten: ForgottenClients,
 }
 
 impl Outcomes {
-    pub fn get_status(&self, client_id: &[u8], request_id: u64) -> RequestStatus {
-        match self.search_client(client_id, request_id) {
-            // A client that has a record may also have had an earlier one.
-            RequestStatus::New if self.clients.forgotten.may_contain(client_id, request_id) => {
-                RequestStatus::Expired
-            }
-            status => status,
+    /// Returns the outcome that is recorded under these ids, or else `New` or `Expired`.
+    pub fn find_outcome(
+        &self,
+        client_id: &[u8],
+        request_id: u64,
+    ) -> Result<RecordedOutcome, RequestStatus> {
+        let key = RequestKey::new(client_id, request_id);
+        if let Some(outcome) = self.queue.find_outcome(key) {
+            return Ok(outcome);
         }
-    }
-
-    fn search_client(&self, client_id: &[u8], request_id: u64) -> RequestStatus {
-        let number = self.clients.find_number(client_id);
-        let client = number.map(|number| &self.clients.list_records()[number as usize]);
-        let Some(client) = client.filter(|client| request_id <= client.highest_request_id) else {
-            return RequestStatus::New;
-        };
-        let mut next_index = client.end_index.checked_sub(1);
-        while let Some((index, element)) =
-            next_index.and_then(|index| Some((index, self.queue.get(index)?)))
-        {
-            if element.request_id == request_id {
-                return element.get_outcome().get_status();
-            }
-            let link = Link::from_chain(index, element.client_number, element.chain);
-            let is_below = link.is_highest && element.request_id < request_id;
-            next_index = (link.distance > 0 && !is_below).then(|| index - u64::from(link.distance));
-        }
-        match client.floor {
-            Some(floor) if request_id == floor.request_id => floor.get_status(),
-            Some(floor) if request_id < floor.request_id => RequestStatus::Expired,
-            _ => RequestStatus::New,
-        }
-    }
-
-    pub fn create_link(&self, client_number: u32, request_id: u64) -> Link {
-        let (client, range) = (
-            &self.clients.list_records()[client_number as usize],
-            self.queue.get_range(),
-        );
-        let distance = if client.end_index > range.start {
-            range.end + 1 - client.end_index
-        } else {
-            0
-        };
-        Link {
-            index: range.end,
-            client_number,
-            distance: distance as u32,
-            is_highest: request_id > client.highest_request_id,
-        }
-    }
-
-    pub fn add_outcome(&mut self, link: Link, outcome: RecordedOutcome) {
-        let element = Element::new(outcome, link.client_number, link.get_chain());
-        self.queue.push(link.index, element);
-        let client = self.clients.get_record_mut(link.client_number);
-        client.end_index = link.index.saturating_add(1);
-        client.has_counter_id |= outcome.request_id < MIN_TIMESTAMP_ID;
-        if link.is_highest {
-            client.highest_request_id = outcome.request_id;
+        match self.clients.find_floor(key.client_key) {
+            Some(floor) if request_id == floor.key.request_id => Ok(*floor),
+            Some(floor) if request_id < floor.key.request_id => Err(RequestStatus::Expired),
+            // A client that has a floor may also have had a higher one.
+            _ if self.forgotten.may_contain(client_id, key) => Err(RequestStatus::Expired),
+            _ => Err(RequestStatus::New),
         }
     }
 
     /// Moves the outcomes below the index `start` from the queue to the floors of their clients.
     pub fn drop_prefix(&mut self, start: u64) {
-        for element in self.queue.iter_prefix(start) {
-            self.clients.prefetch_record(element.client_number);
+        let range = self.queue.get_range();
+        let indices = range.start..start.min(range.end);
+        for index in indices.clone() {
+            self.clients
+                .prefetch_floor(self.queue.get_outcome(index).key.client_key);
         }
-        for element in self.queue.drain_prefix(start) {
-            let floor = &mut self.clients.get_record_mut(element.client_number).floor;
-            if floor.is_none_or(|floor| floor.request_id < element.request_id) {
-                *floor = Some(element.get_outcome());
-            }
+        for index in indices {
+            self.clients
+                .raise_floor(index, self.queue.get_outcome(index));
         }
+        self.queue.drop_prefix(start);
     }
 }

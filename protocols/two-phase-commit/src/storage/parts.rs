@@ -2,6 +2,7 @@
 //!
 //! They belong to the store so that a part's values are logged once: its commit only names it.
 
+use super::outcomes::{UNKNOWN_CONTENT_HASH, read_content_hash, write_content_hash};
 use super::record::{Payload, read_bytes, read_integer, write_integer, write_payload};
 use crate::{Action, Attempt, Commit, Condition, Header, LogEntry, LogFragment, Part};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,6 +12,8 @@ use std::io;
 
 const HOME_FLAG: u8 = 1;
 const RETRY_FLAG: u8 = 2;
+/// A content hash follows. Versions before 0.3.0 stored none.
+const HASH_FLAG: u8 = 4;
 
 const VERSION_FLAG: u8 = 1;
 /// The condition has the key of the write at its own index, which is the common case.
@@ -48,7 +51,8 @@ pub fn write_part(attempt: &Attempt, output: &mut Vec<u8>) {
     } = part.header;
     write_id(id, output);
     let flags = (HOME_FLAG * u8::from(part.is_home)) | (RETRY_FLAG * u8::from(*is_retry));
-    encode_into(&(coordinator, flags), output);
+    encode_into(&(coordinator, flags | HASH_FLAG), output);
+    write_content_hash(part.content_hash, output);
     for value in [base_cut, start_cut, commit.conditions.len() as u64] {
         write_integer(value, output);
     }
@@ -78,6 +82,10 @@ pub fn write_part(attempt: &Attempt, output: &mut Vec<u8>) {
 pub fn read_part(input: &mut &[u8]) -> io::Result<(TransactionId, Attempt)> {
     let id = read_id(input)?;
     let (coordinator, flags): (_, u8) = BorshDeserialize::deserialize(input)?;
+    let content_hash = match flags & HASH_FLAG {
+        0 => UNKNOWN_CONTENT_HASH,
+        _ => read_content_hash(input)?,
+    };
     let header = Header {
         id,
         coordinator,
@@ -120,20 +128,47 @@ pub fn read_part(input: &mut &[u8]) -> io::Result<(TransactionId, Attempt)> {
             write_indices,
             is_home: flags & HOME_FLAG != 0,
             header,
+            content_hash,
         }),
         is_retry: flags & RETRY_FLAG != 0,
     };
     Ok((id, attempt))
 }
 
+/// An [`Attempt`] with [`Action::Prepare`], as version 0.1.0 encoded it.
+#[pavane::data]
+struct LegacyPart {
+    commit: Commit,
+    action_tag: u8,
+    write_indices: Vec<u32>,
+    is_home: bool,
+    header: Header,
+    is_retry: bool,
+}
+
+impl From<LegacyPart> for Attempt {
+    fn from(legacy: LegacyPart) -> Self {
+        Self {
+            commit: legacy.commit,
+            action: Action::Prepare(Part {
+                write_indices: legacy.write_indices,
+                is_home: legacy.is_home,
+                header: legacy.header,
+                content_hash: UNKNOWN_CONTENT_HASH,
+            }),
+            is_retry: legacy.is_retry,
+        }
+    }
+}
+
 /// The parts that version 0.1.0 stored beside the store.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct LegacyParts(Table<TransactionId, Attempt>);
+pub struct LegacyParts(Table<TransactionId, LegacyPart>);
 
 impl LegacyParts {
     /// Removes and returns all parts.
     pub(crate) fn take_parts(&mut self) -> Vec<Attempt> {
-        let attempts = self.0.values().cloned().collect();
+        let attempts = self.0.values().cloned().map(Attempt::from).collect();
         self.0.retain(|_, _| false);
         attempts
     }

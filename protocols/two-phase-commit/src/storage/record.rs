@@ -2,9 +2,9 @@
 //!
 //! Every replica receives, writes and keeps each commit, so its integers have a variable length (LEB128).
 
-use super::clients::Eviction;
 use super::entry::check_key;
-use super::outcomes::Link;
+use super::legacy_outcomes::{LegacyEviction, LegacyLink};
+use super::outcomes::{Link, RequestKey, read_content_hash, write_content_hash};
 use super::parts::{read_id, read_part, write_id};
 use super::{Entry, Location};
 use crate::{Attempt, ClientId, Commit, LogEntry, LogFragment, Write};
@@ -14,7 +14,8 @@ use sequencer::{Decision, TransactionId};
 use std::io;
 
 const POSITION_FLAG: u8 = 1;
-const LINK_FLAG: u8 = 2;
+const LEGACY_LINK_FLAG: u8 = 2;
+const LINK_FLAG: u8 = 4;
 
 /// The most by which the Borsh encoding of a [`LogFragment`] exceeds its payload, and that of each write.
 const FRAGMENT_EXCESS_BYTES: usize = 36;
@@ -26,24 +27,25 @@ pub enum Record {
     /// A commit as version 0.1.0 wrote it. The argument of [`convert_legacy_payload`] follows.
     LegacyCommit {
         location: Location,
-        link: Option<Link>,
+        link: Option<LegacyLink>,
     },
-    AddConflict {
-        link: Link,
+    /// This and the further legacy variants were written by versions before 0.3.0.
+    LegacyConflict {
+        link: LegacyLink,
         request_id: u64,
     },
-    AddClient {
+    LegacyClient {
         number: u32,
         client_id: ClientId,
     },
-    TrimOutcomes {
+    LegacyTrim {
         start: u64,
     },
     TrimHistory {
         index: u64,
         position: u64,
     },
-    ForgetClients(Box<Eviction>),
+    LegacyEviction(Box<LegacyEviction>),
     /// The rest of what [`write_commit`] writes follows.
     Commit,
     /// What [`write_part`](super::parts::write_part) writes follows.
@@ -51,6 +53,17 @@ pub enum Record {
     /// The rest of what [`write_decision`] writes follows.
     Decision,
     Abort(TransactionId),
+    MigrateOutcomes,
+    AddConflict {
+        index: u64,
+        key: RequestKey,
+        content_hash: u64,
+    },
+    TrimOutcomes {
+        start: u64,
+    },
+    /// Holds the floor of each client.
+    ForgetClients(Vec<RequestKey>),
 }
 
 /// A decoded change.
@@ -154,16 +167,29 @@ fn write_header(record: Record, location: Location, link: Option<Link>, output: 
         Location::Index(index) => (0, index),
         Location::Position(position) => (POSITION_FLAG, position),
     };
-    encode_into(&(record, flags | link.map_or(0, |_| LINK_FLAG)), output);
+    let link_flag = link.map_or(0, |link| match link {
+        Link::Queue { .. } => LINK_FLAG,
+        Link::Legacy { .. } => LEGACY_LINK_FLAG,
+    });
+    encode_into(&(record, flags | link_flag), output);
     write_integer(number, output);
-    if let Some(link) = link {
-        for value in [
-            link.index,
-            link.client_number.into(),
-            link.get_chain().into(),
-        ] {
-            write_integer(value, output);
+    match link {
+        Some(Link::Queue {
+            index,
+            content_hash,
+        }) => {
+            write_integer(index, output);
+            write_content_hash(content_hash, output);
         }
+        Some(Link::Legacy {
+            index,
+            client_number,
+        }) => {
+            for value in [index, client_number.into(), 0] {
+                write_integer(value, output);
+            }
+        }
+        None => {}
     }
 }
 
@@ -175,13 +201,20 @@ fn read_header(input: &mut &[u8]) -> io::Result<(Location, Option<Link>)> {
         0 => Location::Index(number),
         _ => Location::Position(number),
     };
-    let link = match flags & LINK_FLAG {
+    let link = match flags & (LINK_FLAG | LEGACY_LINK_FLAG) {
         0 => None,
-        _ => Some(Link::from_chain(
-            read_integer(input)?,
-            read_integer(input)? as u32,
-            read_integer(input)? as u32,
-        )),
+        LINK_FLAG => Some(Link::Queue {
+            index: read_integer(input)?,
+            content_hash: read_content_hash(input)?,
+        }),
+        _ => {
+            let (index, client_number) = (read_integer(input)?, read_integer(input)? as u32);
+            let _unused_chain = read_integer(input)?;
+            Some(Link::Legacy {
+                index,
+                client_number,
+            })
+        }
     };
     Ok((location, link))
 }
@@ -240,6 +273,10 @@ pub fn read_change<'a>(input: &mut &'a [u8]) -> io::Result<Change<'a>> {
         }
         Record::LegacyCommit { location, link } => {
             let (payload, mut output) = (convert_legacy_payload(read_slice(input)?)?, Vec::new());
+            let link = link.map(|link| Link::Legacy {
+                index: link.index,
+                client_number: link.client_number,
+            });
             write_commit(location, link, &mut output, |output| output.extend(payload));
             Change::Converted(output)
         }
@@ -287,6 +324,10 @@ impl<'a> Payload<'a> {
     /// Reads a payload from the history of a store.
     pub fn from_history(bytes: &'a [u8]) -> Self {
         Self::read_payload(bytes).expect("the store encoded the payload")
+    }
+
+    pub(super) fn get_request_key(&self) -> RequestKey {
+        RequestKey::new(self.client_id, self.request_id)
     }
 
     pub fn iter_writes(&self) -> impl Iterator<Item = io::Result<Entry<'a>>> + use<'a> {

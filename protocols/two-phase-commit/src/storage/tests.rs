@@ -1,11 +1,14 @@
-use super::forgotten::MIN_TIMESTAMP_ID;
 use super::*;
 use crate::{Action, Condition, Header, Part, Write};
 use pavane::{PHASE_COUNT, decode, encode};
 use proptest::{collection::vec, prelude::*};
 
+const MICROSECONDS: u64 = 1_800_000_000_000_000;
+
 const LIMITS: RetryLimits = RetryLimits {
     outcome_window: 9,
+    min_outcome_count: 0,
+    expired_end: 0,
     idle_client_limit: 2,
 };
 
@@ -35,8 +38,7 @@ enum Operation {
     },
 }
 
-/// Clients from this number on use timestamps. The others are too few to be forgotten, so that
-/// random tests need no filter of 32 MiB.
+/// Clients from this number on use timestamps.
 const FIRST_TIMESTAMP_CLIENT: u8 = 10;
 
 fn generate_client() -> impl Strategy<Value = u8> {
@@ -44,7 +46,7 @@ fn generate_client() -> impl Strategy<Value = u8> {
 }
 
 fn create_request_id(client: u8, number: u64) -> u64 {
-    number + MIN_TIMESTAMP_ID * u64::from(client >= FIRST_TIMESTAMP_CLIENT)
+    number + MICROSECONDS * u64::from(client >= FIRST_TIMESTAMP_CLIENT)
 }
 
 fn generate_operation() -> impl Strategy<Value = Operation> {
@@ -70,6 +72,14 @@ fn create_commit(client: u8, request_id: u64, writes: Vec<Write>) -> Commit {
     }
 }
 
+fn record_conflict(store: &mut Store, commit: &Commit, limits: RetryLimits) {
+    store.record_conflict(commit, commit.hash_content(), limits);
+}
+
+fn get_status(store: &Store, commit: &Commit) -> RequestStatus {
+    store.get_request_status(commit, commit.hash_content())
+}
+
 fn prepare_part(store: &mut Store, commit: Commit, number: u64) -> TransactionId {
     let id = TransactionId {
         boot_nonce: number % 3,
@@ -86,6 +96,7 @@ fn prepare_part(store: &mut Store, commit: Commit, number: u64) -> TransactionId
         write_indices: Vec::new(),
         is_home: commit.conditions.is_empty() || number.is_multiple_of(2),
         header,
+        content_hash: commit.hash_content(),
     };
     store.prepare_part(Attempt::new(commit, Action::Prepare(part)));
     id
@@ -122,7 +133,7 @@ fn apply_operation(store: &mut Store, operation: &Operation, number: u64) {
                     commit: &commit,
                     index: number,
                     version: number,
-                    is_recorded: true,
+                    content_hash: Some(commit.hash_content()),
                 }
             };
             store.append_commit(append, LIMITS, |_| ());
@@ -156,7 +167,8 @@ fn apply_operation(store: &mut Store, operation: &Operation, number: u64) {
             Some(&id) => store.abort_part(id),
             None => {}
         },
-        Operation::Conflict { client } => store.record_conflict(
+        Operation::Conflict { client } => record_conflict(
+            store,
             &create_commit(client, create_request_id(client, number), Vec::new()),
             LIMITS,
         ),
@@ -229,10 +241,10 @@ proptest! {
             let commit = create_commit(client, request_id, Vec::new());
             let (forgotten, latest) = recorded.split_at(recorded.len().saturating_sub(window));
             let is_overtaken = forgotten.iter().any(|&(other, other_id)| other == client && other_id > request_id);
-            match store.get_request_status(&commit) {
+            match get_status(&store, &commit) {
                 RequestStatus::New => {
                     prop_assert!(!recorded.contains(&(client, request_id)));
-                    store.record_conflict(&commit, RetryLimits { outcome_window: window as u32, idle_client_limit: 3 });
+                    record_conflict(&mut store, &commit, RetryLimits { outcome_window: window as u32, ..LIMITS });
                     recorded.push((client, request_id));
                 }
                 RequestStatus::Expired => prop_assert!(is_overtaken && !latest.contains(&(client, request_id))),
@@ -270,14 +282,17 @@ fn short_lived_clients_keep_a_bounded_number_of_records_and_never_apply_twice() 
     let limits = RetryLimits {
         outcome_window: 16,
         idle_client_limit: 32,
+        ..LIMITS
     };
-    // Counters, timestamps, both in one client, and one clock that is far ahead.
+    // Counters, timestamps, both in one client, and clocks that are ahead or have another unit.
     let list_commits = |number: u64| {
         let request_ids = match number % 3 {
-            _ if number == 100 => vec![u64::MAX],
+            _ if number % 7 == 1 => vec![u64::MAX],
+            _ if number % 7 == 2 => vec![MICROSECONDS * 1000 + number],
+            _ if number % 7 == 3 => vec![MICROSECONDS + 3_600_000_000 + number],
             0 => vec![1, 2],
-            1 => vec![MIN_TIMESTAMP_ID + number],
-            _ if number < 1000 => vec![1, MIN_TIMESTAMP_ID + number],
+            1 => vec![MICROSECONDS + number],
+            _ if number < 1000 => vec![1, MICROSECONDS + number],
             _ => vec![0],
         };
         request_ids.into_iter().map(move |request_id| Commit {
@@ -288,29 +303,52 @@ fn short_lived_clients_keep_a_bounded_number_of_records_and_never_apply_twice() 
     let mut store = Store::default();
     for commit in (0..3000).flat_map(list_commits) {
         assert_eq!(
-            store.get_request_status(&commit),
+            get_status(&store, &commit),
             RequestStatus::New,
             "{commit:?}"
         );
-        store.record_conflict(&commit, limits);
-        assert!(store.contents.outcomes.clients.list_records().len() <= 96);
+        record_conflict(&mut store, &commit, limits);
+        assert!(store.contents.outcomes.clients.count_records() <= 32);
     }
     let (rebuilt, _) = rebuild_store(&mut store, 1 << 20, |_| ());
     for mut store in [store, rebuilt] {
         // A forgotten client returns, and its earlier requests stay refused.
         let returning = Commit {
-            request_id: MIN_TIMESTAMP_ID + 3000,
+            request_id: 3,
             ..list_commits(0).next().unwrap()
         };
-        assert_eq!(store.get_request_status(&returning), RequestStatus::New);
-        store.record_conflict(&returning, limits);
+        assert_eq!(get_status(&store, &returning), RequestStatus::New);
+        record_conflict(&mut store, &returning, limits);
         for commit in (0..3000).flat_map(list_commits) {
             assert_ne!(
-                store.get_request_status(&commit),
+                get_status(&store, &commit),
                 RequestStatus::New,
                 "{commit:?}"
             );
         }
+    }
+}
+
+#[test]
+fn outcomes_are_dropped_only_when_both_expired_and_beyond_the_minimum() {
+    for (expired_end, min_outcome_count, expected) in
+        [(0, 100, 0), (1000, 100, 1000), (4096, 3000, 1096)]
+    {
+        let limits = RetryLimits {
+            outcome_window: 1 << 25,
+            min_outcome_count,
+            expired_end,
+            ..LIMITS
+        };
+        let mut store = Store::default();
+        for request_id in 0..4096 {
+            record_conflict(
+                &mut store,
+                &create_commit(0, request_id, Vec::new()),
+                limits,
+            );
+        }
+        assert_eq!(store.get_outcome_range(), expected..4096);
     }
 }
 
@@ -374,6 +412,35 @@ fn changes_and_chunks_of_version_0_1_0_rebuild_the_store() {
             },
         };
         apply_operation(&mut expected, &operation, number);
+    }
+    // That version stored neither content hashes nor the order in which clients became idle.
+    let take_outcomes = |store: &mut Store| {
+        let Outcomes { queue, clients, .. } = std::mem::take(&mut store.contents.outcomes);
+        let mut floors = Vec::from_iter(clients.list_records().into_iter().map(|record| record.1));
+        floors.sort_by_key(|floor| floor.key.client_key);
+        let outcomes = (queue.get_range().map(|index| queue.get_outcome(index))).chain(floors);
+        Vec::from_iter(
+            outcomes.map(|outcome| (outcome.key, outcome.get_location(), outcome.version)),
+        )
+    };
+    rebuilt.migrate_outcomes();
+    let mut commit = create_commit(
+        5,
+        59,
+        vec![Write {
+            key: vec![4].into(),
+            value: Some(vec![4; 5].into()),
+        }],
+    );
+    assert_eq!(
+        get_status(&rebuilt, &commit),
+        get_status(&expected, &commit)
+    );
+    commit.writes[0].value = None;
+    assert_eq!(get_status(&rebuilt, &commit), RequestStatus::Reused);
+    let migrated = take_outcomes(&mut rebuilt);
+    for outcome in take_outcomes(&mut expected) {
+        assert!(migrated.contains(&outcome), "{outcome:?}");
     }
     assert!(
         encode(&rebuilt) == encode(&expected),

@@ -2,8 +2,9 @@
 
 use crate::codec::{Codec, Data, decode, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::io;
+use serde::de::{self, DeserializeOwned, Error as _};
+use serde::{Deserialize, Deserializer, Serialize};
+use std::{collections::BTreeSet, fmt, io};
 
 /// The parameters of an `on request` procedure. The compiler implements it.
 pub trait Call: Data + Serialize + DeserializeOwned {
@@ -41,9 +42,66 @@ impl RequestInfo {
             get_fingerprint: C::get_fingerprint,
             request_codec: Codec::of::<C>(),
             response_codec: Codec::of::<C::Response>(),
-            parse_json_request: |json| Ok(encode(&serde_json::from_slice::<C>(json)?)),
+            parse_json_request: |json| Ok(encode(&parse_json::<C>(json)?)),
             format_json_response: |bytes| Ok(serde_json::to_vec(&decode::<C::Response>(bytes)?)?),
         }
+    }
+}
+
+/// Parses `json`, and refuses unknown and repeated fields at any depth. Serde would ignore a
+/// misspelled optional field of a parameter's type, and all but the last of a map's equal keys.
+fn parse_json<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
+    serde_json::from_slice::<UniqueKeys>(json)?;
+    let mut unknown_path = None;
+    let value =
+        serde_ignored::deserialize(&mut serde_json::Deserializer::from_slice(json), |path| {
+            unknown_path.get_or_insert_with(|| path.to_string());
+        })?;
+    match unknown_path {
+        Some(path) => Err(serde_json::Error::custom(format!("unknown field `{path}`"))),
+        None => Ok(value),
+    }
+}
+
+/// Any JSON value in which no object repeats a key.
+struct UniqueKeys;
+
+impl<'de> Deserialize<'de> for UniqueKeys {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(Self)
+    }
+}
+
+macro_rules! accept_scalars {
+    ($($method:ident($($scalar:ty)?))*) => {
+        $(fn $method<E>(self $(, _: $scalar)?) -> Result<Self, E> {
+            Ok(self)
+        })*
+    };
+}
+
+impl<'de> de::Visitor<'de> for UniqueKeys {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a JSON value")
+    }
+
+    accept_scalars!(visit_unit() visit_bool(bool) visit_i64(i64) visit_u64(u64) visit_f64(f64) visit_str(&str));
+
+    fn visit_seq<A: de::SeqAccess<'de>>(self, mut sequence: A) -> Result<Self, A::Error> {
+        while sequence.next_element::<Self>()?.is_some() {}
+        Ok(self)
+    }
+
+    fn visit_map<A: de::MapAccess<'de>>(self, mut map: A) -> Result<Self, A::Error> {
+        let mut keys = BTreeSet::new();
+        while let Some((key, Self)) = map.next_entry::<String, Self>()? {
+            if let Some(key) = keys.replace(key) {
+                return Err(A::Error::custom(format!("duplicate field `{key}`")));
+            }
+        }
+        Ok(self)
     }
 }
 
@@ -101,6 +159,34 @@ impl Refusal {
         Self {
             kind,
             message: message.into(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeMap;
+
+    #[derive(Debug, Deserialize)]
+    struct Options {
+        limit: Option<u64>,
+    }
+
+    #[test]
+    fn nested_fields_must_be_known_and_unique() {
+        let parse = |json: &str| parse_json::<BTreeMap<String, Vec<Options>>>(json.as_bytes());
+        assert_eq!(
+            parse(r#"{"a": [{"limit": 3}, {}]}"#).unwrap()["a"][0].limit,
+            Some(3)
+        );
+        for (json, expected) in [
+            (r#"{"a": [{"limt": 3}]}"#, "unknown field `a.0.limt`"),
+            (r#"{"a": [], "a": []}"#, "duplicate field `a`"),
+            (r#"{"a": []} {}"#, "trailing characters"),
+        ] {
+            let error = parse(json).unwrap_err().to_string();
+            assert!(error.contains(expected), "{error}");
         }
     }
 }

@@ -97,7 +97,7 @@ choreography! {
         client_id: ClientId,
         #[serde(with = "two_phase_commit::json_integer")] request_id: u64,
         #[serde(default)] conditions: Vec<Condition>,
-        #[serde(default)] writes: Vec<Write>,
+        writes: Vec<Write>,
     ) -> CommitResponse at gateway: Gateway limit (self.request_limit) {
         let commit: Commit = gateway.(Commit { client_id, request_id, conditions, writes });
         let mut outcome: Outcome = gateway.(Outcome::Unknown);

@@ -1,6 +1,7 @@
 //! The whole system on real processes: `pavane cluster`, the store's nodes, and its clients.
 
 mod bench;
+mod client_errors;
 mod commands;
 mod durability;
 mod http;

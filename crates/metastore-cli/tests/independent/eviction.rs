@@ -12,8 +12,7 @@ use crate::history::{Counts, add_count};
 use crate::settings::{Settings, TIMEOUT, get_test_directory};
 
 const ROUND_COUNT: usize = 4;
-/// The first counter that a shard evicts allocates a filter of 32 MiB. No checkpoint pass ends after
-/// that in this test, so the earlier rounds have only timestamps.
+/// Earlier rounds have only timestamps as request ids.
 const FIRST_COUNTER_ROUND: usize = 2;
 const CLIENTS_PER_ROUND: usize = 150;
 /// These puts evict no further client, so the log is compacted beyond the last eviction.

@@ -78,6 +78,17 @@ fn create_fleet(name: &str, handoff_interval_ms: Option<u64>) -> Scenario {
                 .send("gateway", get_holder_statistics::Request {}),
         )
         .limit_starts("rotate_lease", 3)
+        .add_monitor(
+            "statistics cover every node",
+            |_: &mut (), observation: &Observation| match observation
+                .get_response::<get_holder_statistics::Request>()
+            {
+                Some((_, total)) if total.node_count != 2 => {
+                    Err(format!("the response was {total:?}"))
+                }
+                _ => Ok(()),
+            },
+        )
         .add_pair_invariant(
             "no two nodes hold one token",
             |node| {

@@ -72,6 +72,17 @@ fn list_plain_scenarios() -> Vec<Scenario> {
                 "the transaction commits",
                 |_: &commit::Request, response| *response != CommitResponse::Conflict,
             ),
+        create_plain_store("reordered-retry", 2, 1)
+            .add_request("gateway", create_commit(1, &[], &[0, 1]))
+            .add_request("gateway", create_commit(1, &[], &[1, 0])),
+        create_plain_store("reused-ids", 1, 1)
+            .add_request("gateway", transaction())
+            .add_client(
+                Client::new()
+                    .send("gateway", create_commit(1, &[1], &[0]))
+                    .send("gateway", create_deletion(1, 0))
+                    .send("gateway", create_deletion(1, 1)),
+            ),
         // The first attempt is delayed, and its condition holds again after its retry's conflict.
         create_plain_store("delayed-attempt", 2, 1)
             .add_setup(Setup::request("gateway", create_commit(1, &[], &[1])))

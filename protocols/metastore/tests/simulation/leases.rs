@@ -144,6 +144,20 @@ fn start_holders(handoff_interval_ms: Option<u64>) -> Cluster {
 }
 
 #[test]
+fn an_instruction_is_repeated_for_the_storage_nodes_that_missed_it() {
+    let mut cluster = start_holders(None);
+    cluster.run_for(TTL);
+    cluster.isolated_nodes = STORAGE_NODES[1..].to_vec();
+    let token = cluster.send_request(&get_holder_statistics::Request {});
+    cluster.run_for(Duration::from_millis(20));
+    cluster.isolated_nodes.clear();
+    let statistics = cluster
+        .wait_for_response::<get_holder_statistics::Request>(token)
+        .unwrap();
+    assert_eq!((statistics.node_count, statistics.held_count), (3, 30));
+}
+
+#[test]
 fn holders_keep_their_leases_when_their_gateway_fails() {
     let mut cluster = start_holders(None);
     for gateway in GATEWAYS {

@@ -6,6 +6,7 @@ mod contention;
 mod history;
 mod leases;
 mod requests;
+mod retries;
 
 use cluster::SHARD_COUNT;
 use metastore::{Condition, Write, commit, compute_shard_index};

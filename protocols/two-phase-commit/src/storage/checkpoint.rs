@@ -358,8 +358,8 @@ impl Contents {
                     }
                 }
                 Element::Clients(records) => {
-                    for (index, floor) in records {
-                        self.outcomes.clients.raise_floor(index, floor);
+                    for record in records {
+                        self.outcomes.clients.restore_record(record);
                     }
                 }
                 Element::ExactFloors(keys) => {
@@ -380,12 +380,12 @@ impl Contents {
                 Element::LegacyOutcomes => {
                     self.legacy_outcomes.restore_outcomes(read_slice(input)?)?
                 }
-                Element::LegacyClient { number } => {
-                    self.legacy_outcomes.restore_client(number, input)?
-                }
-                Element::LegacyClassifiedClient { number } => {
+                Element::LegacyClient { number } | Element::LegacyClassifiedClient { number } => {
                     self.legacy_outcomes.restore_client(number, input)?;
-                    let _has_counter_id = bool::deserialize(input)?;
+                    if matches!(element, Element::LegacyClient { .. }) || bool::deserialize(input)?
+                    {
+                        self.legacy_outcomes.counter_clients.insert(number);
+                    }
                 }
                 Element::LegacyFilter { index } => {
                     for (index, block) in (index..=u32::MAX).zip(Vec::deserialize(input)?) {

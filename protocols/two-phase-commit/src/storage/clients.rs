@@ -8,11 +8,32 @@ use std::io;
 
 /// A rehash, an eviction and an element of a checkpoint each read one partition.
 pub const PARTITION_COUNT: usize = 64;
-/// An eviction takes this fraction of a partition.
+/// Up to this count an eviction reads all records, since one partition would be a poor sample.
+const MAX_UNSAMPLED_COUNT: usize = 4096;
+/// An eviction takes this fraction of the records that it reads.
 const EVICTION_DIVISOR: usize = 8;
 
-/// The index of the client's last outcome that has left the queue, and its floor.
-pub type ClientRecord = (u64, RecordedOutcome);
+/// What remains of the outcomes of one client that have left the queue.
+#[pavane::data]
+#[derive(Copy)]
+pub struct ClientRecord {
+    /// The one with the highest request id.
+    pub floor: RecordedOutcome,
+    /// The request ids of the others are below this, so one id that is far ahead refuses nothing.
+    pub expired_end: u64,
+    /// The index that the last one had in the queue.
+    last_index: u64,
+}
+
+impl ClientRecord {
+    pub fn new(index: u64, outcome: RecordedOutcome) -> Self {
+        Self {
+            floor: outcome,
+            expired_end: 0,
+            last_index: index,
+        }
+    }
+}
 
 #[derive(Clone, Default)]
 pub struct Clients {
@@ -29,18 +50,26 @@ fn hash_key(client_key: ClientKey) -> u64 {
     client_key ^ client_key >> 40
 }
 
+fn sort_records<'a>(
+    partitions: impl IntoIterator<Item = &'a HashTable<ClientRecord>>,
+) -> Vec<ClientRecord> {
+    let mut records = Vec::from_iter(partitions.into_iter().flatten().copied());
+    records.sort_unstable_by_key(|record| (record.last_index, record.floor.key.client_key));
+    records
+}
+
 impl Clients {
     pub fn count_records(&self) -> usize {
         self.partitions.iter().map(HashTable::len).sum()
     }
 
-    pub fn find_floor(&self, client_key: ClientKey) -> Option<&RecordedOutcome> {
+    pub fn find_record(&self, client_key: ClientKey) -> Option<&ClientRecord> {
         let partition = self.partitions.get(find_partition(client_key))?;
-        let is_match = |record: &ClientRecord| record.1.key.client_key == client_key;
-        Some(&partition.find(hash_key(client_key), is_match)?.1)
+        let is_match = |record: &ClientRecord| record.floor.key.client_key == client_key;
+        partition.find(hash_key(client_key), is_match)
     }
 
-    /// Starts to load the record that [`Self::find_floor`] is most likely to read.
+    /// Starts to load the record that [`Self::find_record`] is most likely to read.
     pub fn prefetch_floor(&self, client_key: ClientKey) {
         if let Some(partition) = self.partitions.get(find_partition(client_key))
             && let Some(record) = partition.find(hash_key(client_key), |_| true)
@@ -50,23 +79,34 @@ impl Clients {
     }
 
     /// Takes the `outcome` that was at `index` in the queue.
-    pub fn raise_floor(&mut self, index: u64, outcome: RecordedOutcome) {
-        let client_key = outcome.key.client_key;
-        self.partitions.resize_with(PARTITION_COUNT, HashTable::new);
-        let entry = self.partitions[find_partition(client_key)].entry(
-            hash_key(client_key),
-            |record| record.1.key.client_key == client_key,
-            |record| hash_key(record.1.key.client_key),
-        );
-        let (last_index, floor) = entry.or_insert((index, outcome)).into_mut();
-        *last_index = index;
-        if floor.key.request_id < outcome.key.request_id {
-            *floor = outcome;
+    pub fn raise_floor(&mut self, index: u64, mut outcome: RecordedOutcome) {
+        let record = self.get_or_insert(ClientRecord::new(index, outcome));
+        record.last_index = index;
+        if record.floor.key.request_id < outcome.key.request_id {
+            std::mem::swap(&mut record.floor, &mut outcome);
+        }
+        if outcome.key.request_id < record.floor.key.request_id {
+            record.expired_end = record.expired_end.max(outcome.key.request_id + 1);
         }
     }
 
+    pub fn restore_record(&mut self, record: ClientRecord) {
+        *self.get_or_insert(record) = record;
+    }
+
+    fn get_or_insert(&mut self, default: ClientRecord) -> &mut ClientRecord {
+        let client_key = default.floor.key.client_key;
+        self.partitions.resize_with(PARTITION_COUNT, HashTable::new);
+        let entry = self.partitions[find_partition(client_key)].entry(
+            hash_key(client_key),
+            |record| record.floor.key.client_key == client_key,
+            |record| hash_key(record.floor.key.client_key),
+        );
+        entry.or_insert(default).into_mut()
+    }
+
     pub fn remove_client(&mut self, client_key: ClientKey) {
-        let is_match = |record: &ClientRecord| record.1.key.client_key == client_key;
+        let is_match = |record: &ClientRecord| record.floor.key.client_key == client_key;
         if let Some(partition) = self.partitions.get_mut(find_partition(client_key))
             && let Ok(entry) = partition.find_entry(hash_key(client_key), is_match)
         {
@@ -76,21 +116,23 @@ impl Clients {
 
     /// Lists the records of one partition, from the least recently used.
     pub fn list_partition(&self, index: usize) -> Vec<ClientRecord> {
-        let mut records = Vec::from_iter(self.partitions.get(index).into_iter().flatten().copied());
-        records.sort_unstable_by_key(|record| (record.0, record.1.key.client_key));
-        records
+        sort_records(self.partitions.get(index))
     }
 
+    /// Lists all records, from the least recently used.
     pub fn list_records(&self) -> Vec<ClientRecord> {
-        Vec::from_iter((0..self.partitions.len()).flat_map(|index| self.list_partition(index)))
+        sort_records(&self.partitions)
     }
 
     /// Returns the floors of the least recently used clients of the largest partition.
     pub fn plan_eviction(&self) -> Vec<RequestKey> {
         let largest = (0..self.partitions.len()).max_by_key(|&index| self.partitions[index].len());
-        let records = self.list_partition(largest.unwrap_or(0));
+        let records = match largest {
+            Some(index) if self.count_records() > MAX_UNSAMPLED_COUNT => self.list_partition(index),
+            _ => self.list_records(),
+        };
         let evicted = &records[..records.len().div_ceil(EVICTION_DIVISOR)];
-        evicted.iter().map(|record| record.1.key).collect()
+        evicted.iter().map(|record| record.floor.key).collect()
     }
 }
 
@@ -103,8 +145,8 @@ impl BorshSerialize for Clients {
 impl BorshDeserialize for Clients {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut clients = Self::default();
-        for (index, outcome) in Vec::<ClientRecord>::deserialize_reader(reader)? {
-            clients.raise_floor(index, outcome);
+        for record in Vec::<ClientRecord>::deserialize_reader(reader)? {
+            clients.restore_record(record);
         }
         Ok(clients)
     }

@@ -16,7 +16,7 @@ const BLOCK_COUNT: u32 = 1 << 19;
 const BLOCK_WORD_COUNT: usize = 8;
 
 /// Version 0.2.0 did not add clients to the filter whose request ids were all at least this.
-const MIN_LEGACY_TIMESTAMP: u64 = 1 << 50;
+pub const MIN_LEGACY_TIMESTAMP: u64 = 1 << 50;
 
 /// One block of a split block Bloom filter. A client sets one bit in each word.
 pub type Block = [u64; BLOCK_WORD_COUNT];

@@ -4,11 +4,15 @@
 //! therefore collected here until the first leader of a later version logs the migration.
 
 use super::Location;
-use super::forgotten::LegacyFloors;
-use super::outcomes::{Outcomes, RecordedOutcome, RequestKey, UNKNOWN_CONTENT_HASH};
+use super::clients::ClientRecord;
+use super::forgotten::{LegacyFloors, MIN_LEGACY_TIMESTAMP};
+use super::outcomes::{CLASS_BOUNDS, Outcomes, RecordedOutcome, RequestKey, UNKNOWN_CONTENT_HASH};
 use crate::ClientId;
 use borsh::BorshDeserialize;
-use std::{collections::BTreeMap, io};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 #[pavane::data]
 #[derive(Copy)]
@@ -41,11 +45,16 @@ pub struct LegacyOutcomes {
     pub queue: BTreeMap<u64, (u32, LegacyOutcome)>,
     /// Client ids and floors, by client number.
     pub clients: BTreeMap<u32, (ClientId, Option<LegacyOutcome>)>,
+    /// The numbers of the clients whose floors may cover request ids that are not timestamps.
+    pub counter_clients: BTreeSet<u32>,
 }
 
 impl LegacyOutcomes {
     pub fn drop_prefix(&mut self, start: u64) {
         for (_, (number, outcome)) in self.queue.extract_if(..start, |_, _| true) {
+            if outcome.request_id < MIN_LEGACY_TIMESTAMP {
+                self.counter_clients.insert(number);
+            }
             let floor = &mut self.clients.entry(number).or_default().1;
             if floor.is_none_or(|floor| floor.request_id < outcome.request_id) {
                 *floor = Some(outcome);
@@ -87,11 +96,22 @@ impl LegacyOutcomes {
             let key = RequestKey::new(client_id, outcome.request_id);
             RecordedOutcome::new(key, UNKNOWN_CONTENT_HASH, outcome.location, outcome.version)
         };
-        for (client_id, floor) in self.clients.values() {
-            if let Some(floor) = *floor {
+        for (number, (client_id, floor)) in &self.clients {
+            let Some(floor) = *floor else { continue };
+            // It covered all lower request ids, including those of other classes.
+            let mut record = ClientRecord::new(0, convert_outcome(client_id, floor));
+            record.expired_end = floor.request_id;
+            outcomes.clients.restore_record(record);
+            for bound in CLASS_BOUNDS
+                .into_iter()
+                .filter(|&bound| bound <= floor.request_id)
+                .filter(|&bound| {
+                    bound > MIN_LEGACY_TIMESTAMP || self.counter_clients.contains(number)
+                })
+            {
                 outcomes
-                    .clients
-                    .raise_floor(0, convert_outcome(client_id, floor));
+                    .forgotten
+                    .insert_client(RequestKey::new(client_id, bound - 1));
             }
         }
         for (number, outcome) in self.queue.into_values() {

@@ -212,10 +212,6 @@ impl OutcomeQueue {
         if length == 0 {
             return self.push_back(index, outcome);
         }
-        if start.is_multiple_of(PAGE_LENGTH) {
-            let page = vec![Element::default(); PAGE_LENGTH as usize];
-            self.pages.push_front(page);
-        }
         if !self.tables[0].is_sized_for(length) {
             self.tables.push_front(BucketTable::new(start, length));
         }
@@ -223,6 +219,10 @@ impl OutcomeQueue {
         match self.iter_bucket(self.tables[0].heads[bucket]).last() {
             Some(oldest) => self.get_element_mut(oldest).previous = create_pointer(index),
             None => self.tables[0].heads[bucket] = create_pointer(index),
+        }
+        if start.is_multiple_of(PAGE_LENGTH) {
+            let page = vec![Element::default(); PAGE_LENGTH as usize];
+            self.pages.push_front(page);
         }
         self.range.start = index;
         *self.get_element_mut(index) = Element::new(outcome, 0);

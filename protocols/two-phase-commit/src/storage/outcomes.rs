@@ -17,7 +17,7 @@ pub const UNKNOWN_CONTENT_HASH: u64 = 0;
 
 /// These separate counters, timestamps in seconds, milliseconds, microseconds and nanoseconds, and
 /// the remaining request ids. They are part of the stored format.
-const CLASS_BOUNDS: [u64; CLASS_COUNT - 1] = [
+pub const CLASS_BOUNDS: [u64; CLASS_COUNT - 1] = [
     1 << 30,
     1 << 40,
     1 << 50,
@@ -176,9 +176,9 @@ impl Outcomes {
         if let Some(outcome) = self.queue.find_outcome(key) {
             return Ok(outcome);
         }
-        match self.clients.find_floor(key.client_key) {
-            Some(floor) if request_id == floor.key.request_id => Ok(*floor),
-            Some(floor) if request_id < floor.key.request_id => Err(RequestStatus::Expired),
+        match self.clients.find_record(key.client_key) {
+            Some(record) if key == record.floor.key => Ok(record.floor),
+            Some(record) if request_id < record.expired_end => Err(RequestStatus::Expired),
             // A client that has a floor may also have had a higher one.
             _ if self.forgotten.may_contain(client_id, key) => Err(RequestStatus::Expired),
             _ => Err(RequestStatus::New),

@@ -244,7 +244,7 @@ proptest! {
             match get_status(&store, &commit) {
                 RequestStatus::New => {
                     prop_assert!(!recorded.contains(&(client, request_id)));
-                    record_conflict(&mut store, &commit, RetryLimits { outcome_window: window as u32, ..LIMITS });
+                    record_conflict(&mut store, &commit, RetryLimits { outcome_window: window as u32, idle_client_limit: 3, ..LIMITS });
                     recorded.push((client, request_id));
                 }
                 RequestStatus::Expired => prop_assert!(is_overtaken && !latest.contains(&(client, request_id))),
@@ -416,7 +416,12 @@ fn changes_and_chunks_of_version_0_1_0_rebuild_the_store() {
     // That version stored neither content hashes nor the order in which clients became idle.
     let take_outcomes = |store: &mut Store| {
         let Outcomes { queue, clients, .. } = std::mem::take(&mut store.contents.outcomes);
-        let mut floors = Vec::from_iter(clients.list_records().into_iter().map(|record| record.1));
+        let mut floors = Vec::from_iter(
+            clients
+                .list_records()
+                .into_iter()
+                .map(|record| record.floor),
+        );
         floors.sort_by_key(|floor| floor.key.client_key);
         let outcomes = (queue.get_range().map(|index| queue.get_outcome(index))).chain(floors);
         Vec::from_iter(
@@ -438,6 +443,10 @@ fn changes_and_chunks_of_version_0_1_0_rebuild_the_store() {
     );
     commit.writes[0].value = None;
     assert_eq!(get_status(&rebuilt, &commit), RequestStatus::Reused);
+    assert_eq!(
+        get_status(&rebuilt, &create_commit(1, 1, Vec::new())),
+        RequestStatus::Expired
+    );
     let migrated = take_outcomes(&mut rebuilt);
     for outcome in take_outcomes(&mut expected) {
         assert!(migrated.contains(&outcome), "{outcome:?}");

@@ -87,7 +87,10 @@ choreography! {
 
     node shard { Leader, Replica, replicated Shard }
     node sequencer { Leader, Replica, replicated Sequencer }
+    #[scalable]
     node gateway { Gateway }
+    #[optional]
+    #[scalable]
     node storage { Storage }
 
     // Commits and reads of keys. Those on one shard join a batch, and run alone only if it fails them.

@@ -107,6 +107,7 @@ static PROCEDURE: ProcedureInfo = ProcedureInfo {
     is_durable: false,
     has_regions: false,
     has_returns: false,
+    accepts_legacy_ids: false,
     sites: &[SiteInfo {
         kind: SiteKind::Statement,
         line: line!(),

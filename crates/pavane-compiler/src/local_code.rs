@@ -24,6 +24,8 @@ pub(crate) struct Analysis {
     pub identifiers: Vec<(Ident, Usage)>,
     /// Each `return`, `?`, `break` and `continue` that would leave the code.
     pub escapes: Vec<(Span, &'static str)>,
+    /// The variables that a `match`, `if let` or `matches!` binds and that nothing uses.
+    pub unused_bindings: Vec<Ident>,
 }
 
 /// Analyzes `expression`, in which the variables of `pattern` are bound.
@@ -32,7 +34,7 @@ pub(crate) fn analyze_code(expression: &Expr, pattern: Option<&Pat>) -> Analysis
     if let Some(pattern) = pattern {
         visitor.bind_pattern(pattern);
     }
-    visitor.visit_expr_mut(&mut expression.clone());
+    visitor.visit_scope(|visitor| visitor.visit_expr_mut(&mut expression.clone()));
     visitor.analysis
 }
 
@@ -55,14 +57,13 @@ pub(crate) fn dereference_variables(expression: &Expr, variables: &[Ident]) -> (
     (expression, opaque)
 }
 
-/// Lists the variables that `pattern` binds, each with whether it is mutable.
-pub(crate) fn list_bindings(pattern: &Pat) -> Vec<(Ident, bool)> {
-    struct Bindings(Vec<(Ident, bool)>);
-    impl VisitMut for Bindings {
+/// Lists the identifiers of `pattern` that are constants or else variables, each with whether it
+/// is mutable.
+fn list_pattern_idents(pattern: &Pat, is_constant: bool) -> Vec<(Ident, bool)> {
+    struct Idents(Vec<(Ident, bool)>);
+    impl VisitMut for Idents {
         fn visit_pat_ident_mut(&mut self, pattern: &mut syn::PatIdent) {
-            // Only name resolution can tell a variable from a constant or a unit variant.
-            let is_constant = pattern.ident.to_string().starts_with(char::is_uppercase);
-            if !is_constant && self.0.iter().all(|(ident, _)| *ident != pattern.ident) {
+            if self.0.iter().all(|(ident, _)| *ident != pattern.ident) {
                 let is_mutable = pattern.mutability.is_some();
                 self.0.push((pattern.ident.clone(), is_mutable));
             }
@@ -71,9 +72,25 @@ pub(crate) fn list_bindings(pattern: &Pat) -> Vec<(Ident, bool)> {
 
         fn visit_expr_mut(&mut self, _: &mut Expr) {}
     }
-    let mut bindings = Bindings(Vec::new());
-    bindings.visit_pat_mut(&mut pattern.clone());
-    bindings.0
+    let mut idents = Idents(Vec::new());
+    idents.visit_pat_mut(&mut pattern.clone());
+    // Only name resolution can tell a variable from a constant or a unit variant.
+    idents
+        .0
+        .retain(|(ident, _)| ident.to_string().starts_with(char::is_uppercase) == is_constant);
+    idents.0
+}
+
+/// Lists the variables that `pattern` binds, each with whether it is mutable.
+pub(crate) fn list_bindings(pattern: &Pat) -> Vec<(Ident, bool)> {
+    list_pattern_idents(pattern, false)
+}
+
+/// Lists the constants and unit variants that `pattern` names by one identifier.
+pub(crate) fn list_constants(pattern: &Pat) -> impl Iterator<Item = Ident> {
+    list_pattern_idents(pattern, true)
+        .into_iter()
+        .map(|(ident, _)| ident)
 }
 
 #[derive(Default)]
@@ -81,6 +98,8 @@ struct Visitor {
     analysis: Analysis,
     dereferenced: Vec<Ident>,
     bound: Vec<Ident>,
+    /// The indices in `bound` of the variables of refutable patterns that nothing has used yet.
+    unused_indices: Vec<usize>,
     labels: Vec<Lifetime>,
     loop_depth: usize,
     closure_depth: usize,
@@ -92,9 +111,22 @@ impl Visitor {
         self.bound.extend(bindings.map(|(ident, _)| ident));
     }
 
+    fn bind_refutable_pattern(&mut self, pattern: &Pat) {
+        let start = self.bound.len();
+        self.bind_pattern(pattern);
+        let is_named = |&index: &usize| !self.bound[index].to_string().starts_with('_');
+        self.unused_indices
+            .extend((start..self.bound.len()).filter(is_named));
+    }
+
     fn visit_scope(&mut self, visit: impl FnOnce(&mut Self)) {
         let (bound_count, label_count) = (self.bound.len(), self.labels.len());
         visit(self);
+        while let Some(index) = self.unused_indices.pop_if(|index| *index >= bound_count) {
+            self.analysis
+                .unused_bindings
+                .push(self.bound[index].clone());
+        }
         self.bound.truncate(bound_count);
         self.labels.truncate(label_count);
     }
@@ -109,7 +141,9 @@ impl Visitor {
 
     /// Returns whether `ident` is free.
     fn add_identifier(&mut self, ident: &Ident, usage: Usage) -> bool {
-        let is_free = !self.bound.contains(ident);
+        let index = self.bound.iter().rposition(|bound| bound == ident);
+        self.unused_indices.retain(|&unused| Some(unused) != index);
+        let is_free = index.is_none();
         if is_free {
             self.analysis.identifiers.push((ident.clone(), usage));
         }
@@ -195,7 +229,7 @@ impl Visitor {
         let (mut value, pattern, keyword, mut guard) = parse_arguments.parse2(tokens)?;
         self.visit_expr_mut(&mut value);
         self.visit_scope(|visitor| {
-            visitor.bind_pattern(&pattern);
+            visitor.bind_refutable_pattern(&pattern);
             guard
                 .iter_mut()
                 .for_each(|guard| visitor.visit_expr_mut(guard));
@@ -269,7 +303,7 @@ impl VisitMut for Visitor {
             }
             Expr::Let(binding) => {
                 self.visit_expr_mut(&mut binding.expr);
-                self.bind_pattern(&binding.pat);
+                self.bind_refutable_pattern(&binding.pat);
             }
             Expr::If(branch) => {
                 self.visit_scope(|visitor| {
@@ -343,7 +377,7 @@ impl VisitMut for Visitor {
 
     fn visit_arm_mut(&mut self, arm: &mut syn::Arm) {
         self.visit_scope(|visitor| {
-            visitor.bind_pattern(&arm.pat);
+            visitor.bind_refutable_pattern(&arm.pat);
             if let Some((_, guard)) = &mut arm.guard {
                 visitor.visit_expr_mut(guard);
             }

@@ -116,6 +116,35 @@ impl Procedure {
         self.header.is_durable || matches!(self.header.trigger, ast::Trigger::Call)
     }
 
+    /// Returns whether `action` sends or receives a message that the projection added.
+    pub fn is_inserted(&self, action: ActionId) -> bool {
+        use MessageKind::{Activation, Binding, Label};
+        matches!(self[action].kind, ActionKind::Send { message, .. } | ActionKind::Receive { message, .. }
+            if matches!(self[message].kind, Label | Activation | Binding))
+    }
+
+    /// Returns the duration of the timeout, `sleep` or `within` that `action` starts.
+    pub fn get_duration(&self, action: ActionId) -> Option<&Code> {
+        match &self[action].kind {
+            &ActionKind::Enter(region) => match &self[region].kind {
+                RegionKind::Within { duration } => Some(duration),
+                RegionKind::Scope { .. } => None,
+            },
+            kind => kind.get_timeout(),
+        }
+    }
+
+    /// Returns whether `action` has a timeout or enters a `within`.
+    pub fn has_deadline(&self, action: ActionId) -> bool {
+        self.get_duration(action).is_some() && !matches!(self[action].kind, ActionKind::Sleep(_))
+    }
+
+    /// Returns whether `#[name]` precedes the procedure.
+    pub fn has_attribute(&self, name: &str) -> bool {
+        let mut attributes = self.header.attributes.iter();
+        attributes.any(|attribute| attribute.path().is_ident(name))
+    }
+
     /// Returns whether `#[allow(lint)]` precedes the procedure.
     pub fn is_allowed(&self, lint: &str) -> bool {
         self.header.attributes.iter().any(|attribute| {
@@ -198,6 +227,9 @@ pub(crate) struct Body {
     pub parameters: Vec<VariableId>,
     /// The variables that a `par` block returns to its parent.
     pub results: Vec<VariableId>,
+    /// The mutable parameters of a `par` block that outlive a region around it. The block copies
+    /// them to its parent after each step.
+    pub published_variables: Vec<VariableId>,
     /// Distinguishes the frame addresses of a `par` block.
     pub ordinal: u32,
     pub statements: Vec<Statement>,
@@ -419,6 +451,32 @@ impl ActionKind {
                 Vec::new()
             }
         }
+    }
+
+    /// Lists the patterns of a branch or a gather.
+    pub fn list_patterns(&self) -> Vec<&Pat> {
+        match self {
+            Self::Branch { patterns, .. } => patterns.iter().flat_map(|arm| &arm.pattern).collect(),
+            Self::Gather { thresholds, .. } => thresholds
+                .iter()
+                .flat_map(|threshold| &threshold.pattern)
+                .collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Returns whether the action can end a step.
+    pub fn can_block(&self) -> bool {
+        matches!(
+            self,
+            Self::Receive { .. }
+                | Self::Gather { .. }
+                | Self::Wait { .. }
+                | Self::Sleep(_)
+                | Self::Yield
+                | Self::Call(_)
+                | Self::Par(_)
+        )
     }
 
     /// Returns the duration after which the action stops blocking.

@@ -29,6 +29,8 @@ pub enum Wake<'a> {
     Timeout(u8),
     /// [`Frame::get_condition`] is ready.
     Condition,
+    /// [`Frame::find_failed_scope`] returned this slot, and the children have been cancelled.
+    ScopeFailed(u8),
     /// A child frame finished.
     Returned {
         /// The value that was passed to [`Context::call`].
@@ -54,7 +56,7 @@ pub enum Wait {
     Yield,
     /// Its child frames.
     Children,
-    /// The frame has ended. Its timeouts, buffered messages and children are discarded.
+    /// The frame has ended. Its timeouts and buffered messages are discarded.
     Done,
 }
 
@@ -100,6 +102,17 @@ pub trait Frame: Debug + 'static {
     /// Evaluates the frame's `wait` condition, or whether an enclosing `scope` has failed.
     fn get_condition(&self, _role: &dyn Any, _context: &Context) -> Condition {
         Condition::Never
+    }
+
+    /// Returns the slot of the outermost failed `scope` around the call or `par` that the frame is in.
+    fn find_failed_scope(&self, _role: &dyn Any, _context: &Context) -> Option<u8> {
+        None
+    }
+
+    /// Stores the current values of the variables that the `par` block `branch` changes, for an
+    /// interruption to see. If the frame is such a block too, returns the values for its parent.
+    fn update_variables(&mut self, _branch: u8, _payload: &[u8]) -> Option<Vec<u8>> {
+        None
     }
 
     /// Returns the join gather that the frame waits in.
@@ -151,10 +164,12 @@ pub struct ProcedureInfo {
     pub name: &'static str,
     /// The source file, as `file!()` gives it.
     pub file: &'static str,
-    /// A hash of the program points, and of the spelling of the types.
+    /// A hash of the program points, the spelling of the types, and the code that gives them a meaning.
     pub fingerprint: u64,
     /// A hash of the structure of the types that its messages and frames hold.
     pub schema: SchemaHash,
+    /// Whether it resumes the frames and messages of versions 0.1.0 and 0.2.0, whose ids cover no code.
+    pub accepts_legacy_ids: bool,
     /// Whether instances that a trigger or `spawn` starts are durable.
     pub is_durable: bool,
     /// Whether it has a `within` or `scope`, whose interruption may leave other names waiting.
@@ -163,6 +178,14 @@ pub struct ProcedureInfo {
     pub has_returns: bool,
     /// The statements and branches. [`Context::mark_site`] indexes this slice.
     pub sites: &'static [SiteInfo],
+}
+
+impl ProcedureInfo {
+    /// Returns the id by which messages and stored frames refer to the part with [`PartInfo::id`] `id`.
+    #[inline]
+    pub fn get_wire_id(&self, id: PartId) -> PartId {
+        id.add_schema(self.schema.get() ^ self.fingerprint)
+    }
 }
 
 /// What a message does when its frame does not exist.
@@ -230,7 +253,7 @@ pub struct TriggerInfo {
 /// The projection of one procedure to one name.
 #[derive(Debug)]
 pub struct PartInfo {
-    /// The id of the part, without the schema of its procedure.
+    /// The id of the part, without the fingerprint and the schema of its procedure.
     pub id: PartId,
     /// The procedure.
     pub procedure: &'static ProcedureInfo,
@@ -253,11 +276,16 @@ pub struct PartInfo {
 impl PartInfo {
     /// Returns the id by which messages and stored frames refer to the part.
     pub fn get_wire_id(&self) -> PartId {
-        self.id.add_schema(self.procedure.schema.get())
+        self.procedure.get_wire_id(self.id)
     }
 
-    /// Lists the ids that the part accepts. Version 0.1.0 stored and sent [`Self::id`].
-    pub fn list_accepted_ids(&self) -> [PartId; 2] {
-        [self.get_wire_id(), self.id]
+    /// Lists the ids that the part accepts. Version 0.1.0 stored and sent [`Self::id`], and 0.2.0
+    /// added the schema.
+    pub fn list_accepted_ids(&self) -> [PartId; 3] {
+        let (wire_id, schema) = (self.get_wire_id(), self.procedure.schema.get());
+        match self.procedure.accepts_legacy_ids {
+            true => [wire_id, self.id.add_schema(schema), self.id],
+            false => [wire_id; 3],
+        }
     }
 }

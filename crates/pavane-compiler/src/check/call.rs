@@ -212,7 +212,14 @@ impl Checker<'_> {
         let results = parameters
             .iter()
             .filter(|&&variable| self.procedure[variable].is_mutable);
+        let published_variables = results.clone().copied().filter(|&variable| {
+            let mut regions = self.enclosing_regions.iter();
+            regions.any(|&(owner, count)| {
+                owner == self.procedure[variable].owner && variable.0 < count
+            })
+        });
         self.procedure[id] = Body {
+            published_variables: published_variables.collect(),
             participants: participants
                 .into_iter()
                 .filter(|name| name.0 < mark.name_count)

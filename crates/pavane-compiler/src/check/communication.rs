@@ -181,6 +181,9 @@ impl Checker<'_> {
                 )
                 .set_hint("let only the members that match reply: `group.(option)? -> ...`");
         }
+        if let Some(pattern) = &threshold.pattern {
+            self.check_threshold_pattern(pattern);
+        }
         Threshold {
             quorum: match &threshold.quorum {
                 ast::Quorum::All => Quorum::All,

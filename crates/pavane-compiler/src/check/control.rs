@@ -160,9 +160,20 @@ impl Checker<'_> {
         let (decider, value) = self.check_located(value);
         let mark = self.get_mark();
         let (mut patterns, mut outputs) = (Vec::new(), Vec::new());
-        for arm in arms {
+        for (index, arm) in arms.iter().enumerate() {
             let scope = self.scopes.open_scope();
             let bindings = arm.pattern.map(list_bindings).unwrap_or_default();
+            let mut shadowing_bindings = self.list_shadowing_bindings(arm.pattern);
+            let used_variable_count = self.log.used_variables.len();
+            // A lone variable would make the later arms unreachable.
+            if let (Some(Pat::Ident(pattern)), None) = (arm.pattern, arm.guard)
+                && pattern.subpat.is_none()
+                && !bindings.is_empty()
+                && index + 1 < arms.len()
+            {
+                shadowing_bindings.clear();
+                self.report_arm_binding(&pattern.ident);
+            }
             let variables = bindings.into_iter().filter_map(|(ident, is_mutable)| {
                 let declaration = ast::Declaration {
                     name: Some(ident),
@@ -179,6 +190,7 @@ impl Checker<'_> {
             let span = arm.pattern.map_or(span, Pat::span);
             let (_, mut output) = self.start_arm(decider, span, format!("{text} => {}", arm.text));
             self.check_statements(arm.body, &mut output);
+            self.check_bindings_used(shadowing_bindings, used_variable_count);
             self.scopes.close_scope(scope);
             outputs.push(output);
         }
@@ -415,7 +427,9 @@ impl Checker<'_> {
         });
         let mark = self.get_mark();
         self.open.regions.push(region);
+        self.enclosing_regions.push((owner, mark.variable_count));
         let mut body = self.check_block(body);
+        self.enclosing_regions.pop();
         self.open.regions.pop();
         self.site = site;
         if !body.is_diverging {

@@ -5,6 +5,7 @@ mod call;
 mod communication;
 mod control;
 mod item;
+mod pattern;
 mod scope;
 
 pub(crate) use item::{Roles, check_items};
@@ -47,6 +48,7 @@ pub(crate) fn check_procedure(
         },
         scopes: Scopes::default(),
         open: OpenBlocks::default(),
+        enclosing_regions: Vec::new(),
         log: Log::default(),
         site: Procedure::HEADER_SITE,
         unknown_names: Vec::new(),
@@ -64,6 +66,8 @@ struct Checker<'a> {
     procedure: Procedure,
     scopes: Scopes,
     open: OpenBlocks,
+    /// The owner of each enclosing region, also outside a `par`, and the number of earlier variables.
+    enclosing_regions: Vec<(NameId, usize)>,
     log: Log,
     /// The statement or arm that is being checked.
     site: SiteId,

@@ -45,6 +45,10 @@ impl Scopes {
         self.symbols.get(ident).into_iter().flatten().rev().copied()
     }
 
+    pub fn contains_symbol(&self, ident: &Ident) -> bool {
+        self.list_symbols(ident).next().is_some()
+    }
+
     pub fn find_name(&self, ident: &Ident) -> Option<NameId> {
         self.list_symbols(ident).find_map(|symbol| match symbol {
             Symbol::Name(name) => Some(name),
@@ -149,6 +153,11 @@ impl Checker<'_> {
             self.diagnostics
                 .add_error(span, format!("`{keyword}` cannot leave local code"))
                 .set_hint("other names could not follow; branch with the choreography's `if` or `match`, or move the code into a method");
+        }
+        for ident in analysis.unused_bindings {
+            if self.scopes.contains_symbol(&ident) {
+                self.report_arm_binding(&ident);
+            }
         }
         let (mut variables, mut names) = (Vec::new(), Vec::new());
         for (ident, usage) in analysis.identifiers {

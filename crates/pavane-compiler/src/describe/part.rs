@@ -125,6 +125,7 @@ impl Writer<'_> {
             Wake::Message(alternative) => format_arrival(alternative.action),
             Wake::Reply(action) => format_arrival(*action),
             Wake::Timeout(_) => "timeout".into(),
+            Wake::EarlyTimeout(_) => "early timeout".into(),
             Wake::Condition => "condition".into(),
             Wake::Returned(_) => "return".into(),
             Wake::Interrupted(region) => self.procedure

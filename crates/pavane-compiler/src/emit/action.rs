@@ -1,6 +1,7 @@
 //! The code of each action.
 
 use super::naming::{PartEmitter, emit_payload};
+use crate::local_code::list_constants;
 use crate::program::{
     ActionId, ActionKind, Code, Effect, Pattern, Quorum, RegionId, RegionKind, VariableId,
     list_counts,
@@ -20,7 +21,7 @@ impl PartEmitter<'_> {
     }
 
     /// Like [`Self::emit_site_marks`], at the start of `action`. The node itself traces receives.
-    fn emit_action_marks(&self, id: ActionId) -> TokenStream {
+    pub(super) fn emit_action_marks(&self, id: ActionId) -> TokenStream {
         let (action, context) = (&self.procedure[id], &self.context);
         if matches!(action.kind, ActionKind::Receive { .. }) {
             return self.emit_site_marks(id);
@@ -75,7 +76,10 @@ impl PartEmitter<'_> {
             _ => return self.emit_simple_action(action),
         };
         let marks = self.emit_action_marks(action);
-        code!(#marks #statements)
+        // A constant that is not in scope would be a variable, and match every value.
+        let patterns = self.procedure[action].kind.list_patterns();
+        let constants = patterns.into_iter().flat_map(list_constants);
+        code!(#({ #[allow(unused_imports)] use #constants as _; })* #marks #statements)
     }
 
     /// Returns the code of an action that neither branches, blocks nor creates a frame.
@@ -262,7 +266,7 @@ impl PartEmitter<'_> {
         code!(#members for receiver in #receiver.list_names() { let #member = receiver.member; #value #send })
     }
 
-    fn emit_gather_start(&self, action: ActionId) -> TokenStream {
+    pub(super) fn emit_gather_start(&self, action: ActionId) -> TokenStream {
         let ActionKind::Gather {
             message,
             variable,

@@ -1,9 +1,10 @@
 //! The code that starts child frames: `call`, `spawn` and `par`.
 
 use super::locate_at;
-use super::naming::{PartEmitter, emit_tuple};
-use crate::program::{ActionId, BodyId, Call, Code, NameId, VariableId};
-use crate::project::{Fact, Local};
+use super::naming::{PartEmitter, create_ident, emit_tuple};
+use super::procedure::HeaderMethod;
+use crate::program::{ActionId, ActionKind, BodyId, Call, Code, NameId, RegionKind, VariableId};
+use crate::project::{Fact, Local, list_published};
 use crate::source_text::format_tokens;
 use proc_macro2::TokenStream;
 use quote::quote_spanned;
@@ -16,7 +17,7 @@ impl PartEmitter<'_> {
         vertices[vertex].edges.iter().any(|edge| {
             let timeout = edge
                 .timeout
-                .and_then(|action| self.procedure[action].kind.get_timeout());
+                .and_then(|action| self.procedure.get_duration(action));
             let mut timeout_variables = timeout.iter().flat_map(|code| &code.variables);
             vertices[edge.target].live.contains(&local)
                 || timeout_variables
@@ -113,6 +114,96 @@ impl PartEmitter<'_> {
             }),
             None => code!({ #(#notes)* #child #context.call(part, child, #ordinal, #indices, 0); }),
         }
+    }
+
+    /// Returns a tuple of references to the variables that the part copies to its parent.
+    fn emit_published_values(&self) -> Option<TokenStream> {
+        let locals = list_published(self.procedure, self.part.body, self.part.name);
+        let idents = locals.iter().map(|&local| self.get_ident(local));
+        let values = Vec::from_iter(idents.map(|ident| code!(&#ident)));
+        (!values.is_empty()).then(|| emit_tuple(&values))
+    }
+
+    pub(super) fn emit_publication(&self) -> Option<TokenStream> {
+        let (context, values) = (&self.context, self.emit_published_values()?);
+        Some(code!(#context.publish_variables(&#values);))
+    }
+
+    /// Returns `Frame::update_variables`, if a `par` block of the part publishes any.
+    pub(super) fn emit_update_variables(&self) -> Option<TokenStream> {
+        let result = match self.emit_published_values() {
+            Some(values) => code!(::core::option::Option::Some(pavane_core::encode(&#values))),
+            None => code!(::core::option::Option::None),
+        };
+        let mut arms = Vec::new();
+        for &state in &self.part.states {
+            let Some(ActionKind::Par(bodies)) = self.get_blocking_kind(state) else {
+                continue;
+            };
+            let (live, pattern) = (&self.part.vertices[state].live, self.emit_state(state));
+            for (&body, branch) in bodies.iter().zip(0..=u8::MAX) {
+                let (mut values, mut types, mut assignments) = (Vec::new(), Vec::new(), Vec::new());
+                for local in list_published(self.procedure, body, self.part.name) {
+                    let (ident, value) = (
+                        self.get_ident(local),
+                        create_ident(&format!("value_{}", values.len())),
+                    );
+                    values.push(code!(#value));
+                    types.push(self.emit_type(local));
+                    assignments.extend(live.contains(&local).then(|| code!(*#ident = #value;)));
+                }
+                if !values.is_empty() {
+                    let (values, types) = (emit_tuple(&values), emit_tuple(&types));
+                    let idents = live.iter().map(|&local| self.get_ident(local));
+                    arms.push(code! {(#pattern, #branch) => {
+                        let #values: #types = pavane_core::decode(payload).expect("a frame decodes the variables of its own block");
+                        #(#assignments)*
+                        #(let #idents = &*#idents;)*
+                        #result
+                    }});
+                }
+            }
+        }
+        (!arms.is_empty()).then(|| code! {
+            #[allow(unused_variables)]
+            fn update_variables(&mut self, branch: u8, payload: &[u8]) -> ::core::option::Option<::std::vec::Vec<u8>> {
+                match (self, branch) { #(#arms)* _ => ::core::option::Option::None }
+            }
+        })
+    }
+
+    /// Returns the method behind `Frame::find_failed_scope`, if a scope encloses a call or `par`.
+    pub(super) fn emit_failed_scope_method(&self) -> Option<HeaderMethod> {
+        let mut arms = Vec::new();
+        let has_children = |&&state: &&usize| {
+            matches!(
+                self.get_blocking_kind(state),
+                Some(ActionKind::Call(_) | ActionKind::Par(_))
+            )
+        };
+        for &state in self.part.states.iter().filter(has_children) {
+            for &region in &self.part.vertices[state].regions {
+                if let RegionKind::Scope { condition, .. } = &self.procedure[region].kind {
+                    let pattern = self.emit_borrowing_pattern(state, [condition]);
+                    let (holds, slot) = (
+                        self.emit_borrowing_code(condition),
+                        self.get_region_slot(region),
+                    );
+                    arms.push(code!(@holds => #pattern if !#holds => ::core::option::Option::Some(#slot),));
+                }
+            }
+        }
+        let (role, context, frame_type) = (&self.role, &self.context, &self.items.frame_type);
+        (!arms.is_empty()).then(|| HeaderMethod {
+            signature: code! {
+                fn find_failed_scope(
+                    &#role,
+                    frame: &#frame_type,
+                    #[allow(unused_variables)] #context: &pavane_core::Context,
+                ) -> ::core::option::Option<u8>
+            },
+            body: code!(match frame { #(#arms)* _ => ::core::option::Option::None }),
+        })
     }
 
     pub(super) fn emit_par(

@@ -23,6 +23,16 @@ impl PartEmitter<'_> {
                 }
             }
         });
+        let failed_scope = self.emit_failed_scope_method().map(|method| {
+            methods.push(method);
+            code! {
+                fn find_failed_scope(&self, role: &dyn ::core::any::Any, context: &pavane_core::Context) -> ::core::option::Option<u8> {
+                    let role = role.downcast_ref().expect("the role of the part");
+                    <#role_type as #steps_trait>::find_failed_scope(role, self, context)
+                }
+            }
+        });
+        let update_variables = self.emit_update_variables();
         let trigger = self.emit_trigger(&steps_trait, &mut methods);
         let signatures: Vec<_> = methods.iter().map(|method| &method.signature).collect();
         let bodies = methods.iter().map(|method| &method.body);
@@ -71,6 +81,8 @@ impl PartEmitter<'_> {
                 #classify
                 #has_passed_call
                 #condition
+                #failed_scope
+                #update_variables
                 #gather
                 #encode
             }

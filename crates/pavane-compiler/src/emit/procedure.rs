@@ -157,10 +157,15 @@ impl<'a> ProcedureEmitter<'a> {
         });
         let (has_regions, has_returns) = (!procedure.regions.is_empty(), procedure.has_returns);
         let schema = emit_schema_hash(self.list_encoded_types());
+        let Projection {
+            layout_hash,
+            accepts_legacy_ids,
+            ..
+        } = self.projection;
         let qualified_name = format!("{protocol}::{name}");
         let ids = self.parts.iter().zip(0..=u8::MAX).map(|(items, index)| {
             let id = &items.id_constant;
-            code!(const #id: pavane_core::PartId = pavane_core::PartId::new(#qualified_name, #fingerprint, #index);)
+            code!(const #id: pavane_core::PartId = pavane_core::PartId::new(#qualified_name, #layout_hash, #index);)
         });
         let parts = (0..self.parts.len()).map(|index| PartEmitter::new(self, index).emit_part());
         let callee = matches!(procedure.header.trigger, Trigger::Call).then(|| self.emit_callee());
@@ -172,6 +177,7 @@ impl<'a> ProcedureEmitter<'a> {
                 file: ::core::file!(),
                 fingerprint: #fingerprint,
                 schema: #schema,
+                accepts_legacy_ids: #accepts_legacy_ids,
                 is_durable: #is_durable,
                 has_regions: #has_regions,
                 has_returns: #has_returns,

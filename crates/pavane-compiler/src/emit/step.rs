@@ -4,9 +4,7 @@
 use super::naming::{PartEmitter, create_ident, emit_payload};
 use super::procedure::HeaderMethod;
 use crate::program::{ActionId, ActionKind, Procedure, Quorum, RegionId, RegionKind};
-use crate::project::{
-    Fact, Flow, Instruction, Local, State, Update, VertexKind, Wake, list_cleanups,
-};
+use crate::project::{Fact, Flow, Instruction, Local, Update, VertexKind, Wake, list_cleanups};
 use proc_macro2::{Span, TokenStream};
 use std::collections::BTreeSet;
 use syn::Lifetime;
@@ -116,13 +114,17 @@ impl PartEmitter<'_> {
                 }
             }
             Instruction::StartTimeout(action) => {
-                let duration = self.procedure[*action]
-                    .kind
-                    .get_timeout()
+                let duration = self
+                    .procedure
+                    .get_duration(*action)
                     .map(|code| self.emit_value(code));
                 self.emit_timeout_start(STATEMENT_SLOT, &duration)
             }
-            Instruction::Suspend(vertex) => self.emit_suspension(*vertex),
+            Instruction::Suspend(vertex) => {
+                let (publication, suspension) =
+                    (self.emit_publication(), self.emit_suspension(*vertex));
+                code!(#publication #suspension)
+            }
             Instruction::Jump(join) => {
                 let join_type = create_ident(&format!("{}Join", self.items.frame_type));
                 let (variant, fields) = (
@@ -214,8 +216,16 @@ impl PartEmitter<'_> {
     fn fill_step(&self, state: usize, wake: &Wake, step: &mut StepCode) {
         let context = &self.context;
         let action = self.part.get_state(state).get_action();
-        let has_timeout =
-            action.is_some_and(|action| self.procedure[action].kind.get_timeout().is_some());
+        let vertices = &self.part.vertices;
+        let has_timeout = vertices[state].edges.last().is_some_and(|edge| {
+            matches!(
+                vertices[edge.target].kind,
+                VertexKind::Step {
+                    wake: Wake::Timeout(_) | Wake::EarlyTimeout(_),
+                    ..
+                }
+            )
+        });
         let cancellation = has_timeout.then(|| code!(#context.cancel_timeout(#STATEMENT_SLOT);));
         match wake {
             Wake::Continue => {
@@ -229,16 +239,14 @@ impl PartEmitter<'_> {
                 step.wake = code!(pavane_core::Wake::Condition);
                 step.prologue = code!(#cancellation);
             }
-            &Wake::Timeout(action) => {
-                step.wake = code!(pavane_core::Wake::Timeout(#STATEMENT_SLOT));
-                if let ActionKind::Gather {
-                    message, variable, ..
-                } = &self.procedure[action].kind
-                    && self.projection.points[message].is_join
-                {
-                    let (replies, binding) = self.emit_accumulator(*variable);
-                    step.prologue = code!(@self.procedure[*message].ty => let #binding = { let mut replies = #replies; replies.expire(); replies };);
+            &Wake::Timeout(action) => self.fill_timeout(action, step),
+            Wake::EarlyTimeout(timeout) => {
+                let action = timeout.target.action;
+                if matches!(self.procedure[action].kind, ActionKind::Gather { .. }) {
+                    step.prologue = self.emit_action_marks(action);
+                    step.prologue.extend(self.emit_gather_start(action));
                 }
+                self.fill_timeout(action, step);
             }
             Wake::Message(alternative) => {
                 self.fill_receive(alternative.action, step);
@@ -251,12 +259,29 @@ impl PartEmitter<'_> {
             &Wake::Returned(action) => self.fill_return(action, step),
             Wake::Abandon => {
                 step.wake = code!(pavane_core::Wake::Abandon);
-                step.prologue = self.emit_cleanups(&self.part.vertices[state].regions);
+                let (cleanups, publication) = (
+                    self.emit_cleanups(&vertices[state].regions),
+                    self.emit_publication(),
+                );
+                step.prologue = code!(#cleanups #publication return ::core::result::Result::Ok(pavane_core::Wait::Done););
             }
             &Wake::Interrupted(region) => {
                 step.prologue.extend(cancellation);
                 self.fill_interruption(state, region, step);
             }
+        }
+    }
+
+    fn fill_timeout(&self, action: ActionId, step: &mut StepCode) {
+        step.wake = code!(pavane_core::Wake::Timeout(#STATEMENT_SLOT));
+        if let ActionKind::Gather {
+            message, variable, ..
+        } = &self.procedure[action].kind
+            && self.projection.points[message].is_join
+        {
+            let (replies, binding) = self.emit_accumulator(*variable);
+            let expiry = code!(@self.procedure[*message].ty => let #binding = { let mut replies = #replies; replies.expire(); replies };);
+            step.prologue.extend(expiry);
         }
     }
 
@@ -403,26 +428,19 @@ impl PartEmitter<'_> {
     }
 
     fn fill_interruption(&self, state: usize, region: RegionId, step: &mut StepCode) {
-        let context = &self.context;
+        let slot = self.get_region_slot(region);
         match &self.procedure[region].kind {
             RegionKind::Within { .. } => {
-                let slot = self.get_region_slot(region);
                 step.wake = code!(pavane_core::Wake::Timeout(#slot));
             }
             // The condition is tested at every wake, so that no step runs after it has failed.
             RegionKind::Scope { condition, .. } => {
                 let holds = self.emit_borrowing_code(condition);
                 step.state = self.emit_borrowing_pattern(state, [condition]);
-                (step.wake, step.guard) = (code!(_), code!(@holds => if !#holds));
+                let has_failed =
+                    code!(::core::matches!(wake, pavane_core::Wake::ScopeFailed(#slot)));
+                (step.wake, step.guard) = (code!(_), code!(@holds => if #has_failed || !#holds));
             }
-        }
-        if let State::Blocked(action) = self.part.get_state(state)
-            && matches!(
-                self.procedure[*action].kind,
-                ActionKind::Call(_) | ActionKind::Par(_)
-            )
-        {
-            step.prologue.extend(code!(#context.cancel_children();));
         }
         let inner_regions = &self.part.vertices[state].regions
             [self.procedure[region].enclosing_regions.len() + 1..];

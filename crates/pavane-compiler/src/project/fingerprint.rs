@@ -1,10 +1,17 @@
 //! Hashes what two builds must agree on to exchange the messages and frames of a procedure: its
-//! program points and their types. Local code, comments and line numbers are not part of it.
+//! *layout*, which is the program points and their types, and the code that gives them a meaning.
+//! Formatting, comments and line numbers are part of neither.
 
 use super::{Graph, Local, NodeKind, Projection, State};
-use crate::program::{ActionKind, Procedure};
+use crate::program::{ActionId, ActionKind, Effect, MessageKind, Procedure, RegionKind, Statement};
 use crate::source_text::format_tokens;
+use proc_macro2::{Delimiter, TokenStream, TokenTree};
+use quote::{ToTokens, quote};
+use std::collections::HashSet;
 use xxhash_rust::xxh3::Xxh3;
+
+/// The attribute of a procedure whose source is the one that versions 0.1.0 and 0.2.0 compiled.
+const LEGACY_ATTRIBUTE: &str = "resume_legacy_frames";
 
 /// Returns the text of a node that is a program point.
 fn describe_node(procedure: &Procedure, kind: NodeKind) -> Option<String> {
@@ -63,7 +70,8 @@ fn hash_graph(
     ranks
 }
 
-pub(super) fn compute_fingerprint(projection: &Projection) -> u64 {
+/// Versions 0.1.0 and 0.2.0 stored this hash, so its value must not change.
+pub(super) fn hash_layout(projection: &Projection) -> u64 {
     let procedure = &projection.procedure;
     let mut hasher = Xxh3::new();
     let mut add_text = |text: String| hasher.update((text + "\n").as_bytes());
@@ -118,4 +126,132 @@ pub(super) fn compute_fingerprint(projection: &Projection) -> u64 {
         }
     }
     hasher.digest()
+}
+
+/// Hashes `tokens` without their spacing, trailing commas and doc comments.
+fn hash_tokens(tokens: TokenStream, hasher: &mut Xxh3) {
+    let mut tokens = tokens.into_iter().peekable();
+    while let Some(token) = tokens.next() {
+        match (token, tokens.peek()) {
+            (TokenTree::Group(group), _) => {
+                hasher.update(format!("{:?}(", group.delimiter()).as_bytes());
+                hash_tokens(group.stream(), hasher);
+                hasher.update(b")");
+            }
+            (TokenTree::Punct(mark), None) if mark.as_char() == ',' => {}
+            (TokenTree::Punct(mark), Some(TokenTree::Group(group)))
+                if mark.as_char() == '#'
+                    && group.delimiter() == Delimiter::Bracket
+                    && matches!(group.stream().into_iter().next(), Some(TokenTree::Ident(name)) if name == "doc") =>
+            {
+                tokens.next();
+            }
+            (token, _) => hasher.update(format!("{token} ").as_bytes()),
+        }
+    }
+}
+
+/// Returns the tokens of `action` on which the meaning of a message, label or frame depends.
+fn describe_meaning(procedure: &Procedure, action: ActionId, is_in_arm: bool) -> TokenStream {
+    let kind = &procedure[action].kind;
+    let mut codes = kind.list_code();
+    // A duration changes when an arm is taken, but not what the arm means.
+    codes.truncate(codes.len() - usize::from(kind.get_timeout().is_some()));
+    let detail = match kind {
+        ActionKind::Local(effect @ (Effect::Run | Effect::Emit), code)
+            if !is_in_arm && code.variables.iter().all(|&id| !procedure[id].is_mutable) =>
+        {
+            // A stored frame would skip or repeat code that moves to another step.
+            let variables = code.variables.iter().map(|&id| &procedure[id].ident);
+            return matches!(effect, Effect::Run)
+                .then(|| quote!(run #(#variables)*;))
+                .into_token_stream();
+        }
+        ActionKind::Send {
+            member,
+            is_optional,
+            ..
+        } => quote!(#member #is_optional),
+        ActionKind::Branch { patterns, .. } => {
+            let guard_flags = patterns.iter().map(|arm| arm.guard.is_some());
+            quote!(#(#guard_flags)*)
+        }
+        ActionKind::Gather { thresholds, .. } => {
+            let quorums = thresholds.iter().map(|threshold| {
+                format!(
+                    "{:?} {}",
+                    std::mem::discriminant(&threshold.quorum),
+                    threshold.pattern.is_some()
+                )
+            });
+            quote!(#(#quorums)*)
+        }
+        ActionKind::Spawn { path, .. } => quote!(#path),
+        &ActionKind::Enter(region) => match &procedure[region].kind {
+            RegionKind::Scope { condition, .. } => condition.expression.to_token_stream(),
+            RegionKind::Within { .. } => TokenStream::new(),
+        },
+        _ => TokenStream::new(),
+    };
+    let (name, patterns) = (procedure[action].name.0, kind.list_patterns());
+    let variable = kind.get_declared_variable().map(|id| &procedure[id].ident);
+    let expressions = codes.iter().map(|code| &code.expression);
+    quote!(#name #variable (#detail) #((#patterns))* #((#expressions))*;)
+}
+
+fn hash_block(procedure: &Procedure, block: &[Statement], is_in_arm: bool, hasher: &mut Xxh3) {
+    for statement in block {
+        let action = statement.get_action();
+        if let Some(action) = action {
+            hash_tokens(describe_meaning(procedure, action, is_in_arm), hasher);
+        }
+        for block in statement.list_blocks() {
+            hasher.update(b"{");
+            hash_block(procedure, block, is_in_arm || action.is_some(), hasher);
+            hasher.update(b"}");
+        }
+    }
+}
+
+/// Hashes the layout, the parameters, and the code that selects an arm, is inside one, or computes
+/// a message, variable or argument.
+pub(super) fn compute_fingerprint(projection: &Projection) -> u64 {
+    let procedure = &projection.procedure;
+    let mut hasher = Xxh3::with_seed(projection.layout_hash);
+    for (index, body) in procedure.bodies.iter().enumerate() {
+        let parameters = body.parameters.iter().map(|&id| &procedure[id].ident);
+        hash_tokens(quote!((#(#parameters)*)), &mut hasher);
+        hash_block(procedure, &body.statements, index > 0, &mut hasher);
+    }
+    hasher.digest()
+}
+
+/// Returns whether frames and messages that carry only the layout hash can be used: the user states
+/// that the source is unchanged, or no two arms and no two messages can be exchanged in the layout.
+pub(super) fn accepts_legacy_ids(projection: &Projection) -> bool {
+    let procedure = &projection.procedure;
+    let has_distinct_messages = projection.parts.iter().all(|part| {
+        let mut shapes = HashSet::new();
+        let mut messages = part.messages.iter().map(|&id| &procedure[id]);
+        messages.all(|message| {
+            message.kind != MessageKind::Label
+                && shapes.insert((message.sender, format_tokens(&message.ty)))
+        })
+    });
+    let has_distinct_arms = projection.graphs.values().all(|graph| {
+        let mut choices = graph.nodes.iter().filter(|node| node.successors.len() > 1);
+        choices.all(|choice| {
+            let ends = choice.successors[1..].iter().chain([&choice.end]);
+            let mut shapes = HashSet::new();
+            choice.successors.iter().zip(ends).all(|(&start, &end)| {
+                let actions = (start..end).filter_map(|node| graph.get_action(node));
+                let states = actions.filter(|&action| procedure[action].kind.can_block());
+                let shape = Vec::from_iter(
+                    states.map(|action| describe_node(procedure, NodeKind::Action(action))),
+                );
+                shape.is_empty() || shapes.insert(shape)
+            })
+        })
+    });
+    procedure.has_attribute(LEGACY_ATTRIBUTE) || has_distinct_messages && has_distinct_arms
 }

@@ -236,6 +236,11 @@ impl Structurer<'_> {
                 .collect();
             flow.push(Instruction::Run { vertex, arms });
             flow.extend(self.structure_edge(vertex, last, follow));
+        } else {
+            flow.push(Instruction::Run {
+                vertex,
+                arms: Vec::new(),
+            });
         }
     }
 

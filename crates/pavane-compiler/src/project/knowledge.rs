@@ -44,6 +44,7 @@ pub(super) struct Holders<'a> {
     procedure: &'a Procedure,
     graph: &'a Graph,
     fact: Fact,
+    skipped_messages: BTreeSet<MessageId>,
     start: usize,
     /// The set before each node from `start`. The first is the set at the fact's origin.
     sets: Vec<NameSet>,
@@ -51,6 +52,16 @@ pub(super) struct Holders<'a> {
 
 impl<'a> Holders<'a> {
     pub fn compute(procedure: &'a Procedure, graph: &'a Graph, fact: Fact) -> Self {
+        Self::compute_without(procedure, graph, fact, BTreeSet::new())
+    }
+
+    /// Like [`Self::compute`], where a name can pass `skipped_messages` without receiving them.
+    pub fn compute_without(
+        procedure: &'a Procedure,
+        graph: &'a Graph,
+        fact: Fact,
+        skipped_messages: BTreeSet<MessageId>,
+    ) -> Self {
         let (nodes, origin) = match fact {
             Fact::Iteration(id) => {
                 let entry = &graph.loops[&id];
@@ -82,6 +93,7 @@ impl<'a> Holders<'a> {
             procedure,
             graph,
             fact,
+            skipped_messages,
             start: nodes.start,
             sets: vec![origin.into_iter().fold(NameSet::default(), NameSet::insert)],
         };
@@ -130,7 +142,8 @@ impl<'a> Holders<'a> {
             }
             _ => return None,
         };
-        let is_arrival = self.graph.nodes[source].successors.last() == Some(&target);
+        let is_arrival = self.graph.nodes[source].successors.last() == Some(&target)
+            && !self.skipped_messages.contains(&message);
         let sender = self.procedure[message].sender;
         (is_arrival && self.is_known_before(self.graph.send_nodes[&message], sender))
             .then_some(message)

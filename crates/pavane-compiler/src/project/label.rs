@@ -4,10 +4,11 @@
 use super::Part;
 use super::budget::{Budget, VERTEX_STEP_COUNT};
 use super::choice::{can_start_part, infer_labels};
+use super::early_timeout::AWAIT_LABELS_ATTRIBUTE;
 use super::graph::{Anchor, Graph, Insertions, NodeKind};
 use super::knowledge::{Fact, Holders, list_unknown_names};
 use super::liveness::Dataflow;
-use super::view::View;
+use super::view::{END, View};
 use crate::diagnostic::Diagnostics;
 use crate::program::{Action, ActionKind, BodyId, Message, MessageKind, NameId, Procedure, SiteId};
 use std::collections::HashSet;
@@ -192,6 +193,12 @@ fn list_activations(procedure: &Procedure, graph: &Graph, name: NameId) -> Vec<I
     };
     let view = View::new(procedure, graph, name);
     let get_site = |node| graph.get_action(node).map(|action| procedure[action].site);
+    let mut actions = view
+        .nodes
+        .keys()
+        .filter_map(|&node| view.get_own_action(node));
+    let can_time_out = !procedure.has_attribute(AWAIT_LABELS_ATTRIBUTE)
+        && actions.any(|action| is_timed_receive(&procedure[action].kind));
     let mut holders = None;
     let mut activations = Vec::new();
     for (&node, _) in view
@@ -240,17 +247,87 @@ fn list_activations(procedure: &Procedure, graph: &Graph, name: NameId) -> Vec<I
                 && graph.scopes[&actor].nodes.contains(&first)
                 && procedure.get_fanout(actor, name).is_some()
         });
-        activations.push(Insertion {
+        // A timeout must start even if the names that it is written for have failed.
+        let has_timeout = can_time_out && has_initial_timeout(&view, node);
+        let activation = Insertion {
             anchor,
-            sender: sender.unwrap_or(binder),
+            sender: sender.filter(|_| !has_timeout).unwrap_or(binder),
             receiver: name,
             kind: MessageKind::Activation,
             site: (node..)
                 .find_map(get_site)
                 .expect("the name acts at or after the node"),
-        });
+        };
+        if has_timeout && let Some(anchor) = find_foreign_choice(&view, binder, first) {
+            // It can make the other activations unnecessary, so the next round lists them again.
+            return vec![Insertion {
+                anchor,
+                ..activation
+            }];
+        }
+        activations.push(activation);
     }
     activations
+}
+
+/// Returns whether the first action from `node` at which the name blocks is a receive or a gather
+/// with a timeout.
+fn has_initial_timeout(view: &View, node: usize) -> bool {
+    let actions = view
+        .nodes
+        .range(node..)
+        .filter_map(|(&node, _)| view.get_own_action(node));
+    let mut kinds = actions.map(|action| &view.procedure[action].kind);
+    kinds
+        .find(|kind| kind.can_block())
+        .is_some_and(is_timed_receive)
+}
+
+fn is_timed_receive(kind: &ActionKind) -> bool {
+    kind.get_received_message().is_some() && kind.get_timeout().is_some()
+}
+
+/// Returns the position before the first statement in which a name other than `binder` decides
+/// whether `node` is reached.
+fn find_foreign_choice(view: &View, binder: NameId, node: usize) -> Option<Anchor> {
+    let graph = view.graph;
+    let (mut ancestors, mut choice) = (HashSet::from([node]), None);
+    for (&index, entry) in view.nodes.range(..node).rev() {
+        let arms = || entry.successors.iter().copied();
+        if arms().any(|arm| ancestors.contains(&arm)) {
+            ancestors.insert(index);
+            let is_foreign = |arm| {
+                graph
+                    .get_action(arm)
+                    .is_some_and(|arm| view.procedure[arm].name != binder)
+            };
+            if arms().any(|arm| arm != END && !ancestors.contains(&arm) && is_foreign(arm)) {
+                choice = Some(index);
+            }
+        }
+    }
+    let (choice, mut start) = (choice?, view.get_start());
+    loop {
+        let entry = &graph.nodes[start];
+        let end = match entry.kind {
+            NodeKind::LoopStart(id) => graph.loops[&id].end + 1,
+            NodeKind::PerMember { end, .. } => end + 1,
+            _ => entry.end,
+        };
+        if end <= choice {
+            start = end;
+        } else if start < choice && node < end && graph.get_action(start).is_some() {
+            start = *entry.successors.iter().rfind(|&&arm| arm <= choice)?;
+        } else {
+            return graph.nodes[start..]
+                .iter()
+                .find_map(|entry| match entry.kind {
+                    NodeKind::LoopStart(id) => Some(Anchor::BeforeLoop(id)),
+                    NodeKind::Action(action) => Some(Anchor::BeforeAction(action)),
+                    _ => None,
+                });
+        }
+    }
 }
 
 fn add_message(procedure: &mut Procedure, insertion: Insertion, insertions: &mut Insertions) {

@@ -39,6 +39,14 @@ pub(crate) fn list_results(procedure: &Procedure, body: BodyId, name: NameId) ->
     results.filter(|&id| procedure[id].owner == name).collect()
 }
 
+/// Lists the variables that the part of `name` in `body` copies to its parent after each step.
+pub(crate) fn list_published(procedure: &Procedure, body: BodyId, name: NameId) -> Vec<Local> {
+    let variables = procedure[body].published_variables.iter();
+    let own = variables.filter(|&&id| procedure[id].owner == name);
+    own.map(|&id| Local::Variable(procedure.resolve_variable(id)))
+        .collect()
+}
+
 /// Lists the cleanup blocks that run when a frame in `regions` leaves all of them, innermost first.
 pub(crate) fn list_cleanups(procedure: &Procedure, regions: &[RegionId]) -> Vec<ActionId> {
     let cleanups = regions
@@ -217,6 +225,13 @@ impl Dataflow<'_> {
                         later_uses = self.list_code_uses(guard);
                     }
                 }
+                Wake::EarlyTimeout(timeout) => {
+                    let action = timeout.target.action;
+                    if let ActionKind::Gather { variable, .. } = procedure[action].kind {
+                        uses = self.list_uses(action);
+                        definitions = vec![Local::Variable(variable), Local::Counts(action)];
+                    }
+                }
                 &Wake::Returned(action) => match &procedure[action].kind {
                     ActionKind::Par(bodies) => {
                         let results = bodies
@@ -238,6 +253,9 @@ impl Dataflow<'_> {
                 _ => {}
             },
         }
+        if matches!(vertex.kind, VertexKind::State(_)) {
+            uses.extend(list_published(procedure, self.body, name));
+        }
         // A frame knows its own name.
         uses.retain(|&local| local != get_name_local(name));
         later_uses.retain(|&local| local != get_name_local(name));
@@ -254,7 +272,7 @@ impl Dataflow<'_> {
         let mut live = vertices[edge.target].live.clone();
         let timeout = edge
             .timeout
-            .and_then(|action| self.procedure[action].kind.get_timeout());
+            .and_then(|action| self.procedure.get_duration(action));
         live.extend(self.list_code_uses(timeout));
         live.remove(&get_name_local(name));
         let mut updates = edge.updates.clone();

@@ -2,9 +2,11 @@
 
 use super::budget::{Budget, VERTEX_STEP_COUNT};
 use super::choice::Inference;
+use super::early_timeout::{AWAIT_LABELS_ATTRIBUTE, Conflict, EarlyTimeout, report_conflict};
 use super::graph::NodeKind;
 use super::knowledge::Fact;
 use super::view::{END, View};
+use crate::diagnostic::Diagnostics;
 use crate::program::{ActionId, ActionKind, BodyId, LoopId, RegionId, RegionKind, VariableId};
 use std::collections::{BTreeSet, HashMap};
 
@@ -56,6 +58,7 @@ pub(crate) enum Wake {
     Message(Alternative),
     Reply(ActionId),
     Timeout(ActionId),
+    EarlyTimeout(EarlyTimeout),
     Condition,
     Returned(ActionId),
     Interrupted(RegionId),
@@ -99,12 +102,21 @@ pub(super) fn build_machine(
     view: &View,
     inference: &Inference,
     budget: &mut Budget,
+    diagnostics: &mut Diagnostics,
 ) -> Option<Vec<Vertex>> {
+    let mut actions = view
+        .nodes
+        .keys()
+        .filter_map(|&node| view.get_own_action(node));
     let mut builder = Builder {
         view,
         inference,
         vertices: Vec::new(),
         indices: HashMap::new(),
+        can_time_out_early: !view.procedure.has_attribute(AWAIT_LABELS_ATTRIBUTE)
+            && actions.any(|action| view.procedure.has_deadline(action)),
+        early_timeouts: HashMap::new(),
+        conflicts: BTreeSet::new(),
     };
     if view.graph.scopes[&view.name].binder.is_none() {
         builder.get_vertex(VertexKind::State(State::Start), &[]);
@@ -122,11 +134,18 @@ pub(super) fn build_machine(
         builder.vertices[index].edges = builder.list_edges(index);
         index += 1;
     }
+    for conflict in builder.conflicts {
+        report_conflict(view.procedure, conflict, diagnostics);
+    }
     Some(builder.vertices)
 }
 
-struct Builder<'a> {
-    view: &'a View<'a>,
+pub(super) struct Builder<'a> {
+    pub view: &'a View<'a>,
+    can_time_out_early: bool,
+    /// The early timeout of each state that has one.
+    early_timeouts: HashMap<usize, EarlyTimeout>,
+    conflicts: BTreeSet<Conflict>,
     inference: &'a Inference,
     vertices: Vec<Vertex>,
     indices: HashMap<VertexKind, usize>,
@@ -154,7 +173,7 @@ impl Builder<'_> {
     }
 
     /// Lists the actions that can come next at `target`, for a name that comes from `source`.
-    fn list_alternatives(&self, source: usize, target: usize) -> Vec<Alternative> {
+    pub fn list_alternatives(&self, source: usize, target: usize) -> Vec<Alternative> {
         let graph = self.view.graph;
         let mut alternatives = Vec::new();
         let mut add_alternative = |node: usize, origin: usize, mut updates: Vec<Update>| {
@@ -210,14 +229,30 @@ impl Builder<'_> {
                 .updates
                 .retain(|update| !updates.contains(update));
         }
+        let vertex_count = self.vertices.len();
+        let target = self.get_vertex(
+            VertexKind::State(State::Receive(alternatives.clone())),
+            regions,
+        );
+        let timeout = kind.get_timeout().map(|_| first.action);
+        // A bound name has no frame in its initial state.
+        if self.can_time_out_early && timeout.is_none() && target == vertex_count && target > 0 {
+            match self.find_early_timeout(&alternatives) {
+                Ok(timeout) => self
+                    .early_timeouts
+                    .extend(timeout.map(|timeout| (target, timeout))),
+                Err(conflict) => self.conflicts.extend([conflict]),
+            }
+        }
+        let early_timeout = self.early_timeouts.get(&target);
         Edge {
             updates,
-            timeout: kind.get_timeout().map(|_| first.action),
-            target: self.get_vertex(VertexKind::State(State::Receive(alternatives)), regions),
+            timeout: timeout.or(early_timeout.map(|timeout| timeout.target.action)),
+            target,
         }
     }
 
-    fn list_successors(&self, action: ActionId) -> (usize, Vec<usize>) {
+    pub fn list_successors(&self, action: ActionId) -> (usize, Vec<usize>) {
         let node = self.view.graph.action_nodes[&action];
         (node, self.view.nodes[&node].successors.clone())
     }
@@ -253,7 +288,9 @@ impl Builder<'_> {
             VertexKind::Operation(action) => self.list_operation_edges(action, &regions),
             VertexKind::Step { state, wake } => self.list_step_edges(state, &wake, &regions),
             VertexKind::State(state) => {
+                let early_timeout = self.early_timeouts.get(&index).cloned();
                 let wakes = self.list_wakes(state, &regions).into_iter();
+                let wakes = wakes.chain(early_timeout.map(Wake::EarlyTimeout));
                 let steps = wakes.map(|wake| VertexKind::Step { state: index, wake });
                 steps
                     .map(|step| create_plain_edge(self.get_vertex(step, &regions)))
@@ -338,10 +375,17 @@ impl Builder<'_> {
             unreachable!("a step starts from a state");
         };
         let (action, updates) = match (wake, kind) {
-            (Wake::Abandon, _) => {
-                return vec![create_plain_edge(self.get_vertex(VertexKind::End, &[]))];
-            }
+            // The frame ends without the results that the end of a `par` block needs.
+            (Wake::Abandon, _) => return Vec::new(),
             (Wake::Interrupted(region), _) => return vec![self.create_interruption_edge(*region)],
+            (Wake::EarlyTimeout(EarlyTimeout { target, .. }), _) => {
+                let mut next = match self.view.procedure[target.action].kind {
+                    ActionKind::Enter(region) => self.create_interruption_edge(region),
+                    _ => self.create_next_edge(target.action, true, regions),
+                };
+                next.updates.splice(..0, target.updates.iter().copied());
+                return vec![next];
+            }
             (_, State::Start) => return vec![self.create_edge(0, 0, regions)],
             (Wake::Message(alternative), _) => (alternative.action, alternative.updates.clone()),
             (_, State::Receive(alternatives)) => {

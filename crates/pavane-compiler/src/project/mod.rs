@@ -7,11 +7,13 @@
 //! | `choice`, `label` | Which name needs a label in which arm; adds the projection's own messages |
 //! | `knowledge` | Which bindings and loop indices travel with which messages |
 //! | `machine`, `liveness` | Each name's states and steps, and the values that they hold |
+//! | `early_timeout` | Which timeouts also bound the wait for a label |
 //! | `flow` | The structured code of each step |
 //! | `budget` | The limit on the work of these passes |
 
 mod budget;
 mod choice;
+mod early_timeout;
 mod fingerprint;
 mod flow;
 mod graph;
@@ -29,7 +31,7 @@ pub(crate) use choice::Means;
 pub(crate) use flow::{Flow, Instruction};
 pub(crate) use graph::{Graph, NodeKind};
 pub(crate) use knowledge::Fact;
-pub(crate) use liveness::{list_cleanups, list_results};
+pub(crate) use liveness::{list_cleanups, list_published, list_results};
 pub(crate) use machine::{Alternative, Local, State, Update, Vertex, VertexKind, Wake};
 
 use crate::diagnostic::Diagnostics;
@@ -37,7 +39,7 @@ use crate::program::{ActionId, BodyId, MAX_PART_COUNT, MessageId, MessageKind, N
 use budget::Budget;
 use knowledge::Holders;
 use liveness::Dataflow;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use view::View;
 
 /// The greatest number of messages that one name receives, and of its states: both are `u16`.
@@ -53,7 +55,10 @@ pub(crate) struct Projection {
     pub points: Points,
     /// The names that learn of each arm.
     pub informed_names: HashMap<ActionId, Vec<(NameId, Means)>>,
+    pub layout_hash: u64,
     pub fingerprint: u64,
+    /// Whether the frames and messages of versions 0.1.0 and 0.2.0 can be used.
+    pub accepts_legacy_ids: bool,
     /// The procedure before any pass changed it, for `pavane check --conformance`.
     pub outline: serde_json::Value,
 }
@@ -146,7 +151,9 @@ pub(crate) fn project_procedure(
         parts: Vec::new(),
         points: Points::new(),
         informed_names: HashMap::new(),
+        layout_hash: 0,
         fingerprint: 0,
+        accepts_legacy_ids: false,
         outline,
     };
     let mut budget = Budget::default();
@@ -177,6 +184,8 @@ pub(crate) fn project_procedure(
         return None;
     }
     projection.parts.sort_by_key(|part| (part.body, part.name));
+    projection.layout_hash = fingerprint::hash_layout(&projection);
+    projection.accepts_legacy_ids = fingerprint::accepts_legacy_ids(&projection);
     projection.fingerprint = fingerprint::compute_fingerprint(&projection);
     Some(projection)
 }
@@ -206,22 +215,20 @@ fn project_body(
             .or_default()
             .push(message);
     }
-    for (&name, messages) in &mut messages_by_name {
+    for messages in messages_by_name.values_mut() {
         messages.sort_by_key(|message| graph.send_nodes[message]);
-        let holders = Holders::compute(procedure, graph, Fact::Started(name));
         for (&message, index) in messages.iter().zip(0..=u16::MAX) {
             let point = Point {
                 body,
                 index,
                 facts: Vec::from_iter(facts.remove(&message).unwrap_or_default()),
                 is_join: procedure[message].kind == MessageKind::Reply { is_join: true },
-                follows_start: holders
-                    .is_known_before(graph.send_nodes[&message], procedure[message].sender),
+                follows_start: false,
             };
             projection.points.insert(message, point);
         }
     }
-    let mut parts = Vec::new();
+    let (mut parts, mut skipped_messages) = (Vec::new(), BTreeSet::new());
     for (&name, scope) in &graph.scopes {
         let messages = messages_by_name.remove(&name).unwrap_or_default();
         if scope.binder.is_some() && messages.is_empty() {
@@ -238,8 +245,15 @@ fn project_body(
                     .push((name, means));
             }
         }
-        let mut vertices = machine::build_machine(&view, &inference, budget)?;
+        let mut vertices = machine::build_machine(&view, &inference, budget, diagnostics)?;
         dataflow.compute_liveness(&mut vertices, name, &projection.points, budget, diagnostics)?;
+        early_timeout::check_skipped_facts(procedure, &vertices, &projection.points, diagnostics);
+        for (_, timeout) in early_timeout::list_early_timeouts(&vertices) {
+            skipped_messages.extend(&timeout.skipped_messages);
+            let sites = projection.outline["early_timeout_sites"].as_array_mut();
+            let site = early_timeout::get_traced_site(procedure, graph, timeout);
+            sites.expect("the outline has the list").push(site.into());
+        }
         let mut part = Part {
             body,
             name,
@@ -260,6 +274,15 @@ fn project_body(
             )
         });
         parts.push(Part { states, ..part });
+    }
+    for part in parts.iter().filter(|part| !part.messages.is_empty()) {
+        let fact = Fact::Started(part.name);
+        let holders = Holders::compute_without(procedure, graph, fact, skipped_messages.clone());
+        for &message in &part.messages {
+            let (node, sender) = (graph.send_nodes[&message], procedure[message].sender);
+            let point = projection.points.entry(message);
+            point.and_modify(|point| point.follows_start = holders.is_known_before(node, sender));
+        }
     }
     projection.parts.extend(parts);
     Some(())

@@ -4,7 +4,9 @@ use crate::{compile_source, wrap_body};
 use pavane_compiler::diagnostic::Severity;
 use proc_macro2::{TokenStream, TokenTree};
 
-pub const FIXTURES: [&str; 7] = [
+pub const FIXTURES: [&str; 9] = [
+    include_str!("fixtures/patterns.pavane"),
+    include_str!("fixtures/timeouts.pavane"),
     include_str!("fixtures/syntax.pavane"),
     include_str!("fixtures/items.pavane"),
     include_str!("fixtures/locations.pavane"),

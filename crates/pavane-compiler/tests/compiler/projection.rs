@@ -130,15 +130,15 @@ sequenceDiagram
 }
 
 #[test]
-fn a_fingerprint_covers_points_and_types_but_not_lines_or_local_code() {
+fn a_fingerprint_covers_points_and_types_but_not_formatting() {
     let get_fingerprint = |body: &str| project_body(body)["procedures"][0]["fingerprint"].clone();
     let original =
         get_fingerprint("a.(1) -> b.x: u32; if b.(x > 0) { yield b; } b.(x) -> a._: u32;");
     // Stored frames carry this value, so a change to the compiler must not alter it by accident.
-    assert_eq!(original, "316432f23e1f697b");
+    assert_eq!(original, "403e45a90aad4c49");
     for equivalent in [
         "\n\n// comment\na.(1) -> b.x: u32;\nif b.(x > 0) {\nyield b;\n}\nb.(x) -> a._: u32;",
-        "a.{ count(); } a.(2) -> b.x: u32; if b.(x > 1) { emit b.(x); yield b; } b.(x + 1) -> a._: u32;",
+        "emit a.(7); a.(1)->b.x:u32; if b.(x>0) { /** Pauses. */ yield b; } else {} b.(x) -> a._: u32;",
     ] {
         assert_eq!(get_fingerprint(equivalent), original, "{equivalent}");
     }
@@ -150,5 +150,59 @@ fn a_fingerprint_covers_points_and_types_but_not_lines_or_local_code() {
         "a.(1) -> b.x: u32; if b.(x > 0) { yield b; yield b; } b.(x) -> a._: u32;",
     ] {
         assert_ne!(get_fingerprint(changed), original, "{changed}");
+    }
+}
+
+#[test]
+fn a_fingerprint_covers_the_code_that_gives_a_label_message_or_frame_its_meaning() {
+    let original = "let mut ok: bool = a.(vote());
+        a.{ ok &= is_open(); }
+        a.(from) -> b.debit: u32; a.(to) -> b.credit: u32 when (is_new) timeout (SHORT) else { return; }
+        b.{ transfer(debit, credit); }
+        if a.(ok) { b.{ commit(1); } } else { b.{ abort(); } }
+        match a.(kind) { 1 if urgent => { c.{ first(); } } _ => { c.{ second(); } } }
+        let g: [C] = a.(members);
+        g.(ready) -> a.votes: bool until any(true);
+        scope a.(is_leader) { wait a.(is_synced); }
+        call other::settle(left, right) at a;
+        spawn other::audit() at a;";
+    let get_fingerprint = |body: &str| project_body(body)["procedures"][0]["fingerprint"].clone();
+    let expected = get_fingerprint(original);
+    for (old, new, is_compatible) in [
+        (
+            "a.(ok) { b.{ commit(1); } } else { b.{ abort(); } }",
+            "a.(!ok) { b.{ abort(); } } else { b.{ commit(1); } }",
+            false,
+        ),
+        (
+            "commit(1); } } else { b.{ abort();",
+            "abort(); } } else { b.{ commit(1);",
+            false,
+        ),
+        ("(vote())", "(!vote())", false),
+        ("ok &=", "ok ^=", false),
+        (
+            "(from) -> b.debit: u32; a.(to)",
+            "(to) -> b.debit: u32; a.(from)",
+            false,
+        ),
+        ("is_new", "!is_new", false),
+        ("1 if", "2 if", false),
+        ("urgent", "!urgent", false),
+        ("members", "others", false),
+        ("any(true)", "any(false)", false),
+        ("any(true)", "majority(true)", false),
+        ("is_leader", "is_follower", false),
+        ("is_synced", "is_written", false),
+        ("left, right", "right, left", false),
+        ("settle", "refund", false),
+        ("audit", "purge", false),
+        ("commit(1)", "commit(\n1, // One.\n)", true),
+        ("SHORT", "LONG", true),
+        ("transfer(", "transfer_checked(", true),
+    ] {
+        assert!(original.contains(old), "{old}");
+        let fingerprint = get_fingerprint(&original.replace(old, new));
+        assert_eq!(fingerprint == expected, is_compatible, "{new}");
     }
 }

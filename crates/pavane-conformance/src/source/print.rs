@@ -20,7 +20,7 @@ pub fn print_program(program: &Program) -> String {
         let names = names
             .map(|(name, &is_group)| format!("n{name}: {}(v{name}: u32)", print_role(is_group)));
         let others = print_list(" with ", names, ", ");
-        printer.add_line("#[allow(partial_gather)]");
+        printer.add_line("#[allow(partial_gather)] #[await_labels]");
         printer.add_block(
             &format!("{durable}{head}{result} at n0: Peer{others}"),
             &procedure.body,

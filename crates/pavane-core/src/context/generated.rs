@@ -58,7 +58,7 @@ impl Context<'_> {
         iteration: &[u64],
         value: &T,
     ) {
-        let part = part.add_schema(self.part.procedure.schema.get());
+        let part = self.part.procedure.get_wire_id(part);
         let payload = self.environment.encode_payload(value);
         self.send_payload(to, part, point, iteration, payload);
     }
@@ -71,7 +71,7 @@ impl Context<'_> {
         iteration: &[u64],
         value: &T,
     ) {
-        let part = part.add_schema(self.part.procedure.schema.get());
+        let part = self.part.procedure.get_wire_id(part);
         let payload = self.environment.encode_payload(value);
         for name in to.list_names() {
             self.send_payload(name, part, point, iteration, payload.clone());
@@ -173,9 +173,10 @@ impl Context<'_> {
         self.services.effects.push(Effect::Spawn { part, frame });
     }
 
-    /// Abandons the running children, when control leaves a `within` or `scope` around a call.
-    pub fn cancel_children(&mut self) {
-        self.services.effects.push(Effect::CancelChildren);
+    /// Passes the variables of a `par` block to [`Frame::update_variables`] of its parent.
+    pub fn publish_variables<T: BorshSerialize>(&mut self, values: &T) {
+        let effect = Effect::PublishVariables(crate::encode(values));
+        self.services.effects.push(effect);
     }
 
     /// Sets the result of a request or call, in the step that returns `Wait::Done`.

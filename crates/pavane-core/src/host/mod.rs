@@ -3,6 +3,7 @@
 mod actions;
 mod canonical;
 mod channels;
+mod children;
 mod collector;
 mod delivery;
 mod entry;

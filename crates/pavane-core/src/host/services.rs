@@ -27,7 +27,7 @@ pub(crate) enum Effect {
         part: &'static PartInfo,
         frame: Box<dyn Frame>,
     },
-    CancelChildren,
+    PublishVariables(Vec<u8>),
 }
 
 /// The replicated roles to which a frame last sent. A leader change there may have lost the message.

@@ -12,7 +12,6 @@ use std::{io, time::Duration};
 /// Work that remains in the current step. A queue keeps deep recursion off the stack.
 pub(super) enum Task {
     Continue(Handle),
-    Abandon(Handle),
     /// `result` is `None` if the child was abandoned.
     Return {
         parent: Handle,
@@ -66,14 +65,12 @@ impl Host {
     }
 
     fn run_task(&mut self, surroundings: &mut Surroundings, task: Task) -> io::Result<()> {
-        let (Task::Continue(handle) | Task::Abandon(handle) | Task::Return { parent: handle, .. }) =
-            task;
+        let (Task::Continue(handle) | Task::Return { parent: handle, .. }) = task;
         let Some(slot) = self.entries.resolve_handle(handle) else {
             return Ok(());
         };
         let wake = match &task {
             Task::Continue(_) => Wake::Continue,
-            Task::Abandon(_) => Wake::Abandon,
             Task::Return { child, result, .. } => {
                 let children = &mut self.entries.slots[slot].children;
                 let Some(index) = children.iter().position(|listed| listed.handle == *child) else {
@@ -89,6 +86,18 @@ impl Host {
     }
 
     fn resume_frame(
+        &mut self,
+        surroundings: &mut Surroundings,
+        slot: usize,
+        mut wake: Wake,
+    ) -> io::Result<()> {
+        if !self.entries.slots[slot].children.is_empty() {
+            wake = self.cancel_interrupted_children(surroundings, slot, wake);
+        }
+        self.run_frame(surroundings, slot, wake)
+    }
+
+    pub(super) fn run_frame(
         &mut self,
         surroundings: &mut Surroundings,
         slot: usize,
@@ -171,8 +180,8 @@ impl Host {
                 });
             }
             Effect::CancelTimeout(slot) => entry.timeouts.retain(|timeout| timeout.slot != slot),
-            Effect::CancelChildren => {
-                self.abandon_children(slot);
+            Effect::PublishVariables(payload) => {
+                self.publish_variables(surroundings, slot, payload)
             }
             Effect::Call {
                 part,
@@ -251,17 +260,7 @@ impl Host {
         )
     }
 
-    #[inline]
-    fn abandon_children(&mut self, slot: usize) {
-        let children = &mut self.entries.slots[slot].children;
-        for child in children.iter().filter(|child| child.is_owned) {
-            self.tasks.push_back(Task::Abandon(child.handle));
-        }
-        children.clear();
-    }
-
     fn finish_frame(&mut self, slot: usize, is_abandoned: bool) {
-        self.abandon_children(slot);
         if self.entries.slots[slot].id.is_durable() {
             self.transfer_window(slot);
         }

@@ -18,6 +18,9 @@ pub struct Outline {
     pub names: Vec<NameOutline>,
     /// The statements.
     pub body: Vec<Statement>,
+    /// The sites of the timeouts that can fire before their name has learnt an arm.
+    #[serde(default)]
+    pub early_timeout_sites: Vec<usize>,
 }
 
 /// One name of an [`Outline`].
@@ -132,9 +135,27 @@ pub fn list_frames(histories: &[History], root: usize) -> Vec<usize> {
 
 /// Returns whether the global program allows the instance whose first frame is `root`.
 pub fn allows_instance(histories: &[History], root: usize) -> Result<bool, SearchLimit> {
-    let frames = list_frames(histories, root).into_iter();
-    let entry_count = frames.map(|frame| histories[frame].entries.len()).sum();
-    search_runs(RUN_LIMIT, |choices| {
+    let frames = list_frames(histories, root);
+    let mut own_histories = frames.iter().map(|&frame| &histories[frame]);
+    let entry_count = own_histories
+        .clone()
+        .map(|history| history.entries.len())
+        .sum();
+    let is_allowed = search_runs(RUN_LIMIT, |choices| {
         walk::walk_instance(histories, root, entry_count, choices)
-    })
+    })?;
+    // A name that timed out before a label has left the path of the decider.
+    let can_diverge = own_histories.any(|history| {
+        let sites = history
+            .procedure
+            .map_or(&[][..], |procedure| &procedure.outline.early_timeout_sites);
+        history
+            .entries
+            .iter()
+            .any(|entry| sites.contains(&entry.site))
+    });
+    if !is_allowed && can_diverge {
+        return Err(SearchLimit);
+    }
+    Ok(is_allowed)
 }

@@ -179,5 +179,5 @@ fn a_timeout_around_par_cancels_its_blocks() {
             emit a.(value);
         }
     });
-    case::create_explorer().assert_outcomes(&["a:1"]);
+    case::create_explorer().assert_outcomes(&["a:2"]);
 }

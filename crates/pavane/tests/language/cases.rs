@@ -390,7 +390,7 @@ fn p16_a_label_that_overtakes_the_start_of_its_part_is_kept() {
 
 #[test]
 fn p17_different_timeout_arms_need_a_label() {
-    define_case!(case {
+    define_case!(#[await_labels] case {
         let worker: Peer = a.(get_peer(context, 1));
         a.(()) -> worker._: ();
         if worker.(choose_bool(context)) {

@@ -1,0 +1,293 @@
+//! Extends a timeout over the labels and bindings that its name waits for first.
+//!
+//! Their sender may be the failed node that the timeout is written for. An *early timeout* fires in
+//! that wait, and continues with the timeout's block although the name has not learnt the arm.
+
+use super::Points;
+use super::graph::Graph;
+use super::knowledge::Fact;
+use super::machine::{Alternative, Builder, Local, Vertex, VertexKind, Wake};
+use super::signature::Signature;
+use super::view::END;
+use crate::diagnostic::Diagnostics;
+use crate::program::{ActionId, ActionKind, MessageId, Procedure};
+use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::ops::Range;
+
+/// The attribute of a procedure whose timeouts start only after the labels before them.
+pub(super) const AWAIT_LABELS_ATTRIBUTE: &str = "await_labels";
+
+/// A timeout that also runs in an earlier state.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct EarlyTimeout {
+    /// The action that has the timeout, with the updates on the way from the state.
+    pub target: Alternative,
+    /// The projection's messages on that way.
+    pub skipped_messages: Vec<MessageId>,
+}
+
+/// A timeout that cannot fire early, and the reason.
+pub(super) type Conflict = (ActionId, &'static str);
+
+impl Builder<'_> {
+    /// Returns the timeout that bounds the wait for `alternatives`, unless they have their own.
+    pub(super) fn find_early_timeout(
+        &self,
+        alternatives: &[Alternative],
+    ) -> Result<Option<EarlyTimeout>, Conflict> {
+        let (procedure, graph) = (self.view.procedure, self.view.graph);
+        let (timeouts, indirect_actions) = self.list_later_timeouts(alternatives);
+        let mut conditional = Vec::new();
+        for timeout in timeouts {
+            let action = timeout.target.action;
+            match self.find_unknown_arm(alternatives, action) {
+                None => return self.check_loop_exit(alternatives, timeout).map(Some),
+                // A `wait` or `within` in an arm bounds work that only the label asks for.
+                Some(_) if procedure[action].kind.get_received_message().is_none() => {}
+                Some(arm) => conditional.push((timeout, arm)),
+            }
+        }
+        let mut signatures = BTreeSet::new();
+        for (timeout, arm) in &conditional {
+            let action = timeout.target.action;
+            let signature = describe_handler(procedure, graph, action, arm);
+            signatures
+                .insert(signature.ok_or((action, "further statements of its arm follow it"))?);
+            if signatures.len() > 1 {
+                return Err((action, "another arm has a different timeout"));
+            }
+        }
+        if let Some((timeout, _)) = conditional.into_iter().next() {
+            return self.check_loop_exit(alternatives, timeout).map(Some);
+        }
+        let mut indirect_actions = indirect_actions.into_iter();
+        match indirect_actions.find(|&action| self.find_unknown_arm(alternatives, action).is_none())
+        {
+            Some(action) => Err((action, "its name acts between that message and the receive")),
+            None => Ok(None),
+        }
+    }
+
+    /// Lists the timeouts that only the projection's messages precede. Also lists the receives with
+    /// a timeout from a sender of those messages, which actions that do not block precede as well.
+    fn list_later_timeouts(
+        &self,
+        alternatives: &[Alternative],
+    ) -> (Vec<EarlyTimeout>, Vec<ActionId>) {
+        let procedure = self.view.procedure;
+        let (mut timeouts, mut indirect_actions) = (Vec::new(), Vec::new());
+        let mut visited = HashSet::new();
+        let starts = alternatives.iter().cloned();
+        let mut pending = VecDeque::from_iter(starts.map(|target| (target, Vec::new(), false)));
+        while let Some((target, mut skipped_messages, mut has_acted)) = pending.pop_front() {
+            let kind = &procedure[target.action].kind;
+            if !visited.insert((target.action, has_acted)) {
+                continue;
+            } else if !has_acted && procedure.is_inserted(target.action) {
+                skipped_messages.extend(kind.get_received_message());
+            } else if !has_acted && procedure.has_deadline(target.action) {
+                timeouts.push(EarlyTimeout {
+                    target,
+                    skipped_messages,
+                });
+                continue;
+            } else if kind.can_block() {
+                if let ActionKind::Receive {
+                    message,
+                    timeout: Some(_),
+                    ..
+                } = *kind
+                    && procedure[skipped_messages[0]].sender == procedure[message].sender
+                {
+                    indirect_actions.push(target.action);
+                }
+                continue;
+            } else {
+                has_acted = true;
+            }
+            let (node, successors) = self.list_successors(target.action);
+            for successor in successors {
+                for mut next in self.list_alternatives(node, successor) {
+                    next.updates.splice(..0, target.updates.iter().copied());
+                    pending.push_back((next, skipped_messages.clone(), has_acted));
+                }
+            }
+        }
+        (timeouts, indirect_actions)
+    }
+
+    /// Returns the nodes of the outermost arm that contains `action` but not all `alternatives`.
+    fn find_unknown_arm(
+        &self,
+        alternatives: &[Alternative],
+        action: ActionId,
+    ) -> Option<Range<usize>> {
+        let graph = self.view.graph;
+        let node = graph.action_nodes[&action];
+        let choices = graph.nodes[..node]
+            .iter()
+            .filter(|choice| choice.end > node);
+        let mut arms = choices.map(|choice| {
+            let index = choice.successors.partition_point(|&start| start <= node);
+            choice.successors[index - 1]
+                ..choice.successors.get(index).map_or(choice.end, |&end| end)
+        });
+        arms.find(|arm| {
+            (alternatives.iter()).any(|other| !arm.contains(&graph.action_nodes[&other.action]))
+        })
+    }
+
+    /// Refuses a timeout that starts another iteration after the name has missed the loop's exit,
+    /// unless the name can leave the loop by a decision of its own.
+    fn check_loop_exit(
+        &self,
+        alternatives: &[Alternative],
+        timeout: EarlyTimeout,
+    ) -> Result<EarlyTimeout, Conflict> {
+        let (view, procedure, graph) = (self.view, self.view.procedure, self.view.graph);
+        let action = timeout.target.action;
+        let handler = find_handler(procedure, graph, action);
+        let sender = procedure[timeout.skipped_messages[0]].sender;
+        for entry in graph
+            .loops
+            .values()
+            .filter(|entry| entry.is_on_cycle(handler))
+        {
+            let is_own_exit = |node: usize| {
+                let kind = view
+                    .get_own_action(node)
+                    .map(|action| &procedure[action].kind);
+                matches!(kind, Some(ActionKind::Branch { .. }))
+                    && entry.is_on_cycle(node)
+                    && graph.nodes[node]
+                        .successors
+                        .iter()
+                        .any(|&arm| !entry.is_on_cycle(arm))
+            };
+            let is_exit =
+                |other: &Alternative| !entry.is_on_cycle(graph.action_nodes[&other.action]);
+            if entry.participants.contains(&view.name)
+                && entry.participants.contains(&sender)
+                && alternatives.iter().any(is_exit)
+                && !(entry.start..entry.end).any(is_own_exit)
+            {
+                return Err((
+                    action,
+                    "its name would repeat a loop that the sender may have left",
+                ));
+            }
+        }
+        Ok(timeout)
+    }
+}
+
+/// Returns the node at which control continues when `action` times out.
+fn find_handler(procedure: &Procedure, graph: &Graph, action: ActionId) -> usize {
+    let index = usize::from(matches!(procedure[action].kind, ActionKind::Enter(_)));
+    let successors = &graph.nodes[graph.action_nodes[&action]].successors;
+    successors.get(index).map_or(END, |&node| node)
+}
+
+/// Returns a text that is equal for identical timeouts, or `None` if the timeout of `action` leads
+/// to other statements of `arm`.
+fn describe_handler(
+    procedure: &Procedure,
+    graph: &Graph,
+    action: ActionId,
+    arm: &Range<usize>,
+) -> Option<Vec<String>> {
+    let statement_end = graph.nodes[graph.action_nodes[&action]].end;
+    let mut signature = Signature::new(procedure);
+    signature.add_code(procedure.get_duration(action)?);
+    let mut pending = BTreeSet::from([find_handler(procedure, graph, action)]);
+    while let Some(node) = pending.pop_first() {
+        if !arm.contains(&node) {
+            signature.add_text(node.to_string());
+            continue;
+        }
+        match graph
+            .get_action(node)
+            .filter(|&action| !procedure.is_inserted(action))
+        {
+            Some(_) if node >= statement_end => return None,
+            Some(action) => signature
+                .add_action(action)
+                .unwrap_or_else(|| signature.add_text(node.to_string())),
+            None => {}
+        }
+        pending.extend(
+            graph.nodes[node]
+                .successors
+                .iter()
+                .filter(|&&next| next > node),
+        );
+    }
+    Some(signature.parts)
+}
+
+/// Lists the early timeouts of a machine, each with its step.
+pub(super) fn list_early_timeouts(
+    vertices: &[Vertex],
+) -> impl Iterator<Item = (&Vertex, &EarlyTimeout)> {
+    vertices.iter().filter_map(|vertex| match &vertex.kind {
+        VertexKind::Step {
+            wake: Wake::EarlyTimeout(timeout),
+            ..
+        } => Some((vertex, timeout)),
+        _ => None,
+    })
+}
+
+/// Returns the site that a trace records when `timeout` fires.
+pub(super) fn get_traced_site(
+    procedure: &Procedure,
+    graph: &Graph,
+    timeout: &EarlyTimeout,
+) -> usize {
+    let action = timeout.target.action;
+    let handler = graph.get_action(find_handler(procedure, graph, action));
+    let is_gather = matches!(procedure[action].kind, ActionKind::Gather { .. });
+    procedure[handler.filter(|_| !is_gather).unwrap_or(action)]
+        .site
+        .0
+}
+
+/// Reports each early timeout after which its name needs a fact that a skipped message brings.
+pub(super) fn check_skipped_facts(
+    procedure: &Procedure,
+    vertices: &[Vertex],
+    points: &Points,
+    diagnostics: &mut Diagnostics,
+) {
+    for (step, timeout) in list_early_timeouts(vertices) {
+        let action = timeout.target.action;
+        let duration_names = procedure
+            .get_duration(action)
+            .map_or(&[][..], |code| &code.names);
+        let mut facts = timeout
+            .skipped_messages
+            .iter()
+            .flat_map(|message| &points[message].facts);
+        if facts.any(|&fact| {
+            step.live.contains(&Local::Fact(fact))
+                || matches!(fact, Fact::Name(name) if duration_names.contains(&name))
+        }) {
+            let reason = "the statements after it use a name that this message brings";
+            report_conflict(procedure, (action, reason), diagnostics);
+        }
+    }
+}
+
+pub(super) fn report_conflict(
+    procedure: &Procedure,
+    (action, reason): Conflict,
+    diagnostics: &mut Diagnostics,
+) {
+    let name = procedure.describe_name(procedure[action].name);
+    let message = format!(
+        "{name} first waits for a label or binding, and this timeout cannot cover that wait, because {reason}"
+    );
+    diagnostics.add_error(procedure[procedure[action].site].span, message).set_hint(format!(
+        "send the decision as a message with a timeout, and branch at the receiver; or put `#[{AWAIT_LABELS_ATTRIBUTE}]` before the procedure, to wait for labels without a timeout"
+    ));
+}

@@ -1,0 +1,73 @@
+//! What a frame and its running calls and `par` blocks exchange before they return.
+
+use super::{Host, Surroundings};
+use crate::Wake;
+
+impl Host {
+    /// If `wake` interrupts the frame at `slot`, abandons its descendants, innermost first, so that
+    /// their cleanups precede its own. Returns the wake that selects the same interruption, even
+    /// if a cleanup makes the condition of the scope hold again.
+    pub(super) fn cancel_interrupted_children<'a>(
+        &mut self,
+        surroundings: &mut Surroundings,
+        slot: usize,
+        wake: Wake<'a>,
+    ) -> Wake<'a> {
+        let entry = &self.entries.slots[slot];
+        let context = surroundings.create_context(&mut self.services, entry.part, entry.id);
+        let role = self.role.get_role(entry.part);
+        let failed_scope =
+            (entry.frame.as_ref()).and_then(|frame| frame.find_failed_scope(role, &context));
+        let wake = match (wake, failed_scope) {
+            (Wake::Abandon, _) | (Wake::Timeout(_), None) => wake,
+            // An outer region has a lesser slot.
+            (Wake::Timeout(within), Some(scope)) if within < scope => wake,
+            (_, Some(scope)) => Wake::ScopeFailed(scope),
+            (_, None) => return wake,
+        };
+        let mut descendants = vec![self.entries.get_handle(slot)];
+        let mut index = 0;
+        while let Some(&handle) = descendants.get(index) {
+            if let Some(slot) = self.entries.resolve_handle(handle) {
+                let children = self.entries.slots[slot].children.iter();
+                descendants.extend(
+                    children
+                        .filter(|child| child.is_owned)
+                        .map(|child| child.handle)
+                        .rev(),
+                );
+            }
+            index += 1;
+        }
+        for &handle in descendants[1..].iter().rev() {
+            if let Some(slot) = self.entries.resolve_handle(handle) {
+                self.run_frame(surroundings, slot, Wake::Abandon)
+                    .expect("only a payload can fail to decode");
+            }
+        }
+        self.entries.slots[slot].children.clear();
+        wake
+    }
+
+    /// Copies the variables of the `par` block at `slot` to the frames that declared them.
+    pub(super) fn publish_variables(
+        &mut self,
+        surroundings: &mut Surroundings,
+        mut slot: usize,
+        payload: Vec<u8>,
+    ) {
+        let mut pending = Some(payload);
+        while let Some((payload, parent_slot)) = pending.take().zip(self.entries.find_caller(slot))
+        {
+            let handle = self.entries.get_handle(slot);
+            let parent = &mut self.entries.slots[parent_slot];
+            if let Some(child) = parent.children.iter().find(|child| child.handle == handle)
+                && let Some(frame) = &mut parent.frame
+            {
+                pending = frame.update_variables(child.branch, &payload);
+                self.store_frame(surroundings, parent_slot);
+            }
+            slot = parent_slot;
+        }
+    }
+}

@@ -84,12 +84,13 @@ def compare_reports(reports: list[tuple[str, Report]], other_directory: Path) ->
 
 def print_table(reports: list[tuple[str, Report]]) -> None:
     print(
-        "| Package | Scenario | Nodes | Engine | Result | States | Seconds | GiB | Peak in flight |"
+        "| Package | Scenario | Nodes | Clients | Engine | Result | States | Seconds | GiB | Peak in flight |"
     )
-    print("|---|---|---|---|---|---|---|---|---|")
+    print("|---|---|---|---|---|---|---|---|---|---|")
     for package, report in reports:
         print(
-            f"| `{package}` | `{report['name']}` | {report['node_count']} | {report['engine']} | {report['result']} "
+            f"| `{package}` | `{report['name']}` | {report['node_count']} | {report['client_count']} "
+            f"| {report['engine']} | {report['result']} "
             f"| {report['state_count']:,} | {report['elapsed_seconds']:.0f} | {report['memory_bytes'] / 2**30:.1f} "
             f"| {report['peak_in_flight']} |"
         )

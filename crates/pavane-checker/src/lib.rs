@@ -11,6 +11,9 @@ pub mod conformance;
 pub mod cycles;
 pub mod decoupled;
 pub mod dpor;
+#[doc(hidden)]
+pub mod instrumentation;
+mod lookups;
 pub mod machine;
 pub mod oracle;
 pub mod quiescence;

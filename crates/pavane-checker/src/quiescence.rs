@@ -2,20 +2,52 @@
 //!
 //! Budgets end a search while frames still wait for their timeouts. These properties are therefore
 //! judged at the end of a *continuation*: one fair schedule without faults that ignores the budgets.
-
-use std::sync::atomic::Ordering;
+//! What still waits then is a violation unless the timer procedures release it.
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::machine::{ActionKind, MessageKind, ViewPropertyKind};
+use crate::machine::{ActionKind, Item, MessageKind, ViewPropertyKind};
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step, StepList};
-use crate::transitions::Transitions;
+use crate::transitions::{Cause, MessageId, Transitions};
 use crate::violation::{Violation, ViolationKind};
 
 /// The longest run of mandatory steps, for each node, before a livelock is reported.
 const MANDATORY_STEP_LIMIT_PER_NODE: usize = 500;
 /// The number of timeouts and fair starts, for each node, before a lack of progress is reported.
 const OPTIONAL_STEP_LIMIT_PER_NODE: usize = 60;
+
+/// The most starts and timeouts that may release what waits at the end of the continuation.
+const TIMER_STEP_LIMIT: usize = 2_000;
+/// The most mandatory steps, for each node, between two of those.
+const STEPS_BETWEEN_TIMERS_PER_NODE: usize = 32;
+
+/// What a state lacks.
+enum MissingResult {
+    Response,
+    /// No node accepts this request.
+    Acceptance(MessageId),
+    /// The index of a progress goal among the view properties.
+    Goal(usize),
+}
+
+impl MissingResult {
+    fn describe_cause(&self, transitions: &Transitions) -> String {
+        match *self {
+            Self::Response => "a request is never answered".to_owned(),
+            Self::Acceptance(id) => {
+                let item = Item::Message(&transitions.get_message(id).bytes);
+                format!(
+                    "no node ever accepts the request of {}",
+                    transitions.get_machine().describe_item(item)
+                )
+            }
+            Self::Goal(index) => {
+                let name = &transitions.get_layout().view_properties[index].name;
+                format!("the goal \"{name}\" is never reached")
+            }
+        }
+    }
+}
 
 /// Runs the continuation from `state` and judges its end.
 pub fn check_state(transitions: &Transitions, state: &GlobalState) -> Result<(), Violation> {
@@ -46,22 +78,21 @@ pub fn run_continuation(
         }
         list_fair_steps(&semantics, &state, &mut list);
         let Some(next) = select_step(&semantics, &list, steps.len() as u64) else {
-            return judge_end(transitions, &state, missing);
+            return judge_end(&semantics, &state, missing);
         };
         if next.is_mandatory {
             mandatory_count += 1;
         } else {
             (mandatory_count, optional_count) = (0, optional_count + 1);
         }
-        if mandatory_count > MANDATORY_STEP_LIMIT_PER_NODE * state.nodes.len() {
-            let describe = |missing| format!("the nodes never become quiescent, and {missing}");
-            let create = |missing| Violation::new(ViolationKind::Livelock, describe(missing));
-            return missing.map(create).map_or(Ok(()), Err);
+        let is_endless = mandatory_count > MANDATORY_STEP_LIMIT_PER_NODE * state.nodes.len();
+        if is_endless && let Some(missing) = &missing {
+            let cause = missing.describe_cause(transitions);
+            let message = format!("the nodes never become quiescent, and {cause}");
+            return Err(Violation::new(ViolationKind::Livelock, message));
         }
-        if optional_count > OPTIONAL_STEP_LIMIT_PER_NODE * state.nodes.len() {
-            let missing = missing.filter(|_| layout.requires_progress);
-            let create = |missing| Violation::new(ViolationKind::Progress, missing);
-            return missing.map(create).map_or(Ok(()), Err);
+        if is_endless || optional_count > OPTIONAL_STEP_LIMIT_PER_NODE * state.nodes.len() {
+            return judge_end(&semantics, &state, missing);
         }
         steps.push(next.step);
         semantics.apply_step(&mut state, &next)?;
@@ -84,24 +115,24 @@ fn list_frames<'a>(
 fn find_missing_result(
     semantics: &Semantics<'_>,
     state: &GlobalState,
-) -> Result<Option<String>, Violation> {
+) -> Result<Option<MissingResult>, Violation> {
     let transitions = semantics.transitions;
-    let is_request = |&id| transitions.get_message(id).info.kind == MessageKind::Request;
-    let has_request = |&id| transitions.get_details(id).pending_request_count > 0;
+    let is_request = |id: &&_| transitions.get_message(**id).info.kind == MessageKind::Request;
+    if has_pending_request(transitions, state) {
+        return Ok(Some(MissingResult::Response));
+    }
     // A request that no node accepts is refused, which is an answer but not progress.
-    let is_unaccepted =
-        transitions.get_layout().requires_progress && state.network.iter().any(is_request);
-    if is_unaccepted || state.nodes.iter().any(has_request) {
-        return Ok(Some("a request is never answered".to_owned()));
+    if transitions.get_layout().requires_progress {
+        let requests = state.network.iter().filter(is_request);
+        if let Some(&id) = requests.min_by_key(|&&id| transitions.get_message(id).fingerprint) {
+            return Ok(Some(MissingResult::Acceptance(id)));
+        }
     }
     for (index, property) in transitions.get_layout().view_properties.iter().enumerate() {
         if property.kind == ViewPropertyKind::Progress
             && !transitions.evaluate_views(index, &semantics.list_views(state, index))?
         {
-            return Ok(Some(format!(
-                "the goal \"{}\" is never reached",
-                property.name
-            )));
+            return Ok(Some(MissingResult::Goal(index)));
         }
     }
     Ok(None)
@@ -133,7 +164,7 @@ fn list_fair_steps<'a>(semantics: &Semantics<'a>, state: &GlobalState, list: &mu
                 ActionKind::Abandon => &mut abandonments,
                 _ => continue,
             };
-            let cause = crate::transitions::Cause::Action(index);
+            let cause = Cause::Action(index);
             let outcomes = semantics
                 .transitions
                 .list_transitions(id, cause)
@@ -189,43 +220,159 @@ pub(crate) fn rank_step(transitions: &Transitions, step: Step, seed: u64) -> u64
     xxh3_64_with_seed(words.map(u64::to_le_bytes).as_flattened(), seed)
 }
 
-/// Judges a state in which the continuation has no step left.
-fn judge_end(
-    transitions: &Transitions,
+fn has_pending_request(transitions: &Transitions, state: &GlobalState) -> bool {
+    state
+        .nodes
+        .iter()
+        .any(|&id| transitions.get_details(id).pending_request_count > 0)
+}
+
+/// Lists the node and the part of each frame that must not remain.
+fn list_waiting_parts<'a>(
+    transitions: &'a Transitions,
     state: &GlobalState,
-    missing: Option<String>,
+) -> Vec<(usize, &'a str)> {
+    let list_parts = |(node, &id)| {
+        let frames = transitions.get_details(id).frames.iter();
+        frames.map(move |frame| (node, frame.split(' ').next().unwrap_or_default()))
+    };
+    state
+        .nodes
+        .iter()
+        .enumerate()
+        .flat_map(list_parts)
+        .collect()
+}
+
+/// Lists the starts, timeouts and abandonments, whatever their budgets.
+fn list_timer_steps(transitions: &Transitions, state: &GlobalState) -> Vec<Step> {
+    let mut steps = Vec::new();
+    for (&id, node) in state.nodes.iter().zip(0..) {
+        for (action, index) in transitions.get_details(id).actions.iter().zip(0..) {
+            if matches!(
+                action.kind,
+                ActionKind::Start { .. } | ActionKind::Timeout | ActionKind::Abandon
+            ) {
+                steps.push(Step {
+                    node,
+                    input: Input::Action(index),
+                    outcome: 0,
+                });
+            }
+        }
+    }
+    steps
+}
+
+/// Like [`select_step`], and runs only the input that it picks among `steps`.
+fn select_outcome<'a>(
+    semantics: &Semantics<'a>,
+    state: &GlobalState,
+    steps: &[Step],
+    seed: u64,
+) -> Option<EnabledStep<'a>> {
+    let transitions = semantics.transitions;
+    let step = *steps
+        .iter()
+        .min_by_key(|&&step| rank_step(transitions, step, seed))?;
+    let outcomes =
+        transitions.list_transitions(state.nodes[step.node as usize], step.input.get_cause()?);
+    let outcome = (rank_step(transitions, step, !seed) % outcomes.len() as u64) as u32;
+    semantics.find_step(state, Step { outcome, ..step })
+}
+
+/// Runs every timer procedure fairly from `state`, as a cluster would, until its requests are
+/// answered and its frames have ended. Returns the kind of violation if they never do.
+///
+/// The scenario's invariants and monitors are not checked, since they may rely on its budgets.
+fn run_timers(semantics: &Semantics<'_>, state: &GlobalState) -> Option<ViolationKind> {
+    let transitions = semantics.transitions;
+    let mut has_request = has_pending_request(transitions, state);
+    let mut parts = list_waiting_parts(transitions, state);
+    let (mut state, mut next_state) = (state.clone(), GlobalState::default());
+    let (mut timer_count, mut mandatory_count) = (0, 0);
+    for seed in 0.. {
+        let mut steps = Vec::new();
+        if mandatory_count < STEPS_BETWEEN_TIMERS_PER_NODE * state.nodes.len() {
+            semantics.visit_inputs(
+                &state,
+                |_| true,
+                |enabled| steps.extend(enabled.is_mandatory.then_some(enabled.step)),
+            );
+        }
+        mandatory_count += 1;
+        if steps.is_empty() {
+            (timer_count, mandatory_count) = (timer_count + 1, 0);
+            steps = list_timer_steps(transitions, &state);
+        }
+        let Some(next) = select_outcome(semantics, &state, &steps, seed)
+            .filter(|_| timer_count <= TIMER_STEP_LIMIT)
+        else {
+            break;
+        };
+        next_state.clone_from(&state);
+        let is_dead = |nodes: &[_], message| semantics.is_dead(nodes, message);
+        let result = semantics.apply_node_step(&mut next_state, &next, &mut 0, is_dead);
+        match result.map_err(|violation| violation.kind) {
+            Ok(_) => {}
+            Err(ViolationKind::Invariant) => {
+                let messages = next
+                    .transition
+                    .iter()
+                    .flat_map(|transition| &transition.messages);
+                messages.for_each(|&message| next_state.insert_message(message));
+            }
+            // A step that fails releases nothing.
+            Err(_) => continue,
+        }
+        std::mem::swap(&mut state, &mut next_state);
+        has_request &= has_pending_request(transitions, &state);
+        let current_parts = list_waiting_parts(transitions, &state);
+        parts.retain(|part| current_parts.contains(part));
+        if !has_request && parts.is_empty() {
+            return None;
+        }
+    }
+    Some(if has_request {
+        ViolationKind::Deadlock
+    } else {
+        ViolationKind::LeakedFrame
+    })
+}
+
+/// Judges the state in which the continuation ends with a missing result or a waiting frame.
+fn judge_end(
+    semantics: &Semantics<'_>,
+    state: &GlobalState,
+    missing: Option<MissingResult>,
 ) -> Result<(), Violation> {
-    let layout = transitions.get_layout();
-    let details = state.nodes.iter().map(|&id| transitions.get_details(id));
-    let mut actions = details.flat_map(|details| &details.actions);
-    let is_cut_off = actions.any(|action| matches!(action.kind, ActionKind::Start { .. }));
+    let transitions = semantics.transitions;
+    let has_timers = !list_timer_steps(transitions, state).is_empty();
+    let is_progress_missing = missing.is_some() && transitions.get_layout().requires_progress;
+    let kind = match missing {
+        Some(MissingResult::Goal(_)) => ViolationKind::Progress,
+        _ if is_progress_missing && has_timers => ViolationKind::Progress,
+        _ if is_progress_missing => ViolationKind::Deadlock,
+        _ => match run_timers(semantics, state) {
+            Some(kind) => kind,
+            None => return Ok(()),
+        },
+    };
     let mut frames: Vec<&str> = list_frames(transitions, state).collect();
     frames.sort_unstable();
     frames.dedup();
     let frames = frames.join("; ");
-    match missing {
-        Some(missing) if layout.requires_progress || !is_cut_off => {
-            let kind = if is_cut_off {
-                ViolationKind::Progress
-            } else {
-                ViolationKind::Deadlock
-            };
-            let waiting = if frames.is_empty() {
-                "no frame"
-            } else {
-                &frames
-            };
-            Err(Violation::new(
-                kind,
-                format!("{missing}; waiting: {waiting}"),
-            ))
-        }
-        None if !is_cut_off => Err(Violation::new(ViolationKind::LeakedFrame, frames)),
-        _ => {
-            transitions
-                .has_cut_off_waiters
-                .store(true, Ordering::Relaxed);
-            Ok(())
-        }
+    let cause = missing
+        .filter(|_| kind != ViolationKind::LeakedFrame)
+        .map(|missing| missing.describe_cause(transitions));
+    let mut message = match cause {
+        Some(cause) if frames.is_empty() => cause,
+        Some(cause) => format!("{cause}; waiting: {frames}"),
+        None => frames,
+    };
+    if has_timers && !is_progress_missing {
+        message +=
+            &format!("; up to {TIMER_STEP_LIMIT} further timers and timeouts do not change that");
     }
+    Err(Violation::new(kind, message))
 }

@@ -102,6 +102,8 @@ pub struct Progress {
     pub depth: AtomicU64,
     /// The least allocation that would pass the memory limit, or 0 without a limit.
     pub unavailable_bytes: AtomicUsize,
+    /// Set once the engine has returned. The time limit does not cancel the work on its result.
+    pub has_search_ended: AtomicBool,
     state_limit: Option<u64>,
     is_stopped: AtomicBool,
     stop_reason: OnceLock<String>,

@@ -12,7 +12,7 @@ pub enum ViolationKind {
     Panic,
     /// A step did not return.
     NonTermination,
-    /// Two runs of one step gave different results.
+    /// User code depends on something outside its node, such as a clock or the order of a hash table.
     Nondeterminism,
     /// An invariant is false.
     Invariant,
@@ -28,7 +28,7 @@ pub enum ViolationKind {
     Progress,
     /// The join of a gather is not commutative, associative and idempotent.
     JoinLaw,
-    /// A complete search never reached a `sometimes` property.
+    /// A complete search never reached a `sometimes` property, or never exercised a property or a request.
     Vacuous,
     /// The setup phase of the scenario could not run.
     Setup,

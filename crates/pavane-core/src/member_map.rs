@@ -27,6 +27,14 @@ impl<V> MemberMap<V> {
             .binary_search_by_key(&member.to_bits(), |entry| entry.0.to_bits())
     }
 
+    /// Records that the caller's result can depend on the order of the entries.
+    fn record_exposure(&self) {
+        if let [first, .., last] = &self.entries[..] {
+            first.0.record_exposure();
+            last.0.record_exposure();
+        }
+    }
+
     /// Returns the number of entries.
     pub fn len(&self) -> usize {
         self.entries.len()
@@ -126,6 +134,7 @@ impl<V> MemberMap<V> {
 
     /// Returns the join of the transformed values, or `None` if the map is empty.
     pub fn join_values<J: Join>(&self, transform: impl Fn(&V) -> J) -> Option<J> {
+        self.record_exposure();
         self.entries
             .iter()
             .map(|entry| transform(&entry.1))
@@ -137,6 +146,7 @@ impl<V> MemberMap<V> {
     where
         V: Ord,
     {
+        self.record_exposure();
         let mut values: Vec<_> = self.entries.iter().map(|entry| &entry.1).collect();
         values.sort();
         values
@@ -144,11 +154,13 @@ impl<V> MemberMap<V> {
 
     /// Iterates in index order over a map whose members belong to the ordered family `R`.
     pub fn iter_ordered<R: Ordered>(&self) -> impl Iterator<Item = (Member, &V)> {
+        self.record_exposure();
         self.entries.iter().map(|entry| (entry.0, &entry.1))
     }
 
     /// Like [`Self::iter_ordered`], by value.
     pub fn into_iter_ordered<R: Ordered>(self) -> impl Iterator<Item = (Member, V)> {
+        self.record_exposure();
         self.entries.into_iter()
     }
 }
@@ -258,6 +270,7 @@ impl MemberSet {
 
     /// Iterates in index order over a set whose members belong to the ordered family `R`.
     pub fn iter_ordered<R: Ordered>(&self) -> impl Iterator<Item = Member> {
+        self.0.record_exposure();
         self.iter_by_id()
     }
 

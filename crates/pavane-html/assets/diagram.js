@@ -7,7 +7,7 @@ const execution = page.data;
 const VIOLATION_ROWS = execution.waiting_frames.length > 0
   ? execution.waiting_frames.map((frame) => (frame.step_index ?? -1) + 1)
   : execution.is_violation ? [execution.steps.length] : [];
-const ROW_HEIGHT = 24;
+const ROW_HEIGHT = 34;
 const NUMBER_WIDTH = 36;
 /** The lane of all clients, beside the indices of the nodes. */
 const CLIENT_LANE = -1;
@@ -46,8 +46,12 @@ function createArrow(className, start, end) {
   );
 }
 
-function findResponse(step) {
-  return step.notes.find((note) => note.startsWith("answers "));
+function listResponses(step) {
+  return step.notes.filter((note) => note.startsWith("answers "));
+}
+
+function hasResponse(step) {
+  return listResponses(step).length > 0;
 }
 
 /** The name of a frame contains its address. */
@@ -65,12 +69,16 @@ function summarizeStep(step) {
   return verb === "receives " ? content : verb + content;
 }
 
-/** Returns what a row shows after the cause of its step: the response, or else the new values of fields. */
+/** Returns what a row shows after the cause of its step: the responses, or else the new values of fields. */
 function createEffect(step) {
-  const response = findResponse(step);
-  if (response) return createElement("span", "effect response", response);
+  const responses = listResponses(step).map((response) => response.replace(/^answers .*? of client \d+:/, "answers"));
+  if (responses.length > 0) return createElement("span", "effect response", responses.join(", "));
+  return createElement("span", "effect", listNewValues(step).join(", "));
+}
+
+function listNewValues(step) {
   const changes = step.changes.filter(({ name }) => !isFrameName(name) && name !== "restart_count");
-  return createElement("span", "effect", changes.map(({ name, after }) => `${name.replace(/^\w+\./, "")}: ${after ?? "none"}`).join(", "));
+  return changes.map(({ name, after }) => `${name.replace(/^\w+\./, "")}: ${after ?? "none"}`);
 }
 
 /** Returns the rows of the steps that happen before `row`, including itself. */
@@ -91,7 +99,7 @@ class Diagram {
     this.container = container;
     this.activeNodes = new Set(execution.steps.map((step) => step.node));
     this.lanes = [...execution.nodes.keys()].filter((node) => !hidesIdleNodes || this.activeNodes.has(node));
-    if (execution.messages.some((message) => message.is_request) || execution.steps.some(findResponse)) {
+    if (execution.messages.some((message) => message.is_request) || execution.steps.some(hasResponse)) {
       this.lanes.unshift(CLIENT_LANE);
     }
     const availableWidth = container.clientWidth * 0.6 - NUMBER_WIDTH;
@@ -134,12 +142,12 @@ class Diagram {
   createRow(step, row, onSelectRow) {
     const number = createElement("span", "row-number", String(row));
     Object.assign(number.style, { width: `${NUMBER_WIDTH}px`, marginRight: `${this.width - NUMBER_WIDTH}px` });
-    const text = createElement("span", "row-text", ...(step ? [summarizeStep(step), createEffect(step)] : ["initial state"]));
+    const text = createElement("span", "row-text", ...(step ? [createElement("span", "", summarizeStep(step)), createEffect(step)] : ["initial state"]));
     const element = createElement("div", `row ${step?.kind ?? "muted"}`, number, text);
     element.style.height = `${ROW_HEIGHT}px`;
     element.classList.toggle("violation", VIOLATION_ROWS.includes(row));
     element.classList.toggle("continuation", execution.continuation_index === row - 1);
-    if (step) element.title = `${execution.nodes[step.node].name} ${step.description}`;
+    if (step) element.title = [`${execution.nodes[step.node].name} ${step.description}`, ...listResponses(step), ...listNewValues(step)].join("\n");
     element.addEventListener("click", () => onSelectRow(row));
     return element;
   }
@@ -179,7 +187,7 @@ class Diagram {
       const start = this.getPoint(sender >= 0 && this.lanes.includes(sender) ? sender : step.node, sendRow);
       this.addShape(createArrow(step.kind === "loss" ? "lost" : "", start, point), row, sendRow);
     }
-    if (findResponse(step)) {
+    if (hasResponse(step)) {
       this.addShape(createArrow("client", point, this.getPoint(CLIENT_LANE, row + 0.4)), row);
     }
     // Most messages of a large counterexample never arrive, so only the selected step shows them.

@@ -1,6 +1,7 @@
 
 // The selected step, its details and the controls.
 
+/** `node` is the node that the panel and the step controls follow, if any. */
 const view = { row: 0, node: null, panel: "source", site: null, diagram: null };
 
 /** Returns the sites of a step, beginning with the statement that receives its message. */
@@ -9,6 +10,8 @@ function listSites(step) {
   const isListed = (site) => site.location === receive.location;
   return receive && !sites.some(isListed) ? [receive, ...sites] : sites;
 }
+
+const CRATE_COUNT = new Set(execution.steps.flatMap(listSites).map(({ location }) => location.split("/")[0])).size;
 
 function createStepLink(prefix, index) {
   return createLink(`${prefix} step ${index + 1}`, () => selectRow(index + 1));
@@ -24,8 +27,13 @@ function createSection(heading, entries) {
   return entries.length === 0 ? [] : [createElement("h2", "", heading), ...entries];
 }
 
+/** Keeps the crate's directory if the execution has sources of several crates. */
+function formatLocation({ location }) {
+  return location.replace(CRATE_COUNT > 1 ? /(?<=^|\/)src\// : /^(.*\/)?src\//, "");
+}
+
 function createSite(site) {
-  const link = createLink(site.location.replace(/.*\//, ""), () => updateView({ site, panel: "source" }));
+  const link = createLink(formatLocation(site), () => updateView({ site, panel: "source" }));
   const prefix = site.kind === "crash point" ? "blocked at " : "";
   return createElement("div", "code", link, ` ${prefix}${site.description}`);
 }
@@ -47,6 +55,7 @@ function createDetails(step) {
   const heading = createElement("div", "code", `${view.row}. ${execution.nodes[step.node].name} ${step.description}`);
   const sendIndex = execution.messages[step.message_index]?.send_index ?? null;
   const isFrame = (change) => isFrameName(change.name);
+  const sent = step.sent_indices.map((index) => execution.messages[index]);
   return [
     heading,
     ...(sendIndex === null ? [] : [createStepLink("sent in", sendIndex)]),
@@ -55,7 +64,8 @@ function createDetails(step) {
     ...createSection("Responses, events and choices", step.notes.map((note) => createElement("div", "entry code", note))),
     ...createSection("Monitors", step.monitor_changes.map(createChange)),
     ...createSection("Choreography", listSites(step).map(createSite)),
-    ...createSection("Sends", step.sent_indices.map((index) => createMessage(execution.messages[index]))),
+    ...createSection("Sends", sent.filter((message) => !message.is_request).map(createMessage)),
+    ...createSection("The client's next request", sent.filter((message) => message.is_request).map(createMessage)),
     ...createSection("Frames", step.changes.filter(isFrame).map(createChange)),
   ];
 }
@@ -70,16 +80,22 @@ function showSource(panel, sites) {
   // The panel keeps its scroll position between steps in one procedure.
   const { scrollTop } = panel;
   panel.replaceChildren(...lines.values());
+  for (const edit of execution.source_edits.filter(({ file }) => file === focus.file)) {
+    for (let offset = 0; offset < edit.line_count; offset++) lines.get(edit.first_line + offset)?.classList.add("mutated");
+    const removed = edit.removed_lines.map((text) => createSourceLine("\u2212", text));
+    removed.forEach((line) => line.classList.add("removed"));
+    lines.get(edit.first_line)?.before(...removed);
+  }
   panel.scrollTop = scrollTop;
   if (lines.has(focus.line)) revealElement(panel, lines.get(focus.line), 20);
-  return focus.location.replace(/.*\/src\//, "");
+  return formatLocation(focus);
 }
 
 /** Fills the panel below the details, and returns its caption. */
 function showPanel(panel, step, node) {
   const sites = step ? listSites(step) : [];
   // The initial state and some crashes run no statement.
-  const name = view.panel === "source" && sites.length === 0 ? "node" : view.panel;
+  const name = view.panel === "source" && sites.length === 0 && !view.site ? "node" : view.panel;
   for (const tab of document.querySelectorAll("[role=tab]")) {
     tab.setAttribute("aria-selected", tab.dataset.panel === name);
   }
@@ -98,6 +114,13 @@ function showPanel(panel, step, node) {
   return `${formatCount(messages.length, "message")} after step ${view.row}`;
 }
 
+/** Returns the row that each step control selects, among those of the followed node. */
+function findTargetRows() {
+  const rows = [0, ...execution.steps.flatMap((step, index) => ((view.node ?? step.node) === step.node ? [index + 1] : []))];
+  const [previous, next] = [rows.findLast((row) => row < view.row), rows.find((row) => row > view.row)];
+  return { first: 0, previous: previous ?? view.row, next: next ?? view.row, last: rows.at(-1) };
+}
+
 function updateView(changes = {}) {
   if (changes.panel && changes.panel !== view.panel) getElement("panel").scrollTop = 0;
   Object.assign(view, changes);
@@ -105,8 +128,9 @@ function updateView(changes = {}) {
   const node = view.node ?? step?.node ?? 0;
   getElement("position").textContent = `Step ${view.row} of ${execution.steps.length}`;
   getElement("slider").value = view.row;
-  getElement("first").disabled = getElement("previous").disabled = view.row === 0;
-  getElement("last").disabled = getElement("next").disabled = view.row === execution.steps.length;
+  for (const [id, row] of Object.entries(findTargetRows())) getElement(id).disabled = row === view.row;
+  getElement("unfollow").hidden = view.node === null;
+  getElement("unfollow").textContent = `Stop following ${execution.nodes[node]?.name}`;
   getElement("details").replaceChildren(...createDetails(step));
   getElement("panel-caption").textContent = showPanel(getElement("panel"), step, node);
   view.diagram.selectRow(view.row, node, getElement("show-causes").checked);
@@ -114,7 +138,7 @@ function updateView(changes = {}) {
 
 function selectRow(row) {
   getElement("details").scrollTop = 0;
-  updateView({ row: Math.max(0, Math.min(execution.steps.length, row)), node: null, site: null });
+  updateView({ row: Math.max(0, Math.min(execution.steps.length, row)), site: null });
   // Browsers refuse this in some frames, and after many calls. The link is only a convenience.
   try {
     history.replaceState(null, "", `#step-${view.row}`);
@@ -125,7 +149,7 @@ function createDiagram() {
   view.diagram = new Diagram(getElement("diagram"), {
     hidesIdleNodes: getElement("hide-idle").checked,
     onSelectRow: selectRow,
-    onSelectNode: (node) => updateView({ node, panel: "node" }),
+    onSelectNode: (node) => updateView({ node: node === view.node ? null : node, panel: "node" }),
   });
   updateView();
 }
@@ -140,6 +164,10 @@ function showHeader() {
   const remarks = [formatCount(execution.nodes.length, "node"), ...execution.remarks];
   if (execution.omitted_step_count > 0) remarks.push(`${execution.omitted_step_count} further steps are not shown`);
   getElement("remarks").textContent = remarks.join(" \u00b7 ");
+  for (const { file, first_line: line } of execution.source_edits) {
+    const site = { file, line, location: `${file}:${line}` };
+    getElement("remarks").append(" \u00b7 ", createLink(`mutated at ${formatLocation(site)}`, () => updateView({ site, panel: "source" })));
+  }
   getElement("result").textContent = execution.result;
   getElement("result").classList.toggle("violation", execution.is_violation);
   getElement("slider").max = execution.steps.length;
@@ -149,20 +177,20 @@ function showHeader() {
 }
 
 function addListeners() {
-  const targets = { first: () => 0, previous: () => view.row - 1, next: () => view.row + 1, last: () => Infinity };
   const keys = { Home: "first", ArrowLeft: "previous", ArrowUp: "previous", ArrowRight: "next", ArrowDown: "next", End: "last" };
-  for (const [id, getRow] of Object.entries(targets)) {
-    getElement(id).addEventListener("click", () => selectRow(getRow()));
+  for (const id of Object.keys(findTargetRows())) {
+    getElement(id).addEventListener("click", () => selectRow(findTargetRows()[id]));
   }
   addEventListener("keydown", (event) => {
     if (!keys[event.key] || event.altKey || event.ctrlKey || event.metaKey || event.shiftKey) return;
     event.preventDefault();
-    selectRow(targets[keys[event.key]]());
+    selectRow(findTargetRows()[keys[event.key]]);
   });
   for (const tab of document.querySelectorAll("[role=tab]")) {
     tab.addEventListener("click", () => updateView({ panel: tab.dataset.panel }));
   }
   getElement("slider").addEventListener("input", (event) => selectRow(Number(event.target.value)));
+  getElement("unfollow").addEventListener("click", () => updateView({ node: null }));
   getElement("show-causes").addEventListener("change", () => updateView());
   getElement("hide-idle").addEventListener("change", createDiagram);
   addEventListener("resize", createDiagram);

@@ -24,6 +24,8 @@ pub struct Execution {
     pub title: String,
     /// Further facts about the run, such as its mutation.
     pub remarks: Vec<String>,
+    /// What the mutation changed in the sources.
+    pub source_edits: Vec<SourceEdit>,
     /// How it ended.
     pub result: String,
     /// Whether it ended in a violation.
@@ -49,6 +51,19 @@ impl Execution {
     pub fn render_page(&self, sources: &Sources) -> String {
         TEMPLATE.render_page(self, sources)
     }
+}
+
+/// Consecutive lines that a mutation replaced.
+#[derive(Clone, Debug, Serialize)]
+pub struct SourceEdit {
+    /// The source file, as `file!()` gives it.
+    pub file: String,
+    /// The first new line, from 1. After a deletion it is the line that follows.
+    pub first_line: usize,
+    /// The number of new lines.
+    pub line_count: usize,
+    /// The text of the original lines.
+    pub removed_lines: Vec<String>,
 }
 
 /// One node of an [`Execution`].

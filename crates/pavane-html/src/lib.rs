@@ -15,7 +15,7 @@ use serde::Serialize;
 
 pub use coverage::{Coverage, CoveredSite, ScenarioCoverage};
 pub use execution::{
-    Change, Execution, Field, Message, MessageEnd, Node, Step, StepKind, WaitingFrame,
+    Change, Execution, Field, Message, MessageEnd, Node, SourceEdit, Step, StepKind, WaitingFrame,
 };
 
 /// The text of each source file, by [`Site::file`]. A page shows the sites of a missing file without context.

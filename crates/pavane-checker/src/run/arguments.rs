@@ -63,12 +63,18 @@ pub struct CheckArguments {
     /// Compares random schedules with the global program, instead of searching
     #[arg(long)]
     pub conformance: bool,
+    /// Also prints the engine, reductions, notes and coverage of each scenario
+    #[arg(long)]
+    pub verbose: bool,
     /// Shows no progress
     #[arg(long)]
     pub quiet: bool,
     /// Overrides the engine of each scenario
     #[arg(long, value_enum)]
     pub engine: Option<Engine>,
+    /// Without a chosen engine, tries the other engines after this many states [default: 30000000]
+    #[arg(long, value_name = "STATES")]
+    pub switch_after: Option<u64>,
     /// Turns reductions off
     #[arg(long, value_enum, value_delimiter = ',', value_name = "REDUCTION")]
     pub disable: Vec<Reduction>,

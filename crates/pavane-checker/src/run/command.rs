@@ -69,8 +69,11 @@ fn list_scenarios(checker: &Checker, arguments: &CheckArguments) -> Result<u8, S
 
 fn run_check(checker: &Checker, arguments: &CheckArguments) -> Result<u8, String> {
     let reports = checker.check_scenarios(arguments, |report| {
-        match (arguments.json, arguments.coverage) {
+        match (arguments.json, arguments.verbose) {
             (true, _) => {}
+            _ if arguments.coverage => {
+                print_text(&format!("{report:#}{}", report.format_unreached_sites()))
+            }
             (false, true) => print_text(&format!("{report:#}")),
             (false, false) => print_text(&format!("{report}")),
         }

@@ -1,7 +1,5 @@
 //! Runs an engine and the checks that need a whole search.
 
-use std::sync::atomic::Ordering;
-
 use crate::search::{Engine, Exploration, Reductions, SearchOptions};
 use crate::transitions::{MessageId, Transitions};
 use crate::violation::{Violation, ViolationKind};
@@ -47,10 +45,6 @@ pub fn check_machine(
         result.notes.push(
             "the steps may form a cycle, so every state was checked for a livelock".to_owned(),
         );
-    }
-    if transitions.has_cut_off_waiters.load(Ordering::Relaxed) && !layout.requires_progress {
-        let note = "some requests or frames still wait when the budgets end; `require_progress` judges those states";
-        result.notes.push(note.to_owned());
     }
     if result.counterexample.is_none() {
         let ids = (0..transitions.count_interned()[1] as u32).map(MessageId);

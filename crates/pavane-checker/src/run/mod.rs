@@ -6,14 +6,15 @@ mod diagnosis;
 mod engines;
 mod pages;
 mod report;
+mod strategy;
 mod supervisor;
+mod vacuity;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pavane_core::System;
-use pavane_html::Execution;
 
 pub use self::arguments::{CheckArguments, Reduction, ReplayArguments};
 pub use self::command::run_main;
@@ -35,25 +36,12 @@ const CONFORMANCE_SCHEDULE_COUNT: u64 = 200;
 const DEFAULT_STEP_TIMEOUT: Duration = Duration::from_secs(30);
 /// A replay repeats each step this often, so that a nondeterministic one almost surely differs.
 const REPLAY_REPEAT_COUNT: usize = 24;
-/// Without a chosen engine, a system of this many nodes moves to the decoupled engine once the
-/// stateful one has explored `STATEFUL_STATE_LIMIT` states.
-const DECOUPLED_NODE_COUNT: usize = 5;
-const STATEFUL_STATE_LIMIT: u64 = 30_000_000;
 
 /// The scenarios of one protocol crate.
 pub struct Checker {
     package: String,
     system: System,
     scenarios: Vec<Scenario>,
-}
-
-/// What a search leaves, without interned ids.
-struct Finding {
-    report: ScenarioReport,
-    /// The schedule of the violation, and what its steps do.
-    counterexample: Option<(Vec<TraceStep>, Execution)>,
-    peak_steps: Vec<TraceStep>,
-    has_reached_state_limit: bool,
 }
 
 impl Checker {
@@ -191,7 +179,6 @@ impl Checker {
         report.name.clone_from(&scenario.name);
         report.contracts.clone_from(&scenario.contracts);
         report.client_count = scenario.clients.len();
-        report.node_count += report.client_count;
         let save_trace = |suffix: &str, violation, steps, notes: &mut Vec<String>| {
             let trace = Trace {
                 version: trace::FORMAT_VERSION,
@@ -220,7 +207,7 @@ impl Checker {
             execution.remarks = list_code_changes(&arguments.mutation, &arguments.volatile_field);
             let path = report.trace_path.as_deref().map(pages::get_viewer_path);
             report.viewer_path = path.filter(|path| {
-                pages::write_page(path, &execution.render_page(&sources))
+                pages::write_page(path, &pages::render_viewer(execution, &sources))
                     .map_err(|error| report.notes.push(error))
                     .is_ok()
             });
@@ -230,61 +217,6 @@ impl Checker {
         }
         report.elapsed_seconds = start.elapsed().as_secs_f64();
         report
-    }
-
-    /// Runs the engine that was asked for. Otherwise it begins with the stateful engine, which decides
-    /// every property, and moves to the decoupled one if a system with many nodes proves too large.
-    fn search_scenario(
-        &self,
-        scenario: &Scenario,
-        machine: &Arc<dyn Machine>,
-        arguments: &CheckArguments,
-    ) -> Finding {
-        let start = Instant::now();
-        let run_engine = |engine, state_limit| {
-            let supervision = Supervision {
-                progress_label: (!arguments.quiet).then(|| scenario.name.clone()),
-                start,
-                time_limit: arguments.time_limit,
-                state_limit,
-                memory_bytes: arguments
-                    .memory
-                    .unwrap_or_else(supervisor::get_default_memory_bytes),
-                step_timeout: arguments.step_timeout.unwrap_or(DEFAULT_STEP_TIMEOUT),
-                repeat_count: 1,
-            };
-            let options =
-                self.create_options(scenario, engine, arguments, supervision.memory_bytes);
-            supervision.run_job(machine, move |transitions, progress| {
-                run_search(
-                    transitions,
-                    engine,
-                    &SearchOptions {
-                        progress,
-                        ..options.clone()
-                    },
-                )
-            })
-        };
-        let (chosen, layout) = (arguments.engine.or(scenario.engine), machine.get_layout());
-        if chosen.is_some() || layout.requires_progress || layout.nodes.len() < DECOUPLED_NODE_COUNT
-        {
-            return run_engine(chosen.unwrap_or(Engine::Stateful), u64::MAX);
-        }
-        let first = run_engine(Engine::Stateful, STATEFUL_STATE_LIMIT);
-        let Some(reason) = first
-            .report
-            .incomplete_reason
-            .as_ref()
-            .filter(|_| first.has_reached_state_limit)
-        else {
-            return first;
-        };
-        let mut second = run_engine(Engine::Decoupled, u64::MAX);
-        second.report.notes.push(format!(
-            "the stateful engine ran first, until {reason}; `set_engine` skips that"
-        ));
-        second
     }
 
     fn create_options(
@@ -373,10 +305,11 @@ impl Checker {
             },
         };
         let (fingerprint, steps) = (machine.compute_protocol_fingerprint(), trace.steps.clone());
+        let result = supervision.run_job(&(machine as Arc<dyn Machine>), move |transitions, _| {
+            run(transitions, &steps)
+        });
         Ok((
-            supervision.run_job(&(machine as Arc<dyn Machine>), move |transitions, _| {
-                run(transitions, &steps)
-            }),
+            result.expect("a replay has no limit of time or memory"),
             fingerprint,
         ))
     }
@@ -473,36 +406,4 @@ fn get_file_stem(scenario: &Scenario, arguments: &CheckArguments) -> String {
         |character: char| !character.is_alphanumeric() && !"-_.".contains(character),
         "_",
     )
-}
-
-fn run_search(transitions: &Transitions, engine: Engine, options: &SearchOptions) -> Finding {
-    let mut exploration = check_machine(transitions, engine, options);
-    let has_trace = |kind| !matches!(kind, ViolationKind::Vacuous | ViolationKind::JoinLaw);
-    let mut counterexample = None;
-    if let Some(found) = exploration
-        .counterexample
-        .as_mut()
-        .filter(|found| has_trace(found.violation.kind))
-    {
-        *found = trace::minimize_counterexample(transitions, found);
-        let steps = trace::record_steps(transitions, &found.steps);
-        let execution = trace::replay_steps(transitions, &steps).execution;
-        counterexample = Some((steps, execution));
-    }
-    let mut report = ScenarioReport::new(transitions, engine, &exploration);
-    match report.result {
-        Verdict::Passed => {
-            report.estimated_orderings_log10 = crate::random::estimate_ordering_count(transitions)
-        }
-        Verdict::Incomplete if engine != Engine::Random => {
-            report.diagnosis = Some(diagnosis::diagnose_explosion(transitions))
-        }
-        _ => {}
-    }
-    Finding {
-        report,
-        counterexample,
-        has_reached_state_limit: options.progress.has_reached_state_limit(),
-        peak_steps: trace::record_steps(transitions, &exploration.peak_steps),
-    }
 }

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use pavane_html::{Coverage, ScenarioCoverage, Sources};
+use pavane_html::{Coverage, Execution, ScenarioCoverage, SourceEdit, Sources};
+use similar::{Algorithm, DiffTag, capture_diff_slices};
 
 use super::{CheckArguments, ReplayArguments, ScenarioReport, Verdict, get_trace_directory};
 use crate::trace::{Replay, ReplayEnd};
@@ -30,6 +31,38 @@ pub(super) fn load_sources<'a>(files: impl Iterator<Item = &'a str>) -> Sources 
         .into_iter()
         .filter_map(load_file)
         .collect()
+}
+
+/// Returns the viewer, which marks where `sources` differ from the last configured directory.
+pub(super) fn render_viewer(mut execution: Execution, sources: &Sources) -> String {
+    let configured = std::env::var_os(SOURCE_PATH_VARIABLE).unwrap_or_default();
+    // There is a second directory only under a mutation.
+    let original_directory = std::env::split_paths(&configured).skip(1).last();
+    for (file, text) in sources {
+        let read_original =
+            |directory: &PathBuf| std::fs::read_to_string(directory.join(file)).ok();
+        let Some(original) = original_directory.as_ref().and_then(read_original) else {
+            continue;
+        };
+        let [old_lines, new_lines] = [&original, text].map(|text| Vec::from_iter(text.lines()));
+        let edits = capture_diff_slices(Algorithm::Myers, &old_lines, &new_lines).into_iter();
+        execution
+            .source_edits
+            .extend(
+                edits
+                    .filter(|edit| edit.tag() != DiffTag::Equal)
+                    .map(|edit| SourceEdit {
+                        file: file.clone(),
+                        first_line: edit.new_range().start + 1,
+                        line_count: edit.new_range().len(),
+                        removed_lines: old_lines[edit.old_range()]
+                            .iter()
+                            .map(|&line| line.to_owned())
+                            .collect(),
+                    }),
+            );
+    }
+    execution.render_page(sources)
 }
 
 pub(super) fn get_viewer_path(trace_path: &Path) -> PathBuf {
@@ -61,7 +94,7 @@ pub(super) fn write_viewer(
     let steps = replay.execution.steps.iter();
     let sites = steps.flat_map(|step| step.sites.iter().chain(&step.receive_site));
     let sources = load_sources(sites.map(|site| site.file));
-    write_page(&path, &replay.execution.render_page(&sources))?;
+    write_page(&path, &render_viewer(replay.execution.clone(), &sources))?;
     Ok(Some(path))
 }
 

@@ -54,9 +54,9 @@ pub struct ScenarioReport {
     pub name: String,
     /// The verdict.
     pub result: Verdict,
-    /// The number of nodes and clients.
+    /// The number of nodes, without the clients.
     pub node_count: usize,
-    /// How many of `node_count` are clients.
+    /// The number of clients.
     pub client_count: usize,
     /// The largest number of protocol messages between distinct nodes in flight.
     pub peak_in_flight: usize,
@@ -105,6 +105,8 @@ pub struct ScenarioReport {
     pub diagnosis: Option<Diagnosis>,
     /// Remarks of the engine.
     pub notes: Vec<String>,
+    /// What the user should change, although the verdict is valid.
+    pub warnings: Vec<String>,
 }
 
 impl ScenarioReport {
@@ -198,6 +200,7 @@ impl ScenarioReport {
             collision_probability: states * states / 2f64.powi(127) + colour_pairs / 2f64.powi(65),
             diagnosis: None,
             notes: exploration.notes.clone(),
+            warnings: Vec::new(),
         }
     }
 
@@ -213,13 +216,15 @@ impl ScenarioReport {
             node_count,
             client_count,
             state_count,
-            transition_count,
             ..
         } = self;
         writeln!(
             formatter,
-            "{name}: {verdict} ({:.1} s)",
-            self.elapsed_seconds
+            "{name}: {verdict} ({:.1} s, {}, {}, {})",
+            self.elapsed_seconds,
+            format_count(*node_count as u64, "node"),
+            format_count(*client_count as u64, "client"),
+            format_count(*state_count, "state"),
         )?;
         self.violation
             .iter()
@@ -233,10 +238,26 @@ impl ScenarioReport {
         self.viewer_path.iter().try_for_each(|path| {
             writeln!(formatter, "  view it in a browser: {}", path.display())
         })?;
-        write!(
-            formatter,
-            "  {node_count} nodes ({client_count} clients), {state_count} states, {transition_count} transitions"
-        )?;
+        self.warnings
+            .iter()
+            .try_for_each(|warning| writeln!(formatter, "  warning: {warning}"))
+    }
+
+    /// Returns one line for each site that was not reached, unless a violation ended the search.
+    pub fn format_unreached_sites(&self) -> String {
+        let kinds = self.coverage.iter().filter(|_| self.trace_path.is_none());
+        kinds
+            .flat_map(|(kind, coverage)| {
+                coverage
+                    .unreached
+                    .iter()
+                    .map(move |site| format!("    unreached {kind}: {site}\n"))
+            })
+            .collect()
+    }
+
+    fn write_statistics(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "  {} transitions", self.transition_count)?;
         self.execution_count
             .iter()
             .try_for_each(|count| write!(formatter, ", {count} executions"))?;
@@ -260,17 +281,25 @@ impl ScenarioReport {
                 self.collision_probability
             )?;
         }
-        writeln!(formatter)
+        writeln!(formatter)?;
+        self.notes
+            .iter()
+            .try_for_each(|note| writeln!(formatter, "  note: {note}"))
     }
 }
 
-/// The alternate form, `{:#}`, also lists the sites that were not reached.
+fn format_count(count: u64, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+/// The alternate form, `{:#}`, also prints the statistics and coverage of a search that is not incomplete.
 impl fmt::Display for ScenarioReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.write_headline(formatter)?;
-        self.notes
-            .iter()
-            .try_for_each(|note| writeln!(formatter, "  note: {note}"))?;
+        let is_verbose = formatter.alternate() || self.result == Verdict::Incomplete;
+        if is_verbose {
+            self.write_statistics(formatter)?;
+        }
         if self.trace_path.is_some() {
             return Ok(());
         }
@@ -283,15 +312,19 @@ impl fmt::Display for ScenarioReport {
                 "  not checked: deadlocks, leaked frames and progress"
             )?;
         }
-        let bounds = self
-            .bounds
-            .iter()
-            .map(|b| format!("{} <= {} ({})", b.name, b.limit, b.cutoff_count));
-        writeln!(
-            formatter,
-            "  bounds (states cut off): {}",
-            Vec::from_iter(bounds).join("; ")
-        )?;
+        let bounds = self.bounds.iter().map(|bound| match is_verbose {
+            true => format!(
+                "{} <= {} (cut off in {})",
+                bound.name,
+                bound.limit,
+                format_count(bound.cutoff_count, "state")
+            ),
+            false => format!("{} <= {}", bound.name, bound.limit),
+        });
+        writeln!(formatter, "  bounds: {}", Vec::from_iter(bounds).join("; "))?;
+        if !is_verbose {
+            return Ok(());
+        }
         for (name, _) in self
             .sometimes
             .iter()
@@ -311,13 +344,6 @@ impl fmt::Display for ScenarioReport {
             "  coverage: {}",
             Vec::from_iter(self.coverage.iter().map(describe)).join(", ")
         )?;
-        let lists_sites = formatter.alternate();
-        for (kind, coverage) in self.coverage.iter().filter(|_| lists_sites) {
-            coverage
-                .unreached
-                .iter()
-                .try_for_each(|site| writeln!(formatter, "    unreached {kind}: {site}"))?;
-        }
         let Some(diagnosis) = &self.diagnosis else {
             return Ok(());
         };

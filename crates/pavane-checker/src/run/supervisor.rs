@@ -10,6 +10,12 @@ use crate::search::Progress;
 use crate::transitions::{Transitions, Watchdog};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a job may still call user code after it was asked to stop.
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+/// A call of a cancelled job that has run this long is suspended.
+const SUSPENSION_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long a cancelled job may take to unwind and free its memory.
+const UNWIND_TIMEOUT: Duration = Duration::from_secs(2);
 /// The analyses of stale messages and of decoupled states recurse over graphs of node states.
 const STACK_BYTES: usize = 512 << 20;
 
@@ -54,11 +60,14 @@ fn release_free_memory() {
 impl Supervision {
     /// Returns the result of `job`. If user code does not return, the job starts again, and that
     /// call then fails at once; the thread that ran it is left behind.
+    ///
+    /// # Errors
+    /// The progress of a job that had to be cancelled, because it did not stop at a limit.
     pub(super) fn run_job<R: Send + 'static>(
         &self,
         machine: &Arc<dyn Machine>,
         job: impl Fn(&Transitions, Arc<Progress>) -> R + Send + Sync + 'static,
-    ) -> R {
+    ) -> Result<R, Arc<Progress>> {
         let (job, watchdog, start) = (Arc::new(job), Arc::<Watchdog>::default(), self.start);
         loop {
             let (progress, (sender, receiver)) = (
@@ -72,13 +81,19 @@ impl Supervision {
             let thread = builder.spawn(move || _ = sender.send(job(&transitions, job_progress)));
             let thread = thread.expect("the system can start a thread");
             let mut display = ProgressDisplay::new(self.progress_label.as_deref(), start);
+            let mut stop_time = None;
             loop {
                 match receiver.recv_timeout(POLL_INTERVAL) {
+                    _ if watchdog.has_interrupted_call() => {
+                        _ = receiver.recv_timeout(UNWIND_TIMEOUT);
+                        release_free_memory();
+                        return Err(progress);
+                    }
                     Ok(result) => {
                         // Its memory must be free before the next scenario is measured against the limit.
                         thread.join().expect("the job has returned");
                         release_free_memory();
-                        return result;
+                        return Ok(result);
                     }
                     Err(mpsc::RecvTimeoutError::Disconnected) => std::panic::resume_unwind(
                         thread.join().expect_err("the job sent no result"),
@@ -89,21 +104,30 @@ impl Supervision {
                     progress.request_stop("a step did not return");
                     break;
                 }
-                self.enforce_limits(&progress, start);
+                let resident_bytes = read_memory_bytes("/proc/self/status", "VmRSS:").unwrap_or(0);
+                let is_late = self.enforce_limits(&progress, resident_bytes)
+                    && !progress.has_search_ended.load(Ordering::Relaxed)
+                    && stop_time.get_or_insert_with(Instant::now).elapsed() > STOP_TIMEOUT;
+                if is_late || resident_bytes > self.memory_bytes {
+                    watchdog.cancel_calls(SUSPENSION_TIMEOUT);
+                }
                 display.show_progress(&progress);
             }
         }
     }
 
-    fn enforce_limits(&self, progress: &Progress, start: Instant) {
-        if let Some(limit) = self.time_limit.filter(|&limit| start.elapsed() > limit) {
+    /// Asks the job to stop at a limit, and returns whether one is reached.
+    fn enforce_limits(&self, progress: &Progress, resident_bytes: usize) -> bool {
+        let time_limit = self
+            .time_limit
+            .filter(|&limit| self.start.elapsed() > limit);
+        if let Some(limit) = time_limit {
             progress.request_stop(format!(
                 "the time limit of {} s was reached",
                 limit.as_secs_f64()
             ));
         }
         // The margin covers the growth until the workers stop, and the report.
-        let resident_bytes = read_memory_bytes("/proc/self/status", "VmRSS:").unwrap_or(0);
         let remaining_bytes = (self.memory_bytes / 100 * 85).saturating_sub(resident_bytes);
         progress
             .unavailable_bytes
@@ -114,6 +138,7 @@ impl Supervision {
                 self.memory_bytes >> 20
             ));
         }
+        time_limit.is_some() || remaining_bytes == 0
     }
 }
 

@@ -163,9 +163,13 @@ impl Scenario {
     ) -> Self {
         let model = Arc::new(model);
         let names: Vec<&str> = model.operations.keys().copied().collect();
+        let subject = format!("request of `{}`", names.join("` or `"));
         let is_interested = move |seen: &Occurrence| matches!(seen, Occurrence::Request { name, .. } if names.contains(&name.as_str()));
-        self.add_filtered_monitor("linearizability", is_interested, move |history, seen| {
-            model.record_occurrence(history, seen.0)
-        })
+        self.add_filtered_monitor(
+            "linearizability",
+            subject,
+            is_interested,
+            move |history, seen| model.record_occurrence(history, seen.0),
+        )
     }
 }

@@ -167,6 +167,8 @@ pub struct Scenario {
     pub(crate) monitors: Vec<Monitor>,
     pub(crate) goals: Vec<(String, Goal)>,
     pub(crate) waiting_procedures: Vec<String>,
+    /// The properties and procedures that [`Self::allow_unexercised`] names.
+    pub(crate) unexercised_names: Vec<String>,
     pub(crate) allows_deadlock: bool,
     /// The procedures that the fault-free continuation starts, if progress is required.
     pub(crate) fair_procedures: Option<Vec<String>>,
@@ -358,6 +360,13 @@ impl Scenario {
     /// Turns off the checks for deadlocks, leaked frames and livelocks.
     pub fn allow_deadlock(mut self) -> Self {
         self.allows_deadlock = true;
+        self
+    }
+
+    /// Lets the check pass although the invariant or monitor `name` never applies, or no node ever
+    /// accepts a request of the procedure `name`.
+    pub fn allow_unexercised(mut self, name: &str) -> Self {
+        self.unexercised_names.push(name.to_owned());
         self
     }
 

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pavane_core::{Call, Data, Event, Refusal, decode, encode};
 
 use super::Scenario;
+use crate::lookups::{LookupKind, evaluate_property, record_lookup};
 
 /// Something that monitors can see.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -29,10 +30,11 @@ pub struct Observation<'a>(pub(crate) &'a Occurrence);
 impl Observation<'_> {
     /// Returns the event if it has the type `E`.
     pub fn get_event<E: Data>(&self) -> Option<E> {
-        let Occurrence::Event(event) = self.0 else {
-            return None;
+        let event = match self.0 {
+            Occurrence::Event(event) => event.decode_as(),
+            Occurrence::Request { .. } => None,
         };
-        event.decode_as()
+        record_lookup(LookupKind::Event, std::any::type_name::<E>(), event)
     }
 
     /// Returns the request if one of type `C` arrives at a node.
@@ -69,10 +71,13 @@ impl Observation<'_> {
     }
 
     fn decode_request<C: Call>(&self) -> Option<C> {
-        let Occurrence::Request { name, payload, .. } = self.0 else {
-            return None;
+        let request = match self.0 {
+            Occurrence::Request { name, payload, .. } if name == C::NAME => {
+                Some(decode(payload).expect("a request has its type"))
+            }
+            _ => None,
         };
-        (name == C::NAME).then(|| decode(payload).expect("a request has its type"))
+        record_lookup(LookupKind::Request, C::NAME, request)
     }
 }
 
@@ -82,6 +87,8 @@ type Fold = Arc<dyn Fn(&[u8], &Observation<'_>) -> Result<Vec<u8>, String> + Sen
 #[derive(Clone)]
 pub(crate) struct Monitor {
     pub name: String,
+    /// What `is_interested` accepts, for the report that nothing did.
+    pub subject: String,
     pub initial_state: Vec<u8>,
     /// Whether the monitor reads an occurrence. One that no monitor reads is not a visible step.
     pub is_interested: Arc<dyn Fn(&Occurrence) -> bool + Send + Sync>,
@@ -96,7 +103,7 @@ impl Scenario {
         name: &str,
         observe: impl Fn(&mut M, &Observation<'_>) -> Result<(), String> + Send + Sync + 'static,
     ) -> Self {
-        self.add_filtered_monitor(name, |_| true, observe)
+        self.add_filtered_monitor(name, "event or request".to_owned(), |_| true, observe)
     }
 
     /// Folds the events of type `E` into a state. `Err` is a violation.
@@ -106,7 +113,8 @@ impl Scenario {
         observe: impl Fn(&mut M, &E) -> Result<(), String> + Send + Sync + 'static,
     ) -> Self {
         let is_interested = |seen: &Occurrence| Observation(seen).get_event::<E>().is_some();
-        self.add_filtered_monitor(name, is_interested, move |state, seen| {
+        let subject = format!("event of type `{}`", std::any::type_name::<E>());
+        self.add_filtered_monitor(name, subject, is_interested, move |state, seen| {
             observe(
                 state,
                 &seen
@@ -119,15 +127,18 @@ impl Scenario {
     pub(super) fn add_filtered_monitor<M: Data + Default>(
         mut self,
         name: &str,
+        subject: String,
         is_interested: impl Fn(&Occurrence) -> bool + Send + Sync + 'static,
         observe: impl Fn(&mut M, &Observation<'_>) -> Result<(), String> + Send + Sync + 'static,
     ) -> Self {
+        let property_name = name.to_owned();
         let observe = move |bytes: &[u8], seen: &Observation<'_>| {
             let mut state = decode(bytes).expect("a monitor decodes its own state");
-            observe(&mut state, seen).map(|()| encode(&state))
+            evaluate_property(&property_name, || observe(&mut state, seen)).map(|()| encode(&state))
         };
         self.monitors.push(Monitor {
             name: name.to_owned(),
+            subject,
             initial_state: encode(&M::default()),
             is_interested: Arc::new(is_interested),
             observe: Arc::new(observe),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use pavane_core::{Call, Data, Member, Node, Role, decode, encode};
 
 use super::{Observation, Scenario};
+use crate::lookups::{LookupKind, evaluate_property, record_lookup};
 use crate::machine::ViewPropertyKind;
 
 /// Read access to one node.
@@ -36,7 +37,8 @@ impl<'a> NodeView<'a> {
     /// Returns the role `R` if the node hosts or includes it. On a follower, a replicated role holds
     /// the entries applied so far.
     pub fn get_role<R: Role>(&self) -> Option<&'a R> {
-        self.roles.iter().find_map(|role| role.downcast_ref())
+        let role = self.roles.iter().find_map(|role| role.downcast_ref());
+        record_lookup(LookupKind::Role, R::INFO.name, role)
     }
 
     /// Returns the id of the node.
@@ -95,9 +97,10 @@ impl Scenario {
         name: &str,
         holds: impl Fn(&NodeView<'_>) -> bool + Send + Sync + 'static,
     ) -> Self {
+        let property_name = name.to_owned();
         self.node_invariants.push(NodeInvariant {
             name: name.to_owned(),
-            holds: Arc::new(holds),
+            holds: Arc::new(move |node| evaluate_property(&property_name, || holds(node))),
         });
         self
     }

@@ -8,10 +8,12 @@
 
 mod alignment;
 mod shape;
+mod verification;
 
 use smallvec::SmallVec;
 
 pub(crate) use self::shape::Shape;
+pub(crate) use self::verification::{CompletedCall, SymmetryVerifier};
 use crate::machine::{Item, Layout};
 use crate::semantics::{GlobalState, hash_spent_budgets};
 use crate::transitions::{MessageId, ObserverId, StateId, Transitions};

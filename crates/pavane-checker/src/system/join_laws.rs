@@ -8,10 +8,33 @@ use super::encoding::Envelope;
 use crate::transitions::catch_panic;
 use crate::violation::{Violation, ViolationKind};
 
-/// The most values of one gather whose triples are all tested.
-const VALUE_LIMIT: usize = 48;
+/// The most replies to one gather whose triples are all tested. The others are tested in pairs.
+const TRIPLE_VALUE_LIMIT: usize = 48;
+/// The most joins of replies that are tested as left operands, beside the replies themselves.
+const JOINED_VALUE_LIMIT: usize = 256;
 
-/// Tests the laws on the replies that were sent to one instance of a gather, for each instance.
+/// Lists `replies`, then further values that joining them gives.
+fn list_accumulators(
+    replies: &BTreeSet<Vec<u8>>,
+    join: impl Fn(&[u8], &[u8]) -> Vec<u8>,
+) -> Vec<Vec<u8>> {
+    let (mut values, mut known_values) = (Vec::from_iter(replies.iter().cloned()), replies.clone());
+    let limit = replies.len() + JOINED_VALUE_LIMIT;
+    let mut index = 0;
+    while index < values.len() && values.len() < limit {
+        let joined = Vec::from_iter(replies.iter().map(|reply| join(&values[index], reply)));
+        values.extend(
+            joined
+                .into_iter()
+                .filter(|value| known_values.insert(value.clone())),
+        );
+        index += 1;
+    }
+    values.truncate(limit);
+    values
+}
+
+/// Tests the laws on the replies that were sent to one instance of a gather, and on their joins.
 pub(super) fn check_join_laws(
     machine: &SystemMachine,
     messages: &mut dyn Iterator<Item = &[u8]>,
@@ -40,11 +63,17 @@ pub(super) fn check_join_laws(
         let join_payloads = point.join.expect("only replies with a join were kept");
         let join = |left: &[u8], right: &[u8]| join_payloads(left, right).expect("a reply decodes");
         let describe = |value: &[u8]| (point.codec.describe)(value).unwrap_or_default();
-        let values: Vec<&[u8]> = values.iter().take(VALUE_LIMIT).map(Vec::as_slice).collect();
-        let pairs = values
+        let accumulators = catch_panic(|| list_accumulators(&values, join))?;
+        let replies = Vec::from_iter(values.iter().map(Vec::as_slice));
+        let (first, others) = replies.split_at(replies.len().min(TRIPLE_VALUE_LIMIT));
+        let pairs = first
             .iter()
-            .flat_map(|&a| values.iter().map(move |&b| (a, b)));
-        for (a, b, c) in pairs.flat_map(|(a, b)| values.iter().map(move |&c| (a, b, c))) {
+            .flat_map(|&b| first.iter().map(move |&c| (b, c)));
+        let pairs = pairs.chain(others.iter().map(|&b| (b, first[0])));
+        for (a, (b, c)) in accumulators
+            .iter()
+            .flat_map(|a| pairs.clone().map(move |pair| (&a[..], pair)))
+        {
             let laws = catch_panic(|| {
                 [
                     ("idempotent", join(a, a) == a),

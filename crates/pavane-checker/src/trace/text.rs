@@ -32,11 +32,13 @@ impl Display for Transcript<'_> {
             }
             write_changes(formatter, &step.changes)?;
             for &message_index in &step.sent_indices {
-                writeln!(
-                    formatter,
-                    "     sends {}",
-                    execution.messages[message_index].text
-                )?;
+                let message = &execution.messages[message_index];
+                let verb = if message.is_request {
+                    "next request:"
+                } else {
+                    "sends"
+                };
+                writeln!(formatter, "     {verb} {}", message.text)?;
             }
             for note in &step.notes {
                 writeln!(formatter, "     {note}")?;

@@ -1,13 +1,15 @@
-//! Contains user code that panics or never returns.
+//! Contains user code that panics, never returns or is not deterministic.
 
 use std::cell::{Cell, RefCell};
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
-use dashmap::{DashMap, DashSet};
+use dashmap::DashMap;
 
+use crate::instrumentation::{get_suspension_flag, run_instrumented};
 use crate::violation::{Violation, ViolationKind};
 
 thread_local! {
@@ -51,14 +53,24 @@ pub(crate) fn format_location(file: &str, line: u32) -> String {
     format!("{}:{line}", components[start..].join("/"))
 }
 
+struct RunningCall {
+    start: Instant,
+    key: u128,
+    is_suspended: &'static AtomicBool,
+}
+
 /// Tracks the calls into user code that are running.
 ///
 /// A thread cannot be interrupted. The supervisor therefore marks an overdue call, abandons the
 /// search and starts a new one, in which that call fails without running.
 #[derive(Default)]
 pub struct Watchdog {
-    running_calls: DashMap<ThreadId, (Instant, u128)>,
-    overdue_calls: DashSet<u128>,
+    running_calls: DashMap<ThreadId, RunningCall, foldhash::fast::FixedState>,
+    /// The calls that were overdue or nondeterministic, which a second run might not show.
+    failed_calls: DashMap<u128, Violation>,
+    has_failed_calls: AtomicBool,
+    is_cancelled: AtomicBool,
+    has_interrupted_call: AtomicBool,
 }
 
 impl Watchdog {
@@ -68,24 +80,68 @@ impl Watchdog {
         key: u128,
         function: impl FnOnce() -> R,
     ) -> Result<R, Violation> {
-        if self.overdue_calls.contains(&key) {
-            let message = "user code did not return within the step timeout";
-            return Err(Violation::new(ViolationKind::NonTermination, message));
+        if self.is_cancelled.load(Ordering::Relaxed) {
+            self.has_interrupted_call.store(true, Ordering::Release);
+            panic::resume_unwind(Box::new("the search is cancelled"));
+        }
+        if self.has_failed_calls.load(Ordering::Acquire)
+            && let Some(violation) = self.failed_calls.get(&key)
+        {
+            return Err(violation.clone());
         }
         let thread = thread::current().id();
-        self.running_calls.insert(thread, (Instant::now(), key));
-        let result = catch_panic(function);
+        let call = RunningCall {
+            start: Instant::now(),
+            key,
+            is_suspended: get_suspension_flag(),
+        };
+        self.running_calls.insert(thread, call);
+        let result = run_instrumented(|| catch_panic(function));
         self.running_calls.remove(&thread);
-        result
+        result.unwrap_or_else(|cause| {
+            let violation = Violation::new(ViolationKind::Nondeterminism, cause);
+            self.record_failure(key, violation.clone());
+            Err(violation)
+        })
     }
 
-    /// Marks the calls that have run for longer than `timeout`. Returns whether one is new.
+    fn record_failure(&self, key: u128, violation: Violation) {
+        self.failed_calls.insert(key, violation);
+        self.has_failed_calls.store(true, Ordering::Release);
+    }
+
+    /// Marks the calls that have run for longer than `timeout`, and suspends their threads. Returns
+    /// whether there is a new one.
     pub fn mark_overdue_calls(&self, timeout: Duration) -> bool {
-        let mut has_marked = false;
-        for call in &self.running_calls {
-            let (start, key) = *call.value();
-            has_marked |= start.elapsed() > timeout && self.overdue_calls.insert(key);
+        let keys = self.suspend_calls(timeout);
+        for &key in &keys {
+            let message = "user code did not return within the step timeout";
+            self.record_failure(key, Violation::new(ViolationKind::NonTermination, message));
         }
-        has_marked
+        !keys.is_empty()
+    }
+
+    fn suspend_calls(&self, timeout: Duration) -> Vec<u128> {
+        let is_new = |call: &RunningCall| {
+            call.start.elapsed() > timeout && !call.is_suspended.swap(true, Ordering::Relaxed)
+        };
+        let calls = self.running_calls.iter();
+        calls
+            .filter(|call| is_new(call))
+            .map(|call| call.key)
+            .collect()
+    }
+
+    /// Makes every further call unwind, and suspends those that have run for longer than `timeout`.
+    pub(crate) fn cancel_calls(&self, timeout: Duration) {
+        self.is_cancelled.store(true, Ordering::Relaxed);
+        if !self.suspend_calls(timeout).is_empty() {
+            self.has_interrupted_call.store(true, Ordering::Release);
+        }
+    }
+
+    /// Returns whether [`Self::cancel_calls`] affected a call, which invalidates the search.
+    pub(crate) fn has_interrupted_call(&self) -> bool {
+        self.has_interrupted_call.load(Ordering::Acquire)
     }
 }

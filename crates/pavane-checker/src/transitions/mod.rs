@@ -11,16 +11,19 @@ use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
+use pavane_core::Member;
 use smallvec::SmallVec;
 
 pub(crate) use self::guard::format_location;
 pub use self::guard::{Watchdog, catch_panic};
 pub(crate) use self::memo::Memo;
 pub use self::records::*;
+use crate::instrumentation::has_shared_statics;
 use crate::machine::{
-    GoalMask, Item, Layout, Machine, NodeInput, ObserverOutcome, Outcome, Readiness, StateInfo,
-    ViewPropertyKind,
+    GoalMask, Item, Layout, Machine, MessageKind, NodeInput, ObserverOutcome, Outcome, Readiness,
+    StateInfo, ViewPropertyKind,
 };
+use crate::symmetry::{CompletedCall, SymmetryVerifier};
 use crate::violation::{Violation, ViolationKind};
 
 /// Hash tags that separate the kinds of values. A state's tag is its node's index.
@@ -28,6 +31,12 @@ const MESSAGE_TAG: u64 = u64::MAX;
 const VALUE_TAG: u64 = u64::MAX - 1;
 
 type ViewKey = (u32, SmallVec<[ViewId; 4]>);
+
+/// Returns the coverage site of the steps that accept the request with these indices; see
+/// [`Machine::identify_request`]. [`Machine::list_sites`] does not list it.
+pub(crate) fn compute_request_site((client_index, request_index): (u32, u32)) -> u64 {
+    hash_with_tag(&client_index.to_le_bytes(), request_index.into()) as u64
+}
 
 /// The interned states and transitions of one machine.
 pub struct Transitions {
@@ -46,8 +55,11 @@ pub struct Transitions {
     /// The sites that other layers over the same machine reached.
     imported_sites: Mutex<HashSet<u64>>,
     state_bytes: AtomicUsize,
-    /// Set when a budget explains why a request or frame remains at quiescence.
-    pub(crate) has_cut_off_waiters: AtomicBool,
+    /// For each view property, whether an inspected state has a view.
+    has_view: Box<[AtomicBool]>,
+    /// Serializes the calls of user code if it has mutable statics.
+    call_lock: Option<Arc<Mutex<()>>>,
+    pub(crate) symmetry_verifier: OnceLock<SymmetryVerifier>,
 }
 
 impl Transitions {
@@ -66,6 +78,12 @@ impl Transitions {
         let cache_bits = if repeat_count == 0 { 12 } else { 20 };
         Self {
             layout: machine.get_layout().clone(),
+            has_view: machine
+                .get_layout()
+                .view_properties
+                .iter()
+                .map(|_| false.into())
+                .collect(),
             machine,
             watchdog,
             repeat_count,
@@ -79,17 +97,21 @@ impl Transitions {
             reached_goals: AtomicU64::new(0),
             imported_sites: Mutex::default(),
             state_bytes: AtomicUsize::new(0),
-            has_cut_off_waiters: AtomicBool::new(false),
+            call_lock: has_shared_statics().then(Arc::default),
+            symmetry_verifier: OnceLock::new(),
         }
     }
 
     /// Creates an empty layer over the same machine.
     pub fn create_empty_copy(&self) -> Self {
-        Self::with_watchdog(
-            self.machine.clone(),
-            self.watchdog.clone(),
-            self.repeat_count,
-        )
+        Self {
+            call_lock: self.call_lock.clone(),
+            ..Self::with_watchdog(
+                self.machine.clone(),
+                self.watchdog.clone(),
+                self.repeat_count,
+            )
+        }
     }
 
     /// Returns the machine.
@@ -109,7 +131,22 @@ impl Transitions {
         key: u128,
         call: impl FnOnce(&dyn Machine) -> R,
     ) -> Result<R, Violation> {
+        let _guard = self.call_lock.as_ref().map(|lock| lock.lock());
+        Member::take_exposed_ids();
         self.watchdog.run_call(key, || call(&*self.machine))
+    }
+
+    /// Verifies that the call which this thread has just made commutes with renaming, if the search
+    /// relies on that. `key` is that of the call.
+    fn verify_symmetry(&self, key: u128, call: CompletedCall<'_>) {
+        if let Some(verifier) = self.symmetry_verifier.get() {
+            verifier.verify_call(self, key, &call);
+        }
+    }
+
+    /// Returns whether some inspected state has a view for `property`.
+    pub(crate) fn has_view(&self, property: usize) -> bool {
+        self.has_view[property].load(Ordering::Relaxed)
     }
 
     /// Interns a state of `node`.
@@ -187,6 +224,14 @@ impl Transitions {
     pub(crate) fn inspect_encoded(&self, state: EncodedState<'_>) -> StateInfo {
         let inspect = |machine: &dyn Machine| machine.inspect_state(state.node, state.bytes);
         let result = self.run_guarded(state.fingerprint, inspect);
+        if let Ok(info) = &result {
+            self.verify_symmetry(state.fingerprint, CompletedCall::Inspection(state, info));
+            for (view, has_view) in info.views.iter().zip(&self.has_view) {
+                if view.is_some() && !has_view.load(Ordering::Relaxed) {
+                    has_view.store(true, Ordering::Relaxed);
+                }
+            }
+        }
         result.unwrap_or_else(|violation| StateInfo {
             views: vec![None; self.layout.view_properties.len()],
             violation: Some(violation),
@@ -222,10 +267,18 @@ impl Transitions {
         state: EncodedState<'_>,
         message: MessageId,
     ) -> Readiness {
-        let (machine, message) = (&self.machine, self.get_message(message));
-        let classify = || machine.classify_message(state.node, state.bytes, &message.bytes);
-        // The delivery repeats a panic of the classification and reports it with a trace.
-        catch_panic(classify).unwrap_or(Readiness::Ready)
+        let MessageRecord {
+            fingerprint, bytes, ..
+        } = self.get_message(message);
+        let classify =
+            |machine: &dyn Machine| machine.classify_message(state.node, state.bytes, bytes);
+        // The delivery has the same key, so it repeats a failure and reports it with a trace.
+        let key = state.fingerprint.wrapping_add(*fingerprint);
+        let Ok(readiness) = self.run_guarded(key, classify) else {
+            return Readiness::Ready;
+        };
+        self.verify_symmetry(key, CompletedCall::Classification(state, bytes, readiness));
+        readiness
     }
 
     #[inline]
@@ -289,12 +342,22 @@ impl Transitions {
         };
         let run = |machine: &dyn Machine| machine.run_input(record.node, record.bytes, input);
         let key = record.fingerprint.wrapping_add(input_key);
-        let result = self.run_guarded(key, run).and_then(|outcomes| {
+        let result = self.run_guarded(key, run).and_then(|mut outcomes| {
             let differs = |_| self.run_guarded(key, run).as_ref() != Ok(&outcomes);
             if is_repeated && (0..self.repeat_count).any(differs) {
-                let message = "two runs of this step gave different results; local code must not \
-                               read a clock or a global variable, or iterate over a hash table";
+                let message = "two runs of this step gave different results; local code must \
+                               depend only on its role, its variables and `context`";
                 return Err(Violation::new(ViolationKind::Nondeterminism, message));
+            }
+            if outcomes.iter().all(|outcome| outcome.violation.is_none()) {
+                self.verify_symmetry(key, CompletedCall::Step(record, input, &outcomes));
+            }
+            if let Cause::Message(message) = cause
+                && let Some(site) = self.find_request_site(message)
+            {
+                outcomes
+                    .iter_mut()
+                    .for_each(|outcome| outcome.sites.push(site));
             }
             Ok(outcomes)
         });
@@ -305,6 +368,14 @@ impl Transitions {
                 ..Outcome::default()
             }]
         })
+    }
+
+    fn find_request_site(&self, message: MessageId) -> Option<u64> {
+        let message = Some(self.get_message(message))
+            .filter(|message| message.info.kind == MessageKind::Request)?;
+        self.machine
+            .identify_request(&message.bytes)
+            .map(compute_request_site)
     }
 
     fn intern_outcome(&self, source: StateId, outcome: Outcome) -> Transition {
@@ -350,6 +421,12 @@ impl Transitions {
             let (state, event) = (self.get_value(observer.0), self.get_value(event.0));
             let key = state.fingerprint.rotate_left(1) ^ event.fingerprint;
             let result = self.run_guarded(key, |m| m.observe_event(&state.bytes, &event.bytes));
+            if let Ok(outcome) = &result {
+                self.verify_symmetry(
+                    key,
+                    CompletedCall::Observation(&state.bytes, &event.bytes, outcome),
+                );
+            }
             let outcome = result.unwrap_or_else(|violation| ObserverOutcome {
                 observer: state.bytes.to_vec(),
                 violation: Some(violation),
@@ -362,6 +439,11 @@ impl Transitions {
         self.observations
             .get_or_insert(&(observer, event), observe)
             .1
+    }
+
+    /// Iterates over the arguments of all calls of [`Self::observe_event`].
+    pub(crate) fn iterate_observations(&self) -> impl Iterator<Item = (ObserverId, EventId)> {
+        self.observations.iterate().map(|(_, &key, _)| key)
     }
 
     /// Evaluates a view property on an ordered pair, or on all views in any order.
@@ -379,7 +461,11 @@ impl Transitions {
             if !is_ordered {
                 views.sort_unstable();
             }
-            catch_panic(|| self.machine.evaluate_views(property, &views))
+            let key = !hash_with_tag(&views.concat(), property as u64);
+            let holds =
+                self.run_guarded(key, |machine| machine.evaluate_views(property, &views))?;
+            self.verify_symmetry(key, CompletedCall::Predicate(property, &views, holds));
+            Ok(holds)
         };
         self.view_results.get_or_insert(&key, evaluate).1.clone()
     }

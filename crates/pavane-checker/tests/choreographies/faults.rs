@@ -164,7 +164,7 @@ fn duplicates_and_losses_never_apply_a_durable_message_twice() {
 #[test]
 fn the_report_counts_bounds_coverage_and_messages_in_flight() {
     let report = assert_passes(describe_system(), create_commit_scenario(5));
-    assert_eq!((report.node_count, report.peak_in_flight), (7, 5));
+    assert_eq!((report.node_count, report.peak_in_flight), (6, 5));
     assert!(
         report
             .bounds

@@ -1,9 +1,11 @@
 //! Tests of the checker on compiled choreographies.
 
+mod deadlocks;
 mod faults;
 mod local_code;
 mod properties;
 mod support;
+mod symmetry;
 mod timers;
 mod traces;
 mod usage;

@@ -72,6 +72,7 @@ fn create_nodes(backup_count: usize) -> Scenario {
     Scenario::new("register")
         .add_nodes(nodes::primary(), 1)
         .add_nodes(nodes::backup(), backup_count)
+        .limit_abandonments(0)
 }
 
 fn get_value(node: &NodeView) -> Option<u8> {
@@ -239,13 +240,70 @@ fn quiescence_reveals_deadlocks_and_leaked_frames() {
 }
 
 #[test]
-fn a_request_that_every_node_refuses_is_no_deadlock_and_no_progress() {
+fn a_request_that_every_node_refuses_is_vacuous_and_no_progress() {
     let scenario = create_nodes(1).add_request("primary", inspect::Request {});
-    assert_passes(describe_system(), scenario.clone());
+    assert_fails(describe_system(), scenario.clone(), ViolationKind::Vacuous);
+    assert_passes(
+        describe_system(),
+        scenario.clone().allow_unexercised("inspect"),
+    );
     assert_fails(
         describe_system(),
         scenario.require_progress(&[]),
         ViolationKind::Deadlock,
+    );
+}
+
+#[test]
+fn a_property_that_never_applies_fails_in_every_engine() {
+    for engine in [
+        Engine::Stateful,
+        Engine::Dpor,
+        Engine::Decoupled,
+        Engine::Oracle,
+    ] {
+        let create_scenario = || create_history(2).set_engine(engine);
+        assert_passes(describe_system(), create_scenario());
+        let read_both_events = |_: &mut u8, seen: &Observation| {
+            _ = (seen.get_event::<Applied>(), seen.get_event::<u64>());
+            Ok(())
+        };
+        for scenario in [
+            create_scenario().add_event_monitor("unused", |_: &mut u8, _: &u64| Ok(())),
+            create_scenario().add_monitor("unused", read_both_events),
+            create_scenario().add_monitor("unused", |_: &mut u8, seen| {
+                seen.get_response::<enter::Request>()
+                    .map_or(Ok(()), |_| Err("answered".to_owned()))
+            }),
+            create_scenario().add_pair_invariant(
+                "unused",
+                |node| get_value(node).filter(|&value| value > 1),
+                u8::eq,
+            ),
+            Scenario::new("no-backup")
+                .set_engine(engine)
+                .add_nodes(nodes::primary(), 1)
+                .add_node_invariant("unused", |node| get_value(node) != Some(1)),
+        ] {
+            assert_fails(describe_system(), scenario.clone(), ViolationKind::Vacuous);
+            assert_passes(describe_system(), scenario.allow_unexercised("unused"));
+        }
+        assert_fails(
+            describe_system(),
+            create_scenario().add_request("primary", inspect::Request {}),
+            ViolationKind::Vacuous,
+        );
+    }
+}
+
+#[test]
+fn a_missed_goal_is_reported_as_no_progress() {
+    let scenario =
+        create_nodes(1).add_progress_goal("written", get_value, |values| values.contains(&1));
+    let (report, _) = check_with(describe_system(), scenario, |_| {});
+    assert_eq!(
+        report.violation.unwrap().to_string(),
+        "no progress: the goal \"written\" is never reached"
     );
 }
 

@@ -3,9 +3,11 @@
 //! It is a workspace of its own under the user's target directory. It has the user's lock file,
 //! profiles and patches, and builds into the same directory, so it reuses their dependencies.
 
+mod determinism;
 mod manifest;
 mod overlay;
 mod programs;
+mod user_crates;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -26,6 +28,20 @@ use manifest::{
 pub use overlay::Overlay;
 use overlay::{Copies, copy_changed_crates};
 pub use programs::{build_checker, build_nodes, describe_system};
+use user_crates::UserCrates;
+
+/// The `codegen-units` of the local crates in the checker. The unusual value marks them for the rustc
+/// wrapper, and keeps cargo from reusing a build of the user's, which has no MIR file.
+const INSPECTED_UNIT_COUNT: usize = 255;
+
+/// What cargo built.
+#[derive(Default)]
+struct Artifacts {
+    /// The path of each executable, by the name of its source.
+    executables: BTreeMap<String, PathBuf>,
+    /// The crate name and the path of each library.
+    libraries: Vec<(String, PathBuf)>,
+}
 
 /// A generated crate, locked against other invocations until it is dropped.
 struct Harness<'a> {
@@ -33,6 +49,7 @@ struct Harness<'a> {
     /// Unique in the target directory, and the prefix of the names of its executables.
     name: String,
     directory: PathBuf,
+    user_crates: UserCrates,
     _lock: File,
 }
 
@@ -45,7 +62,8 @@ impl<'a> Harness<'a> {
         };
         let output_directory = package.get_output_directory();
         let directory = output_directory.join(variant);
-        let harness = Self {
+        let mut harness = Self {
+            user_crates: UserCrates::default(),
             package,
             name: format!("pavane-{variant}-{}", package.name),
             _lock: lock_directory(&directory)?,
@@ -70,6 +88,9 @@ impl<'a> Harness<'a> {
         update_file(&harness.directory.join("Cargo.toml"), manifest.to_string())?;
         update_executable(&harness.get_wrapper_path(), harness.create_wrapper(&copies))?;
         harness.copy_lock_file()?;
+        // Cargo reads no manifest without a target.
+        harness.write_program("describe", programs::DESCRIBE_SOURCE)?;
+        harness.user_crates = harness.list_user_crates()?;
         Ok(harness)
     }
 
@@ -137,6 +158,7 @@ impl<'a> Harness<'a> {
 
     /// Returns a script that makes `file!()` relative to the user's workspace, so that a trace is
     /// the same on every machine. `RUSTFLAGS` would do that too, but would rebuild all dependencies.
+    /// It also emits the MIR of the crates that have `INSPECTED_UNIT_COUNT`.
     fn create_wrapper(&self, copies: &Copies) -> String {
         let quote = |text: String| format!("'{}'", text.replace('\'', r"'\''"));
         let root = &self.package.workspace_root;
@@ -154,40 +176,61 @@ impl<'a> Harness<'a> {
             });
         let prefixes = prefixes.collect::<Vec<_>>().join(" ");
         format!(
-            "#!/bin/sh\nexec ${{PAVANE_INNER_WRAPPER:+\"$PAVANE_INNER_WRAPPER\"}} \"$@\" {prefixes}\n"
+            "#!/bin/sh\ncase \" $* \" in *\" codegen-units={INSPECTED_UNIT_COUNT} \"*) set -- \"$@\" --emit=mir;; esac\n\
+             exec ${{PAVANE_INNER_WRAPPER:+\"$PAVANE_INNER_WRAPPER\"}} \"$@\" {prefixes}\n"
         )
     }
 
-    /// Builds one executable from each named source text, and returns their paths by name. The
-    /// paths are valid until the harness is dropped.
+    /// Writes the source of an executable, and returns the name of its target.
+    fn write_program(&self, name: &str, source: &str) -> Result<String> {
+        let name = format!("{}-{name}", self.name);
+        update_file(&self.directory.join(format!("src/bin/{name}.rs")), source)?;
+        Ok(name)
+    }
+
+    /// Builds one executable from each named source text. The paths are valid until the harness is
+    /// dropped.
     fn build_programs(
         &self,
         sources: &BTreeMap<String, String>,
         cargo_arguments: &[String],
-    ) -> Result<BTreeMap<String, PathBuf>> {
+    ) -> Result<Artifacts> {
         let mut command = self.create_build_command();
+        command.args(
+            self.user_crates
+                .list_cargo_arguments(&self.package.profile)?,
+        );
         command.args(cargo_arguments);
         for (name, source) in sources {
-            let name = format!("{}-{name}", self.name);
-            update_file(&self.directory.join(format!("src/bin/{name}.rs")), source)?;
-            command.args(["--bin", &name]);
+            command.args(["--bin", &self.write_program(name, source)?]);
         }
         let mut child = command.spawn().context(CARGO_MISSING_MESSAGE)?;
         let messages = BufReader::new(child.stdout.take().expect("standard output is piped"));
         let prefix = format!("{}-", self.name);
-        let mut paths = BTreeMap::new();
+        let mut artifacts = Artifacts::default();
         for message in Message::parse_stream(messages).map_while(Result::ok) {
             match message {
                 Message::CompilerMessage(message) => {
                     print_diagnostic(message.message.rendered.unwrap_or_default())
                 }
                 Message::CompilerArtifact(artifact) => {
+                    if let Some(path) = artifact
+                        .filenames
+                        .iter()
+                        .find(|path| path.extension() == Some("rlib"))
+                    {
+                        artifacts
+                            .libraries
+                            .push((artifact.target.name.clone(), path.into()));
+                    }
                     let name = artifact
                         .target
                         .name
                         .strip_prefix(&prefix)
                         .map(str::to_owned);
-                    paths.extend(name.zip(artifact.executable.map(PathBuf::from)));
+                    artifacts
+                        .executables
+                        .extend(name.zip(artifact.executable.map(PathBuf::from)));
                 }
                 _ => {}
             }
@@ -198,11 +241,11 @@ impl<'a> Harness<'a> {
             self.package.name
         );
         ensure!(
-            paths.keys().eq(sources.keys()),
+            artifacts.executables.keys().eq(sources.keys()),
             "cargo did not report the executables of `{}`",
             self.name
         );
-        Ok(paths)
+        Ok(artifacts)
     }
 
     fn create_build_command(&self) -> Command {
@@ -220,6 +263,9 @@ impl<'a> Harness<'a> {
                 "PAVANE_INNER_WRAPPER",
                 std::env::var_os("RUSTC_WRAPPER").unwrap_or_default(),
             )
+            // It would override the checker's `incremental`, without which rustc inlines the standard
+            // library into the MIR.
+            .env_remove("CARGO_INCREMENTAL")
             .stdout(Stdio::piped());
         if std::io::stderr().is_terminal() {
             command.arg("--message-format=json-diagnostic-rendered-ansi");

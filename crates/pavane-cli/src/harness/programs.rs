@@ -7,13 +7,14 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use super::{Harness, Overlay};
+use super::determinism::check_determinism;
+use super::{Artifacts, Harness, INSPECTED_UNIT_COUNT, Overlay};
 use crate::files::copy_executable;
 use crate::project::Projection;
 use crate::workspace::ProtocolPackage;
 
 /// Prints a [`Description`]. It links no role code, so it needs no list of node kinds.
-const DESCRIBE_SOURCE: &str = r##"fn main() {
+pub(super) const DESCRIBE_SOURCE: &str = r##"fn main() {
     let system = protocol::describe_system(); // A protocol crate has a `choreography!` with a `node` item at its root.
     let kinds: Vec<_> = system.kinds.iter().map(|kind| format!(r#""{}""#, kind.name)).collect();
     let projections: Vec<_> = system.list_protocols().iter().map(|info| info.projection_json).collect();
@@ -36,19 +37,19 @@ impl Harness<'_> {
         name: &str,
         source: String,
         cargo_arguments: &[String],
-    ) -> Result<PathBuf> {
-        let mut paths = self.build_programs(
+    ) -> Result<Artifacts> {
+        self.build_programs(
             &BTreeMap::from([(name.to_owned(), source)]),
             cargo_arguments,
-        )?;
-        Ok(paths.remove(name).expect("there is a path for each source"))
+        )
     }
 
     fn describe_system(&self) -> Result<Description> {
-        let path = self.build_program("describe", DESCRIBE_SOURCE.to_owned(), &[])?;
+        let artifacts = self.build_program("describe", DESCRIBE_SOURCE.to_owned(), &[])?;
+        let path = &artifacts.executables["describe"];
         let create_message =
             || format!("cannot read the description that {} prints", path.display());
-        let output = Command::new(&path)
+        let output = Command::new(path)
             .stderr(Stdio::inherit())
             .output()
             .with_context(create_message)?;
@@ -79,7 +80,9 @@ pub fn build_nodes(
         );
         (format!("node-{kind}"), format_main(&call) + ALLOCATOR)
     };
-    let built_paths = harness.build_programs(&kinds.iter().map(create_source).collect(), &[])?;
+    let built_paths = harness
+        .build_programs(&kinds.iter().map(create_source).collect(), &[])?
+        .executables;
     let mut paths = BTreeMap::new();
     for kind in kinds {
         let path = output_directory.join(&kind);
@@ -96,23 +99,53 @@ pub fn build_checker(
     output_path: &Path,
 ) -> Result<()> {
     let harness = Harness::generate(package, overlay)?;
-    let (profile, name) = (&package.profile, &package.name);
-    let cargo_arguments = [
+    let profile = &package.profile;
+    let mut cargo_arguments = vec![
         // The checker reports a panic as a violation, so it needs unwinding.
         format!("--config=profile.{profile}.panic='unwind'"),
-        // An edit then optimizes only the code that it changed (journal/harness-crate.md).
-        format!("--config=profile.{profile}.package.{name}.incremental=true"),
+        // It finds statics in its own symbol table.
+        format!(
+            "--config=profile.{profile}.package.{}.strip='none'",
+            harness.name
+        ),
     ];
+    for name in harness.user_crates.list_packages(true) {
+        let prefix = format!("--config=profile.{profile}.package.{name}");
+        // An edit then optimizes only the code that it changed (journal/harness-crate.md).
+        cargo_arguments.push(format!("{prefix}.incremental=true"));
+        cargo_arguments.push(format!("{prefix}.codegen-units={INSPECTED_UNIT_COUNT}"));
+    }
+    let [local_crates, external_crates] =
+        [true, false].map(|is_local| harness.user_crates.list_crate_names(is_local));
     let call = format!(
-        "let scenarios = protocol::list_scenarios(); // A protocol crate exports this function.\n    \
+        "pavane::checker::instrumentation::watch_statics(&{local_crates:?}, &{external_crates:?});\n    \
+         let scenarios = protocol::list_scenarios(); // A protocol crate exports this function.\n    \
          pavane::checker::run_main({:?}, protocol::describe_system(), scenarios)",
         package.name
     );
-    let built_path =
-        harness.build_program("check", format_main(&call) + ALLOCATOR, &cargo_arguments)?;
-    copy_executable(&built_path, output_path)?;
+    let artifacts = harness.build_program(
+        "check",
+        format_main(&call) + INSTRUMENTATION,
+        &cargo_arguments,
+    )?;
+    for (crate_name, library_path) in &artifacts.libraries {
+        let stem = library_path
+            .file_stem()
+            .unwrap_or_default()
+            .to_string_lossy();
+        let mir_path = library_path
+            .with_file_name(format!("{}.mir", stem.strip_prefix("lib").unwrap_or(&stem)));
+        if local_crates.contains(crate_name) {
+            check_determinism(crate_name, &mir_path)?;
+        }
+    }
+    copy_executable(&artifacts.executables["check"], output_path)?;
     Ok(())
 }
+
+const INSTRUMENTATION: &str = "
+pavane::checker::instrument_executable!(pavane::runtime::Allocator);
+";
 
 const ALLOCATOR: &str = "
 #[global_allocator]

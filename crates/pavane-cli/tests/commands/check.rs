@@ -27,7 +27,7 @@ fn new_crate_projects_and_passes_from_any_directory() {
     assert_eq!(report["scenarios"][0]["name"], "two-writes");
     assert_eq!(report["scenarios"][0]["result"], "passed");
     // The two clients count as nodes.
-    assert_eq!(report["scenarios"][0]["node_count"], 5);
+    assert_eq!(report["scenarios"][0]["node_count"], 3);
     run_command(
         &mut create_command(&project.directory.join("src"), "check --threads 2"),
         0,

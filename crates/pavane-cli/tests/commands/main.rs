@@ -5,6 +5,7 @@ mod cluster;
 mod examples;
 mod resumption;
 mod tutorial;
+mod verdicts;
 
 use std::fs;
 use std::io::{Read, Write};

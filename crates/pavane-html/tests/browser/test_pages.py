@@ -115,6 +115,42 @@ class PageTest(unittest.TestCase):
         self.assertEqual(page.locator(".violation-ring").count(), 1)
         self.assertIn("await_note.replica@", page.inner_text("#details .waiting"))
 
+    def test_step_controls_follow_the_selected_node(self) -> None:
+        page = self.open_page(self.viewer_path)
+        name = (page.get_attribute(".row.crash", "title") or "").split()[0]
+        page.locator(".lane-names").get_by_text(name, exact=True).dispatch_event("click")
+        page.keyboard.press("Home")
+        titles = []
+        while page.is_enabled("#next"):
+            page.click("#next")
+            titles.append(page.get_attribute(".row.selected", "title") or "")
+        self.assertEqual({title.split()[0] for title in titles}, {name})
+        self.assertTrue(any("\nnote: " in title for title in titles), titles)
+
+    def test_checkboxes_agree_with_the_diagram_after_going_back(self) -> None:
+        page = self.browser.new_page()
+        self.addCleanup(page.close)
+        page.goto(self.viewer_path.as_uri())
+        page.check("#hide-idle")
+        page.goto(self.coverage_path.as_uri())
+        page.go_back()
+        expected_count = 8 if page.is_checked("#hide-idle") else 14
+        self.assertEqual(page.locator(".lane-names .node").count(), expected_count)
+
+    def test_source_marks_the_mutation(self) -> None:
+        source_path = self.crate_directory / "src" / "lib.rs"
+        scenario = json.dumps(json.loads(self.trace_path.read_text())["scenario"])
+        (self.crate_directory / "mutations.toml").write_text(
+            f'[[mutation]]\nname = "clone"\nscenario = {scenario}\nfile = "src/lib.rs"\n'
+            'find = "self.note = note;"\nreplace = "self.note = note.clone();"\n'
+        )
+        arguments = ["check", "--json", "--mutation", "clone", "--threads", "1"]
+        report = json.loads(run_pavane(self.crate_directory, *arguments, expected_exit_code=1))
+        page = self.open_page(Path(report["scenarios"][0]["viewer_path"]))
+        page.click("text=mutated at")
+        self.assertIn("note.clone()", page.inner_text(".line.mutated"))
+        self.assertIn(page.inner_text(".line.removed .line-text"), source_path.read_text())
+
     def test_replay_writes_the_same_viewer(self) -> None:
         copy_path = self.crate_directory / "copy.json"
         shutil.copy(self.trace_path, copy_path)

@@ -67,6 +67,7 @@ fn count_token_uses(count: &mut u8, observation: &Observation) -> Result<(), Str
 
 fn create_fleet(name: &str, handoff_interval_ms: Option<u64>) -> Scenario {
     create_plain_store(name, 1, 1)
+        .allow_unexercised("linearizability")
         .add_nodes(nodes::storage(), 2)
         .add_setup(Setup::request(
             "gateway",
@@ -126,6 +127,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         .send("gateway", create_assignment(0, None));
     vec![
         create_plain_store("lease-requests", 1, 1)
+            .allow_unexercised("linearizability")
             .add_setup(Setup::request("gateway", create_acquisition(NAME.into())))
             .add_request("gateway", create_handoff(NAME.into()))
             .add_request("gateway", create_release(NAME.into()))
@@ -143,6 +145,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .limit_timeouts(1)
             .add_monitor("a token is given up once", count_token_uses),
         create_plain_store("lease-contention", 1, 1)
+            .allow_unexercised("linearizability")
             .add_nodes(nodes::storage(), 1)
             .add_request("gateway", create_acquisition(NAME.into()))
             .add_request("gateway", create_assignment(1, None))
@@ -152,6 +155,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 |_: &acquire_lease::Request, response| *response == LeaseResponse::Conflict,
             ),
         create_plain_store("lease-refusals", 1, 1)
+            .allow_unexercised("linearizability")
             .add_client(invalid_requests)
             .add_monitor(
                 "an invalid acquisition is refused",

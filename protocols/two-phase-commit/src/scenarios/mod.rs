@@ -176,6 +176,7 @@ struct Bounds {
 fn create_contended_scenario(name: &str, shard_count: usize, bounds: Bounds) -> Scenario {
     create_scenario(name, shard_count, 1, 1)
         .set_engine(Engine::Decoupled)
+        .allow_unexercised("linearizability")
         .limit_starts("contend", bounds.transactions)
         .limit_timeouts(bounds.timeouts)
         .limit_starts("expire_part", bounds.expiries)

@@ -1,0 +1,55 @@
+//! Detects user code that reads or writes anything outside its node (journal/determinism.md).
+//!
+//! Hash tables are detected in every executable. Calls of the C library need
+//! [`instrument_executable!`](crate::instrument_executable), and statics need [`watch_statics`].
+
+#![allow(
+    unsafe_code,
+    reason = "it wraps the allocator and the C library, and reads statics by address"
+)]
+
+mod allocator;
+mod library_calls;
+mod statics;
+
+use std::hash::RandomState;
+
+pub use self::allocator::InstrumentedAllocator;
+pub(crate) use self::allocator::get_suspension_flag;
+pub use self::library_calls::forward_call;
+pub(crate) use self::statics::has_shared_statics;
+pub use self::statics::watch_statics;
+
+/// Returns a number that grows by one with each `RandomState` of this thread, including its own.
+fn read_hash_seed() -> u64 {
+    // SAFETY: a `RandomState` is two `u64` keys, and `transmute` verifies the size.
+    let keys: [u64; 2] = unsafe { std::mem::transmute(RandomState::new()) };
+    keys[0].wrapping_add(keys[1])
+}
+
+/// Runs `function`. An error describes the source of nondeterminism that it used, and the remedy.
+pub(crate) fn run_instrumented<R>(function: impl FnOnce() -> R) -> Result<R, String> {
+    let (hash_seed, snapshot) = (read_hash_seed(), statics::take_snapshot());
+    library_calls::take_first_access();
+    let result = function();
+    let access = library_calls::take_first_access();
+    if read_hash_seed() != hash_seed.wrapping_add(1) {
+        return Err(
+            "local code or a field creates a `HashMap` or `HashSet`, whose order differs \
+                    between processes; use `BTreeMap` or `BTreeSet`"
+                .to_owned(),
+        );
+    }
+    if let Some(access) = access {
+        return Err(format!(
+            "local code {access}; use a timer, `context.choose`, a parameter or a request instead"
+        ));
+    }
+    match statics::find_changed_static(&snapshot) {
+        Some(name) => Err(format!(
+            "local code changes the static `{name}`; keep state in a field of the role, and a \
+             computed constant in a `LazyLock`"
+        )),
+        None => Ok(result),
+    }
+}

@@ -1,0 +1,203 @@
+//! Finds the properties and requests that a complete search never exercised.
+
+use std::collections::BTreeSet;
+
+use pavane_core::decode;
+
+use crate::lookups::{LookupKind, Lookups, collect_lookups};
+use crate::machine::{InitialState, ViewPropertyKind};
+use crate::scenario::{Occurrence, Scenario};
+use crate::search::Engine;
+use crate::transitions::{Transitions, catch_panic, compute_request_site};
+use crate::violation::{Violation, ViolationKind};
+
+/// The most pairs of a monitor state and an event that are observed again to record their lookups.
+const OBSERVATION_LIMIT: usize = 10_000;
+
+/// The name that `allow_unexercised` takes, and what never happened.
+type Omission<'a> = (&'a str, String);
+
+/// Fails if a property or request of `scenario` had no effect on the search that filled `transitions`.
+pub(super) fn check_vacuity(
+    transitions: &Transitions,
+    scenario: &Scenario,
+    engine: Engine,
+    initial: &InitialState,
+) -> Result<(), Violation> {
+    let mut omissions = list_unaccepted_requests(transitions, scenario);
+    omissions.extend(list_unexercised_monitors(transitions, scenario, initial));
+    omissions.extend(list_unexercised_invariants(
+        transitions,
+        scenario,
+        engine,
+        initial,
+    ));
+    omissions.retain(|(name, _)| {
+        !scenario
+            .unexercised_names
+            .iter()
+            .any(|allowed| allowed == name)
+    });
+    let Some((first_name, _)) = omissions.first() else {
+        return Ok(());
+    };
+    let causes = Vec::from_iter(omissions.iter().map(|omission| omission.1.as_str())).join("; ");
+    let message =
+        format!("{causes}; if that is intended, call `allow_unexercised({first_name:?})`");
+    Err(Violation::new(ViolationKind::Vacuous, message))
+}
+
+fn list_unaccepted_requests<'a>(
+    transitions: &Transitions,
+    scenario: &'a Scenario,
+) -> Vec<Omission<'a>> {
+    // Progress has failed if a request is not accepted, and its continuation records no coverage.
+    if transitions.get_layout().requires_progress {
+        return Vec::new();
+    }
+    let sites = transitions.list_reached_sites();
+    let clients = scenario.clients.iter().zip(0..);
+    let omissions = clients.filter_map(|(client, client_index)| {
+        let mut requests = client.requests.iter().zip(0..);
+        let (request, index) = requests
+            .find(|&(_, index)| !sites.contains(&compute_request_site((client_index, index))))?;
+        let name = request.name;
+        Some((
+            name,
+            format!("no execution accepts request {index} (`{name}`) of client {client_index}"),
+        ))
+    });
+    omissions.collect()
+}
+
+/// Names the types of `kind` in `lookups` if none of them ever matched.
+fn describe_unmatched(lookups: &Lookups, kind: LookupKind) -> Option<String> {
+    let lookups = lookups.iter().filter(|(key, _)| key.0 == kind);
+    let names: Option<Vec<_>> = lookups
+        .map(|(key, has_matched)| (!has_matched).then_some(key.1))
+        .collect();
+    Some(format!(
+        "`{}`",
+        names.filter(|names| !names.is_empty())?.join("` or `")
+    ))
+}
+
+/// Describes what a monitor with `lookups` reads in vain. Scenarios share monitors, so one of several
+/// declared types may be absent. An absent built-in type is a mismatch, such as `u64` for `u32`.
+fn describe_missing_subject(lookups: &Lookups) -> Option<String> {
+    let is_built_in = |name: &str| {
+        let mut paths = name.split(['<', '>', '(', ')', '[', ',', ' ']);
+        paths.all(|path| {
+            path.split_once("::")
+                .is_none_or(|(root, _)| ["core", "alloc", "std"].contains(&root))
+        })
+    };
+    let built_in = lookups.iter().find_map(|(&(kind, name), has_matched)| {
+        (kind == LookupKind::Event && !has_matched && is_built_in(name))
+            .then(|| format!("`{name}`"))
+    });
+    let events = built_in.or_else(|| describe_unmatched(lookups, LookupKind::Event));
+    let requests = || {
+        Some(format!(
+            "request of {}",
+            describe_unmatched(lookups, LookupKind::Request)?
+        ))
+    };
+    events
+        .map(|names| format!("event of type {names}"))
+        .or_else(requests)
+}
+
+fn list_unexercised_monitors<'a>(
+    transitions: &Transitions,
+    scenario: &'a Scenario,
+    initial: &InitialState,
+) -> Vec<Omission<'a>> {
+    let get_bytes = |id: u32| &*transitions.get_value(id).bytes;
+    // A resumed search has restored its transitions, but not its observations.
+    let taken = transitions
+        .iterate_taken()
+        .flat_map(|(_, _, transition)| transition.events.iter().copied());
+    let ids =
+        BTreeSet::from_iter(taken.chain(transitions.iterate_observations().map(|pair| pair.1)));
+    let events = ids
+        .iter()
+        .map(|id| get_bytes(id.0))
+        .chain(initial.events.iter().map(Vec::as_slice));
+    let occurrences: Vec<Occurrence> = events
+        .clone()
+        .map(|bytes| decode(bytes).expect("the checker encoded the event"))
+        .collect();
+    let pairs = transitions.iterate_observations().take(OBSERVATION_LIMIT);
+    let pairs = pairs.map(|(observer, event)| (get_bytes(observer.0), get_bytes(event.0)));
+    let lookups = collect_lookups(|| {
+        for (observer, event) in pairs.chain(events.map(|event| (&*initial.observer, event))) {
+            // The search has judged the pairs that occur. Any other may fail.
+            _ = catch_panic(|| transitions.get_machine().observe_event(observer, event));
+        }
+    });
+    let omissions = scenario.monitors.iter().filter_map(|monitor| {
+        let subject = match occurrences.iter().any(|seen| (monitor.is_interested)(seen)) {
+            true => describe_missing_subject(lookups.get(&monitor.name)?)?,
+            false => monitor.subject.clone(),
+        };
+        let name = monitor.name.as_str();
+        Some((name, format!("the monitor \"{name}\" sees no {subject}")))
+    });
+    omissions.collect()
+}
+
+fn list_unexercised_invariants<'a>(
+    transitions: &Transitions,
+    scenario: &'a Scenario,
+    engine: Engine,
+    initial: &InitialState,
+) -> Vec<Omission<'a>> {
+    let initial_states = initial.nodes.iter().enumerate();
+    let lookups = collect_lookups(|| {
+        for (node, bytes) in initial_states.clone() {
+            transitions.get_machine().inspect_state(node, bytes);
+        }
+    });
+    let node_invariants = scenario.node_invariants.iter().filter_map(|invariant| {
+        let name = invariant.name.as_str();
+        let roles = describe_unmatched(lookups.get(name)?, LookupKind::Role)?;
+        Some((
+            name,
+            format!("the invariant \"{name}\" finds no node with the role {roles}"),
+        ))
+    });
+    let has_reached_view = |property: usize| {
+        let initial_ids = initial_states
+            .clone()
+            .map(|(node, bytes)| transitions.intern_state(node, bytes));
+        let mut ids = initial_ids.chain(
+            transitions
+                .iterate_taken()
+                .map(|(_, _, transition)| transition.state),
+        );
+        ids.any(|id| transitions.get_details(id).views[property].is_some())
+    };
+    let view_checks = scenario
+        .view_checks
+        .iter()
+        .enumerate()
+        .filter_map(|(property, check)| {
+            let has_view = match check.kind {
+                ViewPropertyKind::Goal(_) => true,
+                // Neither a continuation nor decoupled search records its transitions.
+                kind if kind == ViewPropertyKind::Progress || engine == Engine::Decoupled => {
+                    transitions.has_view(property)
+                }
+                _ => has_reached_view(property),
+            };
+            let name = check.name.as_str();
+            (!has_view).then(|| {
+                (
+                    name,
+                    format!("the view of \"{name}\" is `None` on every node in every state"),
+                )
+            })
+        });
+    node_invariants.chain(view_checks).collect()
+}

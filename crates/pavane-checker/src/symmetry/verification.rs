@@ -1,0 +1,328 @@
+//! Verifies during a search that user code commutes with permutations of interchangeable nodes.
+//!
+//! `Member` has no order, but its encoding, its text and the folds of a `MemberMap` have one. Each
+//! call of user code is therefore repeated on renamed arguments, and must give the renamed result.
+//! Otherwise the search stops, and starts again without symmetry (journal/verified-symmetry.md).
+
+use std::hash::{BuildHasher, Hash};
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use foldhash::quality::FixedState;
+use pavane_core::{Member, find_members, rename_members};
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+
+use super::Classes;
+use crate::machine::{
+    Item, Layout, Machine, NodeInput, ObserverOutcome, Outcome, Readiness, StateInfo,
+};
+use crate::search::Progress;
+use crate::transitions::{EncodedState, Transitions};
+
+/// Random permutations fill the list up to this length, which covers all of four nodes.
+const PERMUTATION_COUNT: usize = 23;
+const SHUFFLE_COUNT: usize = 1_000;
+/// The number of calls with one path through the code that are verified under every permutation.
+const FULL_VERIFICATION_COUNT: u8 = 32;
+const PATH_COUNTER_COUNT: usize = 1 << 16;
+
+/// The arguments and the result of a method of a [`Machine`].
+pub(crate) enum CompletedCall<'a> {
+    Inspection(EncodedState<'a>, &'a StateInfo),
+    Classification(EncodedState<'a>, &'a [u8], Readiness),
+    Step(EncodedState<'a>, NodeInput<'a>, &'a [Outcome]),
+    Observation(&'a [u8], &'a [u8], &'a ObserverOutcome),
+    Predicate(usize, &'a [&'a [u8]], bool),
+}
+
+/// Repeats calls under permutations, and stops the search at the first difference.
+pub(crate) struct SymmetryVerifier {
+    /// The first one reverses each class, which changes the order of every pair of nodes.
+    permutations: Vec<Vec<usize>>,
+    /// The interchangeable nodes, in the form of [`Member::take_exposed_ids`].
+    symmetric_ids: u64,
+    /// The number of calls so far, by the hash of their path.
+    path_counts: Box<[AtomicU8]>,
+    /// One in this many of the remaining calls is verified under the first permutation.
+    sample_interval: u64,
+    progress: Arc<Progress>,
+    asymmetry: OnceLock<String>,
+}
+
+/// Lists the reversal and the rotations of the classes, then random permutations.
+fn list_permutations(classes: &Classes) -> Vec<Vec<usize>> {
+    let identity = Vec::from_iter(0..classes.count_nodes());
+    let create_permutation = |reorder: &mut dyn FnMut(&mut [usize])| {
+        let mut permutation = identity.clone();
+        for class in classes.members.chunk_by(|left, right| left.1 == right.1) {
+            let mut images = Vec::from_iter(class.iter().map(|member| member.0));
+            reorder(&mut images);
+            for (member, image) in class.iter().zip(images) {
+                permutation[member.0] = image;
+            }
+        }
+        permutation
+    };
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+    let (mut permutations, rotation_count) = (Vec::new(), classes.members.len());
+    for index in 0..rotation_count + SHUFFLE_COUNT {
+        if index >= rotation_count && permutations.len() >= PERMUTATION_COUNT {
+            break;
+        }
+        let permutation = create_permutation(&mut |images| match index {
+            0 => images.reverse(),
+            _ if index < rotation_count => images.rotate_left(index % images.len()),
+            _ => images.shuffle(&mut random),
+        });
+        if permutation != identity && !permutations.contains(&permutation) {
+            permutations.push(permutation);
+        }
+    }
+    permutations
+}
+
+fn hash_value(value: impl Hash) -> u64 {
+    FixedState::default().hash_one(value)
+}
+
+fn collect_sorted<T: Ord>(items: impl IntoIterator<Item = T>) -> Vec<T> {
+    let mut items = Vec::from_iter(items);
+    items.sort_unstable();
+    items
+}
+
+impl SymmetryVerifier {
+    /// Creates a verifier, or `None` if no two nodes are interchangeable.
+    pub fn new(layout: &Layout, sample_interval: u64, progress: Arc<Progress>) -> Option<Self> {
+        let classes = Classes::new(layout);
+        let nodes = classes.members.iter().map(|member| member.0);
+        (classes.members.len() > 1).then(|| Self {
+            permutations: list_permutations(&classes),
+            symmetric_ids: nodes.fold(0, |mask, node| mask | 1 << (node % 64)),
+            path_counts: (0..PATH_COUNTER_COUNT).map(|_| 0.into()).collect(),
+            sample_interval,
+            progress,
+            asymmetry: OnceLock::new(),
+        })
+    }
+
+    /// Describes the first call that depended on the ids of interchangeable nodes.
+    pub fn get_asymmetry(&self) -> Option<&String> {
+        self.asymmetry.get()
+    }
+
+    /// Verifies `call`, which is the last one of this thread.
+    pub fn verify_call(&self, transitions: &Transitions, key: u128, call: &CompletedCall<'_>) {
+        let has_seen_ids = Member::take_exposed_ids() & self.symmetric_ids != 0;
+        let count = &self.path_counts[call.hash_path() as usize % PATH_COUNTER_COUNT];
+        let increment = |count| (count < FULL_VERIFICATION_COUNT).then(|| count + 1);
+        let is_new_path = count
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment)
+            .is_ok();
+        let permutations = match has_seen_ids || is_new_path {
+            true => &self.permutations[..],
+            false if (key as u64).is_multiple_of(self.sample_interval) => &self.permutations[..1],
+            false => return,
+        };
+        let is_symmetric = |permutation: &Vec<usize>| {
+            let commutes = |machine: &dyn Machine| {
+                Renaming {
+                    machine,
+                    permutation,
+                }
+                .commutes_with(call)
+            };
+            transitions.run_guarded(key.rotate_left(64), commutes) == Ok(true)
+        };
+        if self.asymmetry.get().is_none() && !permutations.iter().all(is_symmetric) {
+            let subject = call.describe_code(transitions.get_machine());
+            let cause = format!("{subject} depends on the ids or the order of members");
+            self.progress
+                .request_stop(self.asymmetry.get_or_init(|| cause));
+        }
+    }
+}
+
+impl CompletedCall<'_> {
+    /// Hashes what the checker knows of the path that the call took through the code.
+    fn hash_path(&self) -> u64 {
+        let path = match self {
+            Self::Inspection(_, info) => {
+                hash_value((info.actions.len(), info.frames.len(), info.goals))
+            }
+            Self::Classification(_, message, readiness) => {
+                hash_value((message.len(), *readiness as u8))
+            }
+            Self::Step(_, _, outcomes) => outcomes
+                .iter()
+                .fold(0, |hash, outcome| hash_value((hash, &outcome.sites))),
+            Self::Observation(_, event, _) => event.len() as u64,
+            Self::Predicate(property, _, holds) => hash_value((property, holds)),
+        };
+        hash_value((std::mem::discriminant(self), path))
+    }
+
+    fn describe_code(&self, machine: &dyn Machine) -> String {
+        let layout = machine.get_layout();
+        match self {
+            Self::Inspection(state, _) | Self::Classification(state, ..) => {
+                format!("a condition or a view at {}", layout.nodes[state.node].name)
+            }
+            Self::Step(state, _, outcomes) => {
+                let first_id = outcomes.iter().find_map(|outcome| outcome.sites.first());
+                let site = machine
+                    .list_sites()
+                    .into_iter()
+                    .find(|site| Some(&site.id) == first_id);
+                let location =
+                    site.map_or_else(String::new, |site| format!(" from {}", site.location));
+                format!("the step of {}{location}", layout.nodes[state.node].name)
+            }
+            Self::Observation(..) => "a monitor".to_owned(),
+            Self::Predicate(property, ..) => format!(
+                "the property \"{}\"",
+                layout.view_properties[*property].name
+            ),
+        }
+    }
+}
+
+/// One permutation, applied to the values of one machine.
+struct Renaming<'a> {
+    machine: &'a dyn Machine,
+    permutation: &'a [usize],
+}
+
+impl Renaming<'_> {
+    fn rename_item(&self, item: Item<'_>) -> Vec<u8> {
+        self.machine.rename_item(item, self.permutation)
+    }
+
+    fn rename_state(&self, state: EncodedState<'_>) -> (usize, Vec<u8>) {
+        (
+            self.permutation[state.node],
+            self.rename_item(Item::State(state.node, state.bytes)),
+        )
+    }
+
+    /// Renames a value of an unknown type, whose sets and maps therefore stay unsorted.
+    fn rename_untyped(&self, bytes: &[u8]) -> Vec<u8> {
+        let mut bytes = bytes.to_vec();
+        rename_members(&mut bytes, |member| {
+            member
+                .get_node_index()
+                .map_or(member, |node| Member::from_node(self.permutation[node]))
+        });
+        bytes
+    }
+
+    /// Returns whether `image` is `original` renamed, up to the order of entries if it can have any.
+    fn is_untyped_image(&self, original: &[u8], image: &[u8]) -> bool {
+        let expected = self.rename_untyped(original);
+        expected == image
+            || find_members(image).nth(1).is_some()
+                && collect_sorted(&expected) == collect_sorted(image)
+    }
+
+    fn is_outcome_image(&self, node: usize, original: &Outcome, images: &[Outcome]) -> bool {
+        let state = self.rename_item(Item::State(node, &original.state));
+        let messages = original.messages.iter();
+        let messages =
+            collect_sorted(messages.map(|message| self.rename_item(Item::Message(message))));
+        images.iter().any(|image| {
+            let mut events = original.events.iter().zip(&image.events);
+            image.violation.is_none()
+                && (&image.state, image.goals, image.events.len())
+                    == (&state, original.goals, original.events.len())
+                && collect_sorted(&image.messages).into_iter().eq(&messages)
+                && events.all(|(event, image)| self.is_untyped_image(event, image))
+        })
+    }
+
+    fn commutes_with_step(
+        &self,
+        state: EncodedState<'_>,
+        input: NodeInput<'_>,
+        outcomes: &[Outcome],
+    ) -> bool {
+        let (node, bytes) = self.rename_state(state);
+        let has_same_outcomes = |input: NodeInput<'_>| {
+            let images = self.machine.run_input(node, &bytes, input);
+            images.len() == outcomes.len()
+                && images.iter().all(|image| image.violation.is_none())
+                && outcomes
+                    .iter()
+                    .all(|outcome| self.is_outcome_image(state.node, outcome, &images))
+        };
+        match input {
+            NodeInput::Message(message) => has_same_outcomes(NodeInput::Message(
+                &self.rename_item(Item::Message(message)),
+            )),
+            // The order of actions depends on the ids in their frames.
+            NodeInput::Action(_) => {
+                let count_actions = || self.machine.inspect_state(node, &bytes).actions.len();
+                has_same_outcomes(input)
+                    || (0..count_actions())
+                        .map(NodeInput::Action)
+                        .any(has_same_outcomes)
+            }
+        }
+    }
+
+    fn commutes_with(&self, call: &CompletedCall<'_>) -> bool {
+        let machine = self.machine;
+        match *call {
+            CompletedCall::Inspection(state, info) => {
+                let (node, bytes) = self.rename_state(state);
+                let image = machine.inspect_state(node, &bytes);
+                let summarize_info = |info: &StateInfo| {
+                    let actions = info
+                        .actions
+                        .iter()
+                        .map(|action| hash_value((action.kind, action.budgets)));
+                    (
+                        collect_sorted(actions),
+                        info.goals,
+                        info.violation.is_some(),
+                    )
+                };
+                summarize_info(info) == summarize_info(&image)
+                    && info
+                        .views
+                        .iter()
+                        .zip(&image.views)
+                        .all(|views| match views {
+                            (Some(view), Some(image)) => self.is_untyped_image(view, image),
+                            (view, image) => view == image,
+                        })
+            }
+            CompletedCall::Classification(state, message, readiness) => {
+                let (node, bytes) = self.rename_state(state);
+                machine.classify_message(node, &bytes, &self.rename_item(Item::Message(message)))
+                    == readiness
+            }
+            CompletedCall::Step(state, input, outcomes) => {
+                self.commutes_with_step(state, input, outcomes)
+            }
+            CompletedCall::Observation(observer, event, outcome) => {
+                let observer = self.rename_item(Item::Observer(observer));
+                let image = machine.observe_event(&observer, &self.rename_untyped(event));
+                outcome.violation.is_some()
+                    || image.violation.is_none()
+                        && self.is_untyped_image(&outcome.observer, &image.observer)
+            }
+            CompletedCall::Predicate(property, views, holds) => {
+                let mut views = Vec::from_iter(views.iter().map(|view| self.rename_untyped(view)));
+                if !machine.get_layout().view_properties[property]
+                    .kind
+                    .is_pairwise()
+                {
+                    views.sort_unstable();
+                }
+                machine.evaluate_views(property, &Vec::from_iter(views.iter().map(Vec::as_slice)))
+                    == holds
+            }
+        }
+    }
+}

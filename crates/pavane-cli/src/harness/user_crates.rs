@@ -1,0 +1,128 @@
+//! The crates that hold a protocol's code, and the settings that all their builds share.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::process::Stdio;
+
+use anyhow::{Context, Result, ensure};
+
+use super::Harness;
+use super::manifest::load_manifest;
+use crate::files::{list_source_files, read_text};
+use crate::workspace::{CARGO_MISSING_MESSAGE, create_cargo_command};
+
+/// The protocol's package and its dependencies, without Pavane and its dependencies. A local package,
+/// which is a path dependency, has its directory.
+#[derive(Default)]
+pub struct UserCrates(BTreeMap<String, Option<PathBuf>>);
+
+impl Harness<'_> {
+    /// Lists the packages that are linked into `root`, including itself.
+    fn list_linked_packages(&self, root: &str) -> Result<BTreeMap<String, Option<PathBuf>>> {
+        let output = create_cargo_command()
+            .args([
+                "tree",
+                "--quiet",
+                "--edges=normal,no-proc-macro",
+                "--prefix=none",
+                "--color=never",
+            ])
+            .args(["--package", root, "--manifest-path"])
+            .arg(self.directory.join("Cargo.toml"))
+            .current_dir(&self.package.workspace_root)
+            .stderr(Stdio::inherit())
+            .output()
+            .context(CARGO_MISSING_MESSAGE)?;
+        ensure!(
+            output.status.success(),
+            "cannot list the dependencies of package `{}`",
+            self.package.name
+        );
+        // A line is `NAME vVERSION`, then `(SOURCE)` outside the registry, then `(*)` for a repeat.
+        let parse_line = |line: &str| {
+            let (name, rest) = line.trim_end_matches(" (*)").split_once(' ')?;
+            let source = rest
+                .split_once(" (")
+                .and_then(|(_, source)| source.strip_suffix(')'));
+            Some((
+                name.to_owned(),
+                source.map(PathBuf::from).filter(|path| path.is_absolute()),
+            ))
+        };
+        Ok(String::from_utf8_lossy(&output.stdout)
+            .lines()
+            .filter_map(parse_line)
+            .collect())
+    }
+
+    pub(super) fn list_user_crates(&self) -> Result<UserCrates> {
+        let pavane_packages = self.list_linked_packages("pavane")?;
+        let mut packages = self.list_linked_packages(&self.name)?;
+        packages.retain(|name, _| {
+            *name == self.package.name || *name != self.name && !pavane_packages.contains_key(name)
+        });
+        Ok(UserCrates(packages))
+    }
+}
+
+impl UserCrates {
+    /// Lists the names of the local packages, or of the others.
+    pub fn list_packages(&self, is_local: bool) -> impl Iterator<Item = &String> {
+        self.0
+            .iter()
+            .filter(move |(_, directory)| directory.is_some() == is_local)
+            .map(|(name, _)| name)
+    }
+
+    /// Like [`Self::list_packages`], with the names that symbols have.
+    pub fn list_crate_names(&self, is_local: bool) -> Vec<String> {
+        let find_library_name = |name: &String| {
+            let manifest = load_manifest(self.0[name].as_ref()?).ok()?;
+            Some(manifest.get("lib")?.get("name")?.as_str()?.to_owned())
+        };
+        let names = self.list_packages(is_local);
+        names
+            .map(|name| find_library_name(name).unwrap_or_else(|| name.replace('-', "_")))
+            .collect()
+    }
+
+    fn has_debug_assertions(&self) -> Result<bool> {
+        for directory in self.0.values().flatten() {
+            let is_library_source = |path: &&PathBuf| {
+                path.extension().is_some_and(|extension| extension == "rs")
+                    && !["tests", "benches", "examples"]
+                        .iter()
+                        .any(|name| path.starts_with(directory.join(name)))
+            };
+            let has_assertion =
+                |path: &PathBuf| read_text(path).is_ok_and(|text| text.contains("debug_assert"));
+            if list_source_files(directory)?
+                .iter()
+                .filter(is_library_source)
+                .any(has_assertion)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the arguments of cargo that make user code fail alike in the checker and in a node.
+    /// Debug assertions also slow the standard library down, so they are on only if there are any.
+    pub fn list_cargo_arguments(&self, profile: &str) -> Result<Vec<String>> {
+        let format_setting =
+            |name, key| format!("--config=profile.{profile}.package.{name}.{key}=true");
+        let mut arguments = Vec::from_iter(
+            self.0
+                .keys()
+                .map(|name| format_setting(name, "overflow-checks")),
+        );
+        if self.has_debug_assertions()? {
+            arguments.extend(
+                self.list_packages(true)
+                    .map(|name| format_setting(name, "debug-assertions")),
+            );
+        }
+        Ok(arguments)
+    }
+}

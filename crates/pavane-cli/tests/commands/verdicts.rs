@@ -1,0 +1,118 @@
+//! Local code that is not deterministic, overflows or never returns.
+
+use serde_json::json;
+
+use crate::*;
+
+const HELPER_SOURCE: &str = "
+use std::sync::atomic::{AtomicBool, Ordering};
+
+static FLAG: AtomicBool = AtomicBool::new(false);
+
+pub fn set_flag() -> u64 {
+    FLAG.swap(true, Ordering::Relaxed).into()
+}
+
+pub fn decrement_count(count: u64) -> u64 {
+    count - 1
+}
+";
+
+fn create_project(name: &str) -> Project {
+    let project = Project::create(name);
+    fs::create_dir_all(project.directory.join("helper/src")).unwrap();
+    for (path, text) in [
+        ("src/lib.rs", include_str!("../fixtures/verdicts.rs")),
+        ("helper/src/lib.rs", HELPER_SOURCE),
+        (
+            "helper/Cargo.toml",
+            "package = { name = 'verdicts-helper', edition = '2024' }",
+        ),
+    ] {
+        fs::write(project.directory.join(path), text).unwrap();
+    }
+    project.replace_text(
+        "Cargo.toml",
+        "[dependencies]",
+        "[dependencies]\nverdicts-helper.path = 'helper'",
+    );
+    project
+}
+
+#[test]
+fn local_code_is_deterministic_checked_for_overflow_and_limited() {
+    let project = create_project("verdicts");
+    let report = project
+        .run_pavane("check --json --threads 2", 1)
+        .parse_json();
+    let scenarios = report["scenarios"].as_array().unwrap();
+    assert_eq!(scenarios.len(), 16);
+    for scenario in scenarios {
+        let (_, expected) = scenario["name"].as_str().unwrap().split_once('.').unwrap();
+        let verdict = scenario["violation"]
+            .get("kind")
+            .unwrap_or(&scenario["result"]);
+        assert_eq!(verdict, expected, "{scenario:#}");
+    }
+    for (name, expected) in [
+        ("wall-clock", "reads a clock"),
+        ("dependency", "the static `verdicts_helper::FLAG`"),
+    ] {
+        let scenario = scenarios
+            .iter()
+            .find(|scenario| scenario["name"] == format!("{name}.nondeterminism"));
+        let mut command = create_command(&project.directory, "replay");
+        command.arg(scenario.unwrap()["trace_path"].as_str().unwrap());
+        assert_contains(&run_command(&mut command, 1).stdout, expected);
+    }
+
+    for (flags, exit_code, expected) in [
+        ("--step-timeout 0.5 --memory 4G", 1, "non-termination"),
+        ("--time-limit 0.5 --memory 4G", 3, "the time limit"),
+        ("--memory 200M --step-timeout 600", 3, "the memory limit"),
+    ] {
+        let arguments = format!("check --threads 2 --scenario recursion {flags}");
+        assert_contains(&project.run_pavane(&arguments, exit_code).stdout, expected);
+    }
+
+    for (expression, expected) in [
+        ("&count as *const u64 as u64 % 8", "reads a memory address"),
+        (
+            "std::thread::current().name().is_some().into()",
+            "reads the identity of its thread",
+        ),
+        ("std::env::vars().count() as u64", "reads the environment"),
+    ] {
+        let source = HELPER_SOURCE.replace("count - 1", expression);
+        fs::write(project.directory.join("helper/src/lib.rs"), source).unwrap();
+        let expected = format!("`decrement_count` in crate `verdicts_helper` {expected}");
+        assert_contains(&project.run_pavane("check", 2).stderr, &expected);
+    }
+}
+
+#[test]
+fn a_node_does_not_answer_with_a_wrapped_integer() {
+    let project = Project::create("wrapping");
+    project.replace_text(
+        "src/lib.rs",
+        "*self.last_version + 1",
+        "*self.last_version - 1",
+    );
+    assert_contains(
+        &project.run_pavane("check", 1).stdout,
+        "attempt to subtract with overflow",
+    );
+    project.run_pavane(
+        "cluster up --topology topologies/local.toml --data-dir data",
+        0,
+    );
+    let mut stream = send_request(
+        &project.get_address("primary-0"),
+        "write",
+        &json!({"value": 1}),
+    );
+    let mut response = String::new();
+    // The node may reset the connection as it exits.
+    _ = stream.read_to_string(&mut response);
+    assert!(!response.contains("HTTP/1.1 200"), "{response}");
+}

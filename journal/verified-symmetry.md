@@ -1,0 +1,28 @@
+# Verifying symmetry
+
+## Problem
+
+`Member` has equality only, and the checker took that as proof of symmetry. A `join_values` whose join keeps
+its left operand, `encode(&member)`, `format!("{member:?}")` and `iter_ordered` with another family's
+name all order members. The search then skipped states that were not equivalent, and passed a program
+whose assertion fails.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Types | Not possible: every value needs an encoding and a text, and a `Join` is arbitrary code. |
+| Test the join laws in `join_values` | Not built: it covers one of the four ways. |
+| Every permutation for every call | Not built: 13 replicas have 6 billion. |
+| Repeat each call under the reversal, and under up to 23 permutations on a new path or after a call that exposes ids | Chosen. |
+
+A difference could be a violation, but a program that elects the member with the lowest encoding is
+correct on a cluster. So the search starts again without symmetry, and gives the true verdict with a
+warning. An error of the comparison then costs time, and never causes a false alarm.
+
+The reversal alone is not enough: the first of the values `a, b, a` is also the last. That is why the folds of
+`MemberMap` and the `Debug` of `Member` mark the call for more permutations. Encoding cannot mark it, since
+the node itself encodes members in every step.
+
+A first test expected a warning for a step whose order-dependent value fed only an assertion that always
+held. There was none, correctly: that step commutes with every permutation.

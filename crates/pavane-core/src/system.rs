@@ -78,6 +78,17 @@ impl NodeKind {
         self
     }
 
+    /// Returns whether a role has a durable field.
+    pub fn has_durable_fields(&self) -> bool {
+        let mut is_found = false;
+        for program in &self.programs {
+            (program.create)(&Parameters::default()).visit_fields(&mut |_, field| {
+                is_found |= matches!(field, crate::Field::Durable(..))
+            });
+        }
+        is_found
+    }
+
     /// Lists the parts of all roles.
     pub fn list_parts(&self) -> impl Iterator<Item = &'static PartInfo> {
         self.programs

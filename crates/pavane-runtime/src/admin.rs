@@ -33,6 +33,10 @@ pub struct NodeStatus {
     pub group: Option<String>,
     /// Its cluster.
     pub cluster_id: ClusterId,
+    /// A hash of its build's fingerprints and schemas.
+    pub build_hash: String,
+    /// A hash of the nodes and generations that it knows.
+    pub placement_hash: String,
     /// Its process id.
     pub pid: u32,
     /// The time since it finished recovery.

@@ -6,6 +6,7 @@
 //! | Run a node as a process | [`run_main`] |
 //! | Run a node inside your own program | [`EmbeddedNode`] |
 //! | Send requests | [`client`] |
+//! | Reconfigure running nodes | [`control`] |
 //!
 //! The runtime knows no protocol. It moves the messages and records of a [`pavane_core::Node`].
 
@@ -14,13 +15,16 @@
 
 mod admin;
 mod allocator;
+mod build_description;
 mod channel;
 pub mod client;
 pub mod config;
+pub mod control;
 mod embedded;
 mod error;
 mod memory;
 mod network;
+mod placement;
 mod process;
 mod server;
 mod storage;

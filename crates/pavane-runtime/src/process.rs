@@ -1,6 +1,7 @@
 //! The `main` function of a node's executable.
 
-use std::path::{Path, PathBuf};
+use std::error::Error;
+use std::path::PathBuf;
 
 use clap::Parser;
 use pavane_core::{NodeKind, System};
@@ -11,6 +12,7 @@ use tracing_appender::non_blocking::NonBlockingBuilder;
 
 use crate::NodeError;
 use crate::config::{ClusterDirectory, Topology};
+use crate::control::BuildDescription;
 use crate::server::{Control, Server};
 
 /// Further lines are dropped while standard error blocks.
@@ -30,19 +32,28 @@ struct Arguments {
     log_level: LevelFilter,
 }
 
-/// The other command line of a node's executable, which `pavane cluster` runs before it installs a topology.
+/// The other command lines of a node's executable, which `pavane cluster` runs before it installs one.
 #[derive(Parser)]
-struct TopologyArguments {
+#[group(required = true, multiple = false)]
+struct QueryArguments {
+    /// Fails unless this topology fits the protocol
     #[arg(long)]
-    check_topology: PathBuf,
+    check_topology: Option<PathBuf>,
+    /// Prints the description of the build as JSON
+    #[arg(long)]
+    describe_build: bool,
 }
 
-/// Exits with 0 if the topology at `path` fits `system`. Otherwise prints why not, and exits with 1.
-fn check_topology_and_exit(system: &System, path: &Path) -> ! {
-    let result = Topology::load(path).and_then(|topology| topology.validate_protocol(system));
-    std::process::exit(i32::from(
-        result.inspect_err(|error| eprintln!("{error}")).is_err(),
-    ))
+fn run_query(
+    system: &System,
+    kind: &NodeKind,
+    query: &QueryArguments,
+) -> Result<(), Box<dyn Error>> {
+    match &query.check_topology {
+        Some(path) => Topology::load(path)?.validate_protocol(system)?,
+        None => serde_json::to_writer(std::io::stdout(), &BuildDescription::new(system, kind))?,
+    }
+    Ok(())
 }
 
 /// Runs the node that the command line names (`--data-dir DIR --node NAME`), and exits the process:
@@ -50,8 +61,9 @@ fn check_topology_and_exit(system: &System, path: &Path) -> ! {
 pub fn run_main(system: System, kind: NodeKind) -> ! {
     crate::defer_huge_pages();
     crate::Allocator::delay_purging();
-    if let Ok(TopologyArguments { check_topology }) = TopologyArguments::try_parse() {
-        check_topology_and_exit(&system, &check_topology);
+    if let Ok(query) = QueryArguments::try_parse() {
+        let result = run_query(&system, &kind, &query).inspect_err(|error| eprintln!("{error}"));
+        std::process::exit(result.is_err().into());
     }
     let arguments = Arguments::parse();
     // A write to a file can block for as long as the disk stalls, so the event loop makes none.

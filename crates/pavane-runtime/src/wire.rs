@@ -13,13 +13,15 @@ use crate::config::ClusterId;
 use crate::network::Announcement;
 
 /// The version of this protocol. Both sides must have the same one.
-pub const WIRE_VERSION: u8 = 2;
+pub const WIRE_VERSION: u8 = 3;
 /// The first bytes of a connection. No HTTP request or TLS record starts with the first of them.
 pub(crate) const PREAMBLE: [u8; 5] = [0xF0, b'P', b'V', b'N', WIRE_VERSION];
 /// The longest encoded request, and the longest HTTP body: 16 MiB.
 pub const MAX_REQUEST_BYTES: usize = 16 << 20;
 /// The longest payload of a message between nodes, or of a response: 256 MiB.
 pub const MAX_PAYLOAD_BYTES: usize = 256 << 20;
+/// The longest payload of a connection's first packet. It holds a placement in which every node changed.
+pub(crate) const MAX_HANDSHAKE_BYTES: usize = 8 << 20;
 /// Exceeds the fields of any packet, so that a limit on payloads gives one on packets.
 pub(crate) const MAX_FIELD_BYTES: usize = 4096;
 const LENGTH_BYTES: usize = 4;
@@ -57,7 +59,8 @@ pub(crate) struct PeerPair {
 /// The fields of a packet.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Packet {
-    /// Opens a connection. A client has no `peers`, and may omit `cluster_id`.
+    /// Opens a connection. A client has no `peers`, and may omit `cluster_id`. The payload of a
+    /// peer is that of [`Self::Placement`].
     Hello {
         cluster_id: Option<u128>,
         peers: Option<PeerPair>,
@@ -84,6 +87,10 @@ pub(crate) enum Packet {
     NotLeader,
     /// When the sender takes the next batch of its group's replicated role.
     NextBatch(Announcement),
+    /// The payload is the sender's placement, as JSON.
+    Placement,
+    /// Opens a connection for one `ControlRequest`. The payload, and that of the response, is JSON.
+    Control { cluster_id: u128 },
 }
 
 /// Bytes that violate the protocol. The connection cannot be used afterwards.
@@ -106,6 +113,9 @@ pub enum WireError {
     /// The node closed the connection for the given reason.
     #[error("the node rejected the connection: {0}")]
     Rejected(String),
+    /// The peer's placement cannot be merged with this node's.
+    #[error("{0}")]
+    Placement(String),
 }
 
 /// Appends `packet`, whose payload `write_payload` appends, to `output`.
@@ -128,12 +138,13 @@ pub(crate) fn encode_packet(output: &mut Vec<u8>, packet: &Packet, payload: &[u8
     encode_packet_with(output, packet, |output| output.extend_from_slice(payload));
 }
 
-/// Appends the first bytes of a connection to `output`.
+/// Appends the first bytes of a connection to `output`. A peer passes its encoded placement.
 pub(crate) fn encode_handshake(
     output: &mut Vec<u8>,
     cluster_id: Option<ClusterId>,
-    peers: Option<PeerPair>,
+    peers: Option<(PeerPair, &[u8])>,
 ) {
+    let (peers, placement) = peers.unzip();
     output.extend_from_slice(&PREAMBLE);
     encode_packet(
         output,
@@ -141,7 +152,7 @@ pub(crate) fn encode_handshake(
             cluster_id: cluster_id.map(|id| id.0),
             peers,
         },
-        &[],
+        placement.unwrap_or_default(),
     );
 }
 

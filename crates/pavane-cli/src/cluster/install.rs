@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Result, bail, ensure};
-use pavane_runtime::config::{ClusterDirectory, Topology};
+use anyhow::{Context, Result, bail, ensure};
+use pavane_runtime::config::{ClusterDirectory, Manifest, Topology};
 
-use super::{Cluster, get_executable_path};
-use crate::files::{copy_executable, create_private_directory, lock_directory};
+use super::builds::Build;
+use super::survey::Survey;
+use super::{Cluster, certificates, relocation};
+use crate::files::{create_private_directory, lock_directory};
 use crate::harness::build_nodes;
 use crate::workspace::PackageArguments;
 
@@ -20,6 +22,9 @@ pub struct InstallArguments {
     /// Takes the output of `pavane build` from this directory instead of running cargo
     #[arg(long, value_name = "DIR", conflicts_with_all = ["packages", "manifest_path"])]
     executables: Option<PathBuf>,
+    /// Confirms that each node to which the topology gives another host has its stored data there
+    #[arg(long, requires = "topology")]
+    data_moved: bool,
     #[command(flatten)]
     package: PackageArguments,
 }
@@ -78,8 +83,15 @@ impl InstallArguments {
         Ok(Some(directory))
     }
 
-    /// Creates or updates the cluster in `directory`.
+    /// Creates or updates the cluster in `directory`. It verifies all changes before it writes any.
     pub(super) fn install_cluster(&self, directory: ClusterDirectory) -> Result<Cluster> {
+        let root = directory.get_root();
+        let describe_absence = || {
+            format!(
+                "no cluster is stored in {}; pass --topology FILE to create one",
+                root.display()
+            )
+        };
         let topology = self.topology.as_deref().map(Topology::load).transpose()?;
         let kinds = match &topology {
             Some(topology) => topology
@@ -87,48 +99,80 @@ impl InstallArguments {
                 .iter()
                 .map(|group| group.kind.clone())
                 .collect(),
-            None => {
-                let root = directory.get_root().display();
-                ensure!(
-                    directory.get_manifest_path().exists(),
-                    "no cluster is stored in {root}; pass --topology FILE to create one"
-                );
-                directory
-                    .load_manifest()?
-                    .nodes
-                    .into_iter()
-                    .map(|node| node.kind)
-                    .collect()
-            }
+            None => Cluster::find(&directory)?
+                .with_context(describe_absence)?
+                .list_kinds(),
         };
         let source_directory = self.prepare_executables(&kinds)?;
+        let build = Build::inspect(
+            source_directory.as_ref().unwrap_or(&root.join("bin")),
+            kinds,
+        );
 
-        create_private_directory(directory.get_root())?;
-        let _lock = lock_directory(directory.get_root())?;
-        let previous_manifest = directory.load_manifest().ok();
-        let manifest = match &topology {
-            Some(topology) => directory.apply_topology(topology)?,
-            None => directory.load_manifest()?,
-        };
-        let mut is_changed = previous_manifest.as_ref() != Some(&manifest);
-        if let Some(source_directory) = source_directory {
-            for kind in &kinds {
-                is_changed |= copy_executable(
-                    &source_directory.join(kind),
-                    &get_executable_path(directory.get_root(), kind),
-                )?;
+        create_private_directory(root)?;
+        let _lock = lock_directory(root)?;
+        let mut previous = Cluster::find(&directory)?;
+        let survey = previous.as_mut().map(survey_stored_cluster).transpose()?;
+        let previous_manifest = previous.as_ref().map(|cluster| &cluster.manifest);
+        let manifest = match topology {
+            Some(mut topology) => {
+                let descriptions = build.descriptions.values();
+                topology.scalable_kinds = descriptions
+                    .flat_map(|kind| kind.scalable_kinds.clone())
+                    .collect();
+                Manifest::resolve_topology(&topology, previous_manifest)?
             }
+            None => previous_manifest.with_context(describe_absence)?.clone(),
+        };
+        if let Some((previous, survey)) = previous.as_ref().zip(survey.as_ref()) {
+            build.verify_compatibility(survey)?;
+            ensure!(
+                manifest.tls == previous.manifest.tls
+                    || previous.list_answering_nodes(survey).is_empty(),
+                "nodes with and without TLS cannot connect; run `pavane cluster down` before `tls` changes"
+            );
+            relocation::verify_new_addresses(previous, survey, &manifest, &build, self.data_moved)?;
+            certificates::cover_new_hosts(previous, &manifest, &build)?;
         }
+
+        // Running nodes learn of new nodes and addresses from their peers.
+        let mut needs_restart = previous_manifest.is_some_and(|previous| {
+            let (nodes, machines) = (manifest.nodes.clone(), manifest.machines.clone());
+            manifest
+                != Manifest {
+                    nodes,
+                    machines,
+                    ..previous.clone()
+                }
+        });
+        directory.install_manifest(&manifest)?;
         let cluster = Cluster {
             directory,
             manifest,
         };
+        if source_directory.is_some() {
+            needs_restart |= build.install(&cluster)?;
+        }
         let is_running = |node| matches!(cluster.find_process(node), Ok(Some(_)));
-        if is_changed && cluster.manifest.nodes.iter().any(is_running) {
+        if needs_restart && cluster.manifest.nodes.iter().any(is_running) {
             eprintln!(
                 "warning: running nodes keep their old executables and settings until `pavane cluster restart`"
             );
         }
         Ok(cluster)
     }
+}
+
+fn survey_stored_cluster(cluster: &mut Cluster) -> Result<Survey> {
+    if cluster.manifest.tls && !cluster.directory.get_tls_directory().exists() {
+        let running = super::signal::list_running_nodes(cluster, &cluster.manifest.nodes)?;
+        ensure!(
+            running.is_empty(),
+            "tls/ is missing, and the running nodes would refuse new certificates; copy it from another machine, or first run `pavane cluster down`"
+        );
+        cluster.directory.install_manifest(&cluster.manifest)?;
+    }
+    let survey = Survey::run(cluster)?;
+    survey.verify_agreement()?;
+    Ok(survey)
 }

@@ -1,13 +1,18 @@
 //! `pavane cluster`: runs each node as a process of its own.
 
+mod builds;
+mod certificates;
 mod install;
 mod majority;
 mod process;
+mod relocation;
 mod restart;
 mod signal;
 mod start;
 mod status;
+mod survey;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -16,8 +21,11 @@ use pavane_runtime::config::{ClusterDirectory, Manifest, NodeEntry};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::output::{format_count, print_line};
+use builds::Build;
 use install::InstallArguments;
 use process::Process;
+use relocation::MoveArguments;
+use survey::Survey;
 
 #[derive(clap::Args, Debug)]
 pub struct DirectoryArgument {
@@ -120,9 +128,31 @@ pub enum ClusterCommand {
         #[command(flatten)]
         timeout: TimeoutArgument,
     },
+    /// Installs the build that the last `init` or `up` replaced
+    Rollback(DirectoryArgument),
+    /// Moves nodes to another machine while the cluster serves, at most one replica of each group
+    ///
+    /// The old process never counts again. The new one copies its data from its group.
+    Move {
+        /// Node names, as `pavane cluster status` lists them
+        #[arg(required = true, value_name = "NODE")]
+        names: Vec<String>,
+        #[command(flatten)]
+        arguments: MoveArguments,
+    },
+    /// Moves all nodes of a machine, which may be dead, to another
+    Replace {
+        /// The machine's name in the topology
+        machine: String,
+        #[command(flatten)]
+        arguments: MoveArguments,
+    },
+    /// Replaces the TLS certificates here and on all running nodes, without a restart
+    Certificates(certificates::CertificateArguments),
 }
 
 /// A cluster directory and its manifest.
+#[derive(Clone)]
 struct Cluster {
     directory: ClusterDirectory,
     manifest: Manifest,
@@ -137,9 +167,11 @@ impl DirectoryArgument {
 
     fn open_cluster(&self) -> Result<Cluster> {
         let directory = self.resolve_directory()?;
-        Ok(Cluster {
-            manifest: directory.load_manifest()?,
-            directory,
+        Cluster::find(&directory)?.with_context(|| {
+            format!(
+                "{}: no cluster is stored here; create one with `pavane cluster up`",
+                directory.get_root().display()
+            )
         })
     }
 }
@@ -149,6 +181,46 @@ fn get_executable_path(root: &Path, kind: &str) -> PathBuf {
 }
 
 impl Cluster {
+    /// Returns the cluster that is stored in `directory`.
+    fn find(directory: &ClusterDirectory) -> Result<Option<Self>> {
+        let manifest = directory.find_manifest()?;
+        Ok(manifest.map(|manifest| Self {
+            directory: directory.clone(),
+            manifest,
+        }))
+    }
+
+    /// Adds the changes of the placement that this command knows to `cluster.json`. The caller locks the directory.
+    fn save_placement(&self) -> Result<()> {
+        let mut stored = self
+            .directory
+            .load_manifest()
+            .unwrap_or_else(|_| self.manifest.clone());
+        stored
+            .merge_placement(&self.manifest.get_placement())
+            .map_err(anyhow::Error::msg)?;
+        Ok(self.directory.save_manifest(&stored)?)
+    }
+
+    fn list_kinds(&self) -> BTreeSet<String> {
+        self.manifest
+            .nodes
+            .iter()
+            .map(|node| node.kind.clone())
+            .collect()
+    }
+
+    fn inspect_build(&self) -> Build {
+        Build::inspect(&self.directory.get_root().join("bin"), self.list_kinds())
+    }
+
+    fn list_answering_nodes(&self, survey: &Survey) -> Vec<&NodeEntry> {
+        let nodes = self.manifest.nodes.iter().zip(&survey.reports);
+        nodes
+            .filter_map(|(node, report)| report.has_answered().then_some(node))
+            .collect()
+    }
+
     fn get_pid_directory(&self) -> PathBuf {
         self.directory.get_root().join("pids")
     }
@@ -181,6 +253,22 @@ impl Cluster {
         names.iter().map(find_node).collect()
     }
 
+    fn find_local_nodes(&self, mut names: Vec<String>) -> Result<Vec<&NodeEntry>> {
+        names.sort();
+        names.dedup();
+        let nodes = self.find_nodes(&names)?;
+        for node in &nodes {
+            // The old process of a moved node may still run here.
+            ensure!(
+                node.is_local() || self.find_process(node)?.is_some(),
+                "node `{}` has the address {}; run this command on that host",
+                node.name,
+                node.address
+            );
+        }
+        Ok(nodes)
+    }
+
     /// Lists `nodes` and the other replicas of their groups, in index order.
     fn list_group_nodes(&self, nodes: &[&NodeEntry]) -> Vec<&NodeEntry> {
         let is_listed = |node: &NodeEntry| nodes.iter().any(|listed| listed.name == node.name);
@@ -198,17 +286,19 @@ impl Cluster {
                 .iter()
                 .filter(|node| node.machine.as_deref() == machine)
                 .collect(),
-            None => nodes
-                .iter()
-                .filter(|node| start::is_local_address(&node.address))
-                .collect(),
+            None => nodes.iter().filter(|node| node.is_local()).collect(),
         };
-        let machines: std::collections::BTreeSet<_> = nodes
+        let machines: BTreeSet<_> = nodes
             .iter()
             .filter_map(|node| node.machine.clone())
             .collect();
         ensure!(
-            !selected.is_empty(),
+            !selected.is_empty()
+                || self
+                    .manifest
+                    .machines
+                    .iter()
+                    .any(|listed| Some(listed.name.as_str()) == machine),
             "no node is placed on {}; the machines with nodes: {}",
             machine.map_or("this host".to_owned(), |name| format!("machine `{name}`")),
             if machines.is_empty() {
@@ -264,7 +354,13 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
             } else {
                 start::Goal::Answering
             };
-            start::start_nodes(&cluster, &nodes, goal, timeout.get_duration())
+            let was_stopped =
+                signal::list_running_nodes(&cluster, nodes.iter().copied())?.is_empty();
+            start::start_nodes(&cluster, &nodes, goal, timeout.get_duration())?;
+            if was_stopped {
+                cluster.inspect_build().mark_deployed()?;
+            }
+            Ok(())
         }
         ClusterCommand::Init { directory, install } => {
             let Cluster {
@@ -283,8 +379,9 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
             wait,
             timeout,
         } => {
-            let cluster = directory.open_cluster()?;
-            if wait {
+            let mut cluster = directory.open_cluster()?;
+            let mut survey = Survey::run(&mut cluster)?;
+            if wait && !survey.list_problems().is_empty() {
                 let nodes: Vec<_> = cluster.manifest.nodes.iter().collect();
                 start::wait_for_nodes(
                     &cluster,
@@ -293,8 +390,10 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
                     timeout.get_duration(),
                     &mut [],
                 )?;
+                survey = Survey::run(&mut cluster)?;
+                survey.verify_uniformity()?;
             }
-            status::print_status(&cluster, json)
+            status::print_status(survey, json)
         }
         ClusterCommand::Address { node, directory } => {
             print_line(&directory.open_cluster()?.find_nodes(&[node])?[0].address)
@@ -304,6 +403,11 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
         ClusterCommand::Pause(nodes) => nodes.apply_action(signal::pause_nodes),
         ClusterCommand::Resume(nodes) => nodes.apply_action(signal::resume_nodes),
         ClusterCommand::Start { nodes, timeout } => nodes.apply_action(|cluster, nodes| {
+            // A survey waits for unreachable nodes, so the start of a deployed build goes without.
+            let build = cluster.inspect_build();
+            if !build.is_deployed() {
+                build.verify_compatibility(&Survey::run(&mut cluster.clone())?)?;
+            }
             start::start_nodes(
                 cluster,
                 nodes,
@@ -317,34 +421,35 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
             timeout,
         } => {
             let timeout = timeout.get_duration();
+            let mut cluster = directory.open_cluster()?;
+            let survey = Survey::run(&mut cluster)?;
             if names.is_empty() {
-                return restart::restart_running_nodes(&directory.open_cluster()?, timeout);
+                return restart::restart_running_nodes(&cluster, &survey, timeout);
             }
-            NodeArguments { names, directory }
-                .apply_action(|cluster, nodes| restart::restart_nodes(cluster, nodes, timeout))
+            restart::restart_nodes(
+                &cluster,
+                &survey,
+                &cluster.find_local_nodes(names)?,
+                timeout,
+            )
+        }
+        ClusterCommand::Move { names, arguments } => {
+            arguments.move_nodes(|cluster| cluster.find_nodes(&names))
+        }
+        ClusterCommand::Rollback(directory) => builds::roll_back_build(directory.open_cluster()?),
+        ClusterCommand::Certificates(arguments) => arguments.update_certificates(),
+        ClusterCommand::Replace { machine, arguments } => {
+            arguments.move_nodes(|cluster| cluster.select_local_nodes(Some(&machine)))
         }
     }
 }
 
 impl NodeArguments {
     fn apply_action(
-        mut self,
+        self,
         action: impl FnOnce(&Cluster, &[&NodeEntry]) -> Result<()>,
     ) -> Result<()> {
-        self.names.sort();
-        self.names.dedup();
         let cluster = self.directory.open_cluster()?;
-        let nodes = cluster.find_nodes(&self.names)?;
-        if let Some(node) = nodes
-            .iter()
-            .find(|node| !start::is_local_address(&node.address))
-        {
-            anyhow::bail!(
-                "node `{}` has the address {}; run this command on that host",
-                node.name,
-                node.address
-            );
-        }
-        action(&cluster, &nodes)
+        action(&cluster, &cluster.find_local_nodes(self.names)?)
     }
 }

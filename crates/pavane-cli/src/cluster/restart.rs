@@ -8,25 +8,33 @@ use pavane_runtime::config::NodeEntry;
 use super::majority::verify_majorities;
 use super::start::{Goal, spawn_nodes, wait_for_nodes};
 use super::status::{NodeReport, NodeState, StatusClient, list_problems};
+use super::survey::Survey;
 use super::{Cluster, signal};
 use crate::output::print_line;
 
 /// Restarts the nodes that run on this host.
-pub fn restart_running_nodes(cluster: &Cluster, timeout: Duration) -> Result<()> {
+pub fn restart_running_nodes(cluster: &Cluster, survey: &Survey, timeout: Duration) -> Result<()> {
     let running = signal::list_running_nodes(cluster, &cluster.manifest.nodes)?;
     let nodes: Vec<_> = running.into_iter().map(|(node, _)| node).collect();
     ensure!(
         !nodes.is_empty(),
         "no node runs on this host; start them with `pavane cluster up`"
     );
-    restart_nodes(cluster, &nodes, timeout)
+    restart_nodes(cluster, survey, &nodes, timeout)?;
+    cluster.inspect_build().mark_deployed()
 }
 
 /// Ends at the first node that does not come back, so that a bad executable stops only one node.
-pub fn restart_nodes(cluster: &Cluster, nodes: &[&NodeEntry], timeout: Duration) -> Result<()> {
-    let reports = StatusClient::new(cluster)?.query_nodes(&cluster.list_group_nodes(nodes))?;
+pub fn restart_nodes(
+    cluster: &Cluster,
+    survey: &Survey,
+    nodes: &[&NodeEntry],
+    timeout: Duration,
+) -> Result<()> {
+    survey.verify_agreement()?;
+    cluster.inspect_build().verify_compatibility(survey)?;
     for node in nodes {
-        verify_restart(&reports, node).context("no node was stopped")?;
+        verify_restart(&survey.reports, node).context("no node was stopped")?;
     }
     for (index, node) in nodes.iter().enumerate() {
         restart_node(cluster, node, timeout).with_context(|| {

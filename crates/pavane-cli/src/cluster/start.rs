@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
-use std::net::{TcpListener, ToSocketAddrs, UdpSocket};
+use std::net::TcpListener;
 use std::os::unix::fs::OpenOptionsExt;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
@@ -39,12 +39,6 @@ pub struct StartedNode<'a> {
     child: Child,
     /// The length of the log file before the start.
     log_offset: u64,
-}
-
-/// Returns whether the host of `address` is an address of this machine.
-pub fn is_local_address(address: &str) -> bool {
-    let mut candidates = address.to_socket_addrs().into_iter().flatten();
-    candidates.any(|candidate| UdpSocket::bind((candidate.ip(), 0)).is_ok())
 }
 
 fn verify_file_limit(cluster: &Cluster) -> Result<()> {
@@ -136,6 +130,7 @@ pub fn start_nodes(
 pub fn spawn_nodes<'a>(cluster: &Cluster, nodes: &[&'a NodeEntry]) -> Result<Vec<StartedNode<'a>>> {
     verify_file_limit(cluster)?;
     let _lock = lock_directory(cluster.directory.get_root())?;
+    cluster.save_placement()?;
     create_private_directory(&cluster.get_pid_directory())?;
     let mut stopped_nodes = Vec::new();
     for node in nodes {

@@ -8,10 +8,12 @@ use std::time::Duration;
 use anyhow::Result;
 use pavane_runtime::client::{ClientConfig, NodeStatus, StuckInstance, query_status};
 use pavane_runtime::config::NodeEntry;
+use pavane_runtime::control::{ControlClient, ControlRequest, NodeDescription};
 use serde::Serialize;
 use tokio::runtime::Runtime;
 
 use super::Cluster;
+use super::survey::Survey;
 use crate::output::{format_count, print_json, print_line, print_table};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -46,6 +48,9 @@ pub struct NodeReport {
     log_path: PathBuf,
     problem: Option<String>,
     stuck_instances: Vec<StuckInstance>,
+    /// The hashes of the build and of the placement, if the node has answered.
+    #[serde(skip)]
+    pub deployment_hashes: Option<[String; 2]>,
 }
 
 impl NodeReport {
@@ -68,6 +73,7 @@ impl NodeReport {
             log_path: cluster.get_log_path(node),
             problem: None,
             stuck_instances: Vec::new(),
+            deployment_hashes: None,
         }
     }
 
@@ -85,6 +91,7 @@ impl NodeReport {
         self.is_voting = status.is_voting;
         self.pid = Some(status.pid);
         self.term = status.term;
+        self.deployment_hashes = Some([status.build_hash, status.placement_hash]);
         self.problem = status.problem;
         self.stuck_instances = status.stuck_instances;
     }
@@ -96,6 +103,13 @@ impl NodeReport {
     /// A node whose roles report no voting status counts while it answers.
     pub fn counts_in_quorums(&self) -> bool {
         self.has_answered() && self.is_voting != Some(false)
+    }
+
+    /// Every release words its refusal of another wire version like this.
+    pub fn has_other_wire_version(&self) -> bool {
+        self.problem
+            .as_ref()
+            .is_some_and(|text| text.contains("this node speaks wire version"))
     }
 
     fn format_state(&self) -> String {
@@ -134,6 +148,26 @@ impl<'a> StatusClient<'a> {
             config: Arc::new(config),
             runtime,
         })
+    }
+
+    /// Sends `request` to all of `nodes`, and returns their responses in that order.
+    pub fn send_requests(
+        &self,
+        nodes: &[&NodeEntry],
+        request: &ControlRequest,
+    ) -> Result<Vec<std::io::Result<NodeDescription>>> {
+        let client = ControlClient::new(&self.cluster.directory, &self.cluster.manifest)?;
+        let spawn_request = |node: &&NodeEntry| {
+            let (client, address, request) =
+                (client.clone(), node.address.clone(), request.clone());
+            self.runtime
+                .spawn(async move { client.send_request(&address, &request).await })
+        };
+        let tasks: Vec<_> = nodes.iter().map(spawn_request).collect();
+        tasks
+            .into_iter()
+            .map(|task| Ok(self.runtime.block_on(task)?))
+            .collect()
     }
 
     pub fn query_nodes(&self, nodes: &[&NodeEntry]) -> Result<Vec<NodeReport>> {
@@ -259,7 +293,7 @@ fn format_row(report: &NodeReport) -> [String; 6] {
     ]
 }
 
-pub fn print_status(cluster: &Cluster, as_json: bool) -> Result<()> {
+pub fn print_status(survey: Survey, as_json: bool) -> Result<()> {
     #[derive(Serialize)]
     struct ClusterReport<'a> {
         is_serving: bool,
@@ -267,9 +301,7 @@ pub fn print_status(cluster: &Cluster, as_json: bool) -> Result<()> {
         nodes: &'a [NodeReport],
     }
 
-    let nodes: Vec<_> = cluster.manifest.nodes.iter().collect();
-    let reports = StatusClient::new(cluster)?.query_nodes(&nodes)?;
-    let problems = list_problems(&reports);
+    let (problems, reports) = (survey.list_problems(), survey.reports);
     if as_json {
         return print_json(&ClusterReport {
             is_serving: problems.is_empty(),

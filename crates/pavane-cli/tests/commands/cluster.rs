@@ -226,3 +226,82 @@ fn machines_start_separately_with_tls_and_without_cargo() {
         true
     );
 }
+
+#[test]
+fn incompatible_build_is_reported_before_any_node_stops() {
+    const INIT_ARGUMENTS: &str = "cluster init --topology topologies/local.toml --data-dir data";
+    const EXPECTED: &str = "procedure `Register::write` differs";
+
+    let project = create_project("rollout");
+    let run_cluster = |arguments: &str, exit_code| {
+        project.run_pavane(&format!("cluster {arguments} --data-dir data"), exit_code)
+    };
+    let get_path = |path: &str| project.directory.join(path);
+    project.run_pavane(UP_ARGUMENTS, 0);
+    assert_eq!(project.call_primary("write", json!({ "value": 7 })), 1);
+    let (old_node, old_executable) = (
+        project.get_node("primary-0"),
+        fs::read(get_path("data/bin/primary")).unwrap(),
+    );
+    let is_old_build_installed =
+        || fs::read(get_path("data/bin/primary")).unwrap() == old_executable;
+
+    project.replace_text(
+        "src/lib.rs",
+        "primary.(update) -> backups.update: Versioned",
+        "primary.((update, 0)) -> backups.update: (Versioned, u8)",
+    );
+    project.replace_text(
+        "src/lib.rs",
+        "self.stored, update)",
+        "self.stored, update.0)",
+    );
+    assert_contains(&project.run_pavane(INIT_ARGUMENTS, 2).stderr, EXPECTED);
+    assert!(is_old_build_installed());
+    assert_contains(
+        &run_cluster("move primary-0", 2).stderr,
+        "the only copy of its data",
+    );
+
+    // The executables may also arrive by a copy from another machine.
+    project.run_pavane("build --output-dir new", 0);
+    let exchange_builds = || {
+        for (source, destination) in [
+            ("data/bin", "exchanged"),
+            ("new", "data/bin"),
+            ("exchanged", "new"),
+        ] {
+            fs::rename(get_path(source), get_path(destination)).unwrap();
+        }
+    };
+    exchange_builds();
+    assert_contains(&run_cluster("restart", 2).stderr, EXPECTED);
+    assert_eq!(project.get_node("primary-0")["pid"], old_node["pid"]);
+    run_cluster("kill backup-1", 0);
+    assert_contains(&run_cluster("start backup-1", 2).stderr, EXPECTED);
+
+    // A service manager makes no such check.
+    let mut command = Command::new(get_path("data/bin/backup"));
+    command.args(["--node", "backup-1", "--log-level", "off", "--data-dir"]);
+    let mut child = command.arg(get_path("data")).spawn().unwrap();
+    let status =
+        create_command(&project.directory, "cluster status --wait --data-dir data").output();
+    child.kill().unwrap();
+    child.wait().unwrap();
+    assert_contains(
+        &String::from_utf8_lossy(&status.unwrap().stderr),
+        "incompatible builds",
+    );
+    exchange_builds();
+
+    run_cluster("down", 0);
+    project.run_pavane(UP_ARGUMENTS, 0);
+    assert!(!is_old_build_installed());
+    assert_eq!(project.call_primary("write", json!({ "value": 8 })), 2);
+    assert_contains(&run_cluster("rollback", 2).stderr, EXPECTED);
+    for arguments in ["down", "rollback", "up"] {
+        run_cluster(arguments, 0);
+    }
+    assert!(is_old_build_installed());
+    assert_eq!(project.call_primary("write", json!({ "value": 9 })), 3);
+}

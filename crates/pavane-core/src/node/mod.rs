@@ -123,6 +123,11 @@ impl Node {
         Ok(())
     }
 
+    /// Replaces the membership with one that has further nodes of `#[scalable]` kinds at its end.
+    pub fn set_membership(&mut self, membership: std::sync::Arc<crate::Membership>) {
+        self.environment.config.membership = membership;
+    }
+
     fn count_hosts(&self) -> usize {
         self.hosts.len() + usize::from(self.port.is_some())
     }

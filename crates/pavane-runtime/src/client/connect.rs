@@ -80,17 +80,22 @@ impl ClientConfig {
             })
     }
 
-    async fn open_stream(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+    /// Connects, and completes the TLS handshake.
+    pub(crate) async fn open_transport(&self, address: &str) -> io::Result<Box<dyn Stream>> {
         let socket = tokio::net::TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        let mut stream: Box<dyn Stream> = match &self.tls {
+        Ok(match &self.tls {
             Some(config) => Box::new(
                 tokio_rustls::TlsConnector::from(config.clone())
                     .connect(tls::get_server_name(), socket)
                     .await?,
             ),
             None => Box::new(socket),
-        };
+        })
+    }
+
+    async fn open_stream(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        let mut stream = self.open_transport(address).await?;
         let mut buffer = Vec::new();
         codec::encode_hello(&mut buffer, self.cluster_id);
         stream.write_all(&buffer).await?;

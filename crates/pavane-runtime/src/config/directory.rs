@@ -42,32 +42,58 @@ impl ClusterDirectory {
         self.root.join("nodes").join(name)
     }
 
-    /// Creates the cluster of `topology`, or updates the parameters, settings and hosts of the one
-    /// that is stored here. Generates the certificates if they are needed and missing.
+    /// Creates the cluster of `topology`, or updates the one that is stored here.
     pub fn apply_topology(&self, topology: &Topology) -> Result<Manifest, ConfigError> {
-        let previous = self
-            .get_manifest_path()
-            .exists()
-            .then(|| self.load_manifest())
-            .transpose()?;
-        let manifest = Manifest::resolve_topology(topology, previous.as_ref())?;
+        let manifest = Manifest::resolve_topology(topology, self.find_manifest()?.as_ref())?;
+        self.install_manifest(&manifest)?;
+        Ok(manifest)
+    }
+
+    /// Stores `manifest`, and generates the certificates if they are needed and missing.
+    pub fn install_manifest(&self, manifest: &Manifest) -> Result<(), ConfigError> {
         DirBuilder::new()
             .recursive(true)
             .mode(0o700)
             .create(&self.root)
             .map_err(|error| ConfigError::from_io(&self.root, error))?;
         if manifest.tls && !self.get_tls_directory().exists() {
-            let hosts: Vec<_> = manifest
-                .nodes
-                .iter()
-                .map(|node| tls::get_host(&node.address))
-                .collect();
-            tls::generate_certificates(&self.get_tls_directory(), &hosts)?;
+            tls::generate_certificates(&self.get_tls_directory(), &manifest.list_hosts())?;
         }
-        if previous.as_ref() != Some(&manifest) {
-            self.save_manifest(&manifest)?;
-        }
-        Ok(manifest)
+        self.save_manifest(manifest)
+    }
+
+    /// Returns the manifest with the changes that the nodes here have recorded, or `None` if no cluster
+    /// is stored here. If `cluster.json` is lost, a node's copy takes its place.
+    pub fn find_manifest(&self) -> Result<Option<Manifest>, ConfigError> {
+        let entries = fs::read_dir(self.root.join("nodes")).into_iter().flatten();
+        let is_used =
+            |path: &PathBuf| fs::read_dir(path).is_ok_and(|mut files| files.next().is_some());
+        let mut node_paths = entries
+            .flatten()
+            .map(|entry| entry.path())
+            .filter(is_used)
+            .peekable();
+        let mut manifest = if self.get_manifest_path().exists() {
+            self.load_manifest()?
+        } else if node_paths.peek().is_none() {
+            return Ok(None);
+        } else {
+            let message = "the file is missing, but nodes/ holds data; copy it from another machine or from a backup";
+            node_paths
+                .find_map(|path| Self::new(path).load_manifest().ok())
+                .ok_or_else(|| ConfigError::from_message(&self.get_manifest_path(), message))?
+        };
+        self.merge_recorded_placements(&mut manifest);
+        Ok(Some(manifest))
+    }
+
+    /// Stores a copy of `manifest` in the directory of the node called `name`.
+    pub(crate) fn save_manifest_copy(
+        &self,
+        name: &str,
+        manifest: &Manifest,
+    ) -> Result<(), ConfigError> {
+        Self::new(self.get_node_directory(name)).save_manifest(manifest)
     }
 
     /// Reads the manifest.
@@ -103,6 +129,9 @@ impl ClusterDirectory {
     /// Replaces the manifest atomically.
     pub fn save_manifest(&self, manifest: &Manifest) -> Result<(), ConfigError> {
         let bytes = serde_json::to_vec_pretty(manifest).expect("a manifest has only string keys");
+        if fs::read(self.get_manifest_path()).is_ok_and(|stored| stored == bytes) {
+            return Ok(());
+        }
         write_file_atomically(&self.get_manifest_path(), &bytes, 0o600)
     }
 }

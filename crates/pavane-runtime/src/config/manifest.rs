@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::net::{ToSocketAddrs, UdpSocket};
 
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +71,12 @@ impl NodeEntry {
     /// Returns the host of its address.
     pub fn get_host(&self) -> &str {
         crate::tls::get_host(&self.address)
+    }
+
+    /// Returns whether its host is an address of this machine.
+    pub fn is_local(&self) -> bool {
+        let mut candidates = (self.get_host(), 0).to_socket_addrs().into_iter().flatten();
+        candidates.any(|candidate| UdpSocket::bind(candidate).is_ok())
     }
 
     /// A generation is a counter followed by a hash of the address. Two copies of a manifest thus
@@ -147,6 +154,14 @@ impl Manifest {
         self.version = MANIFEST_VERSION;
         self.machines = list_machines(&self.nodes);
         rank_replicas(&mut self.nodes);
+    }
+
+    /// Lists the hosts of all machines and nodes, with repetitions.
+    pub fn list_hosts(&self) -> Vec<&str> {
+        let hosts = self.machines.iter().map(MachineSpec::get_host);
+        hosts
+            .chain(self.nodes.iter().map(NodeEntry::get_host))
+            .collect()
     }
 
     /// Lists the replica groups, and each other node as a group of one.

@@ -30,8 +30,8 @@ pub fn find_toml_line(text: &str, path: &str) -> usize {
 }
 
 impl Topology {
-    /// Verifies that `system` has the node kinds and parameters that the topology names, and that no
-    /// single role gets several members.
+    /// Verifies that `system` has the node kinds and parameters that the topology names, that no
+    /// single role gets several members, and that no required role gets none.
     pub fn validate_protocol(&self, system: &System) -> Result<(), ConfigError> {
         self.find_mismatch(system).map_err(|(path, message)| {
             let text = std::fs::read_to_string(&self.path).unwrap_or_default();
@@ -60,6 +60,9 @@ impl Topology {
                 .map_err(|message| (format!("group.{index}.kind"), message))?;
             validate_parameters(&format!("group.{index}.parameters"), &group.parameters)?;
         }
+        Membership::new(system, &sizes)
+            .and_then(|membership| membership.verify_required_roles(system))
+            .map_err(|message| ("group".to_owned(), message))?;
         validate_parameters("parameters", &self.parameters)
     }
 }

@@ -50,7 +50,9 @@ pub(crate) struct Peers {
     /// The nodes whose kind sets `wake_paced_peers`.
     waking_nodes: HashSet<usize>,
     addresses: Vec<Box<str>>,
-    tls: Option<Arc<rustls::ClientConfig>>,
+    /// The payload of [`Packet::Placement`].
+    placement_json: Vec<u8>,
+    pub tls: Option<Arc<rustls::ClientConfig>>,
     max_queue_bytes: usize,
     peers: HashMap<usize, Peer>,
     /// The scheduled connection attempts.
@@ -73,19 +75,13 @@ impl Peers {
         tls: Option<Arc<rustls::ClientConfig>>,
         waker: Waker,
     ) -> Self {
-        Self {
+        let mut peers = Self {
             cluster_id: manifest.cluster_id,
             node_index,
             group_nodes,
-            waking_nodes: (manifest.nodes.iter().enumerate())
-                .filter(|(_, node)| manifest.get_settings(&node.kind).wake_paced_peers)
-                .map(|(index, _)| index)
-                .collect(),
-            addresses: manifest
-                .nodes
-                .iter()
-                .map(|node| node.address.as_str().into())
-                .collect(),
+            waking_nodes: HashSet::default(),
+            addresses: Vec::new(),
+            placement_json: Vec::new(),
             tls,
             max_queue_bytes: manifest
                 .get_settings(&manifest.nodes[node_index].kind)
@@ -98,6 +94,48 @@ impl Peers {
             drop_to: HashSet::default(),
             drop_from: HashSet::default(),
             dropped_packet_count: 0,
+        };
+        peers.set_manifest(manifest);
+        peers
+    }
+
+    fn set_manifest(&mut self, manifest: &Manifest) {
+        let nodes = manifest.nodes.iter();
+        self.waking_nodes = (nodes.clone().enumerate())
+            .filter(|(_, node)| manifest.get_settings(&node.kind).wake_paced_peers)
+            .map(|(index, _)| index)
+            .collect();
+        self.addresses = nodes.map(|node| node.address.as_str().into()).collect();
+        self.placement_json = serde_json::to_vec(&manifest.get_placement())
+            .expect("a placement has only string and integer keys");
+    }
+
+    /// Disconnects the replaced processes of `changed_indices`, and sends the placement to all other
+    /// peers, whatever the length of their queues.
+    pub fn update_placement(
+        &mut self,
+        connections: &mut Connections,
+        manifest: &Manifest,
+        changed_indices: &[usize],
+    ) {
+        self.set_manifest(manifest);
+        for (index, peer) in &self.peers {
+            for id in [peer.incoming, peer.outgoing].into_iter().flatten() {
+                match changed_indices.contains(index) {
+                    true => connections.close_connection(id, None),
+                    false => self.send_placement(connections, id),
+                }
+            }
+        }
+    }
+
+    pub fn send_placement(&self, connections: &mut Connections, id: ConnectionId) {
+        if let Some(channel) = connections.prepare_output(id) {
+            encode_packet(
+                channel.get_output(),
+                &Packet::Placement,
+                &self.placement_json,
+            );
         }
     }
 
@@ -231,7 +269,11 @@ impl Peers {
             source: self.node_index as u32,
             destination: index as u32,
         };
-        encode_handshake(channel.get_output(), Some(self.cluster_id), Some(pair));
+        encode_handshake(
+            channel.get_output(),
+            Some(self.cluster_id),
+            Some((pair, &self.placement_json)),
+        );
         let peer = self.peers.entry(index).or_default();
         peer.is_connecting = false;
         peer.outgoing = Some(id);

@@ -9,8 +9,8 @@ use super::Server;
 use crate::channel::ReadState;
 use crate::network::{ConnectionId, Protocol};
 use crate::wire::{
-    MAX_PAYLOAD_BYTES, PREAMBLE, Packet, PeerPair, WIRE_VERSION, WireError, decode_packet,
-    encode_packet,
+    MAX_HANDSHAKE_BYTES, MAX_PAYLOAD_BYTES, PREAMBLE, Packet, PeerPair, WIRE_VERSION, WireError,
+    decode_packet, encode_packet,
 };
 
 /// The time for which one turn reads. The rest waits, so that timers and flushes stay on time.
@@ -147,49 +147,73 @@ impl Server {
                 "unknown protocol or version {preamble:02x?}; this node speaks wire version {WIRE_VERSION}"
             ));
         }
-        let (cluster_id, peers) =
-            match decode_packet(&mut rest, 0).map_err(|error| error.to_string())? {
-                Some((Packet::Hello { cluster_id, peers }, _)) => (cluster_id, peers),
-                Some(_) => return Err(WireError::Unexpected.to_string()),
-                None => return Ok(0),
-            };
-        if cluster_id != Some(self.cluster_id.0) && (cluster_id.is_some() || peers.is_some()) {
+        let is_trusted = connection.channel.is_trusted_as_node();
+        let packet = decode_packet(&mut rest, MAX_HANDSHAKE_BYTES);
+        let Some((packet, payload)) = packet.map_err(|error| error.to_string())? else {
+            return Ok(0);
+        };
+        let (cluster_id, is_client) = match packet {
+            Packet::Hello { cluster_id, peers } => (cluster_id, peers.is_none()),
+            Packet::Control { cluster_id } => (Some(cluster_id), false),
+            _ => return Err(WireError::Unexpected.to_string()),
+        };
+        if cluster_id != Some(self.cluster_id.0) && (cluster_id.is_some() || !is_client) {
             let expected = cluster_id.unwrap_or_default();
             return Err(format!(
                 "node `{}` belongs to cluster {}, not to cluster {expected:032x}",
                 self.entry.name, self.cluster_id
             ));
         }
-        match peers.map(
-            |PeerPair {
-                 source,
-                 destination,
-             }| (source as usize, destination as usize),
-        ) {
-            None => {
+        match packet {
+            _ if is_client => {
                 connection.protocol = Protocol::Client;
                 encode_packet(connection.channel.get_output(), &Packet::Welcome, &[]);
             }
-            Some(_) if !connection.channel.is_trusted_as_node() => {
-                return Err("a peer must present a node certificate".to_owned());
+            _ if !is_trusted => return Err("a peer must present a node certificate".to_owned()),
+            Packet::Hello {
+                peers: Some(pair), ..
+            } => self.accept_peer(id, pair, payload)?,
+            _ => {
+                let response = self.handle_control_request(payload)?;
+                if let Some(channel) = self.connections.prepare_output(id) {
+                    encode_packet(channel.get_output(), &Packet::Response { id: 0 }, &response);
+                }
+                self.connections.finish_connection(id, false);
             }
-            Some((_, destination)) if destination != self.node_index => {
-                return Err(format!(
-                    "node `{}` has index {}, not {destination}",
-                    self.entry.name, self.node_index
-                ));
-            }
-            Some((source, _))
-                if source == self.node_index || source >= self.membership.get_node_count() =>
-            {
-                return Err(format!(
-                    "node index {source} is not a peer of `{}`",
-                    self.entry.name
-                ));
-            }
-            Some((source, _)) => self.peers.accept_peer(&mut self.connections, id, source),
         }
         Ok(input.len() - rest.len())
+    }
+
+    fn accept_peer(
+        &mut self,
+        id: ConnectionId,
+        pair: PeerPair,
+        placement_json: &[u8],
+    ) -> Result<(), String> {
+        let (source, destination) = (pair.source as usize, pair.destination as usize);
+        let placement = self.receive_placement(placement_json)?;
+        if placement.is_behind(&self.deployment.placement) {
+            self.peers.send_placement(&mut self.connections, id);
+        }
+        let name = &self.entry.name;
+        if destination != self.node_index {
+            Err(format!(
+                "node `{name}` has index {}, not {destination}",
+                self.node_index
+            ))
+        } else if source == self.node_index || source >= self.membership.get_node_count() {
+            Err(format!("node index {source} is not a peer of `{name}`"))
+        } else if placement.get_generation(source)
+            < self.deployment.placement.get_generation(source)
+        {
+            let source_name = &self.deployment.manifest.nodes[source].name;
+            Err(format!(
+                "the connecting process of node `{source_name}` was replaced"
+            ))
+        } else {
+            self.peers.accept_peer(&mut self.connections, id, source);
+            Ok(())
+        }
     }
 
     fn handle_peer_input(

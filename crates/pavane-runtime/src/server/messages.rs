@@ -169,6 +169,10 @@ impl Server {
                 announcement,
                 self.start_time.elapsed(),
             ),
+            Packet::Placement => drop(
+                self.receive_placement(&payload)
+                    .map_err(WireError::Placement)?,
+            ),
             Packet::Rejection(reason) => return Err(WireError::Rejected(reason)),
             _ => return Err(WireError::Unexpected),
         }

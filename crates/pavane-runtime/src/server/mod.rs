@@ -4,6 +4,7 @@
 //! log if none is in progress, and flushes. So a turn is a batch on every hop.
 
 mod clients;
+mod deployment;
 mod http;
 mod input;
 mod messages;
@@ -29,6 +30,7 @@ use crate::network::{Connections, Peers, Waker};
 use crate::storage::Storage;
 use crate::wire::Packet;
 use clients::Clients;
+use deployment::Deployment;
 use messages::Subscriber;
 use metrics::Metrics;
 use router::Router;
@@ -71,6 +73,7 @@ pub(crate) struct Server {
     node_index: usize,
     group_index: usize,
     membership: Arc<Membership>,
+    deployment: Deployment,
     /// The names of all nodes, if fault injection is allowed.
     node_names: Option<Vec<String>>,
     settings: Settings,
@@ -104,10 +107,11 @@ impl Server {
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         self.node
             .set_epoch(unix_time.saturating_sub(self.start_time.elapsed()));
+        self.announce_placement();
         loop {
             self.run_turn()?;
             self.record_turn();
-            if self.is_drained() {
+            if self.is_drained() || self.deployment.failure.is_some() {
                 break;
             }
             self.connections.wait_for_events(
@@ -120,7 +124,10 @@ impl Server {
             .refuse_pending_requests(&mut self.connections, self.now);
         self.connections.flush_connections(true);
         tracing::info!(node = %self.entry.name, has_durable_instances = self.node.has_durable_work(), "stopped");
-        Ok(())
+        self.deployment
+            .failure
+            .take()
+            .map_or(Ok(()), |error| Err(error.into()))
     }
 
     fn run_turn(&mut self) -> Result<(), NodeError> {

@@ -4,11 +4,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pavane_core::{
-    Membership, Mode, Node, NodeConfig, NodeKind, ParameterValue, Parameters, System,
-};
+use pavane_core::{Mode, Node, NodeConfig, NodeKind, ParameterValue, Parameters, System};
 use pavane_wal::Identity;
 
+use super::deployment::{Deployment, create_membership};
 use super::{Clients, Control, Router, Server};
 use crate::NodeError;
 use crate::config::{
@@ -31,21 +30,19 @@ impl Server {
         control: Control,
     ) -> Result<Self, NodeError> {
         let recovery_start = Instant::now();
-        let manifest = directory.load_manifest()?;
+        let mut deployment = Deployment::load(system, kind, directory, name)?;
+        let manifest = deployment.manifest.clone();
         let create_error =
             |message| ConfigError::from_message(&directory.get_manifest_path(), message);
         let node_index = find_node_index(&manifest, kind, name).map_err(create_error)?;
         let config = create_node_config(&manifest, system, node_index).map_err(create_error)?;
         let entry = manifest.nodes[node_index].clone();
         let settings = manifest.get_settings(&entry.kind);
-        let tls_directory = manifest.tls.then(|| directory.get_tls_directory());
-        let server_tls = tls_directory
-            .as_deref()
-            .map(tls::load_server_config)
-            .transpose()?;
-        let client_tls = tls_directory
-            .map(|path| tls::load_client_config(&path, tls::Identity::Node))
-            .transpose()?;
+        let (server_tls, client_tls) = (deployment.certificates.as_ref())
+            .map(tls::Certificates::create_node_configs)
+            .transpose()
+            .map_err(|error| ConfigError::from_message(&directory.get_tls_directory(), error))?
+            .unzip();
 
         let membership = config.membership.clone();
         let group_index = membership.get_group_index(node_index);
@@ -70,6 +67,7 @@ impl Server {
                 address: entry.address.clone(),
                 error,
             })?;
+        deployment.record_start(&entry, writer.get_end_offset() == 0)?;
         tracing::info!(
             node = %entry.name,
             address = %entry.address,
@@ -102,6 +100,7 @@ impl Server {
             node_index,
             group_index,
             membership,
+            deployment,
             settings,
             control,
             connections,
@@ -148,10 +147,6 @@ fn create_node_config(
     system: &System,
     node_index: usize,
 ) -> Result<NodeConfig, String> {
-    let groups = manifest.nodes.chunk_by(NodeEntry::is_same_group);
-    let sizes: Vec<_> = groups
-        .map(|nodes| (nodes[0].kind.as_str(), nodes.len()))
-        .collect();
     let mut parameters = manifest.get_parameters(&manifest.nodes[node_index].kind);
     system.validate_parameters(&parameters)?;
     if parameters
@@ -173,7 +168,7 @@ fn create_node_config(
         parameters.0.extend(rank_parameters.0);
     }
     Ok(NodeConfig {
-        membership: Arc::new(Membership::new(system, &sizes)?),
+        membership: create_membership(system, manifest)?,
         node_index,
         parameters: Arc::new(parameters),
         seed: rand::random(),

@@ -46,6 +46,8 @@ impl Server {
             kind: self.entry.kind.clone(),
             group: self.entry.group.clone(),
             cluster_id: self.cluster_id,
+            build_hash: self.deployment.build.compute_hash(),
+            placement_hash: self.deployment.placement.compute_hash(),
             pid: std::process::id(),
             uptime_seconds: self.now.as_secs_f64(),
             is_serving: self.is_serving(),

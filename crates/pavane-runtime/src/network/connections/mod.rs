@@ -99,7 +99,7 @@ pub(crate) struct Connections {
     is_poll_skipped: bool,
     waker: Waker,
     listener: TcpListener,
-    tls: Option<Arc<rustls::ServerConfig>>,
+    pub tls: Option<Arc<rustls::ServerConfig>>,
     max_connections: usize,
     accept_time: Option<Duration>,
     slots: Slab<Connection>,

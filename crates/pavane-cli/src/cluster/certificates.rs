@@ -1,0 +1,135 @@
+//! Replaces the certificates of a cluster while it runs.
+
+use anyhow::{Context, Error, Result, ensure};
+use pavane_runtime::config::Manifest;
+use pavane_runtime::control::ControlRequest;
+use pavane_runtime::tls::{Certificates, Identity};
+
+use super::builds::Build;
+use super::status::{NodeState, StatusClient};
+use super::survey::Survey;
+use super::{Cluster, DirectoryArgument, summarize_items};
+use crate::files::lock_directory;
+use crate::output::{format_count, print_line};
+
+#[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq, Eq)]
+enum Action {
+    /// Issues new node and client certificates. Without ca.key, it first adds an authority
+    Renew,
+    /// Adds a new authority to ca.pem, which issues all later certificates
+    AddAuthority,
+    /// Stops accepting the certificates of all earlier authorities
+    RemoveOldAuthorities,
+    /// Sends the files in tls/ as they are, for certificates from your own authority
+    Install,
+}
+
+#[derive(clap::Args, Debug)]
+pub struct CertificateArguments {
+    action: Action,
+    /// Proceeds without the nodes that do not answer. They need a copy of tls/ and a restart
+    #[arg(long)]
+    skip_unreachable: bool,
+    #[command(flatten)]
+    directory: DirectoryArgument,
+}
+
+impl CertificateArguments {
+    pub fn update_certificates(&self) -> Result<()> {
+        let mut cluster = self.directory.open_cluster()?;
+        ensure!(cluster.manifest.tls, "the cluster does not use TLS");
+        let _lock = lock_directory(cluster.directory.get_root())?;
+        let survey = Survey::run(&mut cluster)?;
+        let silent_names: Vec<_> = (survey.reports.iter())
+            .filter(|report| matches!(report.state, NodeState::Paused | NodeState::Unreachable))
+            .map(|report| report.name.clone())
+            .collect();
+        ensure!(
+            silent_names.is_empty() || self.skip_unreachable,
+            "these nodes do not answer, and would keep their certificates: {}; bring them back, or pass --skip-unreachable",
+            summarize_items(silent_names.into_iter(), ", ")
+        );
+
+        let (nodes, directory) = (
+            cluster.list_answering_nodes(&survey),
+            cluster.directory.get_tls_directory(),
+        );
+        // Each step reaches all nodes before the next begins, so they always accept each other.
+        let run_step = |edit: &dyn Fn(&mut Certificates) -> Result<(), String>| -> Result<()> {
+            let current = Certificates::load(&directory)?;
+            let mut successor = current.clone();
+            edit(&mut successor)
+                .and_then(|()| current.verify_successor(&successor))
+                .map_err(Error::msg)?;
+            let request = ControlRequest::InstallCertificates(successor.clone());
+            for (node, response) in nodes
+                .iter()
+                .zip(StatusClient::new(&cluster)?.send_requests(&nodes, &request)?)
+            {
+                response.with_context(|| {
+                    format!("node `{}` did not install the certificates", node.name)
+                })?;
+            }
+            Ok(successor.save(&directory)?)
+        };
+        // It also completes an earlier command that was interrupted.
+        run_step(&|_| Ok(()))?;
+        match self.action {
+            Action::Install => {}
+            Action::AddAuthority => run_step(&Certificates::add_authority)?,
+            Action::RemoveOldAuthorities => run_step(&Certificates::remove_old_authorities)?,
+            Action::Renew => {
+                if !Certificates::load(&directory)?.has_authority_key() {
+                    run_step(&Certificates::add_authority)?;
+                    print_line("Added an authority; clients need the new ca.pem")?;
+                }
+                run_step(&|certificates| {
+                    certificates
+                        .issue_certificate(Identity::Node, &cluster.manifest.list_hosts())?;
+                    certificates.issue_certificate(Identity::Client, &[])
+                })?;
+            }
+        }
+        print_line(format_args!(
+            "{} use the files in {}",
+            format_count(nodes.len(), "running node"),
+            directory.display()
+        ))
+    }
+}
+
+/// Extends the node certificate to the hosts of `manifest`. Only HTTPS clients verify a host, so the
+/// running nodes need no copy.
+pub fn cover_new_hosts(previous: &Cluster, manifest: &Manifest, build: &Build) -> Result<()> {
+    let directory = previous.directory.get_tls_directory();
+    if !manifest.tls || !directory.exists() {
+        return Ok(());
+    }
+    let (mut certificates, hosts) = (Certificates::load(&directory)?, manifest.list_hosts());
+    if certificates.has_authority_key() && !hosts.iter().all(|host| certificates.covers_host(host))
+    {
+        certificates
+            .issue_certificate(Identity::Node, &hosts)
+            .map_err(Error::msg)?;
+        certificates.save(&directory)?;
+    }
+    for (index, node) in manifest.nodes.iter().enumerate() {
+        let host = node.get_host();
+        let is_new = previous
+            .manifest
+            .nodes
+            .get(index)
+            .is_none_or(|old| old.get_host() != host);
+        let has_clients = build
+            .descriptions
+            .get(&node.kind)
+            .is_some_and(|kind| kind.has_requests);
+        ensure!(
+            !is_new || !has_clients || certificates.covers_host(host),
+            "HTTPS clients would refuse node `{}`: tls/node.pem does not name {host}, and tls/ca.key is missing; \
+             first run `pavane cluster certificates renew`, or install your own certificate for that host",
+            node.name
+        );
+    }
+    Ok(())
+}

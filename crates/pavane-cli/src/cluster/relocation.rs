@@ -1,0 +1,264 @@
+//! Moves nodes to other machines, and guards changes of their addresses.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use pavane_runtime::config::{Manifest, NodeEntry};
+use pavane_runtime::control::{ControlRequest, Placement};
+
+use super::builds::Build;
+use super::majority::{get_majority, verify_majorities};
+use super::start::{Goal, start_nodes};
+use super::status::{NodeReport, StatusClient, is_same_group};
+use super::survey::Survey;
+use super::{Cluster, DirectoryArgument, TimeoutArgument, signal};
+use crate::files::lock_directory;
+use crate::output::print_line;
+
+#[derive(clap::Args, Debug)]
+pub struct MoveArguments {
+    /// The new machine. Defaults, for each node, to the least loaded one that can host it
+    #[arg(long, value_name = "MACHINE")]
+    to: Option<String>,
+    /// Replaces a dead replica of a group that has lost its voting majority. Commits are lost unless
+    /// the other replicas have the disks with which they last ran
+    #[arg(long)]
+    trust_disks: bool,
+    /// Leaves the start to `pavane cluster up`, even if the new machine is this host
+    #[arg(long)]
+    no_start: bool,
+    #[command(flatten)]
+    directory: DirectoryArgument,
+    #[command(flatten)]
+    timeout: TimeoutArgument,
+}
+
+fn has_stored_data(build: &Build, kind: &str) -> bool {
+    build
+        .descriptions
+        .get(kind)
+        .is_none_or(|description| description.has_durable_state)
+}
+
+/// Returns whether a node of `replicas` that starts empty gets its data from the others.
+fn can_copy_data(build: &Build, replicas: &[NodeReport]) -> bool {
+    let description = build.descriptions.get(&replicas[0].kind);
+    replicas.len() > 1 && description.is_none_or(|description| description.is_replicated)
+}
+
+/// Verifies that the new addresses in `manifest` cost no group its majority, and no node its data.
+/// `survey` describes the nodes of `previous`.
+pub fn verify_new_addresses(
+    previous: &Cluster,
+    survey: &Survey,
+    manifest: &Manifest,
+    build: &Build,
+    is_data_moved: bool,
+) -> Result<()> {
+    let (mut changed_names, mut empty_names) = (BTreeSet::new(), BTreeSet::new());
+    let pairs = previous.manifest.nodes.iter().zip(&manifest.nodes);
+    for (old, new) in pairs {
+        if old.address != new.address {
+            changed_names.insert(&new.name);
+        }
+        let has_local_data =
+            || previous.directory.get_node_directory(&new.name).exists() && new.is_local();
+        let is_other_host =
+            old.get_host() != new.get_host() || old.machine.is_some() != new.machine.is_some();
+        if is_other_host && has_stored_data(build, &new.kind) && !is_data_moved && !has_local_data()
+        {
+            empty_names.insert(&new.name);
+        }
+    }
+    for replicas in survey.reports.chunk_by(is_same_group) {
+        if replicas.iter().any(NodeReport::has_answered) {
+            verify_majorities(replicas, |replica| changed_names.contains(&replica.name)).context(
+                "a new address ends a node's running process, so change one machine at a time",
+            )?;
+        }
+        let is_empty = |replica: &NodeReport| empty_names.contains(&replica.name);
+        if let Some(replica) = replicas.iter().find(|replica| is_empty(replica)) {
+            ensure!(
+                can_copy_data(build, replicas) && verify_majorities(replicas, is_empty).is_ok(),
+                "the topology gives node `{0}` another host, and no voting majority can supply its data there; \
+                 pass --data-moved if that host has nodes/{0}, or if the cluster has never run",
+                replica.name
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Verifies that a majority of `replicas` answer and have stored data, and that `name` is not voting.
+fn verify_surviving_disks(cluster: &Cluster, replicas: &[NodeReport], name: &str) -> Result<()> {
+    ensure!(
+        !replicas
+            .iter()
+            .any(|replica| replica.name == name && replica.has_answered()),
+        "node `{name}` answers, and --trust-disks only replaces a dead replica"
+    );
+    let names: Vec<_> = replicas
+        .iter()
+        .map(|replica| replica.name.clone())
+        .collect();
+    let responses = StatusClient::new(cluster)?
+        .send_requests(&cluster.find_nodes(&names)?, &ControlRequest::Describe)?;
+    let disk_count = (replicas.iter().zip(responses))
+        .filter(|(replica, response)| {
+            replica.counts_in_quorums()
+                || response.as_ref().is_ok_and(|node| !node.has_started_empty)
+        })
+        .count();
+    ensure!(
+        disk_count >= get_majority(replicas),
+        "only {disk_count} of the {} replicas in the group of `{name}` run with stored data, and its majority is {}",
+        replicas.len(),
+        get_majority(replicas)
+    );
+    Ok(())
+}
+
+impl MoveArguments {
+    /// Verifies that the nodes in `names` can start empty, and returns the state that they will reach.
+    fn verify_move(
+        &self,
+        cluster: &Cluster,
+        survey: &Survey,
+        names: &BTreeSet<String>,
+    ) -> Result<Goal> {
+        let build = cluster.inspect_build();
+        build.verify_compatibility(survey)?;
+        let is_moved = |replica: &NodeReport| names.contains(&replica.name);
+        let mut goal = Goal::Voting;
+        for replicas in survey.reports.chunk_by(is_same_group) {
+            let mut moved = replicas.iter().filter(|replica| is_moved(replica));
+            let Some(NodeReport { name, kind, .. }) = moved.next() else {
+                continue;
+            };
+            ensure!(
+                moved.next().is_none(),
+                "`{name}` and another replica of its group are named; move one at a time"
+            );
+            ensure!(
+                !has_stored_data(&build, kind) || can_copy_data(&build, replicas),
+                "node `{name}` has the only copy of its data; stop it, copy nodes/{name} to the new host, \
+                 change its machine's `host`, and run `pavane cluster init --data-moved`"
+            );
+            if let Err(error) = verify_majorities(replicas, is_moved) {
+                ensure!(
+                    self.trust_disks,
+                    "{error}\nIf `{name}` is lost for good and the other replicas have their latest disks, pass --trust-disks"
+                );
+                verify_surviving_disks(cluster, replicas, name)?;
+                // The group votes again only once all of its replicas run.
+                if replicas
+                    .iter()
+                    .filter(|replica| !replica.has_answered())
+                    .count()
+                    > 1
+                {
+                    goal = Goal::Answering;
+                }
+            }
+        }
+        Ok(goal)
+    }
+
+    /// Moves the nodes that `select_nodes` returns, and starts those whose new machine is this host.
+    pub(super) fn move_nodes(
+        &self,
+        select_nodes: impl FnOnce(&Cluster) -> Result<Vec<&NodeEntry>>,
+    ) -> Result<()> {
+        let mut cluster = self.directory.open_cluster()?;
+        let lock = lock_directory(cluster.directory.get_root())?;
+        let survey = Survey::run(&mut cluster)?;
+        survey.verify_agreement()?;
+        let names: BTreeSet<_> = select_nodes(&cluster)?
+            .into_iter()
+            .map(|node| node.name.clone())
+            .collect();
+        let goal = self
+            .verify_move(&cluster, &survey, &names)
+            .context("no node was moved")?;
+        let mut manifest = cluster.manifest.clone();
+        for index in names
+            .iter()
+            .filter_map(|name| cluster.manifest.find_node(name))
+        {
+            manifest
+                .move_node(index, self.to.as_deref())
+                .map_err(anyhow::Error::msg)?;
+        }
+        super::certificates::cover_new_hosts(&cluster, &manifest, &cluster.inspect_build())?;
+        publish_placement(&cluster, &survey, manifest.get_placement())?;
+        cluster.manifest = manifest;
+        cluster.save_placement()?;
+        drop(lock);
+        self.start_successors(
+            &cluster,
+            &Vec::from_iter(names),
+            goal,
+            self.timeout.get_duration(),
+        )
+    }
+
+    fn start_successors(
+        &self,
+        cluster: &Cluster,
+        names: &[String],
+        goal: Goal,
+        timeout: Duration,
+    ) -> Result<()> {
+        let nodes = cluster.find_nodes(names)?;
+        signal::stop_nodes(cluster, nodes.iter().copied())?;
+        for node in &nodes {
+            let machine = node.machine.as_deref().unwrap_or("this host");
+            print_line(format_args!(
+                "Moved {} to {machine} ({})",
+                node.name, node.address
+            ))?;
+        }
+        let (local, remote): (Vec<_>, Vec<_>) = nodes
+            .into_iter()
+            .partition(|node| !self.no_start && node.is_local());
+        if !remote.is_empty() {
+            print_line(
+                "Run `pavane cluster up` on the new machine, with a copy of cluster.json, bin/ and tls/",
+            )?;
+        }
+        if local.is_empty() {
+            return Ok(());
+        }
+        start_nodes(cluster, &local, goal, timeout)
+    }
+}
+
+/// Sends `placement` to the running nodes. The first one refuses it if a concurrent command came
+/// earlier. The others would also learn it from their peers, so their failures are ignored.
+fn publish_placement(cluster: &Cluster, survey: &Survey, placement: Placement) -> Result<()> {
+    let nodes = cluster.list_answering_nodes(survey);
+    let Some((first, others)) = nodes.split_first() else {
+        return Ok(());
+    };
+    let client = StatusClient::new(cluster)?;
+    let create_request = |base| ControlRequest::UpdatePlacement {
+        placement: placement.clone(),
+        base,
+    };
+    (client
+        .send_requests(
+            &[first],
+            &create_request(Some(cluster.manifest.get_placement())),
+        )?
+        .remove(0))
+    .with_context(|| {
+        format!(
+            "node `{}` did not confirm the move; see `pavane cluster status`",
+            first.name
+        )
+    })?;
+    client
+        .send_requests(others, &create_request(None))
+        .map(drop)
+}

@@ -1,0 +1,98 @@
+//! The requests with which `pavane cluster` reconfigures running nodes. Each takes one connection, and
+//! needs the node certificate.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+pub use crate::build_description::BuildDescription;
+use crate::client::ClientConfig;
+use crate::config::{ClusterDirectory, ClusterId, ConfigError, Manifest};
+pub use crate::placement::Placement;
+use crate::tls::{self, Certificates};
+use crate::wire::{MAX_HANDSHAKE_BYTES, PREAMBLE, Packet, WireError, decode_packet, encode_packet};
+
+/// A request to one node.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ControlRequest {
+    /// Changes nothing.
+    Describe,
+    /// Merges `placement` into the node's.
+    UpdatePlacement {
+        /// The new placement.
+        placement: Placement,
+        /// The placement that it was derived from. If given, a node that knows a further change refuses.
+        base: Option<Placement>,
+    },
+    /// Writes these files to the node's `tls/`, and uses them for new connections.
+    InstallCertificates(Certificates),
+}
+
+/// The response to every [`ControlRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeDescription {
+    /// The placement that the node uses.
+    pub placement: Placement,
+    /// Its build.
+    pub build: BuildDescription,
+    /// Whether its write-ahead log was empty when the process started.
+    pub has_started_empty: bool,
+}
+
+/// Sends [`ControlRequest`]s.
+#[derive(Clone)]
+pub struct ControlClient {
+    cluster_id: ClusterId,
+    config: ClientConfig,
+}
+
+impl ControlClient {
+    /// Creates a client of the cluster in `directory`, whose manifest is `manifest`.
+    pub fn new(directory: &ClusterDirectory, manifest: &Manifest) -> Result<Self, ConfigError> {
+        let load_tls =
+            || tls::load_client_config(&directory.get_tls_directory(), tls::Identity::Node);
+        Ok(Self {
+            cluster_id: manifest.cluster_id,
+            config: ClientConfig {
+                tls: manifest.tls.then(load_tls).transpose()?,
+                ..ClientConfig::default()
+            },
+        })
+    }
+
+    /// Sends `request` to the node at `address`, and waits up to 5 s for the response.
+    pub async fn send_request(
+        &self,
+        address: &str,
+        request: &ControlRequest,
+    ) -> io::Result<NodeDescription> {
+        let exchange = async {
+            let mut stream = self.config.open_transport(address).await?;
+            let (mut buffer, cluster_id) = (PREAMBLE.to_vec(), self.cluster_id.0);
+            encode_packet(
+                &mut buffer,
+                &Packet::Control { cluster_id },
+                &serde_json::to_vec(request)?,
+            );
+            stream.write_all(&buffer).await?;
+            stream.flush().await?;
+            buffer.clear();
+            while stream.read_buf(&mut buffer).await? > 0 {
+                match decode_packet(&mut &buffer[..], MAX_HANDSHAKE_BYTES)
+                    .map_err(io::Error::other)?
+                {
+                    Some((Packet::Response { .. }, json)) => {
+                        return Ok(serde_json::from_slice(json)?);
+                    }
+                    Some((Packet::Rejection(reason), _)) => return Err(io::Error::other(reason)),
+                    Some(_) => return Err(io::Error::other(WireError::Unexpected)),
+                    None => {}
+                }
+            }
+            Err(io::ErrorKind::UnexpectedEof.into())
+        };
+        tokio::time::timeout(self.config.connect_timeout, exchange).await?
+    }
+}

@@ -1,0 +1,173 @@
+//! The changes of a cluster's placement since its creation, which nodes store and exchange.
+//!
+//! Copies merge in any order: for each node the higher generation wins, and the list only grows.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use pavane_core::encode;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::config::{
+    ClusterDirectory, ClusterId, ConfigError, Manifest, NodeEntry, write_file_atomically,
+};
+
+const RECORD_VERSION: u32 = 1;
+
+/// The part of a manifest that reaches running nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    node_count: usize,
+    /// A hash of the names, kinds and groups of all nodes.
+    layout_hash: u64,
+    /// The nodes that were added or got a new address, by index.
+    changed_nodes: BTreeMap<usize, NodeEntry>,
+}
+
+impl Placement {
+    pub(crate) fn get_generation(&self, node_index: usize) -> u64 {
+        self.changed_nodes
+            .get(&node_index)
+            .map_or(0, |node| node.generation)
+    }
+
+    /// Returns whether `other` has a change that this placement lacks.
+    pub(crate) fn is_behind(&self, other: &Self) -> bool {
+        let mut nodes = other.changed_nodes.iter();
+        nodes.any(|(&index, node)| self.get_generation(index) < node.generation)
+    }
+
+    /// Returns a hash of the nodes and their generations.
+    pub fn compute_hash(&self) -> String {
+        let nodes = self.changed_nodes.iter();
+        let generations: Vec<_> = nodes
+            .map(|(&index, node)| (index, node.generation))
+            .collect();
+        format!(
+            "{:016x}",
+            xxh3_64(&encode(&(self.layout_hash, generations)))
+        )
+    }
+}
+
+fn compute_layout_hash(nodes: &[NodeEntry]) -> u64 {
+    let layout = nodes
+        .iter()
+        .map(|node| (&node.name, &node.kind, &node.group));
+    xxh3_64(&encode(&Vec::from_iter(layout)))
+}
+
+impl Manifest {
+    /// Returns the placement.
+    pub fn get_placement(&self) -> Placement {
+        let changed_nodes = self
+            .nodes
+            .iter()
+            .enumerate()
+            .filter(|(_, node)| node.generation > 0);
+        Placement {
+            node_count: self.nodes.len(),
+            layout_hash: compute_layout_hash(&self.nodes),
+            changed_nodes: changed_nodes
+                .map(|(index, node)| (index, node.clone()))
+                .collect(),
+        }
+    }
+
+    /// Adopts the changes of `placement` that this manifest lacks, and returns the indices of their nodes.
+    ///
+    /// # Errors
+    /// If the two disagree about the node at an index. The manifest is then unchanged.
+    pub fn merge_placement(&mut self, placement: &Placement) -> Result<Vec<usize>, String> {
+        let (mut nodes, mut changed_indices) = (self.nodes.clone(), Vec::new());
+        for (&index, node) in &placement.changed_nodes {
+            if index == nodes.len() {
+                nodes.push(node.clone());
+            } else if let Some(known) = nodes.get_mut(index)
+                && known.name == node.name
+                && known.generation < node.generation
+            {
+                *known = node.clone();
+            } else {
+                continue;
+            }
+            changed_indices.push(index);
+        }
+        match nodes.split_at_checked(placement.node_count) {
+            Some((common, added))
+                if compute_layout_hash(common) == placement.layout_hash
+                    && added.iter().all(|node| node.generation > 0) =>
+            {
+                self.nodes = nodes;
+                Ok(changed_indices)
+            }
+            _ => Err("their manifests list different nodes, so one cluster.json was edited or extended separately; \
+                      replace it with a copy from a machine that serves"
+                .to_owned()),
+        }
+    }
+}
+
+/// The file `placement` in a node's directory: a checksum of 8 bytes, then this value as JSON.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(crate) struct PlacementRecord {
+    version: u32,
+    cluster_id: ClusterId,
+    /// The generation of the last process that used the directory.
+    pub generation: u64,
+    pub placement: Placement,
+}
+
+impl PlacementRecord {
+    fn get_path(directory: &ClusterDirectory, name: &str) -> PathBuf {
+        directory.get_node_directory(name).join("placement")
+    }
+
+    /// Reads the record of the node called `name`. A damaged one counts as absent, since peers supply
+    /// its contents again. The write-ahead log reports a directory of another cluster.
+    pub fn load(directory: &ClusterDirectory, name: &str, cluster_id: ClusterId) -> Option<Self> {
+        let bytes = std::fs::read(Self::get_path(directory, name)).ok()?;
+        let (checksum, json) = bytes.split_first_chunk()?;
+        let record: Self = serde_json::from_slice(json).ok()?;
+        let is_intact = xxh3_64(json).to_le_bytes() == *checksum;
+        (is_intact && (record.version, record.cluster_id) == (RECORD_VERSION, cluster_id))
+            .then_some(record)
+    }
+
+    /// Durably records the placement of `manifest` for the process of `node`.
+    pub fn save(
+        directory: &ClusterDirectory,
+        node: &NodeEntry,
+        manifest: &Manifest,
+    ) -> Result<(), ConfigError> {
+        let record = Self {
+            version: RECORD_VERSION,
+            cluster_id: manifest.cluster_id,
+            generation: node.generation,
+            placement: manifest.get_placement(),
+        };
+        if Self::load(directory, &node.name, manifest.cluster_id).as_ref() == Some(&record) {
+            return Ok(());
+        }
+        let json = serde_json::to_vec(&record).expect("a record has only string and integer keys");
+        let bytes = [&xxh3_64(&json).to_le_bytes()[..], &json].concat();
+        write_file_atomically(&Self::get_path(directory, &node.name), &bytes, 0o600)
+    }
+}
+
+impl ClusterDirectory {
+    /// Adds what the nodes in this directory have recorded to `manifest`. A node whose record
+    /// contradicts the manifest reports that when it starts.
+    pub fn merge_recorded_placements(&self, manifest: &mut Manifest) {
+        let mut known = manifest.get_placement();
+        for index in 0..manifest.nodes.len() {
+            let record =
+                PlacementRecord::load(self, &manifest.nodes[index].name, manifest.cluster_id);
+            if let Some(record) = record.filter(|record| known.is_behind(&record.placement)) {
+                _ = manifest.merge_placement(&record.placement);
+                known = manifest.get_placement();
+            }
+        }
+    }
+}

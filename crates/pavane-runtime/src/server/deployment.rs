@@ -1,0 +1,219 @@
+//! Keeps a running node's placement and certificates current.
+//!
+//! A node sends its placement ahead of all messages on each connection, and again when it changes. So a
+//! receiver knows every member that a message names.
+
+use std::sync::Arc;
+
+use pavane_core::{Membership, NodeKind, System};
+
+use super::Server;
+use crate::config::{ClusterDirectory, ConfigError, Manifest, NodeEntry};
+use crate::control::{BuildDescription, ControlRequest, NodeDescription};
+use crate::placement::{Placement, PlacementRecord};
+use crate::tls::Certificates;
+use crate::wire::Packet;
+
+pub(super) struct Deployment {
+    system: System,
+    directory: ClusterDirectory,
+    /// The manifest of the start, with all later changes of the placement.
+    pub manifest: Manifest,
+    pub placement: Placement,
+    pub build: BuildDescription,
+    pub certificates: Option<Certificates>,
+    has_started_empty: bool,
+    /// The reason for which the node must exit.
+    pub failure: Option<ConfigError>,
+}
+
+fn describe_replacement(successor: &NodeEntry) -> String {
+    format!(
+        "node `{}` was moved to {}, so it no longer runs here; its directory here can be deleted",
+        successor.name, successor.address
+    )
+}
+
+pub(super) fn create_membership(
+    system: &System,
+    manifest: &Manifest,
+) -> Result<Arc<Membership>, String> {
+    let groups = manifest.list_groups();
+    let sizes: Vec<_> = groups
+        .map(|nodes| (nodes[0].kind.as_str(), nodes.len()))
+        .collect();
+    let membership = Membership::new(system, &sizes)?;
+    membership.verify_required_roles(system)?;
+    Ok(Arc::new(membership))
+}
+
+impl Deployment {
+    /// Reads the manifest, and adds the changes that the node called `name` has recorded.
+    pub fn load(
+        system: &System,
+        kind: &NodeKind,
+        directory: &ClusterDirectory,
+        name: &str,
+    ) -> Result<Self, ConfigError> {
+        let mut manifest = directory.load_manifest()?;
+        let create_error =
+            |message| ConfigError::from_message(&directory.get_manifest_path(), message);
+        if let Some(record) = PlacementRecord::load(directory, name, manifest.cluster_id) {
+            manifest
+                .merge_placement(&record.placement)
+                .map_err(|cause| {
+                    create_error(format!(
+                        "it does not fit the stored data of node `{name}`: {cause}"
+                    ))
+                })?;
+            // A node whose host is a name listens on all interfaces, which would also succeed on its old machine.
+            if let Some(node) = manifest.nodes.iter().find(|node| node.name == name)
+                && node.generation != record.generation
+                && !node.is_local()
+            {
+                return Err(create_error(describe_replacement(node)));
+            }
+        }
+        let load_certificates = || Certificates::load(&directory.get_tls_directory());
+        Ok(Self {
+            system: *system,
+            directory: directory.clone(),
+            placement: manifest.get_placement(),
+            build: BuildDescription::new(system, kind),
+            certificates: manifest.tls.then(load_certificates).transpose()?,
+            manifest,
+            has_started_empty: false,
+            failure: None,
+        })
+    }
+
+    /// Records the placement in the directory of `node`, which this process has locked.
+    pub fn record_start(
+        &mut self,
+        node: &NodeEntry,
+        is_log_empty: bool,
+    ) -> Result<(), ConfigError> {
+        self.has_started_empty = is_log_empty;
+        if self.build.has_durable_state {
+            self.directory
+                .save_manifest_copy(&node.name, &self.manifest)?;
+        }
+        PlacementRecord::save(&self.directory, node, &self.manifest)
+    }
+}
+
+impl Server {
+    /// Makes an added or moved node known to its group and to the first one, which tell their peers.
+    pub(super) fn announce_placement(&mut self) {
+        let groups = self.membership.list_groups();
+        let indices = groups[0]
+            .nodes
+            .clone()
+            .chain(groups[self.group_index].nodes.clone());
+        for index in indices.filter(|&index| self.entry.generation > 0 && index != self.node_index)
+        {
+            // The handshake of the connection carries the placement.
+            self.peers
+                .send_packet(&mut self.connections, index, &Packet::Probe, &[]);
+        }
+    }
+
+    /// Merges the encoded placement of a peer, and returns it.
+    pub(super) fn receive_placement(&mut self, json: &[u8]) -> Result<Placement, String> {
+        let placement = serde_json::from_slice(json)
+            .map_err(|error| format!("malformed placement: {error}"))?;
+        self.merge_placement(&placement)?;
+        match &self.deployment.failure {
+            Some(error) => Err(error.to_string()),
+            None => Ok(placement),
+        }
+    }
+
+    /// Stores the changes in `placement`, and then applies them. If one replaces this process, it exits.
+    fn merge_placement(&mut self, placement: &Placement) -> Result<(), String> {
+        let deployment = &mut self.deployment;
+        if *placement == deployment.placement || deployment.failure.is_some() {
+            return Ok(());
+        }
+        let mut manifest = deployment.manifest.clone();
+        let changed_indices = (manifest.merge_placement(placement)).map_err(|cause| {
+            format!("node `{}` and its peer disagree: {cause}", self.entry.name)
+        })?;
+        if changed_indices.is_empty() {
+            return Ok(());
+        }
+        let membership = create_membership(&deployment.system, &manifest)?;
+        deployment.failure =
+            PlacementRecord::save(&deployment.directory, &self.entry, &manifest).err();
+        if changed_indices.contains(&self.node_index) {
+            let message = describe_replacement(&manifest.nodes[self.node_index]);
+            deployment.failure = Some(ConfigError::from_message(
+                deployment.directory.get_root(),
+                message,
+            ));
+        }
+        if deployment.failure.is_some() {
+            return Ok(());
+        }
+        tracing::info!(node = %self.entry.name, changed_node_count = changed_indices.len(), "the placement changed");
+        self.node.set_membership(membership.clone());
+        self.membership = membership;
+        if let Some(names) = &mut self.node_names {
+            *names = manifest
+                .nodes
+                .iter()
+                .map(|node| node.name.clone())
+                .collect();
+        }
+        self.peers
+            .update_placement(&mut self.connections, &manifest, &changed_indices);
+        deployment.placement = manifest.get_placement();
+        deployment.manifest = manifest;
+        Ok(())
+    }
+
+    fn install_certificates(&mut self, certificates: Certificates) -> Result<(), String> {
+        let current = self
+            .deployment
+            .certificates
+            .as_mut()
+            .ok_or("the cluster does not use TLS")?;
+        current.verify_successor(&certificates)?;
+        let (server_config, client_config) = certificates.create_node_configs()?;
+        let directory = self.deployment.directory.get_tls_directory();
+        certificates
+            .save(&directory)
+            .map_err(|error| error.to_string())?;
+        self.connections.tls = Some(server_config);
+        self.peers.tls = Some(client_config);
+        *current = certificates;
+        Ok(())
+    }
+
+    /// Runs the encoded [`ControlRequest`] in `json`, and returns the encoded response.
+    pub(super) fn handle_control_request(&mut self, json: &[u8]) -> Result<Vec<u8>, String> {
+        match serde_json::from_slice(json)
+            .map_err(|error| format!("malformed control request: {error}"))?
+        {
+            ControlRequest::Describe => {}
+            ControlRequest::UpdatePlacement {
+                base: Some(base), ..
+            } if base.is_behind(&self.deployment.placement) => {
+                return Err("another command has changed the placement in the meantime".to_owned());
+            }
+            ControlRequest::UpdatePlacement { placement, .. } => {
+                self.merge_placement(&placement)?
+            }
+            ControlRequest::InstallCertificates(certificates) => {
+                self.install_certificates(certificates)?
+            }
+        }
+        let description = NodeDescription {
+            placement: self.deployment.placement.clone(),
+            build: self.deployment.build.clone(),
+            has_started_empty: self.deployment.has_started_empty,
+        };
+        Ok(serde_json::to_vec(&description)
+            .expect("a description has only string and integer keys"))
+    }
+}

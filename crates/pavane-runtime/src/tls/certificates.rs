@@ -1,0 +1,272 @@
+//! Issues, verifies and stores the certificates of a cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+
+use super::{Identity, NODE_DNS_NAME, create_provider, has_name};
+use crate::config::{ConfigError, write_file_atomically};
+
+const AUTHORITIES_FILE: &str = "ca.pem";
+const AUTHORITY_KEY_FILE: &str = "ca.key";
+const FILE_NAMES: [&str; 6] = [
+    AUTHORITIES_FILE,
+    AUTHORITY_KEY_FILE,
+    "node.pem",
+    "node.key",
+    "client.pem",
+    "client.key",
+];
+
+/// The files of a TLS directory, by name. A process needs only some of them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Certificates(BTreeMap<String, String>);
+
+/// Handshakes run on a node's event loop, and a new leader gets hundreds at once. With `rcgen`'s
+/// default, P-384, each takes milliseconds. Ed25519 is faster still, but OpenSSL 3.0, and so `curl`,
+/// cannot load the PKCS #8 v2 keys that `ring` writes for it.
+fn generate_key() -> Result<KeyPair, String> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(format_error)
+}
+
+fn format_error(error: impl ToString) -> String {
+    error.to_string()
+}
+
+/// The name depends on `key`, so that the authorities of one file differ in it.
+fn create_authority_parameters(key: &KeyPair) -> CertificateParams {
+    let hash = xxhash_rust::xxh3::xxh3_64(key.public_key_raw());
+    let mut parameters = CertificateParams::default();
+    let name = format!("Pavane cluster authority {hash:016x}");
+    parameters.distinguished_name.push(DnType::CommonName, name);
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    parameters
+}
+
+impl Certificates {
+    /// Reads the files that `directory` has and this user may read.
+    pub fn load(directory: &Path) -> Result<Self, ConfigError> {
+        let lock = File::open(directory).map_err(|error| ConfigError::from_io(directory, error))?;
+        // A file system without locks is usable, as long as no renewal is in progress.
+        _ = lock.lock_shared();
+        let read_file = |name: &str| {
+            Some((
+                name.to_owned(),
+                fs::read_to_string(directory.join(name)).ok()?,
+            ))
+        };
+        Ok(Self(FILE_NAMES.into_iter().filter_map(read_file).collect()))
+    }
+
+    /// Durably writes the files that differ from those in `directory`.
+    pub fn save(&self, directory: &Path) -> Result<(), ConfigError> {
+        let lock_directory = || -> io::Result<File> {
+            DirBuilder::new()
+                .recursive(true)
+                .mode(0o700)
+                .create(directory)?;
+            let handle = File::open(directory)?;
+            handle.lock().map(|()| handle)
+        };
+        let _lock = lock_directory().map_err(|error| ConfigError::from_io(directory, error))?;
+        for name in FILE_NAMES {
+            let path = directory.join(name);
+            if let Some(text) = self.0.get(name)
+                && fs::read_to_string(&path).ok().as_ref() != Some(text)
+            {
+                write_file_atomically(&path, text.as_bytes(), 0o600)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn parse_file<T: PemObject>(&self, name: &str) -> Result<Vec<T>, String> {
+        let text = self
+            .0
+            .get(name)
+            .ok_or_else(|| format!("{name} is missing or unreadable"))?;
+        match T::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>() {
+            Ok(items) if items.is_empty() => {
+                Err(format!("{name} has no PEM section of the expected type"))
+            }
+            result => result.map_err(|error| format!("{name}: {error}")),
+        }
+    }
+
+    fn parse_chain(&self, identity: Identity) -> Result<Vec<CertificateDer<'static>>, String> {
+        self.parse_file(&format!("{}.pem", identity.get_file_stem()))
+    }
+
+    fn parse_key(&self, identity: Identity) -> Result<PrivateKeyDer<'static>, String> {
+        Ok(self
+            .parse_file(&format!("{}.key", identity.get_file_stem()))?
+            .remove(0))
+    }
+
+    fn parse_authorities(&self) -> Result<Arc<RootCertStore>, String> {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(self.parse_file(AUTHORITIES_FILE)?);
+        Ok(Arc::new(roots))
+    }
+
+    fn create_verifier(&self) -> Result<Arc<dyn ClientCertVerifier>, String> {
+        WebPkiClientVerifier::builder_with_provider(self.parse_authorities()?, create_provider())
+            .build()
+            .map_err(|error| format!("{AUTHORITIES_FILE}: {error}"))
+    }
+
+    pub(super) fn create_client_config(
+        &self,
+        identity: Identity,
+    ) -> Result<Arc<ClientConfig>, String> {
+        let mut config = ClientConfig::builder_with_provider(create_provider())
+            .with_safe_default_protocol_versions()
+            .map_err(format_error)?
+            .with_root_certificates(self.parse_authorities()?)
+            .with_client_auth_cert(self.parse_chain(identity)?, self.parse_key(identity)?)
+            .map_err(format_error)?;
+        config.resumption = rustls::client::Resumption::disabled();
+        Ok(Arc::new(config))
+    }
+
+    /// Returns the configurations with which a node accepts and opens connections.
+    pub(crate) fn create_node_configs(
+        &self,
+    ) -> Result<(Arc<ServerConfig>, Arc<ClientConfig>), String> {
+        let mut config = ServerConfig::builder_with_provider(create_provider())
+            .with_safe_default_protocol_versions()
+            .map_err(format_error)?
+            .with_client_cert_verifier(self.create_verifier()?)
+            .with_single_cert(
+                self.parse_chain(Identity::Node)?,
+                self.parse_key(Identity::Node)?,
+            )
+            .map_err(format_error)?;
+        config.send_tls13_tickets = 0;
+        Ok((Arc::new(config), self.create_client_config(Identity::Node)?))
+    }
+
+    /// Verifies that these authorities have issued the certificate of `identity` in `subject`.
+    fn verify_issuer(&self, subject: &Self, identity: Identity) -> Result<(), String> {
+        let chain = subject.parse_chain(identity)?;
+        let result =
+            self.create_verifier()?
+                .verify_client_cert(&chain[0], &chain[1..], UnixTime::now());
+        result.map(drop).map_err(format_error)
+    }
+
+    /// Verifies that nodes with these files and nodes with `successor` all accept each other.
+    ///
+    /// # Errors
+    /// A message that names the certificate that would be refused.
+    pub fn verify_successor(&self, successor: &Self) -> Result<(), String> {
+        if !successor.covers_host(NODE_DNS_NAME) {
+            return Err(format!("the new node.pem lacks the name {NODE_DNS_NAME}"));
+        }
+        let (current, new) = (("current", self), ("new", successor));
+        for (verifier, subject) in [(new, new), (current, new), (new, current)] {
+            verifier.1.verify_issuer(subject.1, Identity::Node).map_err(|error| {
+                format!(
+                    "the {} ca.pem does not accept the {} node.pem ({error}); add an authority, then renew, then remove the old authorities",
+                    verifier.0, subject.0
+                )
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the node certificate is valid for `host`.
+    pub fn covers_host(&self, host: &str) -> bool {
+        match (self.parse_chain(Identity::Node), ServerName::try_from(host)) {
+            (Ok(chain), Ok(name)) => has_name(&chain[0], &name),
+            _ => false,
+        }
+    }
+
+    /// Returns `ca.key`, if it belongs to an authority in `ca.pem`.
+    fn find_authority_key(&self) -> Option<KeyPair> {
+        let key = KeyPair::from_pem(self.0.get(AUTHORITY_KEY_FILE)?).ok()?;
+        let authorities = self.parse_authorities().ok()?;
+        let mut roots = authorities.roots.iter();
+        roots
+            .any(|root| root.subject_public_key_info.ends_with(key.public_key_raw()))
+            .then_some(key)
+    }
+
+    fn get_authority_key(&self) -> Result<KeyPair, String> {
+        let message = "ca.key is missing, or belongs to no authority in ca.pem";
+        self.find_authority_key().ok_or_else(|| message.to_owned())
+    }
+
+    /// Returns whether certificates can be issued without a new authority.
+    pub fn has_authority_key(&self) -> bool {
+        self.find_authority_key().is_some()
+    }
+
+    fn append_authority(&mut self, key: &KeyPair) -> Result<(), String> {
+        let certificate = create_authority_parameters(key)
+            .self_signed(key)
+            .map_err(format_error)?;
+        let authorities = self.0.entry(AUTHORITIES_FILE.to_owned()).or_default();
+        *authorities = format!("{authorities}\n{}", certificate.pem())
+            .trim_start()
+            .to_owned();
+        self.0
+            .insert(AUTHORITY_KEY_FILE.to_owned(), key.serialize_pem());
+        Ok(())
+    }
+
+    /// Adds a new authority to `ca.pem`. It issues all later certificates.
+    pub fn add_authority(&mut self) -> Result<(), String> {
+        self.append_authority(&generate_key()?)
+    }
+
+    /// Removes all authorities from `ca.pem` but that of `ca.key`.
+    pub fn remove_old_authorities(&mut self) -> Result<(), String> {
+        let key = self.get_authority_key()?;
+        self.0.remove(AUTHORITIES_FILE);
+        self.append_authority(&key)
+    }
+
+    /// Replaces the key and certificate of `identity`. That of a node is valid for `hosts`.
+    pub fn issue_certificate(&mut self, identity: Identity, hosts: &[&str]) -> Result<(), String> {
+        let authority_key = self.get_authority_key()?;
+        let issuer = Issuer::new(create_authority_parameters(&authority_key), authority_key);
+        let (stem, key) = (identity.get_file_stem(), generate_key()?);
+        let names: BTreeSet<_> = match identity {
+            Identity::Node => hosts.iter().copied().chain([NODE_DNS_NAME]).collect(),
+            Identity::Client => ["client.pavane.invalid"].into(),
+        };
+        let names = Vec::from_iter(names.into_iter().map(String::from));
+        let mut parameters = CertificateParams::new(names).map_err(format_error)?;
+        parameters
+            .distinguished_name
+            .push(DnType::CommonName, format!("Pavane {stem}"));
+        parameters.use_authority_key_identifier_extension = true;
+        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        if identity == Identity::Node {
+            parameters
+                .extended_key_usages
+                .push(ExtendedKeyUsagePurpose::ServerAuth);
+        }
+        let certificate = parameters.signed_by(&key, &issuer).map_err(format_error)?;
+        self.0.insert(format!("{stem}.pem"), certificate.pem());
+        self.0.insert(format!("{stem}.key"), key.serialize_pem());
+        Ok(())
+    }
+}

@@ -1,0 +1,106 @@
+//! Mutual TLS: the certificates of a cluster, and the rustls configurations that use them.
+//!
+//! A directory holds a `.pem` and a `.key` file for each of `ca`, `node` and `client`. Only a node
+//! certificate has the name [`NODE_DNS_NAME`], so a client cannot act as a peer.
+
+mod certificates;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::ClientConfig;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::server::ParsedCertificate;
+
+use crate::config::ConfigError;
+pub use certificates::Certificates;
+
+/// The DNS name in every node certificate. It is never resolved.
+pub const NODE_DNS_NAME: &str = "node.pavane.invalid";
+/// The start of a TLS alert record, which is what a node answers to a client without TLS.
+pub(crate) const ALERT_PREFIX: [u8; 3] = [21, 3, 3];
+
+/// Which certificate of a TLS directory a process presents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Identity {
+    /// `node.pem` and `node.key`.
+    Node,
+    /// `client.pem` and `client.key`.
+    Client,
+}
+
+impl Identity {
+    fn get_file_stem(self) -> &'static str {
+        match self {
+            Self::Node => "node",
+            Self::Client => "client",
+        }
+    }
+}
+
+/// Returns the host of `host:port`, without the brackets of an IPv6 address.
+pub(crate) fn get_host(address: &str) -> &str {
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+    host.trim_matches(['[', ']'])
+}
+
+/// Writes a new certificate authority, a node certificate that is valid for `hosts`, and a client
+/// certificate to `directory`.
+pub fn generate_certificates(directory: &Path, hosts: &[&str]) -> Result<(), ConfigError> {
+    let mut certificates = Certificates::default();
+    (certificates.add_authority())
+        .and_then(|()| certificates.issue_certificate(Identity::Node, hosts))
+        .and_then(|()| certificates.issue_certificate(Identity::Client, hosts))
+        .map_err(|error| ConfigError::from_message(directory, error))?;
+    // The directory appears complete or not at all, since its presence means "already generated".
+    let temporary_directory = directory.with_added_extension("tmp");
+    certificates.save(&temporary_directory)?;
+    std::fs::rename(&temporary_directory, directory)
+        .map_err(|error| ConfigError::from_io(directory, error))
+}
+
+/// AES-128-GCM comes first because it is the cheapest suite on processors with AES instructions.
+#[allow(
+    deprecated,
+    reason = "ring builds in seconds and without cmake; it lacks only post-quantum key exchange"
+)]
+fn create_provider() -> Arc<rustls::crypto::CryptoProvider> {
+    let mut provider = rustls::crypto::ring::default_provider();
+    provider
+        .cipher_suites
+        .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
+}
+
+/// Loads the configuration for connecting to nodes as `identity`.
+pub fn load_client_config(
+    directory: &Path,
+    identity: Identity,
+) -> Result<Arc<ClientConfig>, ConfigError> {
+    let config = Certificates::load(directory)?.create_client_config(identity);
+    config.map_err(|error| ConfigError::from_message(directory, error))
+}
+
+/// Returns the name to verify when connecting to any node.
+pub fn get_server_name() -> ServerName<'static> {
+    ServerName::try_from(NODE_DNS_NAME).expect("NODE_DNS_NAME is a valid DNS name")
+}
+
+/// Returns whether a verified `certificate` belongs to a node.
+pub fn is_node_certificate(certificate: &CertificateDer<'_>) -> bool {
+    has_name(certificate, &get_server_name())
+}
+
+fn has_name(certificate: &CertificateDer<'_>, name: &ServerName<'_>) -> bool {
+    ParsedCertificate::try_from(certificate)
+        .and_then(|parsed| rustls::client::verify_server_name(&parsed, name))
+        .is_ok()
+}
+
+/// Starts the TLS session of a connection to a node.
+pub(crate) fn create_client_session(
+    config: &Arc<ClientConfig>,
+) -> std::io::Result<rustls::Connection> {
+    let session = rustls::ClientConnection::new(config.clone(), get_server_name());
+    session.map(Into::into).map_err(std::io::Error::other)
+}

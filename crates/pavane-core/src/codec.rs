@@ -53,6 +53,40 @@ pub(crate) fn create_error(message: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message.into())
 }
 
+/// Returns whether two `Debug` texts are equal, apart from the order of the items within braces, in
+/// which equal hash tables differ.
+pub(crate) fn is_same_text(left: &str, right: &str) -> bool {
+    left == right || sort_items(&mut left.chars()) == sort_items(&mut right.chars())
+}
+
+/// Returns `text` up to its first unmatched closing bracket, with the items within braces sorted.
+fn sort_items(text: &mut std::str::Chars) -> String {
+    let (mut items, mut item) = (Vec::new(), String::new());
+    while let Some(character) = text.next() {
+        match character {
+            ',' => items.push(std::mem::take(&mut item)),
+            ' ' => {}
+            '"' | '\'' => {
+                item.push(character);
+                while let Some(quoted) = text.next().filter(|&quoted| quoted != character) {
+                    item.push(quoted);
+                    item.extend((quoted == '\\').then(|| text.next()).flatten());
+                }
+            }
+            '(' | '[' | '{' => item += &format!("{character}{})", sort_items(text)),
+            ')' | ']' => break,
+            '}' => {
+                items.push(std::mem::take(&mut item));
+                items.sort_unstable();
+                break;
+            }
+            _ => item.push(character),
+        }
+    }
+    items.push(item);
+    items.join(",")
+}
+
 /// Splits a slice that is preceded by its `u32` length off the start of `input`, without copying.
 pub fn read_slice<'a>(input: &mut &'a [u8]) -> io::Result<&'a [u8]> {
     let length = u32::deserialize(input)? as usize;

@@ -63,7 +63,10 @@ pub use program::{
 pub use recovery::Recovery;
 pub use request::{Call, Refusal, RefusalKind, RequestInfo};
 pub use role::{Family, Field, Ordered, Protocol, ProtocolInfo, Role, RoleInfo, RoleState};
-pub use schema::{OpaqueType, Schema, SchemaHash, SchemaHasher, TypeProbe};
+pub use schema::{
+    OpaqueType, RoleSchema, Schema, SchemaHash, SchemaHasher, StorageConflict, StorageDescription,
+    TypeProbe, convert_stored,
+};
 pub use signal::{Condition, Signal};
 #[doc(hidden)]
 pub use slots::Slots;

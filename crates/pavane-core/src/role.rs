@@ -1,6 +1,8 @@
 //! The traits that the compiler implements for each `role` and `protocol` item.
 
-use crate::{Durable, ParameterInfo, Parameters, PartInfo, ProcedureInfo, RoleId, Value};
+use crate::{
+    Durable, ParameterInfo, Parameters, PartInfo, ProcedureInfo, RoleId, RoleSchema, Value,
+};
 use std::any::Any;
 use xxhash_rust::const_xxh3::xxh3_64;
 
@@ -74,6 +76,9 @@ pub trait RoleState: Any {
 
     /// Visits the fields in a fixed order, under names of the form `Role.field`.
     fn visit_fields(&mut self, visit: &mut dyn FnMut(&'static str, Field));
+
+    /// Adds the types of the durable fields, and the migrations of earlier ones.
+    fn describe_fields(&self, _schema: &mut RoleSchema) {}
 }
 
 /// A role of a choreography.

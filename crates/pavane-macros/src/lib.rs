@@ -19,6 +19,9 @@ pub fn choreography(input: TokenStream) -> TokenStream {
 
 /// Derives what a field, variable or message needs: `Clone`, `Debug`, `PartialEq`, `Eq`, `Schema` and
 /// the traits of Borsh. `#[pavane::data(json)]` adds those of serde, for requests and their results.
+///
+/// The attributes `#[pavane(added)]`, `#[pavane(renamed_from = "NAME")]` and
+/// `#[pavane(migrate_from = OLD_TYPE)]` open stored data of an earlier definition. See `docs/library.md`.
 #[proc_macro_attribute]
 pub fn data(arguments: TokenStream, item: TokenStream) -> TokenStream {
     let arguments = proc_macro2::TokenStream::from(arguments);
@@ -45,7 +48,7 @@ pub fn data(arguments: TokenStream, item: TokenStream) -> TokenStream {
 }
 
 /// Derives `pavane::Schema`, for a type that derives the traits of Borsh without `#[pavane::data]`.
-#[proc_macro_derive(Schema, attributes(borsh))]
+#[proc_macro_derive(Schema, attributes(borsh, pavane))]
 pub fn derive_schema(item: TokenStream) -> TokenStream {
     pavane_compiler::derive_schema(item.into()).into()
 }

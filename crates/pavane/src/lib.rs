@@ -43,8 +43,8 @@ pub use pavane_core::{
     Call, Cell, Changeable, Condition, Context, Data, Durable, Event, Join, Joined, Logged, Max,
     Member, MemberMap, MemberSet, Min, NodeKind, Ordered, PHASE_COUNT, Port, Recovery, Refusal,
     RefusalKind, Replies, Role, Schema, SchemaHasher, Sequence, Signal, SpillSequence, System,
-    Table, Timer, Timers, borsh, bytes, decode, encode, encode_into, prefetch_range,
-    prefetch_value, read_slice, serde, write_slice,
+    Table, Timer, Timers, borsh, bytes, convert_stored, decode, encode, encode_into,
+    prefetch_range, prefetch_value, read_slice, serde, write_slice,
 };
 pub use pavane_macros::*;
 #[doc(inline)]

@@ -1,5 +1,6 @@
 //! Roles and node kinds.
 
+use super::schema::{emit_describe_fields, list_rust_attributes};
 use super::{emit_documented, emit_in_child_module};
 use crate::ast::{Cardinality, Choreography, Field, FieldKind, Role};
 use crate::check::Roles;
@@ -21,12 +22,15 @@ fn emit_field_type(field: &Field, roles: &Roles) -> TokenStream {
 pub(super) fn emit_role(role: &Role, roles: &Roles) -> (TokenStream, TokenStream) {
     let (name, name_text) = (&role.name, role.name.to_string());
     let attributes = emit_documented(
-        &role.attributes,
+        &list_rust_attributes(&role.attributes),
         &format!("The state of one member of the role `{name}`."),
     );
     let fields = role.fields.iter().map(|field| {
         let (name, ty) = (&field.name, emit_field_type(field, roles));
-        let attributes = emit_documented(&field.attributes, &format!("The field `{name}`."));
+        let attributes = emit_documented(
+            &list_rust_attributes(&field.attributes),
+            &format!("The field `{name}`."),
+        );
         code!(@name => #attributes pub #name: #ty)
     });
     let definition = code! {
@@ -62,6 +66,7 @@ pub(super) fn emit_role(role: &Role, roles: &Roles) -> (TokenStream, TokenStream
             Some(code!(impl pavane_core::Ordered for #name {})),
         ),
     };
+    let describe_fields = emit_describe_fields(role);
     let implementations = code! {
         impl pavane_core::Role for #name {
             const INFO: pavane_core::RoleInfo = pavane_core::RoleInfo {
@@ -101,6 +106,8 @@ pub(super) fn emit_role(role: &Role, roles: &Roles) -> (TokenStream, TokenStream
             fn visit_fields(&mut self, visit: &mut dyn FnMut(&'static str, pavane_core::Field)) {
                 #(#visits)*
             }
+
+            #describe_fields
         }
 
         #ordered_impl

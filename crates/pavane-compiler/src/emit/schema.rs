@@ -1,8 +1,14 @@
-//! The code that hashes the structure of types, against `pavane-core`'s `schema` module.
+//! The code that describes the structure of types, against `pavane-core`'s `schema` module.
 
+use crate::ast::{FieldKind, Role};
 use crate::source_text::format_tokens;
 use proc_macro2::TokenStream;
-use syn::{Attribute, Data, DeriveInput, Fields, GenericArgument, PathArguments, Type};
+use quote::ToTokens;
+use syn::ext::IdentExt;
+use syn::{
+    Attribute, Data, DeriveInput, Expr, Fields, GenericArgument, Ident, LitStr, PathArguments,
+    Token, Type,
+};
 
 /// Lists the types that `ty` is spelled with.
 fn list_arguments(ty: &Type) -> Vec<&Type> {
@@ -28,20 +34,232 @@ fn list_arguments(ty: &Type) -> Vec<&Type> {
     }
 }
 
-/// Adds `ty` to `hasher`: its schema or, if it has none, its spelling and its arguments.
-fn emit_type(ty: &Type) -> TokenStream {
-    let spelling = format_tokens(ty);
-    // An argument that is one identifier may be a constant, which is no type. Those are uppercase.
-    let arguments = list_arguments(ty).into_iter().filter(|argument| {
+/// Like [`list_arguments`]. An argument that is one identifier may be a constant, which is no type.
+/// Those are uppercase.
+fn list_type_arguments(ty: &Type) -> impl Iterator<Item = &Type> {
+    list_arguments(ty).into_iter().filter(|argument| {
         let text = format_tokens(argument);
         !text.rsplit("::").next().is_some_and(is_constant_name)
-    });
-    let arguments = arguments.map(emit_type);
+    })
+}
+
+/// Returns the name of `ty` without its path and arguments.
+fn get_type_name(ty: &Type) -> String {
+    match ty {
+        Type::Path(path) => format_tokens(&path.path.segments.last().map(|segment| &segment.ident)),
+        Type::Group(group) => get_type_name(&group.elem),
+        Type::Tuple(_) => "tuple".to_owned(),
+        ty => format_tokens(ty),
+    }
+}
+
+/// Gives `hasher` the decoders of `ty` and of the types in its spelling.
+fn emit_decoders(ty: &Type) -> TokenStream {
+    let arguments = list_type_arguments(ty).map(emit_decoders);
+    code!(<::pavane::__private::TypeProbe<#ty>>::add_decoder(hasher); #(#arguments)*)
+}
+
+/// Adds `ty` to `hasher`: its schema or, if it has none, its spelling and its arguments.
+fn emit_type(ty: &Type) -> TokenStream {
+    let (spelling, name) = (format_tokens(ty), get_type_name(ty));
+    let arguments = list_type_arguments(ty).map(emit_type);
     code! {
         if !<::pavane::__private::TypeProbe<#ty>>::add_type(hasher) {
-            hasher.add_text(#spelling);
-            #(#arguments)*
+            hasher.hash_text(#spelling);
+            hasher.add_opaque::<#ty>(#name, |#[allow(unused_variables)] hasher| { #(#arguments)* });
         }
+    }
+}
+
+/// Like [`emit_type`], for a type that may be stored.
+fn emit_stored_type(ty: &Type) -> TokenStream {
+    [emit_decoders(ty), emit_type(ty)].into_iter().collect()
+}
+
+/// Rejects a `SpillSequence` in the spelling of `ty`. Only a durable field retains its payloads.
+fn reject_spill_sequences(ty: &Type) -> TokenStream {
+    if get_type_name(ty) == "SpillSequence" {
+        let message = "a `SpillSequence` keeps its payloads in the node's log, so it must be a `durable` field itself; use `Sequence`";
+        return syn::Error::new_spanned(ty, message).into_compile_error();
+    }
+    list_type_arguments(ty)
+        .map(reject_spill_sequences)
+        .collect()
+}
+
+fn reject_interior_mutability(ty: &Type) -> TokenStream {
+    code!(@ty => <::pavane::__private::TypeProbe<#ty>>::reject_interior_mutability();)
+}
+
+/// Rejects what the encoding of a volatile field, a variable or a message does not preserve.
+fn emit_assertions(ty: &Type) -> TokenStream {
+    [reject_interior_mutability(ty), reject_spill_sequences(ty)]
+        .into_iter()
+        .collect()
+}
+
+/// Returns a closure that adds the types that a durable field of the type `ty` stores.
+fn emit_durable_type(ty: &Type) -> TokenStream {
+    if let Type::Group(group) = ty {
+        return emit_durable_type(&group.elem);
+    }
+    let name = get_type_name(ty);
+    let mut arguments: Vec<Type> = list_arguments(ty).into_iter().cloned().collect();
+    let is_container = matches!(
+        (name.as_str(), arguments.len()),
+        ("Cell" | "Sequence" | "SpillSequence" | "Logged", 1) | ("Table", 2)
+    );
+    if let ("Logged", [value]) = (name.as_str(), &arguments[..]) {
+        arguments.push(syn::parse_quote!(<#value as ::pavane::Changeable>::Change));
+    }
+    // The probe fails if an argument has no schema, and the spelling if the type is an alias.
+    let (decoders, fallback) = if is_container {
+        let types = arguments.iter().map(emit_type);
+        (
+            arguments.iter().map(emit_decoders).collect(),
+            code!(hasher.add_container(#name, |hasher| { #(#types)* });),
+        )
+    } else {
+        (emit_decoders(ty), emit_type(ty))
+    };
+    let (assertion, errors) = (
+        reject_interior_mutability(ty),
+        arguments.iter().map(reject_spill_sequences),
+    );
+    emit_closure(code! {
+        #assertion #(#errors)* #decoders
+        let is_added = <::pavane::__private::TypeProbe<#ty>>::add_container(hasher);
+        if is_added { return; }
+        #fallback
+    })
+}
+
+/// The options of the `pavane` attributes of one item.
+#[derive(Default)]
+struct Options {
+    /// The value of an added field in older data.
+    added: Option<TokenStream>,
+    renamed_from: Option<LitStr>,
+    migrate_from: Option<Type>,
+    /// The name and type of each retired field, and the function that takes its value.
+    migrations: Vec<(Ident, Type, Expr)>,
+}
+
+impl Options {
+    /// Parses `attributes`, which may hold the options whose syntax is in `allowed`.
+    fn parse(attributes: &[Attribute], allowed: &[&str]) -> syn::Result<Self> {
+        let mut options = Self::default();
+        for attribute in attributes
+            .iter()
+            .filter(|attribute| is_pavane_attribute(attribute))
+        {
+            attribute.parse_nested_meta(|meta| {
+                let name = format_tokens(&meta.path);
+                if !allowed
+                    .iter()
+                    .any(|syntax| syntax.split([' ', '(']).next() == Some(&name))
+                {
+                    return Err(meta.error(match allowed {
+                        [] => "only a `durable` field takes a `pavane` attribute".to_owned(),
+                        _ => format!("expected `{}`", allowed.join("` or `")),
+                    }));
+                }
+                match name.as_str() {
+                    "added" if meta.input.peek(Token![=]) => {
+                        options.added = Some(meta.value()?.parse::<Expr>()?.into_token_stream());
+                    }
+                    "added" => {
+                        options.added =
+                            Some(code!(@meta.path => ::core::default::Default::default()))
+                    }
+                    "renamed_from" => options.renamed_from = Some(meta.value()?.parse()?),
+                    "migrate_from" => options.migrate_from = Some(meta.value()?.parse()?),
+                    _ => {
+                        let content;
+                        syn::parenthesized!(content in meta.input);
+                        let (name, _, ty) = (
+                            content.parse()?,
+                            content.parse::<Token![:]>()?,
+                            content.parse()?,
+                        );
+                        content.parse::<Token![=>]>()?;
+                        options.migrations.push((name, ty, content.parse()?));
+                    }
+                }
+                Ok(())
+            })?;
+        }
+        Ok(options)
+    }
+
+    fn emit_previous_name(&self) -> Option<TokenStream> {
+        self.renamed_from
+            .as_ref()
+            .map(|name| code!(hasher.set_previous_name(#name);))
+    }
+}
+
+const RENAMED_SYNTAX: &str = "renamed_from = \"NAME\"";
+
+fn is_pavane_attribute(attribute: &Attribute) -> bool {
+    attribute.path().is_ident("pavane")
+}
+
+/// Lists the attributes of a role or of its field that rustc is to see.
+pub(super) fn list_rust_attributes(attributes: &[Attribute]) -> Vec<Attribute> {
+    attributes
+        .iter()
+        .filter(|attribute| !is_pavane_attribute(attribute))
+        .cloned()
+        .collect()
+}
+
+/// Returns the method `RoleState::describe_fields` of `role`.
+pub(super) fn emit_describe_fields(role: &Role) -> TokenStream {
+    let qualify = |name: String| {
+        if name.contains('.') {
+            name
+        } else {
+            format!("{}.{name}", role.name)
+        }
+    };
+    let emit_field = |field: &crate::ast::Field| {
+        let allowed = (field.kind == FieldKind::Durable).then_some(RENAMED_SYNTAX);
+        let (options, name) = (
+            Options::parse(&field.attributes, allowed.as_slice())?,
+            &field.name,
+        );
+        Ok(match field.kind {
+            FieldKind::Parameter => TokenStream::new(),
+            FieldKind::Volatile => emit_assertions(&field.ty),
+            FieldKind::Include => {
+                code!(::pavane::__private::RoleState::describe_fields(&self.#name, schema);)
+            }
+            FieldKind::Durable => {
+                let (name, describe) = (
+                    qualify(name.unraw().to_string()),
+                    emit_durable_type(&field.ty),
+                );
+                let previous_name = match options.renamed_from.map(|name| qualify(name.value())) {
+                    Some(name) => code!(::core::option::Option::Some(#name)),
+                    None => code!(::core::option::Option::None),
+                };
+                code!(schema.add_field(#name, #previous_name, #describe);)
+            }
+        })
+    };
+    let emit_migration = |(name, ty, function): (Ident, Type, Expr)| {
+        let (name, describe) = (qualify(name.unraw().to_string()), emit_durable_type(&ty));
+        code!(schema.add_migration::<Self, #ty>(#name, #describe, #function);)
+    };
+    let options = Options::parse(&role.attributes, &["migrate(FIELD: OLD_TYPE => FUNCTION)"]);
+    let migrations =
+        options.map(|options| options.migrations.into_iter().map(emit_migration).collect());
+    let statements = role.fields.iter().map(emit_field).chain([migrations]);
+    let statements = statements.map(|result| result.unwrap_or_else(syn::Error::into_compile_error));
+    code! {
+        #[allow(unused_variables)]
+        fn describe_fields(&self, schema: &mut ::pavane::__private::RoleSchema) { #(#statements)* }
     }
 }
 
@@ -63,7 +281,11 @@ fn emit_closure(statements: TokenStream) -> TokenStream {
 
 /// Returns a constant expression of the type `SchemaHash`.
 pub(super) fn emit_schema_hash<'a>(types: impl Iterator<Item = &'a Type>) -> TokenStream {
-    let closure = emit_closure(types.map(emit_type).collect());
+    let closure = emit_closure(
+        types
+            .flat_map(|ty| [emit_assertions(ty), emit_type(ty)])
+            .collect(),
+    );
     code!(::pavane::__private::SchemaHash::new(#closure))
 }
 
@@ -77,14 +299,118 @@ fn list_borsh_options(attributes: &[Attribute]) -> Vec<String> {
     options.filter(|text| !text.starts_with("crate")).collect()
 }
 
-fn emit_fields(fields: &Fields) -> TokenStream {
-    let emit_field = |field: &syn::Field| {
-        let options = list_borsh_options(&field.attrs).join(",");
-        let text = format!("field {} {options}", format_tokens(&field.ident));
-        let ty = emit_type(&field.ty);
-        (options != "skip").then(|| code!(hasher.add_text(#text); #ty))
+/// With `has_initializer`, a method of the type computes its skipped fields after decoding.
+fn emit_fields(fields: &Fields, has_initializer: bool) -> syn::Result<TokenStream> {
+    let (mut output, mut position, mut added_count) = (TokenStream::new(), 0, 0);
+    for field in fields {
+        let (ty, borsh_options) = (&field.ty, list_borsh_options(&field.attrs).join(","));
+        if borsh_options
+            .split(',')
+            .any(|option| option.trim() == "skip")
+        {
+            if has_initializer || get_type_name(ty) == "PhantomData" {
+                continue;
+            }
+            let message = "a field with `#[borsh(skip)]` is lost in messages, at restarts and between the checker's steps; remove the attribute, or derive the field with `#[borsh(init = METHOD)]`";
+            return Err(syn::Error::new_spanned(field, message));
+        }
+        let options = Options::parse(&field.attrs, &["added", "added = VALUE", RENAMED_SYNTAX])?;
+        // An added field does not shift the names of the unnamed ones after it.
+        let (prefix, count) = if options.added.is_some() {
+            ("added ", &mut added_count)
+        } else {
+            ("", &mut position)
+        };
+        let name = field
+            .ident
+            .as_ref()
+            .map_or(format!("{prefix}{count}"), |name| name.unraw().to_string());
+        *count += 1;
+        let text = format!("field {} {borsh_options}", format_tokens(&field.ident));
+        let mut describe = emit_stored_type(ty);
+        if borsh_options.contains("_with") {
+            describe = code!(hasher.add_custom_encoding(#borsh_options, |hasher| { #describe }););
+        }
+        let (previous_name, default) = (options.emit_previous_name(), options.added.iter());
+        let errors = reject_spill_sequences(ty);
+        output.extend(code! {
+            #errors
+            hasher.hash_text(#text);
+            hasher.add_field(#name, |hasher| { #describe });
+            #previous_name
+            #(hasher.set_default(|output| ::pavane::encode_into::<#ty>(&{ #default }, output));)*
+        });
+    }
+    Ok(output)
+}
+
+fn emit_variants(
+    data: &syn::DataEnum,
+    borsh_options: &str,
+    has_initializer: bool,
+) -> syn::Result<TokenStream> {
+    let uses_discriminants = borsh_options
+        .replace(' ', "")
+        .contains("use_discriminant=true");
+    let (mut output, mut base_tag, mut base_index) = (TokenStream::new(), code!(0), 0);
+    for (index, variant) in data.variants.iter().enumerate() {
+        let discriminant = variant.discriminant.as_ref().map(|pair| &pair.1);
+        if let Some(discriminant) = discriminant.filter(|_| uses_discriminants) {
+            (base_tag, base_index) = (discriminant.to_token_stream(), index);
+        }
+        let text = format!("variant {} {}", variant.ident, format_tokens(&discriminant));
+        let (name, distance) = (
+            variant.ident.unraw().to_string(),
+            (index - base_index) as u8,
+        );
+        let fields = emit_fields(&variant.fields, has_initializer)?;
+        let previous_name = Options::parse(&variant.attrs, &[RENAMED_SYNTAX])?.emit_previous_name();
+        output.extend(code! {
+            hasher.hash_text(#text);
+            hasher.add_variant(#name, u8::wrapping_add(#base_tag, #distance), |#[allow(unused_variables)] hasher| { #fields });
+            #previous_name
+        });
+    }
+    Ok(output)
+}
+
+/// Returns the body of `Schema::describe_schema`.
+fn emit_definition(input: &DeriveInput) -> syn::Result<TokenStream> {
+    let borsh_options = list_borsh_options(&input.attrs).join(",");
+    let has_initializer = borsh_options
+        .split(',')
+        .any(|option| option.trim().starts_with("init"));
+    let contents = match &input.data {
+        Data::Struct(data) => emit_fields(&data.fields, has_initializer)?,
+        Data::Enum(data) => emit_variants(data, &borsh_options, has_initializer)?,
+        Data::Union(data) => {
+            return Err(syn::Error::new(
+                data.union_token.span,
+                "a union has no schema",
+            ));
+        }
     };
-    fields.iter().filter_map(emit_field).collect()
+    // A parameter that only types without a schema use counts too.
+    let parameters = input
+        .generics
+        .type_params()
+        .map(|parameter| &parameter.ident);
+    let closure = emit_closure(code! {
+        hasher.hash_text(#borsh_options);
+        #(hasher.add_parameter::<#parameters>();)*
+        #contents
+    });
+    let options = Options::parse(&input.attrs, &["migrate_from = OLD_TYPE"])?;
+    let migration = options.migrate_from.map(|ty| {
+        let describe = emit_closure(emit_stored_type(&ty));
+        code!(hasher.set_migration::<#ty, Self>(#describe);)
+    });
+    let (name, is_enum) = (input.ident.to_string(), matches!(input.data, Data::Enum(_)));
+    Ok(code! {
+        hasher.add_definition::<Self>(#closure);
+        hasher.set_definition(#name, #is_enum);
+        #migration
+    })
 }
 
 /// Returns the implementation of `Schema` for a struct or an enum. The names of fields and variants
@@ -94,43 +420,35 @@ pub fn derive_schema(item: TokenStream) -> TokenStream {
         Ok(input) => input,
         Err(error) => return error.into_compile_error(),
     };
-    let options = list_borsh_options(&input.attrs).join(",");
-    let contents = match &input.data {
-        Data::Struct(data) => emit_fields(&data.fields),
-        Data::Enum(data) => {
-            let emit_variant = |variant: &syn::Variant| {
-                let discriminant = variant.discriminant.as_ref().map(|pair| &pair.1);
-                let text = format!("variant {} {}", variant.ident, format_tokens(&discriminant));
-                let fields = emit_fields(&variant.fields);
-                code!(hasher.add_text(#text); #fields)
-            };
-            data.variants.iter().map(emit_variant).collect()
-        }
-        Data::Union(data) => {
-            let error = syn::Error::new(data.union_token.span, "a union has no schema");
-            return error.into_compile_error();
-        }
+    let body = emit_definition(&input).unwrap_or_else(syn::Error::into_compile_error);
+    let fields: Vec<_> = match &input.data {
+        Data::Struct(data) => data.fields.iter().collect(),
+        Data::Enum(data) => data
+            .variants
+            .iter()
+            .flat_map(|variant| &variant.fields)
+            .collect(),
+        Data::Union(_) => Vec::new(),
     };
-    // A parameter that only types without a schema use counts too.
-    let parameters = input
-        .generics
-        .type_params()
-        .map(|parameter| &parameter.ident);
-    let contents = code!(#(<#parameters as ::pavane::Schema>::describe_schema(hasher);)* #contents);
+    // Added fields and migrations encode values.
+    let needs_encoding = fields
+        .iter()
+        .flat_map(|field| &field.attrs)
+        .chain(&input.attrs)
+        .any(is_pavane_attribute);
     for parameter in input.generics.type_params_mut() {
         parameter.bounds.push(syn::parse_quote!(::pavane::Schema));
+        if needs_encoding {
+            parameter.bounds.push(syn::parse_quote!(::pavane::Data));
+        }
     }
-    let (parameters, arguments, where_clause) = input.generics.split_for_impl();
-    let (name, closure) = (
-        &input.ident,
-        emit_closure(code!(hasher.add_text(#options); #contents)),
-    );
+    let (name, (parameters, arguments, where_clause)) =
+        (&input.ident, input.generics.split_for_impl());
     code! {
         #[automatically_derived]
+        #[allow(unused_variables, unused_braces)]
         impl #parameters ::pavane::Schema for #name #arguments #where_clause {
-            fn describe_schema(hasher: &mut ::pavane::SchemaHasher) {
-                hasher.add_definition::<Self>(#closure);
-            }
+            fn describe_schema(hasher: &mut ::pavane::SchemaHasher) { #body }
         }
     }
 }

@@ -1,6 +1,7 @@
 //! A durable value that is logged whole.
 
-use crate::{Data, Durable, decode, encode_into};
+use super::{Binding, Conversion};
+use crate::{Data, Durable, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::ops::{Deref, DerefMut};
 use std::{fmt, io};
@@ -11,6 +12,8 @@ pub struct Cell<T> {
     value: T,
     #[borsh(skip)]
     is_changed: bool,
+    #[borsh(skip)]
+    binding: Binding,
 }
 
 impl<T> Cell<T> {
@@ -19,6 +22,7 @@ impl<T> Cell<T> {
         Self {
             value,
             is_changed: false,
+            binding: Binding::default(),
         }
     }
 
@@ -55,8 +59,10 @@ impl<T: fmt::Debug> fmt::Debug for Cell<T> {
 }
 
 impl<T: Data> Durable for Cell<T> {
+    apply_without_conversion!();
+
     fn has_changes(&self) -> bool {
-        self.is_changed
+        self.is_changed || self.binding.is_replaced
     }
 
     fn take_changes(&mut self, output: &mut Vec<u8>, _: Option<u64>) {
@@ -64,8 +70,13 @@ impl<T: Data> Durable for Cell<T> {
         encode_into(&self.value, output);
     }
 
-    fn apply_changes(&mut self, changes: &[u8], _: Option<u64>) -> io::Result<()> {
-        self.apply_chunk(changes)
+    fn convert_changes(
+        &mut self,
+        changes: &[u8],
+        _: Option<u64>,
+        conversion: &Conversion,
+    ) -> io::Result<()> {
+        self.convert_chunk(changes, conversion)
     }
 
     fn write_chunk(&self, _: &mut Vec<u8>, _: usize, output: &mut Vec<u8>) -> bool {
@@ -73,8 +84,16 @@ impl<T: Data> Durable for Cell<T> {
         true
     }
 
-    fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
-        self.value = decode(chunk)?;
+    fn convert_chunk(&mut self, chunk: &[u8], conversion: &Conversion) -> io::Result<()> {
+        self.value = conversion.decode_value(chunk)?;
         Ok(())
+    }
+
+    fn log_default(&mut self) {
+        self.is_changed = true;
+    }
+
+    fn get_binding(&mut self) -> Option<&mut Binding> {
+        Some(&mut self.binding)
     }
 }

@@ -1,6 +1,7 @@
 //! A durable value of the user's own type, changed by logical operations.
 
-use crate::{Data, Durable, decode, encode_into};
+use super::{Binding, Conversion};
+use crate::{Data, Durable, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{fmt, io, ops::Deref};
 
@@ -21,6 +22,8 @@ pub struct Logged<T> {
     is_rebuilding: bool,
     #[borsh(skip)]
     changes: Vec<u8>,
+    #[borsh(skip)]
+    binding: Binding,
 }
 
 impl<T: Changeable> Logged<T> {
@@ -47,18 +50,26 @@ impl<T: fmt::Debug> fmt::Debug for Logged<T> {
 }
 
 impl<T: Changeable> Durable for Logged<T> {
+    apply_without_conversion!();
+
     fn has_changes(&self) -> bool {
-        !self.changes.is_empty()
+        !self.changes.is_empty() || self.binding.is_replaced
     }
 
     fn take_changes(&mut self, output: &mut Vec<u8>, _: Option<u64>) {
         output.append(&mut self.changes);
     }
 
-    fn apply_changes(&mut self, mut changes: &[u8], _: Option<u64>) -> io::Result<()> {
+    fn convert_changes(
+        &mut self,
+        mut changes: &[u8],
+        _: Option<u64>,
+        conversion: &Conversion,
+    ) -> io::Result<()> {
         while !self.is_rebuilding && !changes.is_empty() {
+            u8::deserialize(&mut changes)?;
             self.value
-                .apply_change(<(u8, T::Change)>::deserialize(&mut changes)?.1);
+                .apply_change(conversion.read_value(1, &mut changes)?);
         }
         Ok(())
     }
@@ -68,13 +79,21 @@ impl<T: Changeable> Durable for Logged<T> {
         true
     }
 
-    fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
-        self.value = decode(chunk)?;
+    fn convert_chunk(&mut self, chunk: &[u8], conversion: &Conversion) -> io::Result<()> {
+        self.value = conversion.decode_value(chunk)?;
         self.is_rebuilding = false;
         Ok(())
     }
 
     fn begin_rebuild(&mut self) {
         self.is_rebuilding = true;
+    }
+
+    fn log_default(&mut self) {
+        self.binding.is_replaced = true;
+    }
+
+    fn get_binding(&mut self) -> Option<&mut Binding> {
+        Some(&mut self.binding)
     }
 }

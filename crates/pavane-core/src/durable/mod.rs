@@ -9,12 +9,27 @@
 //! A large value can be *phased*: a pass then writes only what has not changed for a cycle of
 //! [`PHASE_COUNT`] passes, and a rebuild reads that many passes. See [`Durable::get_phased_bytes`].
 
+/// Implements `apply_changes` and `apply_chunk` by their converting forms.
+macro_rules! apply_without_conversion {
+    () => {
+        fn apply_changes(&mut self, changes: &[u8], offset: Option<u64>) -> io::Result<()> {
+            self.convert_changes(changes, offset, &Conversion::default())
+        }
+
+        fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+            self.convert_chunk(chunk, &Conversion::default())
+        }
+    };
+}
+
+mod binding;
 mod cell;
 mod logged;
 mod sequence;
 mod spill_sequence;
 mod table;
 
+pub use binding::Binding;
 pub use cell::Cell;
 pub use logged::{Changeable, Logged};
 pub use sequence::Sequence;
@@ -22,6 +37,8 @@ pub use spill_sequence::SpillSequence;
 pub use table::Table;
 
 use crate::Value;
+use crate::codec::create_error;
+use crate::schema::Conversion;
 use std::io;
 
 /// The number of passes in which a phased value writes each of its elements. It is part of the
@@ -78,4 +95,44 @@ pub trait Durable: Value {
 
     /// Announces that the write-ahead log is synced, and readable, below `end_offset`.
     fn handle_synced(&mut self, _end_offset: u64) {}
+
+    /// Like `apply_changes`, for changes that may have been stored with other type arguments.
+    #[doc(hidden)]
+    fn convert_changes(
+        &mut self,
+        changes: &[u8],
+        offset: Option<u64>,
+        conversion: &Conversion,
+    ) -> io::Result<()> {
+        refuse_conversion(conversion)?;
+        self.apply_changes(changes, offset)
+    }
+
+    /// Like `apply_chunk`, for a chunk that may have been stored with other type arguments.
+    #[doc(hidden)]
+    fn convert_chunk(&mut self, chunk: &[u8], conversion: &Conversion) -> io::Result<()> {
+        refuse_conversion(conversion)?;
+        self.apply_chunk(chunk)
+    }
+
+    /// Makes the next record hold the whole value if a replay would start from the `Default` of a
+    /// type argument, which another build may define differently.
+    #[doc(hidden)]
+    fn log_default(&mut self) {}
+
+    /// Returns the identity of a value whose replacement the node can log, as one chunk that follows
+    /// `begin_rebuild`.
+    #[doc(hidden)]
+    fn get_binding(&mut self) -> Option<&mut Binding> {
+        None
+    }
+}
+
+fn refuse_conversion(conversion: &Conversion) -> io::Result<()> {
+    match conversion.is_identity() {
+        true => Ok(()),
+        false => Err(create_error(
+            "its type arguments have changed, and it is no type of the library",
+        )),
+    }
 }

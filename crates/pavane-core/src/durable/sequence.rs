@@ -1,5 +1,6 @@
 //! A durable sequence that grows at its end and is retained from a movable start.
 
+use super::{Binding, Conversion};
 use crate::{Data, Durable, decode, encode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{VecDeque, vec_deque};
@@ -14,6 +15,8 @@ pub struct Sequence<T> {
     /// If there are changes, the index from which the elements differ from the logged ones.
     #[borsh(skip)]
     changed_from: Option<u64>,
+    #[borsh(skip)]
+    pub(super) binding: Binding,
 }
 
 impl<T> Sequence<T> {
@@ -116,7 +119,17 @@ impl<T> Sequence<T> {
     }
 
     pub(super) fn is_changed(&self) -> bool {
-        self.changed_from.is_some()
+        self.changed_from.is_some() || self.binding.is_replaced
+    }
+
+    pub(super) fn clear_unlogged(&mut self) {
+        self.elements.clear();
+        self.start = 0;
+    }
+
+    /// Returns the index before which the elements are logged.
+    pub(super) fn get_logged_end(&self) -> u64 {
+        self.changed_from.unwrap_or(self.get_range().end)
     }
 
     /// Writes the net effect of the pending changes: the new start, and the changed suffix.
@@ -181,7 +194,7 @@ impl<T> Sequence<T> {
     pub(super) fn read_elements(
         &mut self,
         mut input: &[u8],
-        read: impl Fn(&mut &[u8]) -> io::Result<T>,
+        mut read: impl FnMut(&mut &[u8]) -> io::Result<T>,
     ) -> io::Result<()> {
         let mut index = u64::deserialize(&mut input)?;
         if index > self.get_range().end {
@@ -205,6 +218,7 @@ impl<T> Default for Sequence<T> {
             start: 0,
             elements: VecDeque::new(),
             changed_from: None,
+            binding: Binding::default(),
         }
     }
 }
@@ -219,6 +233,8 @@ impl<T: fmt::Debug> fmt::Debug for Sequence<T> {
 }
 
 impl<T: Data> Durable for Sequence<T> {
+    apply_without_conversion!();
+
     fn has_changes(&self) -> bool {
         self.is_changed()
     }
@@ -227,8 +243,13 @@ impl<T: Data> Durable for Sequence<T> {
         self.write_changes(output, |element, output| encode_into(element, output));
     }
 
-    fn apply_changes(&mut self, changes: &[u8], _: Option<u64>) -> io::Result<()> {
-        self.read_changes(changes, T::deserialize)
+    fn convert_changes(
+        &mut self,
+        changes: &[u8],
+        _: Option<u64>,
+        conversion: &Conversion,
+    ) -> io::Result<()> {
+        self.read_changes(changes, |input| conversion.read_value(0, input))
     }
 
     fn write_chunk(&self, cursor: &mut Vec<u8>, byte_limit: usize, output: &mut Vec<u8>) -> bool {
@@ -237,7 +258,15 @@ impl<T: Data> Durable for Sequence<T> {
         })
     }
 
-    fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
-        self.read_elements(chunk, T::deserialize)
+    fn convert_chunk(&mut self, chunk: &[u8], conversion: &Conversion) -> io::Result<()> {
+        self.read_elements(chunk, |input| conversion.read_value(0, input))
+    }
+
+    fn begin_rebuild(&mut self) {
+        self.clear_unlogged();
+    }
+
+    fn get_binding(&mut self) -> Option<&mut Binding> {
+        Some(&mut self.binding)
     }
 }

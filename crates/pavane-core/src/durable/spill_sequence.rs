@@ -1,5 +1,6 @@
 //! A durable sequence whose payloads stay in the write-ahead log instead of in memory.
 
+use super::{Binding, Conversion};
 use crate::codec::read_slice;
 use crate::{Context, Data, Durable, Sequence, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,7 +9,7 @@ use std::{fmt, io, ops::Range};
 
 /// The synced payloads that stay in memory, for the readers that follow the end closely.
 const CACHE_BYTES: usize = 1 << 20;
-const CACHE_ELEMENT_COUNT: usize = 4;
+const CACHE_ELEMENT_COUNT: u64 = 4;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Element<M> {
@@ -30,6 +31,9 @@ pub struct SpillSequence<M> {
     /// No element before this index has both an offset and a payload in memory.
     #[borsh(skip)]
     cached_from: u64,
+    /// Whether an element may have an offset. One that was logged with a replaced value has none.
+    #[borsh(skip)]
+    has_offsets: bool,
 }
 
 impl<M> SpillSequence<M> {
@@ -109,6 +113,7 @@ impl<M> Default for SpillSequence<M> {
         Self {
             elements: Sequence::default(),
             cached_from: 0,
+            has_offsets: false,
         }
     }
 }
@@ -127,11 +132,14 @@ impl<M: fmt::Debug> fmt::Debug for SpillSequence<M> {
 }
 
 impl<M: Data> Durable for SpillSequence<M> {
+    apply_without_conversion!();
+
     fn has_changes(&self) -> bool {
         self.elements.is_changed()
     }
 
     fn take_changes(&mut self, output: &mut Vec<u8>, offset: Option<u64>) {
+        self.has_offsets |= offset.is_some();
         self.elements.write_changes(output, |element, output| {
             let payload = element
                 .payload
@@ -142,9 +150,15 @@ impl<M: Data> Durable for SpillSequence<M> {
         });
     }
 
-    fn apply_changes(&mut self, changes: &[u8], offset: Option<u64>) -> io::Result<()> {
+    fn convert_changes(
+        &mut self,
+        changes: &[u8],
+        offset: Option<u64>,
+        conversion: &Conversion,
+    ) -> io::Result<()> {
+        self.has_offsets |= offset.is_some();
         self.elements.read_changes(changes, |input| {
-            let metadata = M::deserialize(input)?;
+            let metadata = conversion.read_value(0, input)?;
             let payload = read_slice(input)?;
             Ok(Element {
                 metadata,
@@ -170,19 +184,32 @@ impl<M: Data> Durable for SpillSequence<M> {
             })
     }
 
-    fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
-        self.elements.read_elements(chunk, Element::deserialize)
+    fn convert_chunk(&mut self, chunk: &[u8], conversion: &Conversion) -> io::Result<()> {
+        self.elements.read_elements(chunk, |input| {
+            let metadata = conversion.read_value(0, input)?;
+            let (length, offset, payload) = BorshDeserialize::deserialize(input)?;
+            let element = Element {
+                metadata,
+                length,
+                offset,
+                payload,
+            };
+            self.has_offsets |= element.offset.is_some();
+            Ok(element)
+        })
     }
 
     fn get_retained_offset(&self) -> Option<u64> {
-        self.elements.get_first()?.offset
+        let mut elements = self.has_offsets.then(|| self.elements.iter_from(0))?;
+        elements.find_map(|element| element.offset)
     }
 
     fn handle_synced(&mut self, end_offset: u64) {
         let range = self.get_range();
         self.cached_from = self.cached_from.clamp(range.start, range.end);
-        let evictable_count =
-            ((range.end - self.cached_from) as usize).saturating_sub(CACHE_ELEMENT_COUNT);
+        let evictable_end =
+            (range.end.saturating_sub(CACHE_ELEMENT_COUNT)).min(self.elements.get_logged_end());
+        let evictable_count = evictable_end.saturating_sub(self.cached_from) as usize;
         for element in self
             .elements
             .iter_mut_from(self.cached_from)
@@ -190,11 +217,19 @@ impl<M: Data> Durable for SpillSequence<M> {
         {
             let is_recent =
                 |offset| offset + u64::from(element.length) + CACHE_BYTES as u64 > end_offset;
-            if element.offset.is_none_or(is_recent) {
+            if element.offset.is_some_and(is_recent) {
                 break;
             }
-            element.payload = None;
+            element.payload.take_if(|_| element.offset.is_some());
             self.cached_from += 1;
         }
+    }
+
+    fn begin_rebuild(&mut self) {
+        self.elements.clear_unlogged();
+    }
+
+    fn get_binding(&mut self) -> Option<&mut Binding> {
+        Some(&mut self.elements.binding)
     }
 }

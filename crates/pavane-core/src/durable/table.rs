@@ -1,5 +1,6 @@
 //! A durable ordered map.
 
+use super::{Binding, Conversion};
 use crate::{Data, Durable, decode, encode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ pub struct Table<K, V> {
     entries: BTreeMap<K, V>,
     /// Encoded pairs of a key and an optional value.
     changes: Vec<u8>,
+    binding: Binding,
 }
 
 impl<K: Data + Ord, V: Data> Table<K, V> {
@@ -55,6 +57,7 @@ impl<K, V> Default for Table<K, V> {
         Self {
             entries: BTreeMap::new(),
             changes: Vec::new(),
+            binding: Binding::default(),
         }
     }
 }
@@ -84,21 +87,29 @@ impl<K: BorshDeserialize + Ord, V: BorshDeserialize> BorshDeserialize for Table<
         Ok(Self {
             entries: BTreeMap::deserialize_reader(reader)?,
             changes: Vec::new(),
+            binding: Binding::default(),
         })
     }
 }
 
 impl<K: Data + Ord, V: Data> Durable for Table<K, V> {
+    apply_without_conversion!();
+
     fn has_changes(&self) -> bool {
-        !self.changes.is_empty()
+        !self.changes.is_empty() || self.binding.is_replaced
     }
 
     fn take_changes(&mut self, output: &mut Vec<u8>, _: Option<u64>) {
         output.append(&mut self.changes);
     }
 
-    fn apply_changes(&mut self, changes: &[u8], _: Option<u64>) -> io::Result<()> {
-        self.apply_chunk(changes)
+    fn convert_changes(
+        &mut self,
+        changes: &[u8],
+        _: Option<u64>,
+        conversion: &Conversion,
+    ) -> io::Result<()> {
+        self.convert_chunk(changes, conversion)
     }
 
     fn write_chunk(&self, cursor: &mut Vec<u8>, byte_limit: usize, output: &mut Vec<u8>) -> bool {
@@ -116,13 +127,24 @@ impl<K: Data + Ord, V: Data> Durable for Table<K, V> {
         true
     }
 
-    fn apply_chunk(&mut self, mut chunk: &[u8]) -> io::Result<()> {
+    fn convert_chunk(&mut self, mut chunk: &[u8], conversion: &Conversion) -> io::Result<()> {
         while !chunk.is_empty() {
-            match <(K, Option<V>)>::deserialize(&mut chunk)? {
-                (key, Some(value)) => self.entries.insert(key, value),
-                (key, None) => self.entries.remove(&key),
+            let key: K = conversion.read_value(0, &mut chunk)?;
+            match bool::deserialize(&mut chunk)? {
+                true => self
+                    .entries
+                    .insert(key, conversion.read_value(1, &mut chunk)?),
+                false => self.entries.remove(&key),
             };
         }
         Ok(())
+    }
+
+    fn begin_rebuild(&mut self) {
+        self.entries.clear();
+    }
+
+    fn get_binding(&mut self) -> Option<&mut Binding> {
+        Some(&mut self.binding)
     }
 }

@@ -14,6 +14,7 @@ mod services;
 mod state;
 mod step;
 mod triggers;
+mod verification;
 mod waiters;
 
 pub use actions::{Action, ActionKind, FrameStatus};
@@ -23,7 +24,7 @@ pub(crate) use services::{Effect, Services};
 
 use crate::environment::Environment;
 use crate::settings::Settings;
-use crate::storage::{DurableFields, Storage};
+use crate::storage::{DurableFields, RoleInstance, Storage};
 use crate::{
     Context, Durable, Field, FrameId, Member, Output, Parameters, PartInfo, Port, RoleProgram,
     RoleState, Table,
@@ -56,7 +57,7 @@ impl Surroundings<'_> {
 
 /// A role's fields, and the means to create them again.
 pub(crate) struct RoleFields {
-    pub state: Box<dyn RoleState>,
+    pub state: RoleInstance,
     program: RoleProgram,
     parameters: Arc<Parameters>,
 }
@@ -122,9 +123,19 @@ impl DurableFields for AllFields<'_> {
     }
 
     fn reset_fields(&mut self) {
-        self.role.state = self.role.create_state();
+        let state = self.role.create_state();
+        self.role.state.reset_fields(state);
         *self.stored_frames = Table::default();
         *self.channels = Default::default();
+    }
+
+    fn get_schema(&self) -> Option<&std::rc::Rc<crate::RoleSchema>> {
+        self.role.state.schema.as_ref()
+    }
+
+    fn reset_field(&mut self, name: &str) {
+        let initial = self.role.create_state();
+        self.role.state.reset_field(name, initial);
     }
 }
 
@@ -135,7 +146,7 @@ impl Host {
             services: Services::new(member, program.role.info.id),
             triggers: triggers::create_triggers(&program.parts),
             role: RoleFields {
-                state: (program.create)(&parameters),
+                state: RoleInstance::new((program.create)(&parameters), environment.is_checked()),
                 program,
                 parameters,
             },
@@ -206,6 +217,7 @@ impl Host {
     /// Resumes the durable frames and runs the `on start` procedures. `services.nonce` is set.
     pub fn start(&mut self, surroundings: &mut Surroundings) -> io::Result<()> {
         self.is_running = true;
+        self.has_changes |= self.storage.open_fields(&mut self.role.state)?;
         let volatile_fields = &surroundings.environment.config.volatile_fields;
         if !volatile_fields.is_empty() {
             self.restore_defaults(|name, _| volatile_fields.iter().any(|listed| listed == name));

@@ -3,17 +3,23 @@
 //! A record is a version byte followed by sections. It becomes part of the node's write-ahead log,
 //! or an entry of the group's log if the role is replicated. Its *position* is its offset or index.
 
+mod instance;
+mod routes;
 #[cfg(test)]
 mod tests;
+mod verification;
+
+pub(crate) use instance::RoleInstance;
 
 use crate::codec::{create_error, read_slice, write_slice};
+use crate::schema::{Conversion, Mismatch, RoleSchema};
 use crate::settings::Settings;
 use crate::{Durable, PHASE_COUNT, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::{collections::VecDeque, io};
+use std::{collections::VecDeque, io, rc::Rc};
 
-/// Version 2 adds [`Section::PhaseBegin`].
-const FORMAT_VERSION: u8 = 2;
+/// Version 2 adds [`Section::PhaseBegin`], and version 3 the sections after it.
+const FORMAT_VERSION: u8 = 3;
 const MAXIMUM_CHUNK_BYTES: usize = 4 << 20;
 /// A phased pass writes little, so its chunks are this many times smaller. It then spans most of the
 /// time to the next one, and the disk sees no burst.
@@ -32,6 +38,11 @@ enum Section {
     PassEnd,
     /// Begins a phased pass. Followed by the names of the fields, and its phase.
     PhaseBegin,
+    /// Followed by a field name, and one chunk with the whole value that has replaced the field's.
+    Replacement,
+    /// Followed by the types of the fields. It precedes each pass, and the first changes of a build
+    /// with other types.
+    Schemas,
 }
 
 /// The durable fields of a role.
@@ -39,6 +50,14 @@ pub(crate) trait DurableFields {
     fn visit_durable(&mut self, visit: &mut dyn FnMut(&'static str, &mut dyn Durable));
     /// Returns every field to its value on an empty disk.
     fn reset_fields(&mut self);
+
+    /// Returns the types of the fields, unless all records have those of this build.
+    fn get_schema(&self) -> Option<&Rc<RoleSchema>> {
+        None
+    }
+
+    /// Like `reset_fields`, for one field of the schema.
+    fn reset_field(&mut self, _name: &str) {}
 
     fn has_changes(&mut self) -> bool {
         let mut has_changes = false;
@@ -105,6 +124,11 @@ pub(crate) struct Storage {
     pass_bytes: u64,
     /// Sections that were taken from the fields and belong to the next record.
     staged_sections: Vec<u8>,
+    #[borsh(skip)]
+    routes: routes::Routes,
+    /// Why records were last skipped.
+    #[borsh(skip)]
+    schema_error: Option<String>,
 }
 
 impl Storage {
@@ -116,9 +140,26 @@ impl Storage {
         self.coverage == Coverage::Empty
     }
 
-    /// Whether the fields hold the role's whole state.
+    /// Whether no record is known to be missing. [`Self::open_fields`] then either finds the role's
+    /// whole state in the fields, or says why this build cannot read it.
     pub fn is_whole(&self) -> bool {
-        matches!(self.coverage, Coverage::Empty | Coverage::Complete)
+        matches!(self.coverage, Coverage::Empty | Coverage::Complete) || self.schema_error.is_some()
+    }
+
+    /// Returns the difference for which this build cannot open the records so far.
+    pub fn get_schema_error(&self) -> Option<&str> {
+        self.schema_error
+            .as_deref()
+            .filter(|_| self.coverage != Coverage::Complete)
+    }
+
+    /// Runs the migrations of a role that starts. Returns whether a record must follow, with their
+    /// changes or with the first schema of the data.
+    pub fn open_fields(&mut self, instance: &mut RoleInstance) -> io::Result<bool> {
+        match self.get_schema_error() {
+            Some(error) => Err(create_error(error)),
+            None => Ok(self.routes.run_migrations(instance) || self.routes.is_assumed()),
+        }
     }
 
     pub fn has_staged_changes(&self) -> bool {
@@ -180,17 +221,29 @@ impl Storage {
         if is_genesis {
             encode_into(&Section::Genesis, output);
         }
+        let is_outdated = self.routes.is_outdated(fields);
+        if is_outdated {
+            fields.visit_durable(&mut |_, field| field.log_default());
+            self.routes.write_section(fields, settings, output);
+        }
         let start_length = output.len();
         output.append(&mut self.staged_sections);
         write_changes(fields, output, offset);
         let change_bytes = output.len() - start_length;
         self.count_logged_bytes(change_bytes, settings);
+        if is_outdated && !is_genesis {
+            // After this pass, no build needs to open the earlier types.
+            return self.advance_pass(fields, MAXIMUM_CHUNK_BYTES, output);
+        }
         if is_genesis || !self.is_pass_due(fields, settings) || self.is_prefix_pinned(fields) {
             return Markers {
                 has_begin: is_genesis,
                 has_end: is_genesis,
                 is_phased: false,
             };
+        }
+        if self.pass.is_none() {
+            self.routes.write_section(fields, settings, output);
         }
         let byte_limit = (change_bytes + foreign_bytes).saturating_mul(settings.checkpoint_ratio);
         self.advance_pass(
@@ -265,6 +318,8 @@ impl Storage {
     fn set_phase(&mut self, fields: &mut dyn DurableFields, phase: u8) {
         self.phase = phase % PHASE_COUNT;
         fields.visit_durable(&mut |_, field| field.set_phase(self.phase));
+        self.routes
+            .visit_retired_values(|value| value.set_phase(self.phase));
     }
 
     /// Notes that the latest pass is stored whole. Returns whether that completes a checkpoint.
@@ -308,6 +363,7 @@ impl Storage {
                 "stored record has format version {version}, expected 1 to {FORMAT_VERSION}"
             )));
         }
+        self.routes.initialize_routes(fields, settings);
         if self.coverage == Coverage::Empty {
             self.coverage = Coverage::Skipping;
         }
@@ -325,14 +381,31 @@ impl Storage {
                         let offset = offset.map(|offset| {
                             offset + (record.len() - input.len() - changes.len()) as u64
                         });
-                        apply_to_field(fields, settings, name, &|field| {
-                            field.apply_changes(changes, offset)
+                        self.apply_to_field(fields, settings, name, &|field, conversion| {
+                            field.convert_changes(changes, offset, conversion)
                         })?;
+                    }
+                }
+                Section::Replacement => {
+                    let (name, chunk) = (read_slice(&mut input)?, read_slice(&mut input)?);
+                    self.count_logged_bytes(remaining_length - input.len(), settings);
+                    if self.coverage != Coverage::Skipping {
+                        self.apply_to_field(fields, settings, name, &|field, conversion| {
+                            field.begin_rebuild();
+                            field.convert_chunk(chunk, conversion)
+                        })?;
+                    }
+                }
+                Section::Schemas => {
+                    let section = BorshDeserialize::deserialize(&mut input)?;
+                    if let Err(error) = self.routes.apply_section(fields, settings, section) {
+                        self.skip_records(error);
                     }
                 }
                 Section::PassBegin => {
                     self.begin_pass(
                         fields,
+                        settings,
                         &Vec::<String>::deserialize(&mut input)?,
                         position,
                         false,
@@ -341,6 +414,7 @@ impl Storage {
                 Section::PhaseBegin => {
                     self.begin_pass(
                         fields,
+                        settings,
                         &Vec::<String>::deserialize(&mut input)?,
                         position,
                         true,
@@ -353,11 +427,11 @@ impl Storage {
                     if self.coverage == Coverage::Rebuilding {
                         // A field without phases is whole after the first pass.
                         let is_first_pass = self.phased_positions.is_empty();
-                        apply_to_field(fields, settings, name, &|field| match is_first_pass
-                            || field.get_phased_bytes().is_some()
-                        {
-                            true => field.apply_chunk(chunk),
-                            false => Ok(()),
+                        self.apply_to_field(fields, settings, name, &|field, conversion| {
+                            match is_first_pass || field.get_phased_bytes().is_some() {
+                                true => field.convert_chunk(chunk, conversion),
+                                false => Ok(()),
+                            }
                         })?;
                     }
                 }
@@ -373,9 +447,31 @@ impl Storage {
         Ok(())
     }
 
+    /// Calls `apply` on the value to which the stored field `name` leads.
+    fn apply_to_field(
+        &mut self,
+        fields: &mut dyn DurableFields,
+        settings: &Settings,
+        name: &[u8],
+        apply: &dyn Fn(&mut dyn Durable, &Conversion) -> io::Result<()>,
+    ) -> io::Result<()> {
+        match self.routes.apply_to_field(fields, settings, name, apply) {
+            Err(error) if self.routes.is_assumed() => self.skip_records(error.to_string()),
+            result => result?,
+        }
+        Ok(())
+    }
+
+    /// Skips records that this build cannot open, up to the next pass that it can.
+    fn skip_records(&mut self, error: String) {
+        (self.coverage, self.schema_error) = (Coverage::Skipping, Some(error));
+        self.phased_positions.clear();
+    }
+
     fn begin_pass(
         &mut self,
         fields: &mut dyn DurableFields,
+        settings: &Settings,
         names: &[String],
         position: u64,
         is_phased: bool,
@@ -385,15 +481,23 @@ impl Storage {
         if !is_phased {
             self.phased_positions.clear();
         }
-        if self.coverage != Coverage::Complete && self.phased_positions.is_empty() {
+        if self.coverage != Coverage::Complete
+            && self.phased_positions.is_empty()
+            && !self.routes.has_mismatch()
+        {
             self.coverage = Coverage::Rebuilding;
             fields.reset_fields();
-            // A field that was added after the pass was written starts from its default.
-            fields.visit_durable(&mut |name, field| {
-                if names.iter().any(|listed| listed == name) {
-                    field.begin_rebuild();
-                }
-            });
+            self.routes.reset_values();
+            // A field that was added after the pass was written starts from its default. The
+            // chunk of one that this build lacks reports it.
+            for name in names {
+                _ = self
+                    .routes
+                    .apply_to_field(fields, settings, name.as_bytes(), &|field, _| {
+                        field.begin_rebuild();
+                        Ok(())
+                    });
+            }
         }
     }
 }
@@ -413,34 +517,27 @@ pub(crate) fn get_retained_offset(fields: &mut dyn DurableFields) -> Option<u64>
 
 fn write_changes(fields: &mut dyn DurableFields, output: &mut Vec<u8>, offset: Option<u64>) {
     fields.visit_durable(&mut |name, field| {
-        if field.has_changes() {
+        if !field.has_changes() {
+            return;
+        }
+        if field
+            .get_binding()
+            .is_some_and(|binding| binding.is_replaced)
+        {
+            field.take_changes(&mut Vec::new(), None);
+            field
+                .get_binding()
+                .expect("the type has a binding")
+                .is_replaced = false;
+            encode_into(&(Section::Replacement, name), output);
+            write_slice(output, |output| {
+                field.write_chunk(&mut Vec::new(), usize::MAX, output)
+            });
+        } else {
             encode_into(&(Section::Changes, name), output);
             write_slice(output, |output| field.take_changes(output, offset));
         }
     });
-}
-
-fn apply_to_field(
-    fields: &mut dyn DurableFields,
-    settings: &Settings,
-    name: &[u8],
-    apply: &dyn Fn(&mut dyn Durable) -> io::Result<()>,
-) -> io::Result<()> {
-    let mut result = None;
-    fields.visit_durable(&mut |field_name, field| {
-        if field_name.as_bytes() == name {
-            result = Some(apply(field));
-        }
-    });
-    match result {
-        Some(result) => result.map_err(|error| {
-            create_error(format!(
-                "stored field `{}` does not match its type: {error}",
-                name.escape_ascii()
-            ))
-        }),
-        None => refuse_unknown_name(name, settings),
-    }
 }
 
 /// Fails unless the operator has allowed stored data without a field or role to be discarded.
@@ -448,8 +545,7 @@ pub(crate) fn refuse_unknown_name(name: &[u8], settings: &Settings) -> io::Resul
     if settings.drop_unknown_fields {
         return Ok(());
     }
-    Err(create_error(format!(
-        "stored data belongs to `{}`, which this build lacks; set the parameter `drop_unknown_fields` to discard it",
-        name.escape_ascii()
-    )))
+    Err(create_error(
+        Mismatch::Unknown(name.escape_ascii().to_string()).to_string(),
+    ))
 }

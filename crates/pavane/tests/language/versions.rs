@@ -155,7 +155,7 @@ fn each_change_of_a_nested_definition_changes_the_hash() {
         hash_field!(Inner; #[pavane::data] enum Inner { B, A }),
         hash_field!(Inner; #[pavane::data] enum Inner { A, B(u8) }),
         hash_field!(Inner; #[pavane::data] struct Inner { a: u8, b: u8 }),
-        hash_field!(Inner; #[pavane::data] struct Inner { a: u8, #[borsh(skip)] b: u8 }),
+        hash_field!(Inner; #[pavane::data] struct Inner { a: u8 }),
         hash_field!(Inner<u8>; #[pavane::data] struct Inner<T>(Vec<T>);),
         hash_field!(Inner<u8>; #[pavane::data] struct Inner<T>(Option<T>);),
         // Two types that refer to each other.

@@ -1,0 +1,21 @@
+//! The identity by which a role notices that a durable field holds another value.
+
+/// Ties a durable value to the field whose log describes it.
+///
+/// Safe Rust can move any value into a field: by assignment, `take`, `replace` or `swap`. The pending
+/// changes of that value do not describe the difference, so the field is then logged whole. A new,
+/// cloned or decoded value belongs to no field.
+#[doc(hidden)]
+#[derive(Debug, Default)]
+pub struct Binding {
+    /// Unique within a role, or 0 for none.
+    pub(crate) token: u64,
+    /// Whether the next record must hold the whole value.
+    pub(crate) is_replaced: bool,
+}
+
+impl Clone for Binding {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}

@@ -1,0 +1,212 @@
+//! The structure of a type as a graph, in which a recursive type is a cycle.
+
+use crate::codec::create_error;
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+/// Advances the input past one value, and stores its `Debug` text in the string, if there is one.
+pub(crate) type Decoder = fn(&mut &[u8], Option<&mut String>) -> io::Result<()>;
+/// Appends the encoding of a value, given that of its previous type.
+pub(crate) type Migrator = fn(&[u8], &mut Vec<u8>) -> io::Result<()>;
+
+/// The number of zero bytes from which a sample is decoded.
+const SAMPLE_BYTES: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Kind {
+    /// A type whose name determines its encoding. The children are its arguments.
+    Named,
+    /// A type without a `Schema`. The children are its arguments, and the detail is its sample.
+    Opaque,
+    /// One of the library's durable types. The children are the types that it stores.
+    Container,
+    /// The children are fields.
+    Struct,
+    /// The children are variants.
+    Enum,
+    /// The children are fields, and the detail is the tag.
+    Variant,
+    /// The only child is the type.
+    Field,
+}
+
+/// What only the running build knows about a node.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Code {
+    pub rust_name: &'static str,
+    /// The encoder of the value that an added field has in older data.
+    pub encode_default: Option<fn(&mut Vec<u8>)>,
+    pub previous_name: Option<&'static str>,
+    /// The node of the previous type, and the conversion from it.
+    pub migration: Option<(usize, Migrator)>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TypeNode {
+    pub kind: Kind,
+    pub name: String,
+    pub detail: String,
+    pub children: Vec<usize>,
+    #[borsh(skip)]
+    pub code: Code,
+}
+
+impl TypeNode {
+    fn is_definition(&self) -> bool {
+        matches!(self.kind, Kind::Struct | Kind::Enum)
+    }
+}
+
+/// The types of a build, or the stored type of one field. The root of the latter is node 0.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TypeGraph {
+    pub nodes: Vec<TypeNode>,
+    /// By [`Code::rust_name`].
+    #[borsh(skip)]
+    pub decoders: BTreeMap<&'static str, Decoder>,
+}
+
+impl TypeGraph {
+    /// Decodes a stored type, and verifies that its references are valid.
+    pub fn decode_stored(bytes: &[u8]) -> io::Result<Self> {
+        let graph: Self = crate::decode(bytes)?;
+        let is_valid = |node: &TypeNode| {
+            node.children.iter().all(|&child| child < graph.nodes.len())
+                && (node.kind != Kind::Field || node.children.len() == 1)
+        };
+        match !graph.nodes.is_empty() && graph.nodes.iter().all(is_valid) {
+            true => Ok(graph),
+            false => Err(create_error("a stored schema is malformed")),
+        }
+    }
+
+    /// Returns the stored form of the type at `root`. With `is_original` it is the type before all
+    /// of its declared changes, which data without a schema has.
+    pub fn extract_type(&self, root: usize, is_original: bool) -> Self {
+        let resolve = |index| match is_original {
+            true => self.list_versions(index).last().unwrap_or(index),
+            false => index,
+        };
+        let (mut sources, mut graph) = (vec![resolve(root)], Self::default());
+        while let Some(&source) = sources.get(graph.nodes.len()) {
+            let mut node = self.nodes[source].clone();
+            let code = std::mem::take(&mut node.code);
+            if is_original {
+                (node.children).retain(|&child| self.nodes[child].code.encode_default.is_none());
+                node.name = code.previous_name.map_or(node.name, str::to_owned);
+                if node.is_definition() {
+                    node.name.clear();
+                }
+            }
+            for child in &mut node.children {
+                let source = resolve(*child);
+                *child = sources
+                    .iter()
+                    .position(|&listed| listed == source)
+                    .unwrap_or_else(|| {
+                        sources.push(source);
+                        sources.len() - 1
+                    });
+            }
+            graph.nodes.push(node);
+        }
+        graph
+    }
+
+    /// Lists the node `index`, and the chain of the types that it migrates from.
+    pub fn list_versions(&self, index: usize) -> impl Iterator<Item = usize> {
+        let get_previous = |&index: &usize| Some(self.nodes[index].code.migration?.0);
+        std::iter::successors(Some(index), get_previous).take(self.nodes.len())
+    }
+
+    pub fn find_decoder(&self, index: usize) -> Option<Decoder> {
+        self.decoders.get(self.nodes[index].code.rust_name).copied()
+    }
+
+    /// Returns the `Debug` text and the length of the value that zeros decode as. That shows the
+    /// names, order and total size of the fields of a type without a `Schema`.
+    pub fn create_sample(&self, index: usize) -> String {
+        let (mut input, mut text) = ([0; SAMPLE_BYTES].as_slice(), String::new());
+        match self
+            .find_decoder(index)
+            .map(|decode| decode(&mut input, Some(&mut text)))
+        {
+            Some(Ok(())) => format!("{text} in {} bytes", SAMPLE_BYTES - input.len()),
+            _ => String::new(),
+        }
+    }
+
+    /// Returns the name of the type at `index` and of its arguments, for messages.
+    pub fn describe_type(&self, index: usize) -> String {
+        let TypeNode {
+            kind,
+            name,
+            detail,
+            children,
+            ..
+        } = &self.nodes[index];
+        let arguments = Vec::from_iter(
+            children
+                .iter()
+                .map(|&child| self.nodes[child].name.as_str()),
+        );
+        let sample = if detail.is_empty() {
+            String::new()
+        } else {
+            format!(" (such as {detail})")
+        };
+        match kind {
+            Kind::Struct => format!("struct `{name}`"),
+            Kind::Enum => format!("enum `{name}`"),
+            _ if arguments.is_empty() => format!("`{name}`{sample}"),
+            _ => format!("`{name}<{}>`", arguments.join(", ")),
+        }
+    }
+
+    /// Returns whether the bytes of node `old` of `stored` mean the same as those of node `new`.
+    pub fn is_same_type(&self, stored: &Self, old: usize, new: usize) -> bool {
+        let (mut pending, mut visited) = (vec![(old, new)], BTreeSet::new());
+        while let Some(pair) = pending.pop() {
+            let (old, new) = (&stored.nodes[pair.0], &self.nodes[pair.1]);
+            let has_same_arity = old.children.len() == new.children.len();
+            let is_same = match old.kind {
+                // The type has gained a `Schema`.
+                Kind::Opaque if new.kind != Kind::Opaque => {
+                    let has_same_shape = match old.children.is_empty() {
+                        true => new.is_definition() && old.name == new.name,
+                        false => has_same_arity,
+                    };
+                    has_same_shape
+                        && !old.detail.is_empty()
+                        && old.detail == self.create_sample(pair.1)
+                }
+                _ if old.kind != new.kind || old.detail != new.detail || !has_same_arity => false,
+                Kind::Struct | Kind::Enum => !self.is_exchanged(stored, pair.0, pair.1),
+                _ => old.name == new.name,
+            };
+            if !is_same {
+                return false;
+            }
+            if visited.insert(pair) {
+                pending.extend(
+                    old.children
+                        .iter()
+                        .copied()
+                        .zip(new.children.iter().copied()),
+                );
+            }
+        }
+        true
+    }
+
+    /// Returns whether two definitions are different types that both builds have, and not one type
+    /// that was renamed.
+    pub fn is_exchanged(&self, stored: &Self, old: usize, new: usize) -> bool {
+        let has_name = |graph: &Self, name: &str| {
+            (graph.nodes.iter()).any(|node| node.is_definition() && node.name == name)
+        };
+        let (old_name, new_name) = (&stored.nodes[old].name, &self.nodes[new].name);
+        old_name != new_name && has_name(self, old_name) && has_name(stored, new_name)
+    }
+}

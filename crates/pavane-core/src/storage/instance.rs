@@ -1,0 +1,141 @@
+//! A role's fields, with the knowledge of which values their log describes.
+
+use super::verification::Verifier;
+use crate::{Field, RoleId, RoleSchema, RoleState};
+use std::{any::Any, rc::Rc};
+
+pub(crate) struct RoleInstance {
+    state: Box<dyn RoleState>,
+    /// `None` in the checker, which runs one build and keeps schemas out of its states.
+    pub schema: Option<Rc<RoleSchema>>,
+    /// For each field, the token of the value that it held at the last visit.
+    tokens: Vec<u64>,
+    last_token: u64,
+    /// One for each field in the checker, and otherwise none.
+    verifiers: Vec<Verifier>,
+    /// Whether local code may have run since the last [`Self::verify_fields`].
+    is_unverified: bool,
+}
+
+impl RoleInstance {
+    pub fn new(state: Box<dyn RoleState>, is_verified: bool) -> Self {
+        let mut instance = Self {
+            schema: (!is_verified).then(|| Rc::new(RoleSchema::new(&*state))),
+            state,
+            tokens: Vec::new(),
+            last_token: 0,
+            verifiers: Vec::new(),
+            is_unverified: true,
+        };
+        instance.bind_fields();
+        if is_verified {
+            instance.state.visit_fields(&mut |name, field| {
+                (instance.verifiers).push(Verifier::new(name, field.into_value()));
+            });
+        }
+        instance
+    }
+
+    /// Replaces the fields with `state`, which is their state on an empty disk.
+    pub fn reset_fields(&mut self, state: Box<dyn RoleState>) {
+        (self.state, self.is_unverified) = (state, true);
+        self.bind_fields();
+        self.verifiers.iter_mut().for_each(Verifier::reset_value);
+    }
+
+    /// Gives the field `name` the value that it has in `initial`.
+    pub fn reset_field(&mut self, name: &str, mut initial: Box<dyn RoleState>) {
+        let mut bytes = Vec::new();
+        initial.visit_fields(&mut |listed, field| {
+            if listed == name {
+                field.into_value().encode_value(&mut bytes);
+            }
+        });
+        self.state.visit_fields(&mut |listed, field| {
+            if listed == name {
+                let result = field.into_value().decode_value(&mut bytes.as_slice());
+                result.expect("a field decodes its own encoding");
+            }
+        });
+    }
+
+    fn bind_fields(&mut self) {
+        self.tokens.clear();
+        self.state.visit_fields(&mut |_, field| {
+            self.last_token += 1;
+            self.tokens.push(self.last_token);
+            if let Field::Durable(field) = field
+                && let Some(binding) = field.get_binding()
+            {
+                binding.token = self.last_token;
+            }
+        });
+    }
+
+    #[inline]
+    pub fn find_role(&mut self, id: RoleId) -> Option<&mut dyn Any> {
+        self.is_unverified = true;
+        self.state.find_role(id)
+    }
+
+    pub fn list_roles<'a>(&'a self, roles: &mut Vec<&'a dyn Any>) {
+        self.state.list_roles(roles);
+    }
+
+    /// Like [`RoleState::visit_fields`]. A durable field that holds another value has changes.
+    pub fn visit_fields(&mut self, visit: &mut dyn FnMut(&'static str, Field)) {
+        let (mut tokens, mut verifiers) = (self.tokens.iter_mut(), self.verifiers.iter_mut());
+        self.state.visit_fields(&mut |name, field| {
+            let token = tokens.next().expect("a role has a fixed list of fields");
+            let verifier = verifiers.next();
+            let Field::Durable(field) = field else {
+                return visit(name, field);
+            };
+            if let Some(binding) = field.get_binding()
+                && binding.token != *token
+            {
+                self.last_token += 1;
+                *token = self.last_token;
+                (binding.token, binding.is_replaced) = (*token, true);
+            }
+            let Some(verifier) = verifier else {
+                return visit(name, Field::Durable(field));
+            };
+            visit(name, Field::Durable(&mut verifier.wrap_field(field)));
+            // The checker decodes values in place, which is no change.
+            if let Some(binding) = field.get_binding() {
+                binding.token = *token;
+            }
+        });
+    }
+
+    /// Verifies in the checker that each field equals its encoding, and has no unlogged change.
+    /// Returns false, without a test, if no local code has run since the last call.
+    ///
+    /// # Panics
+    /// With the name of the field and both values, if not.
+    pub fn verify_fields(&mut self) -> bool {
+        if !std::mem::take(&mut self.is_unverified) {
+            return false;
+        }
+        let mut verifiers = self.verifiers.iter_mut().zip(&self.tokens);
+        self.state
+            .visit_fields(&mut |_, field| match (verifiers.next(), field) {
+                (None, _) => {}
+                (Some((verifier, _)), Field::Volatile(field)) => verifier.verify_encoding(field),
+                (Some((verifier, &token)), Field::Durable(field)) => {
+                    let is_replaced = field
+                        .get_binding()
+                        .is_some_and(|bound| bound.token != token);
+                    // Pending changes are verified when they are taken.
+                    if !is_replaced && !field.has_changes() {
+                        verifier.verify_unchanged(field);
+                        if let Some(binding) = field.get_binding() {
+                            binding.token = token;
+                        }
+                    }
+                }
+            });
+        true
+    }
+}

@@ -1,0 +1,249 @@
+//! The schemas in a role's records, and the field or migration to which each stored field leads.
+
+use super::{DurableFields, RoleInstance, refuse_unknown_name};
+use crate::codec::create_error;
+use crate::schema::{Conversion, Mismatch, RetiredValue, RoleSchema, StoredTypes};
+use crate::settings::Settings;
+use crate::{Durable, encode_into};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{collections::BTreeMap, fmt, io, rc::Rc};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The contents of [`super::Section::Schemas`].
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct SchemaSection {
+    /// The types of the sections that follow.
+    types: StoredTypes,
+    /// The fields whose earlier contents a migration has consumed.
+    migrated_names: Vec<String>,
+    /// If the earlier records have no schema, a hash of the type as which each field was read.
+    original_hashes: BTreeMap<String, u64>,
+}
+
+struct Route {
+    /// An index into [`RoleSchema::targets`].
+    target: usize,
+    conversion: Conversion,
+    /// The value so far, if the target is a migration.
+    retired_value: Option<Box<dyn RetiredValue>>,
+    /// Whether any data has been applied.
+    is_used: bool,
+}
+
+/// How the records at the current position are read. The checker runs one build, and has no routes.
+#[derive(Default)]
+pub(super) struct Routes {
+    schema: Option<Rc<RoleSchema>>,
+    types: StoredTypes,
+    /// Whether `types` are assumed, because no record had a schema yet.
+    is_assumed: bool,
+    /// Whether `types` are those of this build.
+    is_current: bool,
+    /// Whether this build cannot open one of `types`.
+    has_mismatch: bool,
+    by_name: BTreeMap<Vec<u8>, Route>,
+    migrated_names: Vec<String>,
+}
+
+impl fmt::Debug for Routes {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.debug_set().entries(self.types.keys()).finish()
+    }
+}
+
+impl Routes {
+    /// Returns the routes of `types`, and the first of them that this build cannot open.
+    fn new(
+        schema: Rc<RoleSchema>,
+        types: StoredTypes,
+        settings: &Settings,
+    ) -> (Self, Option<String>) {
+        let (mut routes, mut error) = (Self::default(), None);
+        for name in types.keys() {
+            match schema.find_target(&types, name) {
+                Ok((target, conversion)) => {
+                    let route = Route {
+                        target,
+                        conversion,
+                        retired_value: None,
+                        is_used: false,
+                    };
+                    routes.by_name.insert(name.clone().into(), route);
+                }
+                Err(Mismatch::Unknown(_)) if settings.drop_unknown_fields => {}
+                Err(mismatch) => _ = error.get_or_insert_with(|| mismatch.to_string()),
+            }
+        }
+        routes.is_current = types == schema.types;
+        (routes.schema, routes.types, routes.has_mismatch) = (Some(schema), types, error.is_some());
+        (routes, error)
+    }
+
+    /// Prepares for records without a schema, which versions 0.1.0 and 0.2.0 wrote.
+    pub fn initialize_routes(&mut self, fields: &dyn DurableFields, settings: &Settings) {
+        if self.schema.is_none()
+            && let Some(schema) = fields.get_schema()
+        {
+            *self = Self::new(schema.clone(), schema.list_original_types(), settings).0;
+            self.is_assumed = true;
+        }
+    }
+
+    pub fn is_assumed(&self) -> bool {
+        self.is_assumed
+    }
+
+    pub fn has_mismatch(&self) -> bool {
+        self.has_mismatch
+    }
+
+    /// Whether the next record must state the types of this build.
+    pub fn is_outdated(&self, fields: &dyn DurableFields) -> bool {
+        (self.is_assumed || !self.is_current) && fields.get_schema().is_some()
+    }
+
+    /// Appends a section with the types of this build.
+    pub fn write_section(
+        &mut self,
+        fields: &dyn DurableFields,
+        settings: &Settings,
+        output: &mut Vec<u8>,
+    ) {
+        let Some(schema) = fields.get_schema() else {
+            return;
+        };
+        let assumed_types = self.types.iter().filter(|_| self.is_assumed);
+        let section = SchemaSection {
+            types: schema.types.clone(),
+            migrated_names: std::mem::take(&mut self.migrated_names),
+            original_hashes: assumed_types
+                .map(|(name, bytes)| (name.clone(), xxh3_64(bytes)))
+                .collect(),
+        };
+        encode_into(&(super::Section::Schemas, &section), output);
+        *self = Self::new(schema.clone(), section.types, settings).0;
+    }
+
+    /// Switches to the types of `section`.
+    ///
+    /// # Errors
+    /// Why the fields no longer follow the records.
+    pub fn apply_section(
+        &mut self,
+        fields: &mut dyn DurableFields,
+        settings: &Settings,
+        section: SchemaSection,
+    ) -> Result<(), String> {
+        let Some(schema) = self.schema.clone() else {
+            return Ok(());
+        };
+        let (routes, error) = Self::new(schema.clone(), section.types, settings);
+        let mut previous = std::mem::replace(self, routes);
+        error.map_or(Ok(()), Err)?;
+        for (name, stored_type) in &previous.types {
+            let Some(route) = previous
+                .by_name
+                .remove(name.as_bytes())
+                .filter(|route| route.is_used)
+            else {
+                continue;
+            };
+            if previous.is_assumed
+                && section.original_hashes.get(name) != Some(&xxh3_64(stored_type))
+            {
+                return Err(format!(
+                    "the oldest records of `{name}` have no schema, and its type has changed since; run the previous build until it has completed a checkpoint"
+                ));
+            }
+            let is_migrated = section.migrated_names.contains(name);
+            let target = &schema.targets[route.target];
+            match self
+                .by_name
+                .values_mut()
+                .find(|next| next.target == route.target)
+            {
+                Some(next) if !is_migrated => {
+                    (next.retired_value, next.is_used) = (route.retired_value, true)
+                }
+                None if !is_migrated && self.types.contains_key(name) => {
+                    return Err(format!(
+                        "the records of `{name}` have two types, which lead to different migrations; run the previous build until it has completed a checkpoint"
+                    ));
+                }
+                _ if target.migration.is_none() => fields.reset_field(target.name),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Forgets the data so far, because a rebuild begins.
+    pub fn reset_values(&mut self) {
+        for route in self.by_name.values_mut() {
+            (route.retired_value, route.is_used) = (None, false);
+        }
+    }
+
+    pub fn visit_retired_values(&mut self, mut visit: impl FnMut(&mut dyn Durable)) {
+        let values = self
+            .by_name
+            .values_mut()
+            .filter_map(|route| route.retired_value.as_mut());
+        values.for_each(|value| visit(&mut **value));
+    }
+
+    /// Calls `apply` on the value to which the stored field `name` leads.
+    pub fn apply_to_field(
+        &mut self,
+        fields: &mut dyn DurableFields,
+        settings: &Settings,
+        name: &[u8],
+        apply: &dyn Fn(&mut dyn Durable, &Conversion) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (mut target_name, mut conversion, mut result) = (name, &Conversion::default(), None);
+        if let (Some(route), Some(schema)) = (self.by_name.get_mut(name), &self.schema) {
+            let target = &schema.targets[route.target];
+            (target_name, conversion, route.is_used) =
+                (target.name.as_bytes(), &route.conversion, true);
+            if let Some(migration) = &target.migration {
+                let value = route
+                    .retired_value
+                    .get_or_insert_with(migration.create_value);
+                result = Some(apply(&mut **value, conversion));
+            }
+        }
+        fields.visit_durable(&mut |field_name, field| {
+            if result.is_none() && field_name.as_bytes() == target_name {
+                result = Some(apply(field, conversion));
+            }
+        });
+        match result {
+            Some(result) => result.map_err(|error| {
+                create_error(format!(
+                    "stored field `{}` does not match its type: {error}",
+                    name.escape_ascii()
+                ))
+            }),
+            None => refuse_unknown_name(name, settings),
+        }
+    }
+
+    /// Passes the values of retired fields to their migrations, in the order of declaration.
+    /// Returns whether there were any.
+    pub fn run_migrations(&mut self, instance: &mut RoleInstance) -> bool {
+        let targets = self.schema.iter().flat_map(|schema| &schema.targets);
+        for (index, target) in targets.enumerate() {
+            if let Some(migration) = &target.migration
+                && let Some(route) = self.by_name.get_mut(target.name.as_bytes())
+                && let Some(value) = route.retired_value.take_if(|_| route.target == index)
+            {
+                let role = instance
+                    .find_role(migration.role)
+                    .expect("the role described the migration");
+                (migration.run)(role, value);
+                self.migrated_names.push(target.name.to_owned());
+            }
+        }
+        !self.migrated_names.is_empty()
+    }
+}

@@ -1,0 +1,298 @@
+//! The checker's tests that a field is nothing but its encoding, and that its log rebuilds it.
+//!
+//! The checker keeps a state as bytes and restarts a node from those bytes. A real node keeps its
+//! values in memory and restarts from logged changes and checkpoint passes. These tests run on each
+//! step, and make the two equivalent. Each uses the field itself as scratch space, and leaves it as
+//! if it had been decoded.
+
+use crate::codec::is_same_text;
+use crate::durable::Binding;
+use crate::{Durable, PHASE_COUNT, Value};
+use std::fmt::{self, Write};
+use std::io;
+use xxhash_rust::xxh3::Xxh3Default;
+
+/// The slots of a field's cache of passed tests.
+const CACHE_SLOT_COUNT: usize = 1 << 10;
+/// A pass over a state of the checker that has more chunks than this does not end.
+const MAX_CHUNK_COUNT: usize = 1 << 20;
+
+/// One input of a rebuild.
+enum Input {
+    Changes(Vec<u8>),
+    Chunk(Vec<u8>),
+    Phase(u8),
+}
+
+/// The state of the tests of one field.
+pub(super) struct Verifier {
+    name: &'static str,
+    /// The encoding of the value on an empty disk.
+    initial: Vec<u8>,
+    /// The encoding of the value that the log describes.
+    logged: Vec<u8>,
+    /// The hashes of the inputs of passed tests, direct-mapped.
+    passed_hashes: Vec<u128>,
+    /// The encoding and the `Debug` text of the value, as of [`Self::verify_encoding`].
+    current: Vec<u8>,
+    text: String,
+}
+
+fn encode_field(field: &dyn Value) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    field.encode_value(&mut bytes);
+    bytes
+}
+
+impl Verifier {
+    pub fn new(name: &'static str, field: &dyn Value) -> Self {
+        let initial = encode_field(field);
+        Self {
+            name,
+            logged: initial.clone(),
+            initial,
+            passed_hashes: vec![0; CACHE_SLOT_COUNT],
+            current: Vec::new(),
+            text: String::new(),
+        }
+    }
+
+    pub fn reset_value(&mut self) {
+        self.logged.clone_from(&self.initial);
+    }
+
+    pub fn wrap_field<'a>(&'a mut self, field: &'a mut dyn Durable) -> VerifiedField<'a> {
+        VerifiedField {
+            verifier: self,
+            field,
+        }
+    }
+
+    /// Runs `test` unless it has passed on the inputs with this `hash`.
+    fn run_once(&mut self, hash: u128, test: impl FnOnce(&Self)) {
+        let slot = hash as usize % CACHE_SLOT_COUNT;
+        if self.passed_hashes[slot] != hash {
+            test(self);
+            self.passed_hashes[slot] = hash;
+        }
+    }
+
+    fn decode_field(&self, field: &mut dyn Value, mut bytes: &[u8]) {
+        let name = self.name;
+        if let Err(error) = field.decode_value(&mut bytes) {
+            panic!("field `{name}` does not decode its own encoding: {error}");
+        }
+        assert!(
+            bytes.is_empty(),
+            "field `{name}` decodes only a prefix of its own encoding"
+        );
+    }
+
+    /// Verifies that decoding the encoding of `field` gives the same value.
+    pub fn verify_encoding(&mut self, field: &mut dyn Value) {
+        self.current.clear();
+        field.encode_value(&mut self.current);
+        self.text.clear();
+        write!(self.text, "{field:?}").expect("a `Debug` implementation does not fail");
+        let hash = hash_inputs(&[&self.current, self.text.as_bytes()]);
+        self.run_once(hash, |Self { name, text, current, .. }| {
+            if let Err(error) = field.decode_value(&mut current.as_slice()) {
+                panic!("field `{name}` does not decode its own encoding: {error}");
+            }
+            let decoded_text = format!("{field:?}");
+            assert!(
+                is_same_text(text, &decoded_text),
+                "field `{name}` has state outside its encoding: it is {text}, but decodes as {decoded_text}; encode all of it, without `#[borsh(skip)]`"
+            );
+        });
+    }
+
+    /// Verifies that `field`, which reports no changes, has none.
+    pub fn verify_unchanged(&mut self, field: &mut dyn Durable) {
+        self.verify_encoding(field);
+        if self.current != self.logged {
+            self.decode_field(field, &self.logged);
+            self.compare_rebuilt(field, Ok(()), "it logged no change, so a restart gives");
+        }
+    }
+
+    fn compare_rebuilt(&self, field: &dyn Durable, result: io::Result<()>, source: &str) {
+        let Self { name, text, .. } = self;
+        match result {
+            Ok(()) if encode_field(field) == self.current => {}
+            Ok(()) => panic!("durable field `{name}` is {text}, but {source} {field:?}"),
+            Err(error) => {
+                panic!("durable field `{name}` is {text}, but {source} an error: {error}")
+            }
+        }
+    }
+
+    /// Verifies that `changes` lead from the logged value to the current one, also during a pass.
+    /// They are `None` if the value is logged whole.
+    fn verify_changes(&self, field: &mut dyn Durable, changes: Option<&[u8]>) {
+        if let Some(changes) = changes {
+            self.decode_field(field, &self.logged);
+            let result = field.apply_changes(changes, None);
+            self.compare_rebuilt(field, result, "a restart from its logged changes gives");
+        }
+        self.verify_pass(field, None);
+        // The changes of a phased value depend on its phase, which a pass here does not preserve.
+        if let Some(changes) = changes.filter(|_| field.get_phased_bytes().is_none()) {
+            for earlier_chunk_count in [0, 1] {
+                self.verify_pass(field, Some((earlier_chunk_count, changes)));
+            }
+        }
+        self.decode_field(field, &self.current);
+    }
+
+    /// Rebuilds the current value from a checkpoint in the smallest chunks. With `interleaved`, the
+    /// pass starts on the logged value, and the changes follow that number of its chunks.
+    fn verify_pass(&self, field: &mut dyn Durable, interleaved: Option<(usize, &[u8])>) {
+        let (mut inputs, mut cursor, mut is_complete) = (Vec::new(), Vec::new(), false);
+        if let Some((chunk_count, changes)) = interleaved {
+            self.decode_field(field, &self.logged);
+            is_complete = write_chunks(field, &mut cursor, chunk_count, &mut inputs);
+            inputs.push(Input::Changes(changes.to_vec()));
+        }
+        self.decode_field(field, &self.current);
+        let is_phased = field.get_phased_bytes().is_some();
+        for phase in 0..if is_phased { PHASE_COUNT } else { 1 } {
+            field.set_phase(phase);
+            inputs.push(Input::Phase(phase));
+            assert!(
+                is_complete || write_chunks(field, &mut cursor, MAX_CHUNK_COUNT, &mut inputs),
+                "the checkpoint pass of durable field `{}` does not end within {MAX_CHUNK_COUNT} chunks",
+                self.name
+            );
+            cursor.clear();
+        }
+        let expected = encode_field(field);
+        self.decode_field(field, &self.initial);
+        field.begin_rebuild();
+        let result = inputs.iter().try_for_each(|input| match input {
+            Input::Changes(changes) => field.apply_changes(changes, None),
+            Input::Chunk(chunk) => field.apply_chunk(chunk),
+            &Input::Phase(phase) => {
+                field.set_phase(phase);
+                Ok(())
+            }
+        });
+        if result.is_err() || encode_field(field) != expected {
+            let source = match interleaved {
+                Some(_) => "a restart from a checkpoint pass during which it changed gives",
+                None => "a restart from a checkpoint pass gives",
+            };
+            self.compare_rebuilt(field, result, source);
+        }
+    }
+}
+
+fn hash_inputs(inputs: &[&[u8]]) -> u128 {
+    let mut hasher = Xxh3Default::new();
+    for input in inputs {
+        hasher.update(&input.len().to_le_bytes());
+        hasher.update(input);
+    }
+    hasher.digest128()
+}
+
+/// Appends at most `chunk_limit` chunks to `inputs`, and returns whether the pass is complete.
+fn write_chunks(
+    field: &dyn Durable,
+    cursor: &mut Vec<u8>,
+    chunk_limit: usize,
+    inputs: &mut Vec<Input>,
+) -> bool {
+    (0..chunk_limit).any(|_| {
+        let mut chunk = Vec::new();
+        let is_last = field.write_chunk(cursor, 1, &mut chunk);
+        inputs.push(Input::Chunk(chunk));
+        is_last
+    })
+}
+
+/// A durable field that verifies each of its changes as the node takes it.
+pub(super) struct VerifiedField<'a> {
+    verifier: &'a mut Verifier,
+    field: &'a mut dyn Durable,
+}
+
+impl VerifiedField<'_> {
+    /// Runs `apply`, by which the node itself changes the field to a logged value.
+    fn apply_logged<R>(&mut self, apply: impl FnOnce(&mut dyn Durable) -> R) -> R {
+        let result = apply(self.field);
+        self.verifier.logged.clear();
+        self.field.encode_value(&mut self.verifier.logged);
+        result
+    }
+
+    fn verify_changes(&mut self, changes: Option<&[u8]>) {
+        let (verifier, field) = (&mut *self.verifier, &mut *self.field);
+        verifier.verify_encoding(field);
+        let hash = match changes {
+            Some(changes) => hash_inputs(&[&verifier.logged, changes, &verifier.current]),
+            None => hash_inputs(&[&verifier.current]),
+        };
+        verifier.run_once(hash, |verifier| verifier.verify_changes(field, changes));
+        verifier.logged.clone_from(&verifier.current);
+    }
+}
+
+impl fmt::Debug for VerifiedField<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.field.fmt(formatter)
+    }
+}
+
+impl Value for VerifiedField<'_> {
+    fn encode_value(&self, output: &mut Vec<u8>) {
+        self.field.encode_value(output);
+    }
+
+    fn decode_value(&mut self, input: &mut &[u8]) -> io::Result<()> {
+        self.apply_logged(|field| field.decode_value(input))
+    }
+}
+
+impl Durable for VerifiedField<'_> {
+    fn has_changes(&self) -> bool {
+        self.field.has_changes()
+    }
+
+    fn take_changes(&mut self, output: &mut Vec<u8>, _: Option<u64>) {
+        let is_replaced = self
+            .get_binding()
+            .is_some_and(|binding| binding.is_replaced);
+        let start_length = output.len();
+        self.field.take_changes(output, None);
+        self.verify_changes((!is_replaced).then(|| &output[start_length..]));
+    }
+
+    fn apply_changes(&mut self, changes: &[u8], _: Option<u64>) -> io::Result<()> {
+        self.apply_logged(|field| field.apply_changes(changes, None))
+    }
+
+    fn write_chunk(&self, cursor: &mut Vec<u8>, byte_limit: usize, output: &mut Vec<u8>) -> bool {
+        self.field.write_chunk(cursor, byte_limit, output)
+    }
+
+    fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+        self.apply_logged(|field| field.apply_chunk(chunk))
+    }
+
+    fn begin_rebuild(&mut self) {
+        self.apply_logged(|field| field.begin_rebuild());
+    }
+
+    fn get_phased_bytes(&self) -> Option<u64> {
+        self.field.get_phased_bytes()
+    }
+
+    fn set_phase(&mut self, phase: u8) {
+        self.apply_logged(|field| field.set_phase(phase));
+    }
+
+    fn get_binding(&mut self) -> Option<&mut Binding> {
+        self.field.get_binding()
+    }
+}

@@ -1,0 +1,188 @@
+//! Each change of a stored type is converted or refused with the difference.
+
+use pavane::borsh::{BorshDeserialize, BorshSerialize};
+use pavane::{Data, Schema, convert_stored};
+use std::collections::BTreeMap;
+
+/// Defines the modules `old` and `new`, each with `#[pavane::data]` on its items.
+macro_rules! define_versions {
+    ($($module:ident { $($item:item)* })*) => {$(
+        mod $module { $(#[pavane::data] $item)* }
+    )*};
+}
+
+#[track_caller]
+fn assert_converts<New: Data + Schema + PartialEq>(old: impl Data + Schema, expected: New) {
+    assert_eq!(convert_stored::<_, New>(&old).unwrap(), expected);
+}
+
+#[track_caller]
+fn assert_refused<New: Data + Schema>(old: impl Data + Schema, expected: &str) {
+    let error = convert_stored::<_, New>(&old).unwrap_err().to_string();
+    assert!(error.contains(expected), "{error}");
+}
+
+#[test]
+fn fields_are_matched_by_name_inside_each_container() {
+    define_versions! {
+        old { #[derive(PartialOrd, Ord, Copy)] pub struct Pair { pub a: u8, pub b: i8 } }
+        new { #[derive(PartialOrd, Ord, Copy)] pub struct Renamed { pub b: i64, pub a: u16 } }
+    }
+    fn nest<T: Copy + Ord + Data + Schema>(x: T) -> impl Data + Schema + PartialEq {
+        let results: [Result<T, T>; 2] = [Ok(x), Err(x)];
+        (
+            vec![Some(x), None],
+            results,
+            BTreeMap::from([(x, Box::new(x))]),
+            x..x,
+            "text".to_owned(),
+        )
+    }
+    assert_converts(
+        nest(old::Pair { a: 200, b: -3 }),
+        nest(new::Renamed { a: 200, b: -3 }),
+    );
+}
+
+#[test]
+fn variants_of_a_generic_recursive_type_are_matched_by_name() {
+    define_versions! {
+        old { pub enum Tree<T> { Leaf(T), Branch { size: u8, children: Vec<Tree<T>> } } }
+        new {
+            pub enum Tree<T> {
+                Empty,
+                Branch { children: Vec<Tree<T>>, #[pavane(renamed_from = "size")] count: u8 },
+                #[pavane(renamed_from = "Leaf")] Value(#[pavane(added = 9)] u8, T),
+            }
+        }
+    }
+    assert_converts(
+        old::Tree::Branch {
+            size: 1,
+            children: vec![old::Tree::Leaf(5_u8)],
+        },
+        new::Tree::Branch {
+            count: 1,
+            children: vec![new::Tree::Value(9, 5_u32)],
+        },
+    );
+    assert_refused::<old::Tree<u8>>(
+        new::Tree::Value(1, 1_u8),
+        "`Tree` lacks the stored variant `Empty`",
+    );
+}
+
+#[test]
+fn explicit_discriminants_may_change() {
+    define_versions! {
+        old { #[borsh(use_discriminant = true)] pub enum Level { Low = 5, High } }
+        new { pub enum Level { High, Low } }
+    }
+    assert_converts(
+        [old::Level::Low, old::Level::High],
+        [new::Level::Low, new::Level::High],
+    );
+}
+
+#[test]
+fn no_value_is_guessed_or_dropped() {
+    define_versions! {
+        old { pub struct Item { pub price: u32 } }
+        new {
+            pub struct Marked { #[pavane(added)] pub tags: Vec<String>, pub note: Option<u8>, pub price: u32 }
+            pub struct Unmarked { pub price: u32, pub count: u32 }
+            pub struct Renamed { pub cost: u32 }
+            pub struct Retyped { pub price: i32 }
+        }
+    }
+    let item = || old::Item { price: 7 };
+    assert_converts(
+        item(),
+        new::Marked {
+            tags: Vec::new(),
+            note: None,
+            price: 7,
+        },
+    );
+    assert_refused::<new::Unmarked>(item(), "lacks field `count` of `Unmarked`; mark it");
+    assert_refused::<new::Renamed>(item(), "lacks the stored field `price`");
+    assert_refused::<new::Retyped>(
+        item(),
+        "in field `price` of `Retyped`, the stored type is `u32`, and this build has `i32`",
+    );
+}
+
+#[test]
+fn exchanged_types_with_one_structure_are_refused() {
+    define_versions! { ids { pub struct User(pub u8); pub struct Order(pub u8); } }
+    assert_refused::<(ids::Order, ids::User)>(
+        (ids::User(1), ids::Order(2)),
+        "is struct `User`, and this build has struct `Order`",
+    );
+}
+
+#[test]
+fn migrations_form_a_chain() {
+    define_versions! {
+        price {
+            pub struct First { pub euros: u8 }
+            #[pavane(migrate_from = First)] pub struct Second { pub cents: u32 }
+            #[pavane(migrate_from = Second)] pub struct Third { pub text: String }
+        }
+    }
+    use price::{First, Second, Third};
+    impl From<First> for Second {
+        fn from(old: First) -> Self {
+            Self {
+                cents: u32::from(old.euros) * 100,
+            }
+        }
+    }
+    impl From<Second> for Third {
+        fn from(old: Second) -> Self {
+            Self {
+                text: format!("{} ct", old.cents),
+            }
+        }
+    }
+    let expected = || {
+        vec![Third {
+            text: "300 ct".into(),
+        }]
+    };
+    assert_converts(vec![First { euros: 3 }], expected());
+    assert_converts(vec![Second { cents: 300 }], expected());
+    assert_converts(expected(), expected());
+}
+
+#[test]
+fn a_type_without_a_schema_is_copied_unless_its_fields_change() {
+    macro_rules! define_foreign {
+        ($($module:ident $foreign:tt $outer:tt)*) => {$(
+            mod $module {
+                #[derive(Clone, Debug, Default, PartialEq, Eq, super::BorshSerialize, super::BorshDeserialize)]
+                #[borsh(crate = "pavane::borsh")]
+                pub struct Foreign $foreign
+                #[pavane::data]
+                #[derive(Default)]
+                pub struct Outer $outer
+            }
+        )*};
+    }
+    define_foreign! {
+        old { pub a: u8, pub b: u8 } { pub items: Vec<Foreign>, pub count: u8 }
+        moved { pub a: u8, pub b: u8 } { pub count: u8, pub items: Vec<Foreign> }
+        changed { pub b: u8, pub a: u8 } { pub items: Vec<Foreign>, pub count: u8 }
+    }
+    assert_converts(
+        old::Outer {
+            items: vec![old::Foreign { a: 1, b: 2 }],
+            count: 3,
+        },
+        moved::Outer {
+            items: vec![moved::Foreign { a: 1, b: 2 }],
+            count: 3,
+        },
+    );
+    assert_refused::<changed::Outer>(old::Outer::default(), "Foreign { b: 0, a: 0 }");
+}

@@ -1,0 +1,185 @@
+//! The checker reports state that a real node would keep or lose differently.
+
+use pavane::borsh::{self, BorshDeserialize, BorshSerialize};
+use pavane::checker::prelude::*;
+use pavane::checker::run::CheckArguments;
+use pavane::prelude::*;
+use pavane::{Call, NodeKind, System, decode, encode_into};
+use std::io;
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[borsh(crate = "pavane::borsh")]
+pub struct Cached {
+    #[borsh(skip)]
+    cache: Option<u8>,
+}
+
+/// Its encoding drops the high byte.
+#[derive(Clone, Debug, Default)]
+pub struct Truncated(u16);
+
+impl BorshSerialize for Truncated {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        borsh::to_writer(writer, &(self.0 as u8))
+    }
+}
+
+impl BorshDeserialize for Truncated {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(Self(u8::deserialize_reader(reader)?.into()))
+    }
+}
+
+/// A durable type whose changes omit `values[1]`, and whose chunks omit `values[2]`.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+#[borsh(crate = "pavane::borsh")]
+pub struct Custom {
+    values: [u8; 3],
+    #[borsh(skip)]
+    is_changed: bool,
+}
+
+impl Custom {
+    fn set_value(&mut self, index: usize) {
+        (self.values[index], self.is_changed) = (1, true);
+    }
+}
+
+impl Durable for Custom {
+    fn has_changes(&self) -> bool {
+        self.is_changed
+    }
+
+    fn take_changes(&mut self, output: &mut Vec<u8>, _: Option<u64>) {
+        self.is_changed = false;
+        encode_into(&(self.values[0], self.values[2]), output);
+    }
+
+    fn apply_changes(&mut self, changes: &[u8], _: Option<u64>) -> io::Result<()> {
+        (self.values[0], self.values[2]) = decode(changes)?;
+        Ok(())
+    }
+
+    fn write_chunk(&self, _: &mut Vec<u8>, _: usize, output: &mut Vec<u8>) -> bool {
+        encode_into(&(self.values[0], self.values[1]), output);
+        true
+    }
+
+    fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+        (self.values[0], self.values[1]) = decode(chunk)?;
+        Ok(())
+    }
+}
+
+choreography! {
+    protocol Defects;
+
+    role Server {
+        cached: Cached,
+        truncated: Truncated,
+        durable stored: Table<u8, Cached>,
+        durable custom: Custom,
+    }
+
+    node server { Server }
+
+    on request run(defect: String) at a: Server {
+        a.{
+            match defect.as_str() {
+                "skipped" => self.cached.cache = Some(1),
+                "truncated" => self.truncated.0 = 256,
+                "skipped in a table" => drop(self.stored.insert(1, Cached { cache: Some(1) })),
+                "unreported" => self.custom.values[0] = 2,
+                "omitted from changes" => self.custom.set_value(1),
+                "omitted from chunks" => self.custom.set_value(2),
+                "replaced" => self.custom = Custom::default(),
+                _ => self.custom.set_value(0),
+            }
+        }
+    }
+
+    on request hold() -> Option<u8> at a: Server {
+        let held: Cached = a.(Cached { cache: Some(1) });
+        sleep a.(Duration::from_secs(1));
+        return a.(held.cache);
+    }
+}
+
+fn create_scenario<C: Call>(kind: NodeKind, requests: impl IntoIterator<Item = C>) -> Scenario {
+    let send = |client: Client, request| client.send(kind.name, request);
+    let client = requests.into_iter().fold(Client::new(), send);
+    Scenario::new(C::NAME).add_nodes(kind, 1).add_client(client)
+}
+
+/// Returns the message of the violation that the checker finds.
+fn find_violation(system: System, scenario: Scenario) -> Option<String> {
+    let arguments = CheckArguments {
+        threads: Some(2),
+        quiet: true,
+        trace_directory: Some(env!("CARGO_TARGET_TMPDIR").into()),
+        ..CheckArguments::default()
+    };
+    let checker = Checker::new("storage", system, &[scenario]);
+    let report = checker
+        .check_scenarios(&arguments, |_| {})
+        .unwrap()
+        .remove(0);
+    report.violation.map(|violation| violation.message)
+}
+
+fn find_defect(defect: &str) -> Option<String> {
+    let requests = ["none", defect].map(|defect| run::Request {
+        defect: defect.into(),
+    });
+    let scenario = create_scenario(nodes::server(), requests);
+    find_violation(describe_system(), scenario)
+}
+
+#[test]
+fn state_outside_the_encoding_or_the_log_is_a_violation() {
+    assert_eq!(find_defect("none"), None);
+    let cases = [
+        ("skipped", "`Server.cached` has state outside its encoding"),
+        (
+            "truncated",
+            "it is Truncated(256), but decodes as Truncated(0)",
+        ),
+        (
+            "skipped in a table",
+            "`Server.stored` has state outside its encoding",
+        ),
+        ("unreported", "it logged no change"),
+        ("replaced", "it logged no change"),
+        (
+            "omitted from changes",
+            "a restart from its logged changes gives",
+        ),
+        (
+            "omitted from chunks",
+            "a restart from a checkpoint pass gives",
+        ),
+    ];
+    for (defect, expected) in cases {
+        let message = find_defect(defect).unwrap_or_default();
+        assert!(message.contains(expected), "{defect}: {message}");
+    }
+}
+
+#[test]
+fn a_variable_with_state_outside_its_encoding_is_a_violation() {
+    let scenario = create_scenario(nodes::server(), [hold::Request {}]);
+    let message = find_violation(describe_system(), scenario).unwrap_or_default();
+    assert!(
+        message.contains("`a` in `hold` has state outside its encoding"),
+        "{message}"
+    );
+}
+
+#[test]
+fn replacements_of_library_types_pass() {
+    use crate::changes::{OPERATION_COUNT, apply, describe_system, nodes};
+    let operations = (0..OPERATION_COUNT).flat_map(|operation| [0, operation]);
+    let requests = operations.map(|operation| apply::Request { operation });
+    let scenario = create_scenario(nodes::owner(), requests);
+    assert_eq!(find_violation(describe_system(), scenario), None);
+}

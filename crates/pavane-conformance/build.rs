@@ -1,13 +1,18 @@
-//! Generates the programs of `tests/quick.rs`.
+//! Generates the programs of the tests.
 
 #[allow(dead_code, reason = "only the full run uses the rest")]
 #[path = "src/source/mod.rs"]
 mod source;
 
+#[path = "src/extension.rs"]
+mod extension;
+
 use source::PlantedBug;
 use std::path::PathBuf;
 
 const PROGRAM_COUNT: usize = 60;
+
+const EXTENDED_PROGRAM_COUNT: usize = 30;
 
 /// Programs that once exposed a bug of the projection or of the conformance check.
 const REGRESSION_SEEDS: [u64; 17] = [
@@ -20,6 +25,7 @@ const FAULTY_SEEDS: [&[u64]; 3] = [&[28, 75], &[824, 1068], &[1, 2, 3, 5, 16, 17
 
 fn main() -> std::io::Result<()> {
     println!("cargo::rerun-if-changed=src/source");
+    println!("cargo::rerun-if-changed=src/extension.rs");
     let directory = PathBuf::from(std::env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
     let seeds = source::list_seeds(0)
         .take(PROGRAM_COUNT)
@@ -33,5 +39,9 @@ fn main() -> std::io::Result<()> {
         let batch = source::emit_batch(&Vec::from_iter(programs));
         std::fs::write(directory.join(format!("{bug:?}.rs")), batch)?;
     }
-    Ok(())
+    let programs = source::list_seeds(0)
+        .filter_map(|seed| Some((seed, extension::emit_extended_choreography(seed)?)));
+    let batch =
+        extension::emit_extended_batch(&Vec::from_iter(programs.take(EXTENDED_PROGRAM_COUNT)));
+    std::fs::write(directory.join("Extended.rs"), batch)
 }

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use pavane_conformance::Report;
 use pavane_conformance::source::emit_batch;
+use serde::de::DeserializeOwned;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -61,11 +62,26 @@ opt-level = 2
 
     /// Returns the number of programs that [`Self::check_programs`] should get at once.
     pub fn get_round_size(&self) -> usize {
-        4 * self.job_count * BATCH_SIZE
+        6 * self.job_count * BATCH_SIZE
     }
 
     /// Compiles and checks `programs`, each a seed with its items. The next call overwrites the output.
     pub fn check_programs(&self, programs: &[(u64, String)]) -> Result<Vec<Report>> {
+        let emit_executable = |batch: &[(u64, String)]| {
+            emit_batch(batch) + "fn main() { pavane_conformance::print_reports(list_subjects()); }"
+        };
+        let mut reports = self.run_programs::<Report>(programs, emit_executable, None)?;
+        reports.sort_by_key(|report| report.seed);
+        Ok(reports)
+    }
+
+    /// Compiles batches of `programs`, runs each with `argument`, and returns their JSON values in any order.
+    pub fn run_programs<R: DeserializeOwned + Send>(
+        &self,
+        programs: &[(u64, String)],
+        emit_executable: fn(&[(u64, String)]) -> String,
+        argument: Option<&str>,
+    ) -> Result<Vec<R>> {
         let source_directory = self.directory.join("src/bin");
         if source_directory.exists() {
             fs::remove_dir_all(&source_directory)?;
@@ -73,10 +89,9 @@ opt-level = 2
         fs::create_dir_all(&source_directory)?;
         let batches = programs.chunks(BATCH_SIZE);
         for (index, batch) in batches.clone().enumerate() {
-            let main = "fn main() { pavane_conformance::print_reports(list_subjects()); }";
             fs::write(
                 source_directory.join(format!("batch_{index}.rs")),
-                emit_batch(batch) + main,
+                emit_executable(batch),
             )?;
         }
         let status = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()))
@@ -105,7 +120,7 @@ opt-level = 2
         };
         let run_batches = || {
             std::iter::from_fn(take_index)
-                .map(|index| self.run_batch(index))
+                .map(|index| self.run_batch::<R>(index, argument))
                 .collect::<Result<Vec<_>>>()
         };
         std::thread::scope(|scope| {
@@ -120,14 +135,20 @@ opt-level = 2
                         .flatten(),
                 );
             }
-            reports.sort_by_key(|report| report.seed);
             Ok(reports)
         })
     }
 
-    fn run_batch(&self, index: usize) -> Result<Vec<Report>> {
+    fn run_batch<R: DeserializeOwned>(
+        &self,
+        index: usize,
+        argument: Option<&str>,
+    ) -> Result<Vec<R>> {
         let path = self.directory.join(format!("target/debug/batch_{index}"));
-        let output = Command::new(&path).stderr(Stdio::inherit()).output()?;
+        let output = Command::new(&path)
+            .args(argument)
+            .stderr(Stdio::inherit())
+            .output()?;
         ensure!(
             output.status.success(),
             "{} ended with {}",

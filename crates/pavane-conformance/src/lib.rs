@@ -5,10 +5,16 @@
 
 #![warn(missing_docs)]
 
+pub mod differential;
 mod explore;
+pub mod extension;
 pub mod peer;
-mod simulate;
+pub mod production;
+pub mod replication;
+pub mod services;
+
 pub mod source;
+pub mod storage;
 mod subject;
 
 pub use subject::{Report, Subject, print_reports};

@@ -1,11 +1,14 @@
 //! The full run: generates, compiles and checks many random programs.
 
 mod batch;
+mod campaign;
 
 use anyhow::Result;
 use batch::Package;
 use clap::Parser;
 use pavane_conformance::Report;
+use pavane_conformance::differential::PlantedDifference;
+use pavane_conformance::extension::print_extended_program;
 use pavane_conformance::source::{self, PlantedBug};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -14,6 +17,12 @@ use std::process::ExitCode;
 /// Tests the projection of random choreographies against the reference semantics.
 #[derive(Parser)]
 struct Arguments {
+    /// Compares production nodes with the checker instead.
+    #[arg(long)]
+    differential: bool,
+    /// Plants a difference between the two, which must then cause failures.
+    #[arg(long, requires = "differential")]
+    plant: Option<PlantedDifference>,
     /// The number of programs to compile and explore.
     #[arg(long, default_value_t = 11_200)]
     count: usize,
@@ -37,13 +46,20 @@ struct Arguments {
 fn main() -> Result<ExitCode> {
     let arguments = Arguments::parse();
     if let Some(seed) = arguments.print {
-        print!("{}", source::print_program(&source::generate_program(seed)));
+        match arguments.differential {
+            true => print!("{}", print_extended_program(seed)),
+            false => print!("{}", source::print_program(&source::generate_program(seed))),
+        }
         return Ok(ExitCode::SUCCESS);
     }
     let package = Package::create(&arguments.build_directory, arguments.jobs.into())?;
-    let detects_bugs = check_planted_bugs(&package, arguments.planted_count)?;
-    let conforms = check_random_programs(&package, &arguments)?;
-    Ok(if conforms && detects_bugs {
+    let has_passed = if arguments.differential {
+        campaign::compare_programs(&package, &arguments)?
+    } else {
+        let detects_bugs = check_planted_bugs(&package, arguments.planted_count)?;
+        check_random_programs(&package, &arguments)? && detects_bugs
+    };
+    Ok(if has_passed {
         ExitCode::SUCCESS
     } else {
         ExitCode::FAILURE

@@ -26,6 +26,18 @@ choreography! {
         durable records: Sequence<Record>,
         /// Whether the condition of every `scope` has failed.
         is_closed: bool,
+        /// The fields that only the [extended](crate::extension) programs use.
+        include storage: crate::storage::Storage,
+        /// The flags that `wait` statements read.
+        durable flags: Table<u32, ()>,
+        /// The flags that a timer procedure sets.
+        flag_timers: Timers<u32>,
+        /// The flags that a condition procedure sets.
+        pending_flags: Vec<u32>,
+        /// The number of `sleep` statements of an extended program that ended since the start.
+        sleep_count: usize,
+        /// The value of [`Peer::hash_records`] at which the node panics, or 0 for none.
+        parameter forbidden_hash: u64 = 0,
     }
 }
 
@@ -43,9 +55,27 @@ impl Peer {
         let value = digest + context.choose(option_count) as u32;
         let frame = pavane::encode(&context.get_name().frame);
         self.records.push(Record { frame, tag, value });
+        assert!(
+            self.forbidden_hash == 0 || self.hash_records() != self.forbidden_hash,
+            "{FORBIDDEN_HASH_MESSAGE}"
+        );
         value
     }
+
+    /// Lists the tag and value of each record. Frame ids are omitted, because they hold boot nonces.
+    pub fn list_entries(&self) -> Vec<(u32, u32)> {
+        let records = self.records.iter_from(0);
+        records.map(|record| (record.tag, record.value)).collect()
+    }
+
+    /// Hashes [`Self::list_entries`].
+    pub fn hash_records(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&pavane::encode(&self.list_entries()))
+    }
 }
+
+/// The message of the panic at `forbidden_hash`.
+pub const FORBIDDEN_HASH_MESSAGE: &str = "the records have the forbidden hash";
 
 /// The type of a variable.
 pub trait Input {

@@ -1,7 +1,8 @@
 //! Compares the executions of one compiled program with its reference semantics.
 
-use crate::explore::{Exploration, explore_scenario, observe_records};
-use crate::simulate::simulate_program;
+use crate::explore::{Exploration, create_execution, explore_scenario, observe_records};
+use crate::peer::DELAY;
+use crate::production::{Cluster, MEMBER_COUNT, Mechanism, Plan};
 use crate::source::{PATH_LIMIT, generate_program, print_program};
 use pavane::checker::conformance::check_conformance;
 use pavane::checker::prelude::*;
@@ -81,6 +82,8 @@ impl Subject {
             .add_nodes(kind.clone(), NODE_COUNT as usize)
             .add_request(Target::node("peer", 0), request)
             .limit_timeouts(UNLIMITED)
+            .limit_abandonments(0)
+            .allow_losses(0)
             .add_monitor("response", |response: &mut Option<u32>, observation| {
                 *response = response.or(observation.get_response::<C>().map(|pair| pair.1));
                 Ok(())
@@ -197,14 +200,51 @@ impl Comparison<'_> {
             Completion::Prefix
         };
         for schedule in 0..SIMULATED_SCHEDULE_COUNT {
-            let seed = self.subject.seed * SIMULATED_SCHEDULE_COUNT + schedule;
-            let run = simulate_program(system, kind, is_durable, seed)
-                .map_err(|leak| format!("simulation {schedule}: {leak}"))?;
-            self.report.collected_count += run.collected_count;
-            if let Ok(false) = allows_execution(&self.program, &run.execution, completion) {
+            let has_faults = schedule % 2 == 1;
+            let plan = Plan {
+                seed: self.subject.seed * SIMULATED_SCHEDULE_COUNT + schedule,
+                client_count: 1,
+                restart_count: if has_faults {
+                    1 + schedule as usize % 3
+                } else {
+                    0
+                },
+                is_lossy: has_faults,
+                is_slow: true,
+                // A short timeout makes sweeps race with every stage of a durable instance.
+                abandon_timeout: if is_durable { DELAY / 5 } else { DELAY * 5 },
+                // Each durable frame then pauses until all of its messages are acknowledged.
+                limits: Vec::from_iter(
+                    (schedule % 4 >= 2).then_some(("Node.unacknowledged_limit", 1)),
+                ),
+                ..Plan::default()
+            };
+            let mut cluster = Cluster::run_plan(system, std::slice::from_ref(kind), &plan);
+            let leaks = cluster.list_leaks();
+            if !leaks.is_empty() {
+                return Err(format!("simulation {schedule}: never reclaimed: {leaks:?}"));
+            }
+            self.report.collected_count += cluster.counts.get(Mechanism::Collection);
+            let response = cluster.get_response();
+            let list_records = |member| {
+                cluster
+                    .get_peer(member)
+                    .records
+                    .iter_from(0)
+                    .cloned()
+                    .collect()
+            };
+            let execution = create_execution((0..MEMBER_COUNT).map(list_records), response);
+            // A crash before the first sync loses the request itself.
+            let causes = [Mechanism::InterruptedRequest, Mechanism::UnsyncedRecordLoss];
+            if execution.histories.is_empty()
+                && causes.iter().all(|&cause| cluster.counts.get(cause) > 0)
+            {
+                continue;
+            }
+            if let Ok(false) = allows_execution(&self.program, &execution, completion) {
                 return Err(format!(
-                    "simulation {schedule}: the global program does not allow {:?}",
-                    run.execution
+                    "simulation {schedule}: the global program does not allow {execution:?}"
                 ));
             }
         }

@@ -26,6 +26,10 @@ pub enum ActivityKind {
     Receive(u64),
     /// It consumed this gather reply.
     Reply(u64),
+    /// One of its timeouts expired, or its `sleep` ended.
+    Timeout,
+    /// It was abandoned, collected or cancelled, or a frame that it called was.
+    Abandonment,
 }
 
 pub(crate) fn hash_address(sender: Member, to: Name, point: u16, iteration: &[u64]) -> u64 {
@@ -54,6 +58,11 @@ impl Context<'_> {
 
     #[inline]
     pub(crate) fn trace_wake(&mut self, wake: Wake) {
+        match wake {
+            Wake::Timeout(_) => self.trace_activity(|_| ActivityKind::Timeout),
+            Wake::Abandon => self.trace_activity(|_| ActivityKind::Abandonment),
+            _ => {}
+        }
         let PartInfo { points, .. } = self.part;
         if self.environment.is_tracing
             && let Wake::Message {

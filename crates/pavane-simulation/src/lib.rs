@@ -1,13 +1,15 @@
 //! Production nodes on a simulated clock and simulated disks, for the tests of protocols.
 //!
-//! A [`Simulation`] is deterministic. It has no network: a test delivers, delays or drops the
-//! messages that [`Simulation::run_machines`] returns. Its functions panic where a node fails.
+//! A [`Simulation`] is deterministic. A test drops the messages that [`Simulation::run_machines`]
+//! returns, or delays them in a [`Network`]. The functions panic where a node fails.
 
 #![warn(missing_docs)]
 
 mod machine;
+mod network;
 
 pub use machine::{Machine, Records};
+pub use network::Network;
 
 use bytes::Bytes;
 use pavane_core::{
@@ -27,7 +29,7 @@ pub struct Simulation {
     pub machines: Vec<Machine>,
     /// The responses that were not taken, by token.
     pub responses: BTreeMap<u64, Result<Bytes, Refusal>>,
-    get_kind: fn(usize) -> NodeKind,
+    kinds: Vec<NodeKind>,
     membership: Arc<Membership>,
     parameters: Arc<Parameters>,
     last_number: u64,
@@ -38,7 +40,7 @@ impl Simulation {
     /// random numbers of the nodes.
     pub fn start<'a>(
         membership: Membership,
-        get_kind: fn(usize) -> NodeKind,
+        get_kind: impl Fn(usize) -> NodeKind,
         parameters: impl IntoIterator<Item = (&'a str, ParameterValue)>,
         seed: u64,
     ) -> Self {
@@ -49,7 +51,7 @@ impl Simulation {
             now: Duration::ZERO,
             machines: (0..node_count).map(|_| Machine::default()).collect(),
             responses: BTreeMap::new(),
-            get_kind,
+            kinds: (0..node_count).map(get_kind).collect(),
             membership: Arc::new(membership),
             parameters: Arc::new(Parameters(parameters.collect())),
             last_number: seed << 32,
@@ -75,7 +77,7 @@ impl Simulation {
             mode: Mode::Production,
             volatile_fields: Vec::new(),
         };
-        let node = Node::new(&(self.get_kind)(node_index), config);
+        let node = Node::new(&self.kinds[node_index], config);
         self.machines[node_index].start_node(node, self.now, boot_nonce);
     }
 
@@ -98,12 +100,17 @@ impl Simulation {
 
     /// Sends `request` to one node, and returns the token of its response.
     pub fn send_request<C: Call>(&mut self, node_index: usize, request: &C) -> u64 {
+        self.send_payload(node_index, C::NAME, &encode(request))
+    }
+
+    /// Like [`Self::send_request`], for the encoded parameters of the procedure `name`.
+    pub fn send_payload(&mut self, node_index: usize, name: &str, payload: &[u8]) -> u64 {
         let token = self.allocate_number();
         let node = self.get_node(node_index);
         let requests = node.list_requests();
-        let request_index = requests.iter().position(|info| info.name == C::NAME);
+        let request_index = requests.iter().position(|info| info.name == name);
         let request_index = request_index.expect("the node serves the request");
-        node.handle_request(token, request_index, &encode(request));
+        node.handle_request(token, request_index, payload);
         token
     }
 
@@ -115,7 +122,20 @@ impl Simulation {
 
     /// Advances the clock by one [`TICK`].
     pub fn advance_clock(&mut self) {
-        self.now += TICK;
+        self.set_time(self.now + TICK);
+    }
+
+    /// Returns the first time at which a machine has work, after [`Self::run_machines`].
+    pub fn get_next_deadline(&self) -> Option<Duration> {
+        self.machines
+            .iter()
+            .filter_map(Machine::get_next_deadline)
+            .min()
+    }
+
+    /// Advances the clock to `now`.
+    pub fn set_time(&mut self, now: Duration) {
+        self.now = now;
         let machines = self.machines.iter_mut();
         let running = machines.filter(|machine| !machine.is_paused);
         for node in running.filter_map(|machine| machine.node.as_mut()) {

@@ -71,6 +71,12 @@ impl Machine {
         (self.node, self.write, self.is_paused) = (None, None, false);
     }
 
+    pub(crate) fn get_next_deadline(&self) -> Option<Duration> {
+        let node = self.node.as_ref().filter(|_| !self.is_paused)?;
+        let sync_time = self.write.as_ref().map(|write| write.0);
+        sync_time.into_iter().chain(node.get_next_deadline()).min()
+    }
+
     pub(crate) fn run_tick(&mut self, now: Duration) -> Vec<Output> {
         let Some(node) = self.node.as_mut().filter(|_| !self.is_paused) else {
             return Vec::new();

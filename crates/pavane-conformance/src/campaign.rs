@@ -1,0 +1,91 @@
+//! The full run of the differential test.
+
+use crate::Arguments;
+use crate::batch::Package;
+use anyhow::Result;
+use clap::ValueEnum;
+use pavane_conformance::differential::{OutcomeKind, Report, Verdict};
+use pavane_conformance::extension::{emit_extended_batch, emit_extended_choreography};
+use pavane_conformance::production::{Counts, Mechanism};
+use pavane_conformance::source::list_seeds;
+use std::collections::BTreeMap;
+
+/// Returns whether the checker missed no outcome, and every mechanism acted.
+pub fn compare_programs(package: &Package, arguments: &Arguments) -> Result<bool> {
+    let mut refused_count = 0;
+    let mut programs = list_seeds(arguments.first_seed).filter_map(|seed| {
+        let items = emit_extended_choreography(seed);
+        refused_count += usize::from(items.is_none());
+        Some((seed, items?))
+    });
+    let emit_executable = |batch: &[(u64, String)]| {
+        emit_extended_batch(batch)
+            + "fn main() { pavane_conformance::differential::print_reports(list_subjects()); }"
+    };
+    let planted = arguments
+        .plant
+        .and_then(|planted| planted.to_possible_value());
+    let mut reports = Vec::<Report>::new();
+    while reports.len() < arguments.count {
+        let size = package
+            .get_round_size()
+            .min(arguments.count - reports.len());
+        let round = Vec::from_iter(programs.by_ref().take(size));
+        let argument = planted.as_ref().map(|value| value.get_name());
+        for report in package.run_programs::<Report>(&round, emit_executable, argument)? {
+            report
+                .list_failures()
+                .for_each(|failure| println!("{failure}"));
+            reports.push(report);
+        }
+        eprintln!("checked {} of {} programs", reports.len(), arguments.count);
+    }
+    let (mut counts, mut verdict_counts) = (
+        Counts::default(),
+        BTreeMap::<OutcomeKind, [usize; 3]>::new(),
+    );
+    for report in &reports {
+        counts.add_all(&report.counts);
+        for (kind, verdict) in &report.verdicts {
+            let index = match verdict {
+                Verdict::Reached => 0,
+                Verdict::Undecided => 1,
+                Verdict::Failed(_) => 2,
+            };
+            verdict_counts.entry(*kind).or_default()[index] += 1;
+        }
+    }
+    let failure_count = reports
+        .iter()
+        .filter(|report| report.list_failures().next().is_some())
+        .count();
+    println!(
+        "last seed: {}",
+        reports
+            .iter()
+            .map(|report| report.seed)
+            .fold(arguments.first_seed, u64::max)
+    );
+    println!("programs refused by the compiler: {refused_count}");
+    println!(
+        "programs compared: {}\n  with a failure: {failure_count}",
+        reports.len()
+    );
+    println!(
+        "states: {}",
+        reports.iter().map(|report| report.state_count).sum::<u64>()
+    );
+    for (kind, [reached_count, undecided_count, failed_count]) in verdict_counts {
+        println!(
+            "{kind:?}: {reached_count} reached, {undecided_count} undecided, {failed_count} failed"
+        );
+    }
+    for &mechanism in Mechanism::value_variants() {
+        println!("{mechanism:?}: {}", counts.get(mechanism));
+    }
+    let missing = counts.list_missing();
+    if !missing.is_empty() {
+        println!("mechanisms that never acted: {missing:?}");
+    }
+    Ok(failure_count == 0 && missing.is_empty())
+}

@@ -1,0 +1,211 @@
+//! Extends the random programs with the constructs that the reference semantics has no values for.
+//!
+//! The differential test compares two drivers of one compiled program, so it needs no reference. The
+//! build script includes this module too.
+
+use crate::source::{generate_program, print_program};
+use pavane_compiler::{Options, compile_choreography, diagnostic::Severity};
+use pavane_semantics::program::NODE_COUNT;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+/// The number of operations of `Storage::apply_operation`.
+const OPERATION_COUNT: u32 = 16;
+
+/// Above the names, variables and tags of a generated program.
+const FIRST_TAG: u32 = 1_000;
+
+const NODE_ITEMS: &str = "\
+use protocol pavane_conformance::services::Services;
+use protocol pavane_conformance::replication::Replication;
+use role pavane_conformance::replication::Majority;
+use role pavane_conformance::replication::Replica;
+node peer { Peer }
+node replica { Replica, replicated Peer }
+node majority { Majority }";
+
+/// The guard keeps the number of starts finite, and small.
+const CLOSE_PROCEDURE: &str = "on timer close at n0: Peer every (DELAY) \
+    when (!self.is_closed && !self.records.is_empty()) { n0.{ self.is_closed = true; } }";
+
+/// Returns the contents of the `choreography!` block of `seed`.
+pub fn print_extended_program(seed: u64) -> String {
+    let source = print_program(&generate_program(seed));
+    let mut extender = Extender {
+        random: ChaCha8Rng::seed_from_u64(!seed),
+        last_tag: FIRST_TAG,
+    };
+    let site_count = source.lines().filter_map(find_acting_name).count();
+    let probability = (2.5 / site_count as f64).min(1.0);
+    let mut lines = Vec::new();
+    for line in source.lines() {
+        let name = find_acting_name(line);
+        if let Some(name) = name.filter(|_| extender.random.random_bool(probability)) {
+            lines.push(extender.print_statements(name));
+        }
+        match name {
+            _ if line.starts_with("node peer") => lines.push(NODE_ITEMS.into()),
+            _ if line.starts_with("on timer close") => {
+                lines.extend(source.contains("scope ").then(|| CLOSE_PROCEDURE.into()));
+            }
+            _ if line.contains("on request run") => {
+                lines.extend([line.into(), extender.print_prologue()])
+            }
+            Some(name) if line.trim_start().starts_with("sleep ") => {
+                lines.push(format!("{line} {name}.{{ self.sleep_count += 1; }}"));
+            }
+            _ => lines.push(line.into()),
+        }
+    }
+    lines.join("\n") + "\n"
+}
+
+/// Returns the `choreography!` block of `seed`, unless the compiler refuses it.
+pub fn emit_extended_choreography(seed: u64) -> Option<String> {
+    let source = print_extended_program(seed);
+    let tokens = source
+        .parse()
+        .expect("a printed program consists of Rust tokens");
+    let diagnostics = compile_choreography(tokens, Options::default()).diagnostics;
+    let is_valid = diagnostics
+        .iter()
+        .all(|diagnostic| diagnostic.severity != Severity::Error);
+    is_valid.then(|| format!("choreography! {{\n{source}}}"))
+}
+
+/// Returns the name that evaluates the first expression of the statement that starts on `line`.
+fn find_acting_name(line: &str) -> Option<&str> {
+    let end = [".(", ".{"]
+        .iter()
+        .filter_map(|start| line.find(start))
+        .min()?;
+    let name = line[..end].rsplit(' ').next()?;
+    let is_name = name.strip_prefix('n')?.parse::<usize>().is_ok();
+    (is_name && line.starts_with(' ') && !line.trim_start().starts_with("else")).then_some(name)
+}
+
+struct Extender {
+    random: ChaCha8Rng,
+    last_tag: u32,
+}
+
+impl Extender {
+    fn allocate_tag(&mut self) -> u32 {
+        self.last_tag += 1;
+        self.last_tag
+    }
+
+    /// Returns the statements that start the request.
+    fn print_prologue(&mut self) -> String {
+        let tag = self.allocate_tag();
+        match self.random.random_range(0..12) {
+            0 => format!(
+                "if n0.(self.log(context, {tag}, &[], 2) % 2 == 0) \
+                 {{ refuse n0.(Refusal::new(RefusalKind::Unknown, \"refused\")); }}"
+            ),
+            1..4 => format!("n0.{{ self.change_storage(context, {tag}, &[0, 0]); }}"),
+            _ => String::new(),
+        }
+    }
+
+    /// Returns statements that are valid wherever `name` acts.
+    fn print_statements(&mut self, name: &str) -> String {
+        let tag = self.allocate_tag();
+        let record = format!("{name}.{{ self.log(context, {tag}, &[&v{tag}], 1); }}");
+        match self.random.random_range(0..16) {
+            0 => format!("let v{tag}: u32 = choose {name}.(vec![1, 2]); {record}"),
+            1 => format!("emit {name}.({tag}u32); assert {name}.(!self.has_flag(0));"),
+            2 => format!(
+                "let v{tag}: u32 = call pavane_conformance::services::compute({tag}) at {name} key (0u32); {record}"
+            ),
+            3 => self.print_flag_setter(name, tag) + &self.print_wait(name, tag),
+            4 | 5 => self.print_pipeline(name, tag),
+            6 | 7 => self.print_round_trip(name, tag),
+            _ => {
+                let mut indices = vec![0; self.random.random_range(0..3)];
+                for _ in 0..self.random.random_range(1..3) {
+                    indices.push(self.random.random_range(0..OPERATION_COUNT));
+                }
+                format!("{name}.{{ self.change_storage(context, {tag}, &{indices:?}); }}")
+            }
+        }
+    }
+
+    /// A peer starts a new frame on the member of `name`, which a deposed leader can run. That frame
+    /// may withhold its reply, so that `name` is abandoned or collected.
+    fn print_round_trip(&mut self, name: &str, tag: u32) -> String {
+        let (node, option_count) = (
+            self.random.random_range(0..NODE_COUNT),
+            self.random.random_range(1..3),
+        );
+        format!(
+            "let relay{tag}: Peer = {name}.(get_peer({node}, context));\n\
+             {name}.{{ self.log(context, {tag}, &[&1], 1); }}\n\
+             {name}.(context.get_member()) -> relay{tag}.origin{tag}: Member;\n\
+             let echo{tag}: Peer = relay{tag}.(origin{tag});\n\
+             relay{tag}.(0) -> echo{tag}._: u32;\n\
+             let v{tag}: u32 = echo{tag}.(self.log(context, {tag}, &[], 1));\n\
+             echo{tag}.((context.choose({option_count}) == 0).then_some(v{tag}))? -> {name}._: u32;"
+        )
+    }
+
+    fn print_flag_setter(&mut self, name: &str, flag: u32) -> String {
+        match self.random.random_range(0..4) {
+            0 => format!("{name}.{{ self.flag_timers.set({flag}, DELAY, context); }}\n"),
+            1 => format!("{name}.{{ self.pending_flags.push({flag}); }}\n"),
+            _ => format!("{name}.{{ self.set_flag(context, {flag}); }}\n"),
+        }
+    }
+
+    fn print_wait(&mut self, name: &str, flag: u32) -> String {
+        let method = if self.random.random() {
+            "has_flag"
+        } else {
+            "get_flag_condition"
+        };
+        let (head, tag) = (
+            format!("wait {name}.(self.{method}({flag}))"),
+            self.allocate_tag(),
+        );
+        match self.random.random_bool(0.25) {
+            true => format!(
+                "{head} timeout (DELAY) else {{ {name}.{{ self.log(context, {tag}, &[], 1); }} }}\n"
+            ),
+            false => head + ";\n",
+        }
+    }
+
+    /// `name` sends to a consumer that waits for a later action of `name`, so flow control can stop both.
+    fn print_pipeline(&mut self, name: &str, flag: u32) -> String {
+        let (consumer, setter) = (format!("consumer{flag}"), format!("setter{flag}"));
+        let node = self.random.random_range(0..NODE_COUNT);
+        let print_send = |receiver: &str| format!("{name}.(0) -> {receiver}._: u32;\n");
+        let print_start = |receiver: &str| {
+            format!("let {receiver}: Peer = {name}.(get_peer({node}, context));\n")
+                + &print_send(receiver)
+        };
+        let mut text = print_start(&consumer) + &self.print_wait(&consumer, flag);
+        text += &print_send(&consumer).repeat(self.random.random_range(0..4));
+        text += &format!("yield {name};\n{}", print_start(&setter));
+        text += &self.print_flag_setter(&setter, flag);
+        let tag = self.allocate_tag();
+        text + &format!("{consumer}.(self.log(context, {tag}, &[], 1)) -> {name}._: u32;")
+    }
+}
+
+/// Returns one module for each seed and its items, and `fn list_subjects() -> Vec<differential::Subject>`.
+pub fn emit_extended_batch(programs: &[(u64, String)]) -> String {
+    let (mut modules, mut subjects) = (String::new(), String::new());
+    for (seed, items) in programs {
+        modules += &format!(
+            "#[allow(warnings, clippy::all)]\nmod seed_{seed} {{\nuse pavane_conformance::peer::*;\n{items}\n\
+             pub fn create_subject() -> super::Subject {{\n\
+             let kinds = [nodes::peer(), nodes::replica(), nodes::majority()];\n\
+             super::Subject::new({seed}, describe_system(), kinds, run::Request {{}})\n}}\n}}\n"
+        );
+        subjects += &format!("seed_{seed}::create_subject(),\n");
+    }
+    format!(
+        "use pavane_conformance::differential::Subject;\n{modules}fn list_subjects() -> Vec<Subject> {{ vec![\n{subjects}] }}\n"
+    )
+}

@@ -25,6 +25,10 @@ pub type Block = Vec<Statement>;
 pub struct Program {
     /// Whether the instances are durable.
     pub is_durable: bool,
+    /// Whether the procedures have `#[await_labels]`.
+    pub awaits_labels: bool,
+    /// Whether a timeout can fire before its name has learnt an arm.
+    pub has_early_timeouts: bool,
     /// The first serves the request, at node 0.
     pub procedures: Vec<Procedure>,
 }
@@ -114,6 +118,12 @@ pub enum Statement {
     Return(Option<Expression>),
     /// `sleep` if `is_sleep`, otherwise `yield`.
     Pause { name: Name, is_sleep: bool },
+    /// Waits until `variable` is odd, and runs `timeout` if it is even.
+    Wait {
+        name: Name,
+        variable: Variable,
+        timeout: Block,
+    },
     /// `scope` if `is_scope`, otherwise `within`. `handler` is its `cleanup` or `else` block.
     Region {
         owner: Name,

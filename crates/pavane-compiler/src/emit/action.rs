@@ -73,6 +73,12 @@ impl PartEmitter<'_> {
                 let child = self.emit_child(vertex, path, 0, code!(()), arguments);
                 code!({ #child #context.spawn(part, child); })
             }
+            ActionKind::Arm { .. } => {
+                let counters = self.graph.list_advanced_counters(self.procedure, action);
+                let indices = counters.into_iter().map(|id| self.get_index_ident(id));
+                let marks = self.emit_simple_action(action);
+                return code!(#(#indices = #indices.wrapping_add(1);)* #marks);
+            }
             _ => return self.emit_simple_action(action),
         };
         let marks = self.emit_action_marks(action);

@@ -109,6 +109,15 @@ impl PartEmitter<'_> {
             Instruction::Update(update) => {
                 let index = self.get_index_ident(update.get_loop());
                 match update {
+                    // The decider advances the counter when it starts a section, so the first is 0.
+                    &Update::Reset(id)
+                        if self
+                            .graph
+                            .find_sparse_loop(id)
+                            .is_some_and(|(name, _)| name != self.part.name) =>
+                    {
+                        code!(#index = u64::MAX;)
+                    }
                     Update::Reset(_) => code!(#index = 0;),
                     Update::Increment(_) => code!(#index += 1;),
                 }

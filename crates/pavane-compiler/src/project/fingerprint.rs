@@ -11,7 +11,7 @@ use std::collections::HashSet;
 use xxhash_rust::xxh3::Xxh3;
 
 /// The attribute of a procedure whose source is the one that versions 0.1.0 and 0.2.0 compiled.
-const LEGACY_ATTRIBUTE: &str = "resume_legacy_frames";
+pub(super) const LEGACY_ATTRIBUTE: &str = "resume_legacy_frames";
 
 /// Returns the text of a node that is a program point.
 fn describe_node(procedure: &Procedure, kind: NodeKind) -> Option<String> {

@@ -3,6 +3,7 @@
 //! Nodes are numbered in program order. Every edge leads to a greater index, except the one from
 //! the end of a loop to its start.
 
+use super::sparse_loop::SparseLoop;
 use crate::program::{
     ActionId, ActionKind, BodyId, Jump, LoopId, MessageId, NameId, Procedure, Statement,
 };
@@ -46,6 +47,7 @@ pub(crate) struct Node {
     pub end: usize,
 }
 
+#[derive(Clone)]
 pub(crate) struct Loop {
     pub start: usize,
     pub end: usize,
@@ -76,7 +78,9 @@ pub(crate) struct Scope {
 #[derive(Default)]
 pub(crate) struct Graph {
     pub nodes: Vec<Node>,
+    /// Each loop by its id, and again by each [`SparseLoop::counter`].
     pub loops: BTreeMap<LoopId, Loop>,
+    pub sparse_loops: BTreeMap<(LoopId, NameId), SparseLoop>,
     pub scopes: BTreeMap<NameId, Scope>,
     pub action_nodes: HashMap<ActionId, usize>,
     pub send_nodes: HashMap<MessageId, usize>,
@@ -157,6 +161,48 @@ impl Graph {
         let mut loops = self.list_loops(node);
         loops.retain(|&id| self.is_participant(name, id));
         loops
+            .into_iter()
+            .map(|id| self.get_counter(id, name))
+            .collect()
+    }
+
+    /// Returns the id of the index by which `name` counts the loop `id`.
+    pub fn get_counter(&self, id: LoopId, name: NameId) -> LoopId {
+        self.sparse_loops
+            .get(&(id, name))
+            .map_or(id, |sparse| sparse.counter)
+    }
+
+    /// Lists the sparse loops around `node` whose sections `decider` numbers.
+    pub fn list_numbered_loops(
+        &self,
+        node: usize,
+        decider: NameId,
+    ) -> impl Iterator<Item = &SparseLoop> {
+        let loops = self.list_loops(node).into_iter();
+        let entries = loops.flat_map(|id| {
+            self.sparse_loops
+                .range((id, NameId(0))..(id, NameId(usize::MAX)))
+        });
+        entries
+            .map(|(_, sparse)| sparse)
+            .filter(move |sparse| sparse.decider == decider)
+    }
+
+    /// Lists the counters of the sections that `action` starts.
+    pub fn list_advanced_counters(&self, procedure: &Procedure, action: ActionId) -> Vec<LoopId> {
+        let node = self.action_nodes[&action];
+        let loops = self.list_numbered_loops(node, procedure[action].name);
+        loops
+            .filter(|sparse| sparse.entries.contains(&node))
+            .map(|sparse| sparse.counter)
+            .collect()
+    }
+
+    /// Returns the name and the sparse loop that have `counter`.
+    pub fn find_sparse_loop(&self, counter: LoopId) -> Option<(NameId, &SparseLoop)> {
+        let mut loops = self.sparse_loops.iter();
+        loops.find_map(|(&(_, name), sparse)| (sparse.counter == counter).then_some((name, sparse)))
     }
 
     /// Returns whether `name` counts the iterations of a loop, or descends by bindings inside the

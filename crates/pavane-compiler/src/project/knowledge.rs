@@ -62,13 +62,18 @@ impl<'a> Holders<'a> {
         fact: Fact,
         skipped_messages: BTreeSet<MessageId>,
     ) -> Self {
+        // The nodes at which the value of the fact changes, so that copies of it become stale.
+        let mut changes = None;
         let (nodes, origin) = match fact {
             Fact::Iteration(id) => {
                 let entry = &graph.loops[&id];
-                (
-                    entry.start..entry.end,
-                    Vec::from_iter(entry.participants.iter().copied()),
-                )
+                let mut origin = Vec::from_iter(entry.participants.iter().copied());
+                origin.retain(|&name| graph.get_counter(id, name) == id);
+                if let Some((name, sparse)) = graph.find_sparse_loop(id) {
+                    origin = vec![name, sparse.decider];
+                    changes = Some(&sparse.entries);
+                }
+                (entry.start..entry.end, origin)
             }
             Fact::Started(name) => (graph.scopes[&name].nodes.clone(), vec![name]),
             Fact::Name(name) => match graph
@@ -105,7 +110,10 @@ impl<'a> Holders<'a> {
                 .filter(|&&source| source >= holders.start);
             let sets = sources.map(|&source| holders.get_set_on_edge(source, node));
             let set = sets.reduce(NameSet::intersect).unwrap_or_default();
-            holders.sets.push(set);
+            let has_changed = changes.is_some_and(|changes| changes.contains(&node));
+            holders
+                .sets
+                .push(if has_changed { holders.sets[0] } else { set });
         }
         holders
     }

@@ -5,9 +5,11 @@ use super::Part;
 use super::budget::{Budget, VERTEX_STEP_COUNT};
 use super::choice::{can_start_part, infer_labels};
 use super::early_timeout::AWAIT_LABELS_ATTRIBUTE;
+use super::fingerprint::LEGACY_ATTRIBUTE;
 use super::graph::{Anchor, Graph, Insertions, NodeKind};
-use super::knowledge::{Fact, Holders, list_unknown_names};
+use super::knowledge::{Fact, Holders, list_unknown_names, route_facts};
 use super::liveness::Dataflow;
+use super::sparse_loop::find_sparse_loops;
 use super::view::{END, View};
 use crate::diagnostic::Diagnostics;
 use crate::program::{Action, ActionKind, BodyId, Message, MessageKind, NameId, Procedure, SiteId};
@@ -38,12 +40,48 @@ pub(super) fn insert_messages(
     budget: &mut Budget,
     diagnostics: &mut Diagnostics,
 ) -> Option<Graph> {
+    // A name may need the number of a section that no message brings it. It then counts iterations,
+    // as it did in the layout of the legacy frames.
+    if !procedure.has_attribute(LEGACY_ATTRIBUTE) {
+        let (action_count, message_count) = (procedure.actions.len(), procedure.messages.len());
+        let mut errors = Diagnostics::default();
+        if let Some(graph) = run_rounds(procedure, body, inner_parts, true, budget, &mut errors) {
+            if !graph.sparse_loops.is_empty() {
+                let dataflow = Dataflow {
+                    procedure,
+                    graph: &graph,
+                    body,
+                    inner_parts,
+                };
+                route_facts(procedure, &graph, dataflow.list_demands(), &mut errors);
+            }
+            if errors.get_error_count() == 0 {
+                return Some(graph);
+            }
+        }
+        procedure.actions.truncate(action_count);
+        procedure.messages.truncate(message_count);
+    }
+    run_rounds(procedure, body, inner_parts, false, budget, diagnostics)
+}
+
+fn run_rounds(
+    procedure: &mut Procedure,
+    body: BodyId,
+    inner_parts: &[Part],
+    allows_sparse_loops: bool,
+    budget: &mut Budget,
+    diagnostics: &mut Diagnostics,
+) -> Option<Graph> {
     let mut insertions = Insertions::new();
     let mut inserted = HashSet::new();
     // A new message is an action of its sender and its receiver, so it can make others necessary.
     for round in 0..MAX_ROUND_COUNT {
-        let graph = Graph::build(procedure, body, &insertions);
+        let mut graph = Graph::build(procedure, body, &insertions);
         budget.charge_steps(count_round_steps(&graph))?;
+        if allows_sparse_loops {
+            find_sparse_loops(procedure, &mut graph);
+        }
         let names = graph.scopes.keys().copied();
         let mut additions = Vec::from_iter(
             names

@@ -93,6 +93,9 @@ impl Dataflow<'_> {
             &ActionKind::Gather { message, .. } => {
                 uses.push(get_name_local(procedure[message].sender))
             }
+            ActionKind::Arm { .. } => uses.extend(list_iterations(
+                graph.list_advanced_counters(procedure, action),
+            )),
             ActionKind::Bind { .. } => {
                 uses.extend(list_iterations(graph.list_counted_loops(node, name)))
             }

@@ -182,6 +182,8 @@ impl Builder<'_> {
                 .flatten()
             {
                 let loops = graph.list_counted_loops(node, self.view.name).into_iter();
+                let numbered = graph.list_numbered_loops(node, self.view.name);
+                let loops = loops.chain(numbered.map(|sparse| sparse.counter));
                 updates.extend(
                     loops
                         .filter(|id| !graph.loops[id].contains_node(origin))
@@ -195,7 +197,11 @@ impl Builder<'_> {
                 Some(NodeKind::LoopEnd(id)) => {
                     let start = graph.loops[&id].start;
                     for &first in self.inference.get_options(start).nodes.iter() {
-                        add_alternative(first, start, vec![Update::Increment(id)]);
+                        add_alternative(
+                            first,
+                            start,
+                            vec![Update::Increment(graph.get_counter(id, self.view.name))],
+                        );
                     }
                 }
                 _ => add_alternative(option, source, Vec::new()),

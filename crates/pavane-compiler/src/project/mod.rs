@@ -5,6 +5,7 @@
 //! | `merge`, `signature` | Moves statements that are identical in all arms before their branch |
 //! | `graph`, `view` | The control-flow graph, and how one name sees it |
 //! | `choice`, `label` | Which name needs a label in which arm; adds the projection's own messages |
+//! | `sparse_loop` | Which names count only the parts of a loop in which they act |
 //! | `knowledge` | Which bindings and loop indices travel with which messages |
 //! | `machine`, `liveness` | Each name's states and steps, and the values that they hold |
 //! | `early_timeout` | Which timeouts also bound the wait for a label |
@@ -24,6 +25,7 @@ mod liveness;
 mod machine;
 mod merge;
 mod signature;
+mod sparse_loop;
 mod view;
 
 pub use budget::MAX_PROJECTION_STEP_COUNT;

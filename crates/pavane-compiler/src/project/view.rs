@@ -1,7 +1,8 @@
 //! The control-flow graph as one name sees it.
 //!
 //! A loop in which the name takes no part, and a region of another name, each become one choice
-//! between their exits. A per-member statement of another group disappears.
+//! between their exits. A per-member statement of another group disappears. A loop that can skip the
+//! name repeats one choice between its sections and exits.
 
 use super::graph::{Graph, NodeKind};
 use crate::program::{ActionId, ActionKind, NameId, Procedure};
@@ -42,6 +43,7 @@ impl<'a> View<'a> {
                 || matches!(graph.nodes[index].kind, NodeKind::LoopStart(id) if graph.is_participant(name, id));
             let mut successors = view.list_successors(index);
             for successor in &mut successors {
+                *successor = view.skip_idle_nodes(index, *successor);
                 if !scope.nodes.contains(successor) {
                     *successor = END;
                 } else if *successor > index {
@@ -85,6 +87,20 @@ impl<'a> View<'a> {
         nodes.flatten()
     }
 
+    /// Returns the end of the loop in which the edge leaves a section, or else `target`.
+    fn skip_idle_nodes(&self, source: usize, target: usize) -> usize {
+        let graph = self.graph;
+        if graph.sparse_loops.is_empty() {
+            return target;
+        }
+        let mut loops = graph.list_loops(source).into_iter();
+        let id = loops.find(|&id| {
+            let sparse = graph.sparse_loops.get(&(id, self.name));
+            target > source && sparse.is_some_and(|sparse| sparse.idle_nodes.contains(&target))
+        });
+        id.map_or(target, |id| graph.loops[&id].end)
+    }
+
     fn list_successors(&self, index: usize) -> Vec<usize> {
         let (procedure, graph) = (self.procedure, self.graph);
         let node = &graph.nodes[index];
@@ -100,6 +116,11 @@ impl<'a> View<'a> {
                 }
                 _ => node.successors.clone(),
             },
+            NodeKind::LoopStart(id)
+                if let Some(sparse) = graph.sparse_loops.get(&(id, self.name)) =>
+            {
+                sparse.entries.iter().copied().collect()
+            }
             NodeKind::LoopStart(id) if !graph.is_participant(self.name, id) => {
                 let (mut visited, mut exits) = (HashSet::from([index]), BTreeSet::new());
                 let mut pending = node.successors.clone();

@@ -15,6 +15,15 @@ use pavane_semantics::list_behaviours;
 /// The greatest number of fault-free paths through a tested program.
 pub const PATH_LIMIT: usize = 48;
 
+/// Programs that once exposed a bug of the projection or of the conformance check.
+pub const REGRESSION_SEEDS: [u64; 17] = [
+    2080, 2972, 6340, 7101, 7133, 7491, 7904, 7977, 7995, 8025, 8454, 9735, 11130, 11852, 13309,
+    14048, 14206,
+];
+
+/// A search for programs with a site for each bug would slow down every build.
+pub const FAULTY_SEEDS: [&[u64]; 3] = [&[28, 75], &[824, 1068], &[1, 2, 3, 5, 16, 17]];
+
 /// Returns the compiler's output for `source`, or its first error.
 fn compile_source(source: &str) -> Result<Compilation, String> {
     let tokens = source

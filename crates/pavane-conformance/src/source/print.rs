@@ -20,7 +20,10 @@ pub fn print_program(program: &Program) -> String {
         let names = names
             .map(|(name, &is_group)| format!("n{name}: {}(v{name}: u32)", print_role(is_group)));
         let others = print_list(" with ", names, ", ");
-        printer.add_line("#[allow(partial_gather)] #[await_labels]");
+        printer.add_line("#[allow(partial_gather)]");
+        if program.awaits_labels {
+            printer.add_line("#[await_labels]");
+        }
         printer.add_block(
             &format!("{durable}{head}{result} at n0: Peer{others}"),
             &procedure.body,
@@ -218,6 +221,14 @@ impl Printer {
                 name,
                 is_sleep: false,
             } => format!("yield n{name};"),
+            Statement::Wait {
+                name,
+                variable,
+                timeout,
+            } => {
+                let head = format!("wait n{name}.(v{variable} % 2 == 1) timeout (DELAY) else");
+                return self.add_block(&head, timeout);
+            }
             Statement::Region {
                 owner,
                 is_scope,
@@ -230,6 +241,15 @@ impl Printer {
                 };
                 self.add_block(&head, body);
                 match &handler[..] {
+                    [
+                        Statement::Local {
+                            target: Target::Assign(variable),
+                            value,
+                            ..
+                        },
+                    ] if *is_scope => {
+                        format!("cleanup {{ v{variable} = {}; }}", print_expression(value))
+                    }
                     [Statement::Local { value, .. }] if *is_scope => {
                         format!("cleanup {{ {}; }}", print_expression(value))
                     }

@@ -159,6 +159,22 @@ impl Interpreter<'_> {
             Statement::Return(Some(value)) => self
                 .evaluate_expression(scope.names[&0].1[0], value)
                 .map(Flow::Return),
+            Statement::Wait {
+                name,
+                variable,
+                timeout,
+            } => self.run_per_member(*name, scope, |this, frame, scope| {
+                let has_expired =
+                    match this.evaluate_expression(frame, &Expression::Variable(*variable))? {
+                        Some(value) => value % 2 == 0,
+                        None => this.choices.choose_flag(true),
+                    };
+                if has_expired {
+                    this.run_block(timeout, scope)
+                } else {
+                    Ok(Flow::Next)
+                }
+            }),
             Statement::Pause { .. } => Ok(Flow::Next),
             Statement::Region {
                 owner,

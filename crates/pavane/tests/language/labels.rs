@@ -89,3 +89,33 @@ fn the_broadcast_projection_sends_one_label_to_every_node() {
         assert_eq!(message_count, 3 * shard_count + NODE_COUNT);
     }
 }
+
+#[test]
+fn an_iteration_that_skips_a_name_sends_it_no_label() {
+    define_case!(case {
+        let mut round: u32 = a.(0);
+        while a.(round < 9) {
+            if a.(round % 4 == 1) { a.(round) -> b.x: u32; emit b.(x); }
+            a.{ round += 1; }
+        }
+    });
+    // The one label ends the loop.
+    case::create_explorer().assert_outcomes(&["b:1 b:5 labels=1"]);
+}
+
+#[test]
+fn names_that_different_iterations_skip_stay_in_order() {
+    define_case!(case {
+        let mut round: u32 = a.(0);
+        loop {
+            a.{ round += 1; }
+            if a.(round == 2 || round == 5) { a.(round) -> b.x: u32; emit b.(x); }
+            if a.(round == 2) { a.(20) -> c.y: u32; c.(y) -> b.y: u32; emit b.(y); }
+            if a.(round == 4) { c.(4) -> a.z: u32; emit a.(z); }
+            if a.(round == 9) { break; }
+        }
+        emit b.(Word::After);
+    });
+    // Two labels end the loop, and one asks `c` for its message.
+    case::create_explorer().assert_outcomes(&["a:4 b:2 b:20 b:5 b:After labels=3"]);
+}

@@ -89,10 +89,18 @@ impl Generator {
         for _ in 0..=self.select_weighted(&[3, 1]) {
             let quorum =
                 [Quorum::All, Quorum::Majority, Quorum::Count(1)][self.select_weighted(&[2, 1, 1])];
+            let quorum = if self.is_varied(0.1) {
+                Quorum::Count(2)
+            } else {
+                quorum
+            };
             thresholds.push(Threshold {
                 quorum,
                 has_pattern: !is_join && self.random.random_bool(0.3),
             });
+        }
+        if has_timeout && !is_join && self.is_varied(0.2) {
+            thresholds.clear();
         }
         let transfer = Transfer {
             sender,

@@ -5,6 +5,32 @@ use pavane_semantics::program::*;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+/// Returns whether `block` has a `return`, which keeps a `par` block from exporting its variables.
+fn contains_return(block: &Block) -> bool {
+    block.iter().any(|statement| match statement {
+        Statement::Return(_) => true,
+        Statement::Send {
+            timeout: Some(body),
+            ..
+        }
+        | Statement::Wait { timeout: body, .. }
+        | Statement::Loop { body, .. } => contains_return(body),
+        Statement::Branch { arms, .. } => arms.iter().any(contains_return),
+        Statement::Region { body, handler, .. } => {
+            contains_return(body) || contains_return(handler)
+        }
+        _ => false,
+    })
+}
+
+fn is_simple(statement: &Statement) -> bool {
+    use Statement::{Call, Gather, Local, Send};
+    matches!(
+        statement,
+        Local { .. } | Gather { .. } | Send { timeout: None, .. } | Call { .. }
+    )
+}
+
 impl Generator {
     pub(super) fn add_jump(&mut self, scope: &Scope, block: &mut Block) {
         let label = scope.loops.choose(&mut self.random).copied();
@@ -123,7 +149,9 @@ impl Generator {
                     },
                 );
             }
-            (Statement::Gather { thresholds, .. }, 2) => thresholds[0].quorum = Quorum::All,
+            (Statement::Gather { thresholds, .. }, 2) if !thresholds.is_empty() => {
+                thresholds[0].quorum = Quorum::All
+            }
             _ => {}
         }
         copy
@@ -209,24 +237,26 @@ impl Generator {
         let mut outer = scope.clone();
         outer.nesting_depth += 1;
         outer.loops.clear();
-        outer.return_has_value = None;
+        outer.return_has_value = self.is_varied(0.5).then_some(false);
         let mut blocks = Vec::new();
         self.budget += 2;
-        for _ in 0..2 {
+        for _ in 0..2 + usize::from(self.is_varied(0.1)) {
             let (mut inner, mut body) = (outer.clone(), Vec::new());
+            // A mutable variable belongs to one block.
+            inner
+                .variables
+                .retain(|declared| !declared.is_mutable || !self.is_varied(0.4));
+            outer.variables.retain(|declared| {
+                !declared.is_mutable
+                    || inner
+                        .variables
+                        .iter()
+                        .all(|own| own.variable != declared.variable)
+            });
+            self.add_assignments(&inner, &mut body);
             self.add_statements(&mut inner, &mut body, &[0, 2, 2]);
-            // A mutable variable belongs to one block, and a per-member `return` prevents exports.
-            outer.variables.retain(|declared| !declared.is_mutable);
-            let is_simple = |statement: &Statement| {
-                matches!(
-                    statement,
-                    Statement::Local { .. }
-                        | Statement::Gather { .. }
-                        | Statement::Send { timeout: None, .. }
-                        | Statement::Call { .. }
-                )
-            };
-            if body.iter().all(is_simple) {
+            self.add_assignments(&inner, &mut body);
+            if !contains_return(&body) && (!self.is_pinned || body.iter().all(is_simple)) {
                 let is_new = |new: &&Declared| {
                     scope
                         .variables

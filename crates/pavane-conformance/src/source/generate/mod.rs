@@ -2,7 +2,9 @@
 
 mod communication;
 mod control;
+mod template;
 
+use super::{FAULTY_SEEDS, REGRESSION_SEEDS, compile_source, print_program};
 use pavane_semantics::program::*;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -32,6 +34,8 @@ struct Declared {
 
 struct Generator {
     random: ChaCha8Rng,
+    /// Whether a test depends on the exact program, so that [`Self::is_varied`] is always false.
+    is_pinned: bool,
     /// The source of names, variables, labels and tags, which are all distinct.
     next_id: usize,
     /// The number of statements that may still be added.
@@ -44,6 +48,7 @@ struct Generator {
 pub fn generate_program(seed: u64) -> Program {
     let mut generator = Generator {
         random: ChaCha8Rng::seed_from_u64(seed),
+        is_pinned: REGRESSION_SEEDS.contains(&seed) || FAULTY_SEEDS.concat().contains(&seed),
         next_id: 10,
         budget: 0,
         procedures: Vec::new(),
@@ -64,10 +69,31 @@ pub fn generate_program(seed: u64) -> Program {
         body,
     };
     generator.procedures.insert(0, request);
-    Program {
+    let mut program = Program {
         is_durable: generator.random.random_bool(0.5),
+        awaits_labels: !generator.is_varied(0.5),
+        has_early_timeouts: false,
         procedures: generator.procedures,
+    };
+    classify_timeouts(&mut program);
+    program
+}
+
+/// Asks the compiler whether a timeout of `program` covers a label, or cannot cover one.
+fn classify_timeouts(program: &mut Program) {
+    if program.awaits_labels {
+        return;
     }
+    let Ok(compilation) = compile_source(&print_program(program)) else {
+        program.awaits_labels = true;
+        return;
+    };
+    let mut procedures = compilation.projection["procedures"]
+        .as_array()
+        .into_iter()
+        .flatten();
+    program.has_early_timeouts =
+        procedures.any(|procedure| !procedure["outline"]["early_timeout_sites"][0].is_null());
 }
 
 fn create_scope(group_flags: &[bool], has_result: bool) -> Scope {
@@ -136,6 +162,11 @@ impl Generator {
     fn allocate_id(&mut self) -> usize {
         self.next_id += 1;
         self.next_id
+    }
+
+    /// Returns true with `probability`. Guard each new construct with it, to keep the pinned programs.
+    fn is_varied(&mut self, probability: f64) -> bool {
+        !self.is_pinned && self.random.random_bool(probability)
     }
 
     fn select_weighted(&mut self, weights: &[u32]) -> usize {
@@ -274,6 +305,9 @@ impl Generator {
     /// Adds a statement after which control can continue.
     fn add_statement(&mut self, scope: &mut Scope, block: &mut Block) {
         self.budget = self.budget.saturating_sub(1);
+        if scope.nesting_depth < 2 && self.is_varied(0.1) {
+            return self.add_template(scope, block);
+        }
         let nests = u32::from(scope.nesting_depth < 3);
         let binds = if scope.names.len() < 2 {
             20

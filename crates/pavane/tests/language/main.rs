@@ -14,6 +14,7 @@ mod gathers;
 mod interruptions;
 mod items;
 mod labels;
+mod redeployment;
 mod statements;
 mod timeouts;
 mod versions;

@@ -1,0 +1,24 @@
+# Timeouts behind labels
+
+## Problem
+
+In `if s.(busy) { return c.(0); } s.(x) -> c._: u32 timeout (T) else { ... }`, `c` first waited for a label from `s` without a
+timeout. With `s` dead the handler never ran. Bindings and activations from a dead node had the same effect. Seven tests on
+production nodes with one dead peer all failed.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Refuse every such program | It refuses the ordinary way to handle a crash. |
+| Always take the first timeout behind the label | With `if a.(ok) { receive, timeout else {}; b.{ commit } }` a slow label would commit an aborted transaction. With `continue` in the block, the name misses the loop's exit and repeats for ever. |
+| Fire the timeout early where no guess is needed, and refuse the rest | Chosen. `#[await_labels]` selects the unbounded wait. |
+| Merge identical handlers of all arms into one | It would keep all names on one path in that case. Not built. |
+
+A name cannot tell a dead decider from a slow one, so any solution lets it leave the decider's path. The checker runs the
+projected code and explores this. The reference semantics follows one path, and reports such a mismatch as undecided.
+
+## Consequences
+
+- A skipped label no longer proves that another name has started, so later messages to that name are buffered, not dropped.
+- The binder activates a name whose first wait has a timeout. Before, the sender did, which is the node that may be dead.

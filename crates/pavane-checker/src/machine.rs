@@ -122,6 +122,8 @@ pub enum ActionKind {
     Timeout,
     /// A volatile frame gives up a receive.
     Abandon,
+    /// The start of a sweep for unreachable durable frames.
+    Collect,
     /// A crash and restart with an intact or empty disk.
     Restart,
     /// Leaves the roles unchanged and outputs one [`MessageKind::Restore`] with the current disk.
@@ -381,6 +383,15 @@ pub trait Machine: Send + Sync {
     /// Checks the laws that the machine promises about the messages that a search has seen.
     fn check_messages(&self, _messages: &mut dyn Iterator<Item = &[u8]>) -> Result<(), Violation> {
         Ok(())
+    }
+
+    /// Describes a limit of the node that the machine omits although a search may have exceeded it.
+    fn find_exceeded_limit(
+        &self,
+        _peak_in_flight: usize,
+        _messages: &mut dyn Iterator<Item = &[u8]>,
+    ) -> Option<String> {
+        None
     }
 
     /// Lists all coverage sites.

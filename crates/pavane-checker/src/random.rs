@@ -74,7 +74,7 @@ fn get_class(transitions: &Transitions, state: &GlobalState, enabled: &EnabledSt
         ActionKind::Internal => 0,
         ActionKind::Start { .. } => 1,
         ActionKind::Timeout => 2,
-        ActionKind::Abandon => 3,
+        ActionKind::Abandon | ActionKind::Collect => 3,
         ActionKind::Restart | ActionKind::Backup => 4,
     }
 }

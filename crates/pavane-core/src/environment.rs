@@ -2,7 +2,7 @@
 
 use crate::pacing::Pacing;
 use crate::settings::Settings;
-use crate::{Membership, Parameters, ProcedureInfo};
+use crate::{Membership, Parameters, ProcedureInfo, TimingSample};
 use bytes::{Bytes, BytesMut};
 use std::{cell::Cell, io, sync::Arc, time::Duration};
 
@@ -14,7 +14,7 @@ pub enum Mode {
     /// The checker. Each action runs only through `run_action`, and syncs are immediate.
     Checked {
         /// Whether the simulated network delivers each durable message exactly once. If so, the
-        /// node does not sequence, acknowledge or retransmit them.
+        /// node does not sequence, acknowledge or retransmit them, and has no flow control or collector.
         assume_reliable_delivery: bool,
     },
 }
@@ -72,6 +72,8 @@ pub(crate) struct Environment {
     pub choices: Vec<usize>,
     pub observations: Observations,
     pub is_tracing: bool,
+    pub timing_sample: TimingSample,
+    pub has_read_timing: Cell<bool>,
     draw_count: Cell<u64>,
     arena: BytesMut,
     scratch: Vec<u8>,
@@ -90,6 +92,8 @@ impl Environment {
             choices: Vec::new(),
             observations: Observations::default(),
             is_tracing: false,
+            timing_sample: TimingSample::default(),
+            has_read_timing: Cell::new(false),
             draw_count: Cell::new(0),
             arena: BytesMut::new(),
             scratch: Vec::new(),
@@ -99,6 +103,26 @@ impl Environment {
 
     pub fn is_checked(&self) -> bool {
         self.config.mode != Mode::Production
+    }
+
+    /// Whether durable messages have sequence numbers, lineages and flow control.
+    #[inline]
+    pub fn has_channels(&self) -> bool {
+        !matches!(
+            self.config.mode,
+            Mode::Checked {
+                assume_reliable_delivery: true
+            }
+        )
+    }
+
+    /// Returns the sample that replaces timing in the checker. Every value that depends on timing
+    /// and that local code can read must come from it there.
+    pub fn read_timing_sample(&self) -> Option<TimingSample> {
+        self.is_checked().then(|| {
+            self.has_read_timing.set(true);
+            self.timing_sample
+        })
     }
 
     /// Returns a pseudorandom number below `bound`.

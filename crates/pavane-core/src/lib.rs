@@ -9,6 +9,7 @@
 
 mod activity;
 mod address;
+mod boot_nonce;
 mod codec;
 mod context;
 mod durable;
@@ -36,9 +37,11 @@ mod slots;
 mod storage;
 mod system;
 mod timer;
+mod timing;
 
 pub use activity::{Activity, ActivityKind};
 pub use address::{FrameId, GroupName, Name, PartId, RoleId};
+pub use boot_nonce::BootNonce;
 pub use codec::{Codec, Data, Value, decode, encode, encode_into, read_slice, write_slice};
 pub use context::Context;
 pub use durable::{Cell, Changeable, Durable, Logged, PHASE_COUNT, Sequence, SpillSequence, Table};
@@ -67,9 +70,11 @@ pub use schema::{
     OpaqueType, RoleSchema, Schema, SchemaHash, SchemaHasher, StorageConflict, StorageDescription,
     TypeProbe, convert_stored,
 };
+pub use settings::DEFAULT_MAILBOX_LIMIT;
 pub use signal::{Condition, Signal};
 #[doc(hidden)]
 pub use slots::Slots;
 pub use system::{HostedRole, KindInfo, NodeKind, RoleProgram, System};
 pub use timer::{Timer, TimerSource, Timers};
+pub use timing::TimingSample;
 pub use {borsh, bytes, serde};

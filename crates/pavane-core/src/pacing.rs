@@ -1,6 +1,6 @@
 //! When replicated roles take their batches. It changes only timing, so it is not part of the state.
 
-use crate::{Condition, Context, Member, Signal};
+use crate::{Condition, Context, Member, Signal, TimingSample};
 use std::time::Duration;
 
 const BATCH_DUE: Signal = Signal::new("pacing.batch_due");
@@ -59,14 +59,14 @@ impl Pacing {
 
 impl Context<'_> {
     /// Returns the delay to this group's next turn in a period of `interval`, for use as a delay only.
-    /// It is between 0.25 and 1.25 intervals, and `interval` in the checker.
+    /// It is between 0.25 and 1.25 intervals.
     ///
     /// Groups that repeat after a plain interval start together, or fall into step after a stall, and
     /// then queue for a disk or a processor that they share (journal/fleet-on-one-machine.md).
     pub fn align_interval(&self, interval: Duration) -> Duration {
         let environment = &*self.environment;
-        if environment.is_checked() {
-            return interval;
+        if let Some(sample) = environment.read_timing_sample() {
+            return sample.select_duration(interval / 4, interval.saturating_add(interval / 4));
         }
         let time = environment.pacing.epoch + environment.now;
         compute_aligned_delay(time, interval, environment.group_index)
@@ -87,9 +87,12 @@ impl Context<'_> {
     /// Holds unless `member` is replicated and its next batch is so far away that the runtime would
     /// hold a message to it. A frame that waits for this can put more into its message at no delay.
     ///
-    /// In the checker it always holds. Put a `yield` directly before the `wait`, so that the checker
-    /// explores the other steps that can run during it.
+    /// It is a hint that only delays a step. The checker runs the step with both values, and a frame
+    /// that blocks on it can continue at any time.
     pub fn is_batch_due(&self, member: Member) -> Condition {
+        if let Some(sample) = self.environment.read_timing_sample() {
+            return (sample == TimingSample::Minimum).into();
+        }
         let held_groups = &self.environment.pacing.held_groups;
         let is_held = |&index: &usize| held_groups.get(index) == Some(&true);
         let held_index = member.get_group_index().filter(is_held);

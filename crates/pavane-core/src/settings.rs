@@ -3,6 +3,9 @@
 use crate::{Mode, ParameterInfo, Parameters};
 use std::time::Duration;
 
+/// The default of `Node.mailbox_limit`, the lowest limit on a number of messages or frames.
+pub const DEFAULT_MAILBOX_LIMIT: usize = 1 << 10;
+
 macro_rules! define_settings {
     ($($(#[$documentation:meta])* $name:ident: $type:ty = $production:expr, $checked:expr;)*) => {
         #[derive(Clone, Copy, Debug)]
@@ -46,11 +49,11 @@ define_settings! {
     /// The payload bytes that a role accepts ahead of its storage before it sheds new instances.
     backlog_bytes: usize = 16 << 20, usize::MAX;
     /// The number of frames, or of unacknowledged messages, in one role at which it sheds new instances.
-    frame_limit: usize = 1 << 20, usize::MAX;
+    frame_limit: usize = 1 << 20, 1 << 20;
     /// The number of buffered messages of a durable frame above which their senders pause.
-    mailbox_limit: usize = 1 << 10, usize::MAX;
+    mailbox_limit: usize = DEFAULT_MAILBOX_LIMIT, DEFAULT_MAILBOX_LIMIT;
     /// The number of unacknowledged messages of a durable frame at which it pauses.
-    unacknowledged_limit: usize = 1 << 14, usize::MAX;
+    unacknowledged_limit: usize = 1 << 14, 1 << 14;
     /// Whether stored fields and roles that this build lacks are discarded instead of refused.
     drop_unknown_fields: bool = false, false;
 }

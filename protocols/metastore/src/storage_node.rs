@@ -165,7 +165,7 @@ impl Storage {
             self.request_count += 1;
             let name = format_holder_name(context.get_member(), context);
             Transfer {
-                client_id: format!("!{name}-{:x}", context.get_boot_nonce()).into(),
+                client_id: format!("!{name}-{:x}", context.get_boot_nonce().to_bits()).into(),
                 request_id: self.request_count,
                 key: key.clone(),
                 token,

@@ -38,7 +38,7 @@ impl Subscriber {
     ) -> TransactionId {
         self.attempt_count += 1;
         TransactionId {
-            boot_nonce: context.get_boot_nonce(),
+            boot_nonce: context.get_boot_nonce().to_bits(),
             number: self.attempt_count,
             request_hash,
         }

@@ -49,8 +49,12 @@ pub fn check_machine(
     if result.counterexample.is_none() {
         let ids = (0..transitions.count_interned()[1] as u32).map(MessageId);
         let mut messages = ids.map(|id| &*transitions.get_message(id).bytes);
-        if let Err(violation) = transitions.get_machine().check_messages(&mut messages) {
+        let machine = transitions.get_machine();
+        if let Err(violation) = machine.check_messages(&mut messages.clone()) {
             result.record_violation(violation, Vec::new);
+        } else if result.incomplete_reason.is_none() {
+            result.incomplete_reason =
+                machine.find_exceeded_limit(result.peak_in_flight, &mut messages);
         }
     }
     let goals = layout.goals.iter().enumerate();

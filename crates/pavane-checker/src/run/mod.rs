@@ -174,7 +174,7 @@ impl Checker {
         let protocol_fingerprint = format!("{:016x}", machine.compute_protocol_fingerprint());
         // The user may edit the files during the search.
         let sources = pages::load_sources(machine.list_sites().iter().map(|site| site.file));
-        let finding = self.search_scenario(scenario, &(machine as Arc<dyn Machine>), arguments);
+        let finding = self.search_scenario(scenario, &machine, arguments);
         let mut report = finding.report;
         report.name.clone_from(&scenario.name);
         report.contracts.clone_from(&scenario.contracts);
@@ -286,7 +286,8 @@ impl Checker {
                 self.package, trace.scenario
             )
         })?;
-        let machine = self.create_machine(scenario, volatile_fields)?;
+        let scenario = crate::system::adapt_scenario_to_trace(scenario, &trace.steps);
+        let machine = self.create_machine(&scenario, volatile_fields)?;
         let is_nondeterministic = trace
             .violation
             .as_ref()

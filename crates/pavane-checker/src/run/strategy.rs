@@ -13,6 +13,7 @@ use crate::machine::Machine;
 use crate::scenario::Scenario;
 use crate::search::{Engine, Exploration, Progress, SearchOptions};
 use crate::symmetry::SymmetryVerifier;
+use crate::system::SystemMachine;
 use crate::trace::{self, TraceStep};
 use crate::transitions::Transitions;
 use crate::violation::ViolationKind;
@@ -52,18 +53,46 @@ struct Strategy<'a> {
 }
 
 impl Checker {
+    /// Searches `scenario`, and again with the collector of durable frames if that has work to do.
     pub(super) fn search_scenario(
+        &self,
+        scenario: &Scenario,
+        machine: &Arc<SystemMachine>,
+        arguments: &CheckArguments,
+    ) -> Finding {
+        let start = Instant::now();
+        let finding = self.search_machine(scenario, &(machine.clone() as _), arguments, start);
+        let report = &finding.report;
+        let has_ended = match &report.violation {
+            Some(violation) => violation.kind == ViolationKind::Vacuous,
+            None => report.result == Verdict::Passed || report.engine == Engine::Random,
+        };
+        let Some(scenario) = has_ended
+            .then(|| machine.find_scenario_with_collector())
+            .flatten()
+        else {
+            return finding;
+        };
+        let machine = self.create_machine(&scenario, &arguments.volatile_field);
+        // With 16 other budgets there is none left for it, and the report prints the bound of 0.
+        machine.map_or(finding, |machine| {
+            self.search_machine(&scenario, &(machine as _), arguments, start)
+        })
+    }
+
+    fn search_machine(
         &self,
         scenario: &Scenario,
         machine: &Arc<dyn Machine>,
         arguments: &CheckArguments,
+        start: Instant,
     ) -> Finding {
         let mut strategy = Strategy {
             checker: self,
             scenario,
             machine,
             arguments: arguments.clone(),
-            start: Instant::now(),
+            start,
             warnings: Vec::new(),
         };
         let mut finding = strategy.run_engines();

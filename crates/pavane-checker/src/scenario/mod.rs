@@ -138,10 +138,11 @@ pub(crate) struct Limits {
     pub timer_orders: Vec<(String, String)>,
     pub timeouts: Option<usize>,
     pub procedure_timeouts: Vec<(String, usize)>,
-    pub abandonments: usize,
+    pub abandonments: Option<usize>,
+    pub collections: Option<usize>,
     pub restarts: Vec<Restarts>,
     pub duplicates: usize,
-    pub losses: usize,
+    pub losses: Option<usize>,
 }
 
 /// Nodes, a workload, budgets and properties.
@@ -236,12 +237,13 @@ impl Scenario {
         self
     }
 
-    /// Runs the replicated role of the kind as a plain crashing role on each of its nodes.
+    /// Runs the replicated role of the kind on each of its nodes, without the log. A restart of
+    /// such a node is a failover, after which the deposed leader still runs. The default is 1 failover.
     pub fn run_unreplicated(mut self, kind_name: &str) -> Self {
         self.unreplicated_kinds.push(kind_name.to_owned());
         self.assume_contract(format!(
             "the log of `{kind_name}` makes its replicated role behave as one role that crashes \
-             and restarts with its disk intact"
+             and restarts with its disk intact, beside at most one deposed leader"
         ))
     }
 
@@ -303,9 +305,17 @@ impl Scenario {
         self
     }
 
-    /// Bounds the volatile frames that give up a receive without a timeout.
+    /// Bounds the volatile frames that give up a receive without a timeout, because their peer is
+    /// slower than `abandon_timeout`. The default is 1.
     pub fn limit_abandonments(mut self, limit: usize) -> Self {
-        self.limits.abandonments = limit;
+        self.limits.abandonments = Some(limit);
+        self
+    }
+
+    /// Bounds the sweeps of the collector of durable frames. The default is 1 if a sample of
+    /// schedules leaves the initiator of an instance unreachable, and 0 otherwise.
+    pub fn limit_collections(mut self, limit: usize) -> Self {
+        self.limits.collections = Some(limit);
         self
     }
 
@@ -345,9 +355,10 @@ impl Scenario {
         self
     }
 
-    /// Allows the network to drop `limit` messages.
+    /// Allows the network to drop `limit` messages. The default is 2 if a node can restart or
+    /// `Node.backlog_bytes` is set, and 0 otherwise.
     pub fn allow_losses(mut self, limit: usize) -> Self {
-        self.limits.losses = limit;
+        self.limits.losses = Some(limit);
         self
     }
 

@@ -86,6 +86,10 @@ impl SystemMachine {
         );
         let content = match (&header.delivery, self.find_point(message)) {
             (Delivery::Acknowledgement(number), _) => format!("acknowledgement {}", number.index),
+            (Delivery::Deferral(number), _) => format!("deferral {}", number.index),
+            _ if header.part == pavane_core::PartId::COLLECTOR => {
+                format!("collector message {:08x}", xxh3_64(&message.payload) as u32)
+            }
             (_, None) => "surplus label".to_owned(),
             (_, Some((part, point))) => format!(
                 "{}.{}.{} = {}",
@@ -100,14 +104,24 @@ impl SystemMachine {
 
     pub(super) fn describe_value(&self, item: Item<'_>) -> String {
         match item {
-            Item::State(index, state) => self.read_node(index, state, |header, node| {
-                let mut lines = node.describe_state();
+            Item::State(index, state) => {
+                let (mut lines, header) =
+                    self.read_node(index, state, |header, node| (node.describe_state(), header));
                 lines.push(("restart_count".to_owned(), header.restart_count.to_string()));
+                if let Some(deposed) = super::failover::find_deposed_leader(state) {
+                    let fields =
+                        self.read_node(index, &deposed.state, |_, node| node.describe_state());
+                    lines.extend(
+                        fields
+                            .into_iter()
+                            .map(|(name, value)| (format!("(deposed) {name}"), value)),
+                    );
+                }
                 lines
                     .iter()
                     .map(|(name, value)| format!("{name}: {value}\n"))
                     .collect()
-            }),
+            }
             Item::Message(bytes) => match Envelope::decode_message(bytes) {
                 Envelope::Message { message, .. } => self.describe_message(&message),
                 Envelope::Request(request) => {
@@ -138,6 +152,7 @@ impl SystemMachine {
     pub(super) fn describe_node_action(action: &NodeAction) -> String {
         let action = match action {
             NodeAction::Core(action) => action,
+            NodeAction::Stop => return "stops".to_owned(),
             NodeAction::Restart(Disk::Intact) => return "crashes and restarts".to_owned(),
             NodeAction::Restart(Disk::Empty) => {
                 return "crashes and restarts with an empty disk".to_owned();
@@ -151,6 +166,7 @@ impl SystemMachine {
             ActionKind::Sleep | ActionKind::Wake => "continues",
             ActionKind::Receive => "takes a buffered message in",
             ActionKind::Retransmit => "retransmits",
+            ActionKind::Collect => super::channels::COLLECTION_TEXT,
         };
         let Some(part) = action.part else {
             return verb.to_owned();

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pavane_core::{Member, Message, Mode, Node, NodeConfig, decode, encode, rename_members};
 
 use super::SystemMachine;
+use super::failover::Leadership;
 use crate::machine::Item;
 
 /// A request on its way to a node, or accepted and unanswered.
@@ -32,6 +33,7 @@ pub(super) struct StateHeader {
     pub backup_count: u32,
     /// Sorted.
     pub pending_requests: Vec<ClientRequest>,
+    pub leadership: Leadership,
 }
 
 impl StateHeader {
@@ -49,6 +51,16 @@ impl StateHeader {
     }
 }
 
+/// Why a message is in flight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Transmission {
+    First,
+    Repeated,
+    /// It stands for all retransmissions of a deferred message, or for the answers to them. It is
+    /// never lost, and arrives once the receiver would no longer defer it.
+    Persistent,
+}
+
 /// A message of the simulated network.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) enum Envelope {
@@ -56,7 +68,7 @@ pub(super) enum Envelope {
         message: Message,
         /// For a message that dies with its node, the restart count at which it was sent.
         local_restart_count: Option<u32>,
-        is_retransmission: bool,
+        transmission: Transmission,
     },
     Request(ClientRequest),
     Restore {
@@ -75,7 +87,7 @@ impl Envelope {
         encode(&Self::Message {
             message,
             local_restart_count: None,
-            is_retransmission: false,
+            transmission: Transmission::First,
         })
     }
 
@@ -179,9 +191,7 @@ impl SystemMachine {
             None => member,
         });
         match item {
-            Item::State(node, _) => self.modify_node(permutation[node], &bytes, |header, node| {
-                header.encode_state(node)
-            }),
+            Item::State(node, _) => self.canonicalize_state(permutation[node], &bytes),
             Item::Message(_) => {
                 encode(&self.canonicalize_envelope(Envelope::decode_message(&bytes)))
             }
@@ -203,14 +213,29 @@ impl SystemMachine {
         }
     }
 
+    fn canonicalize_state(&self, index: usize, state: &[u8]) -> Vec<u8> {
+        let mut header = StateHeader::split_state(state).0;
+        if let Leadership::Successor(deposed) = &mut header.leadership {
+            deposed.state = self.canonicalize_state(index, &deposed.state);
+            deposed
+                .received
+                .iter_mut()
+                .for_each(|message| self.canonicalize_message(message));
+            deposed.received.sort_by_cached_key(encode);
+        }
+        self.modify_node(index, state, |_, node| header.encode_state(node))
+    }
+
+    fn canonicalize_message(&self, message: &mut Message) {
+        if let Some((_, point)) = self.find_point(message) {
+            let payload = (point.codec.canonicalize)(&message.payload);
+            message.payload = payload.map_or(message.payload.clone(), Into::into);
+        }
+    }
+
     fn canonicalize_envelope(&self, mut envelope: Envelope) -> Envelope {
         match &mut envelope {
-            Envelope::Message { message, .. } => {
-                if let Some((_, point)) = self.find_point(message) {
-                    let payload = (point.codec.canonicalize)(&message.payload);
-                    message.payload = payload.map_or(message.payload.clone(), Into::into);
-                }
-            }
+            Envelope::Message { message, .. } => self.canonicalize_message(message),
             Envelope::Request(_) => {}
             Envelope::Restore { node, disk } => {
                 let index = node.get_node_index().expect("a disk belongs to a node");

@@ -1,11 +1,15 @@
 //! The [`Machine`] of a scenario: real `pavane-core` nodes with a simulated network and disks.
 
+mod channels;
 mod describe;
 mod encoding;
+mod failover;
+mod faults;
 mod join_laws;
 mod plan;
 mod setup;
 mod steps;
+mod timing;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -16,7 +20,8 @@ use pavane_core::{
 };
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
 
-use self::encoding::Envelope;
+pub(crate) use self::channels::adapt_scenario_to_trace;
+use self::encoding::{Envelope, Transmission};
 use self::plan::{Plan, get_procedure_key};
 use self::steps::NodeAction;
 use crate::machine::*;
@@ -119,7 +124,10 @@ impl SystemMachine {
     /// Returns the receive that `message` is addressed to. Acknowledgements have none.
     fn find_point(&self, message: &Message) -> Option<(&'static PartInfo, &'static PointInfo)> {
         let header = &message.header;
-        let is_acknowledgement = matches!(header.delivery, Delivery::Acknowledgement(_));
+        let is_acknowledgement = matches!(
+            header.delivery,
+            Delivery::Acknowledgement(_) | Delivery::Deferral(_)
+        );
         let part = self
             .plan
             .parts
@@ -131,7 +139,9 @@ impl SystemMachine {
     fn find_gather(&self, message: &Message) -> Option<u64> {
         let is_gather =
             self.find_point(message)?.1.is_gather && message.header.delivery == Delivery::Once;
-        is_gather.then(|| get_gather_key(message.header.frame))
+        // A deposed leader can take the reply instead.
+        (is_gather && !self.has_failovers(message.header.receiver))
+            .then(|| get_gather_key(message.header.frame))
     }
 
     /// Whether `message` is a gather reply whose storing commutes with the other steps of its node.
@@ -140,6 +150,65 @@ impl SystemMachine {
         let is_exposed = message.header.frame.is_durable()
             && (self.plan.has_disk_faults || message.header.receiver.get_group_index().is_some());
         self.find_gather(message).is_some() && !is_exposed
+    }
+
+    /// Whether `member` is a node whose restart leaves a deposed leader.
+    fn has_failovers(&self, member: pavane_core::Member) -> bool {
+        member
+            .get_node_index()
+            .is_some_and(|node| self.plan.get_group(node).1.has_failovers)
+    }
+
+    /// Describes `state` without its deposed leader.
+    fn inspect_node(&self, index: usize, state: &[u8]) -> StateInfo {
+        self.read_node(index, state, |header, node| {
+            node.set_timing_sample(Default::default());
+            let actions = self.list_actions(index, &header, node);
+            let timing_violation = timing::find_timing_dependence(node);
+            let kind_name = self.plan.get_group(index).0.name;
+            let view = NodeView::new(node, index, self.plan.layout.nodes[index].group, kind_name);
+            let scenario = &self.scenario;
+            let is_reached = |goal: &Goal| matches!(goal, Goal::Node(holds) if holds(&view));
+            let goals = scenario
+                .goals
+                .iter()
+                .enumerate()
+                .filter(|(_, goal)| is_reached(&goal.1));
+            let failed = scenario
+                .node_invariants
+                .iter()
+                .find(|invariant| !(invariant.holds)(&view));
+            let frames = node.list_frames().filter(|frame| self.plan.must_end(frame));
+            let describe_frame = |status: pavane_core::FrameStatus<'_>| {
+                let (part, site) = (
+                    status.part,
+                    status.frame.map_or(0, |frame| frame.get_site()),
+                );
+                format!(
+                    "{}.{} at {}",
+                    part.procedure.name,
+                    part.name,
+                    describe::locate_site(part.procedure, site)
+                )
+            };
+            StateInfo {
+                actions: actions
+                    .iter()
+                    .map(|action| self.inspect_action(index, action))
+                    .collect(),
+                views: scenario
+                    .view_checks
+                    .iter()
+                    .map(|check| (check.get_view)(&view))
+                    .collect(),
+                goals: goals.fold(0, |mask, (goal, _)| mask | 1 << goal),
+                violation: failed
+                    .map(|failed| Violation::new(ViolationKind::Invariant, &failed.name))
+                    .or(timing_violation),
+                pending_request_count: header.pending_requests.len(),
+                frames: frames.map(describe_frame).collect(),
+            }
+        })
     }
 
     fn inspect_action(&self, node: usize, action: &NodeAction) -> ActionInfo {
@@ -155,6 +224,10 @@ impl SystemMachine {
                 return create(ActionKind::Backup, restarts.budgets);
             }
             NodeAction::Restart(_) => return create(ActionKind::Restart, restarts.budgets),
+            NodeAction::Stop => return create(ActionKind::Internal, 0),
+            NodeAction::Core(action) if action.kind == Core::Collect => {
+                return create(ActionKind::Collect, self.plan.collection_budgets);
+            }
             NodeAction::Core(action) => action,
         };
         let Some(part) = action.part else {
@@ -201,51 +274,7 @@ impl Machine for SystemMachine {
     }
 
     fn inspect_state(&self, index: usize, state: &[u8]) -> StateInfo {
-        self.read_node(index, state, |header, node| {
-            let actions = self.list_actions(index, &header, node);
-            let kind_name = self.plan.get_group(index).0.name;
-            let view = NodeView::new(node, index, self.plan.layout.nodes[index].group, kind_name);
-            let scenario = &self.scenario;
-            let is_reached = |goal: &Goal| matches!(goal, Goal::Node(holds) if holds(&view));
-            let goals = scenario
-                .goals
-                .iter()
-                .enumerate()
-                .filter(|(_, goal)| is_reached(&goal.1));
-            let failed = scenario
-                .node_invariants
-                .iter()
-                .find(|invariant| !(invariant.holds)(&view));
-            let frames = node.list_frames().filter(|frame| self.plan.must_end(frame));
-            let describe_frame = |status: pavane_core::FrameStatus<'_>| {
-                let (part, site) = (
-                    status.part,
-                    status.frame.map_or(0, |frame| frame.get_site()),
-                );
-                format!(
-                    "{}.{} at {}",
-                    part.procedure.name,
-                    part.name,
-                    describe::locate_site(part.procedure, site)
-                )
-            };
-            StateInfo {
-                actions: actions
-                    .iter()
-                    .map(|action| self.inspect_action(index, action))
-                    .collect(),
-                views: scenario
-                    .view_checks
-                    .iter()
-                    .map(|check| (check.get_view)(&view))
-                    .collect(),
-                goals: goals.fold(0, |mask, (goal, _)| mask | 1 << goal),
-                violation: failed
-                    .map(|failed| Violation::new(ViolationKind::Invariant, &failed.name)),
-                pending_request_count: header.pending_requests.len(),
-                frames: frames.map(describe_frame).collect(),
-            }
-        })
+        self.inspect_leaders(index, state)
     }
 
     fn inspect_message(&self, bytes: &[u8]) -> MessageInfo {
@@ -261,15 +290,24 @@ impl Machine for SystemMachine {
         match Envelope::decode_message(bytes) {
             Envelope::Message {
                 message,
-                is_retransmission,
+                transmission,
                 ..
             } => {
                 let header = &message.header;
                 let is_remote = header.sender != header.receiver;
                 let is_once = header.delivery == Delivery::Once;
-                let is_counted =
-                    is_remote && !is_retransmission && self.find_point(&message).is_some();
-                let can_be_lost = is_remote && !(is_once && header.frame.is_durable());
+                let is_counted = is_remote
+                    && transmission == Transmission::First
+                    && self.find_point(&message).is_some();
+                let can_be_lost = match header.frame.is_durable() {
+                    // Only a retransmission repairs the loss.
+                    true => {
+                        is_remote
+                            && self.scenario.limits.duplicates > 0
+                            && transmission != Transmission::Persistent
+                    }
+                    false => is_remote || self.has_failovers(header.receiver),
+                };
                 MessageInfo {
                     kind: if is_counted {
                         MessageKind::Network
@@ -299,11 +337,11 @@ impl Machine for SystemMachine {
     }
 
     fn classify_message(&self, node: usize, state: &[u8], message: &[u8]) -> Readiness {
-        self.classify_envelope(node, state, message)
+        self.classify_at_leaders(node, state, message)
     }
 
     fn run_input(&self, node: usize, state: &[u8], input: NodeInput<'_>) -> Vec<Outcome> {
-        self.run_step(node, state, input)
+        self.run_at_leaders(node, state, input)
     }
 
     fn observe_event(&self, observer: &[u8], event: &[u8]) -> ObserverOutcome {
@@ -418,10 +456,24 @@ impl Machine for SystemMachine {
     }
 
     fn describe_action(&self, index: usize, state: &[u8], action: usize) -> String {
+        if let Some((deposed, action)) = self.find_deposed_action(index, state, action) {
+            return format!(
+                "(deposed) {}",
+                self.describe_action(index, &deposed.state, action)
+            );
+        }
         let actions = self.read_node(index, state, |header, node| {
             self.list_actions(index, &header, node)
         });
         Self::describe_node_action(&actions[action])
+    }
+
+    fn find_exceeded_limit(
+        &self,
+        peak_in_flight: usize,
+        messages: &mut dyn Iterator<Item = &[u8]>,
+    ) -> Option<String> {
+        self.find_mailbox_excess(peak_in_flight, messages)
     }
 
     fn list_sites(&self) -> Vec<Site> {

@@ -33,6 +33,8 @@ pub(super) struct RestartRule {
     pub disks: Vec<Disk>,
     pub budgets: BudgetMask,
     pub per_node_limit: usize,
+    /// Whether the node runs a replicated role without its log, so that a restart deposes a leader.
+    pub has_failovers: bool,
 }
 
 /// A scenario with every name resolved.
@@ -44,8 +46,12 @@ pub(super) struct Plan {
     pub parts: BTreeMap<PartId, &'static PartInfo>,
     pub procedures: BTreeMap<ProcedureKey, ProcedureRule>,
     pub abandon_budgets: BudgetMask,
+    pub collection_budgets: BudgetMask,
+    /// `None` if the network delivers each durable message once, so that nodes need no channels.
     pub duplicate_budgets: Option<BudgetMask>,
     pub loss_budgets: Option<BudgetMask>,
+    /// Whether a connection can break, also that of a client.
+    pub has_losses: bool,
     pub has_old_disks: bool,
     pub has_disk_faults: bool,
 }
@@ -56,13 +62,17 @@ pub(super) fn get_procedure_key(part: &PartInfo) -> ProcedureKey {
 
 /// Hands out budget indices: from the start for positive limits, and after those for zero.
 #[derive(Default)]
-struct BudgetTable {
+pub(super) struct BudgetTable {
     counted: Vec<Budget>,
     zero: Vec<Budget>,
 }
 
 impl BudgetTable {
-    fn add_budget(&mut self, name: impl Into<String>, limit: usize) -> Result<BudgetMask, String> {
+    pub fn add_budget(
+        &mut self,
+        name: impl Into<String>,
+        limit: usize,
+    ) -> Result<BudgetMask, String> {
         let Some(limit) = u16::try_from(limit).ok().filter(|&limit| limit < u16::MAX) else {
             return Ok(0);
         };
@@ -132,6 +142,8 @@ impl Plan {
                 .collect(),
             procedures: BTreeMap::new(),
             abandon_budgets: 0,
+            collection_budgets: 0,
+            has_losses: false,
             duplicate_budgets: None,
             loss_budgets: None,
             has_old_disks: false,
@@ -358,51 +370,6 @@ impl Plan {
         Ok(())
     }
 
-    fn resolve_faults(
-        &mut self,
-        scenario: &Scenario,
-        budgets: &mut BudgetTable,
-    ) -> Result<(), String> {
-        let limits = &scenario.limits;
-        self.abandon_budgets = budgets.add_budget("abandonments", limits.abandonments)?;
-        let mut add_optional = |name, limit| {
-            (limit > 0)
-                .then(|| budgets.add_budget(name, limit))
-                .transpose()
-        };
-        self.duplicate_budgets = add_optional("duplicates", limits.duplicates)?;
-        self.loss_budgets = add_optional("losses", limits.losses)?;
-        for restarts in limits.restarts.iter().filter(|restarts| restarts.limit > 0) {
-            let (kind_name, limit, disks) = (&restarts.kind_name, restarts.limit, &restarts.disks);
-            self.list_target_nodes(&kind_name.as_str().into())?;
-            if disks.is_empty() {
-                return Err(format!("the restarts of `{kind_name}` list no disk"));
-            }
-            let has_old_disk = disks.contains(&Disk::Old);
-            let mut rule = RestartRule {
-                disks: disks.clone(),
-                per_node_limit: usize::MAX,
-                ..Default::default()
-            };
-            let name = format!("restarts of {kind_name} with disks {disks:?}");
-            if restarts.is_per_node {
-                rule.per_node_limit = limit;
-            } else {
-                rule.budgets = budgets.add_budget(name, limit)?;
-            }
-            self.has_old_disks |= has_old_disk;
-            self.has_disk_faults |= has_old_disk || disks.contains(&Disk::Empty);
-            for group in self
-                .groups
-                .iter_mut()
-                .filter(|group| group.0.name == kind_name)
-            {
-                group.1 = rule.clone();
-            }
-        }
-        Ok(())
-    }
-
     /// Nodes are interchangeable within a group, or within a kind whose groups are single nodes
     /// without an id of their own, unless a role is ordered or a client tells them apart.
     fn list_nodes(&self, scenario: &Scenario) -> Vec<NodeLayout> {
@@ -428,7 +395,9 @@ impl Plan {
                 .iter()
                 .filter(|r| !(r.is_replicated && is_replication_enabled));
             let mut roles = local_roles.flat_map(|role| role.info.list_roles());
-            let is_ordered = roles.any(|role| role.family == Family::Ordered);
+            let is_ordered = roles.any(|role| role.family == Family::Ordered)
+                // A sweep addresses the roles by their index.
+                || scenario.limits.collections > Some(0);
             let has_id =
                 group.nodes.len() > 1 || group.kind.is_replicated() && is_replication_enabled;
             for node in group.nodes.clone() {

@@ -51,8 +51,7 @@ pub(super) fn create_initial_state(machine: &SystemMachine) -> Result<InitialSta
     for node in 0..node_count {
         let outcomes = machine.start_node(node);
         if outcomes.len() > 1 {
-            let message =
-                "an `on start` procedure makes a choice in its first step; put a `yield` before it";
+            let message = "an `on start` procedure makes a choice or keeps a random duration in its first step; put a `yield` before it";
             return Err(create_error(message.to_owned()));
         }
         run.apply_outcomes(node, outcomes)?;

@@ -2,13 +2,15 @@
 
 use pavane_core::{
     Action, ActionKind, Delivery, FrameId, Member, Message, Node, Output,
-    Readiness as CoreReadiness, Refusal, RefusalKind, encode,
+    Readiness as CoreReadiness, Refusal, RefusalKind, Rejection, TimingSample, encode,
 };
 
 use super::SystemMachine;
 use super::describe::get_site_id;
-use super::encoding::{ClientRequest, Envelope, StateHeader};
+use super::encoding::{ClientRequest, Envelope, StateHeader, Transmission};
+use super::failover::{DeposedLeader, Leadership};
 use super::plan::get_procedure_key;
+use super::timing::enumerate_samples;
 use crate::machine::{NodeInput, Outcome, Readiness};
 use crate::scenario::{Disk, EncodedRequest, Goal, Observation, Occurrence};
 use crate::transitions::catch_panic;
@@ -17,7 +19,19 @@ use crate::transitions::catch_panic;
 pub(super) enum NodeAction {
     Core(Action),
     Restart(Disk),
+    /// A deposed leader learns of its successor.
+    Stop,
 }
+
+/// When the connection of a client breaks.
+#[derive(Clone, Copy, PartialEq)]
+enum Disconnection {
+    BeforeRequest,
+    BeforeResponse,
+}
+
+/// An outcome, the option counts of its choices, and whether it read a [`TimingSample`].
+type StepResult = (Outcome, Vec<usize>, bool);
 
 /// The step that is being built.
 struct StepBuilder<'a> {
@@ -26,7 +40,7 @@ struct StepBuilder<'a> {
     header: StateHeader,
     outcome: Outcome,
     has_output: bool,
-    is_retransmission: bool,
+    transmission: Transmission,
 }
 
 impl SystemMachine {
@@ -61,11 +75,12 @@ impl SystemMachine {
                 .any(|earlier| timers.contains(earlier))
         };
         actions.retain(|action| !get_timer(action).is_some_and(is_preceded));
-        actions
-            .into_iter()
-            .map(NodeAction::Core)
-            .chain(restarts)
-            .collect()
+        let actions = actions.into_iter().map(NodeAction::Core);
+        if header.leadership == Leadership::Deposed {
+            return actions.chain([NodeAction::Stop]).collect();
+        }
+        let collections = node.list_collections().map(NodeAction::Core);
+        actions.chain(restarts).chain(collections).collect()
     }
 
     pub(super) fn get_request(&self, request: &ClientRequest) -> &EncodedRequest {
@@ -74,9 +89,10 @@ impl SystemMachine {
 
     /// Returns the state of a node that starts with an empty disk, with the outputs of its start.
     pub(super) fn start_node(&self, index: usize) -> Vec<Outcome> {
-        enumerate_choices(|choices| {
+        enumerate_outcomes(|choices, sample| {
             self.visit_scratch_node(index, |node| {
                 node.set_choices(choices);
+                node.set_timing_sample(sample);
                 self.finish_step(index, StateHeader::default(), node, |step, node| {
                     step.boot_node(node, None)
                 })
@@ -90,15 +106,65 @@ impl SystemMachine {
         state: &[u8],
         input: NodeInput<'_>,
     ) -> Vec<Outcome> {
-        enumerate_choices(|choices| {
+        let mut outcomes = self.list_outcomes(index, state, |step, node| match input {
+            NodeInput::Action(action) => step.run_action(node, action),
+            NodeInput::Message(bytes) => {
+                step.deliver_envelope(node, Envelope::decode_message(bytes))
+            }
+        });
+        if let Some(request) = self.find_losable_request(input) {
+            for disconnection in [Disconnection::BeforeRequest, Disconnection::BeforeResponse] {
+                outcomes.extend(self.list_outcomes(index, state, |step, node| {
+                    step.disconnect_client(node, &request, disconnection)
+                }));
+            }
+        }
+        outcomes
+    }
+
+    /// Returns the request in `input`, if connections can break and a further request or a monitor
+    /// can observe that. Linearizability cannot: an unknown outcome is like a pending request.
+    fn find_losable_request(&self, input: NodeInput<'_>) -> Option<ClientRequest> {
+        let (NodeInput::Message(bytes), true) = (input, self.plan.has_losses) else {
+            return None;
+        };
+        let Envelope::Request(request) = Envelope::decode_message(bytes) else {
+            return None;
+        };
+        let client = self.scenario.clients.get(request.client_index as usize)?;
+        let has_next = client.requests.len() > request.request_index as usize + 1;
+        let mut monitors = self.scenario.monitors.iter();
+        let arrival = self.create_occurrence(&request, None);
+        let is_monitored = monitors
+            .any(|monitor| monitor.name != "linearizability" && (monitor.is_interested)(&arrival));
+        (has_next || is_monitored).then_some(request)
+    }
+
+    fn create_occurrence(
+        &self,
+        request: &ClientRequest,
+        result: Option<Result<Vec<u8>, Refusal>>,
+    ) -> Occurrence {
+        Occurrence::Request {
+            client_index: request.client_index,
+            request_index: request.request_index,
+            name: self.get_request(request).name.to_owned(),
+            payload: request.payload.clone(),
+            result,
+        }
+    }
+
+    fn list_outcomes(
+        &self,
+        index: usize,
+        state: &[u8],
+        input: impl Fn(&mut StepBuilder<'_>, &mut Node),
+    ) -> Vec<Outcome> {
+        enumerate_outcomes(|choices, sample| {
             self.modify_node(index, state, |header, node| {
                 node.set_choices(choices);
-                self.finish_step(index, header, node, |step, node| match input {
-                    NodeInput::Action(action) => step.run_action(node, action),
-                    NodeInput::Message(bytes) => {
-                        step.deliver_envelope(node, Envelope::decode_message(bytes))
-                    }
-                })
+                node.set_timing_sample(sample);
+                self.finish_step(index, header, node, &input)
             })
         })
     }
@@ -116,14 +182,14 @@ impl SystemMachine {
         })
     }
 
-    /// Runs `input` and collects its effects. Also returns the option counts of its choices.
+    /// Runs `input` and collects its effects.
     fn finish_step(
         &self,
         index: usize,
         header: StateHeader,
         node: &mut Node,
         input: impl FnOnce(&mut StepBuilder<'_>, &mut Node),
-    ) -> (Outcome, Vec<usize>) {
+    ) -> StepResult {
         let outcome = Outcome::default();
         let mut step = StepBuilder {
             machine: self,
@@ -131,7 +197,7 @@ impl SystemMachine {
             header,
             outcome,
             has_output: false,
-            is_retransmission: false,
+            transmission: Transmission::First,
         };
         node.set_tracing(self.is_tracing);
         let result = catch_panic(|| {
@@ -157,7 +223,9 @@ impl SystemMachine {
         );
         outcome.violation = result.err();
         outcome.activities = observations.activities;
-        (outcome, observations.option_counts)
+        let has_read_timing = node.has_read_timing();
+        node.set_timing_sample(TimingSample::default());
+        (outcome, observations.option_counts, has_read_timing)
     }
 
     pub(super) fn classify_envelope(&self, index: usize, state: &[u8], bytes: &[u8]) -> Readiness {
@@ -167,7 +235,14 @@ impl SystemMachine {
                 local_restart_count: Some(count),
                 ..
             } if count != restart_count => Readiness::Never,
-            Envelope::Message { message, .. } => self.read_node(index, state, |_, node| {
+            Envelope::Message {
+                message,
+                transmission,
+                ..
+            } => self.read_node(index, state, |_, node| {
+                if transmission == Transmission::Persistent && node.is_message_deferred(&message) {
+                    return Readiness::Later;
+                }
                 self.classify_core_message(node, &message)
             }),
             // A client retries until a node accepts its request.
@@ -245,6 +320,19 @@ fn list_frame_positions(node: &Node) -> Vec<(FrameId, Option<u32>)> {
         .collect()
 }
 
+/// Calls `run` with every sequence of choices, and with every timing sample if it reads one.
+fn enumerate_outcomes(mut run: impl FnMut(&[usize], TimingSample) -> StepResult) -> Vec<Outcome> {
+    enumerate_samples(|sample| {
+        let mut has_read_timing = false;
+        let outcomes = enumerate_choices(|choices| {
+            let (outcome, option_counts, has_read) = run(choices, sample);
+            has_read_timing |= has_read;
+            (outcome, option_counts)
+        });
+        (outcomes, has_read_timing)
+    })
+}
+
 /// Calls `run` with every sequence of choices. It returns the option counts that it met.
 fn enumerate_choices(mut run: impl FnMut(&[usize]) -> (Outcome, Vec<usize>)) -> Vec<Outcome> {
     let (mut outcomes, mut choices) = (Vec::new(), Vec::new());
@@ -268,20 +356,26 @@ fn enumerate_choices(mut run: impl FnMut(&[usize]) -> (Outcome, Vec<usize>)) -> 
 
 impl StepBuilder<'_> {
     fn run_action(&mut self, node: &mut Node, action: usize) {
+        let sample = node.set_timing_sample(TimingSample::default());
         let actions = self.machine.list_actions(self.index, &self.header, node);
+        node.set_timing_sample(sample);
         match actions
             .get(action)
             .expect("the guards of a state are deterministic")
         {
             NodeAction::Core(action) => {
-                self.is_retransmission = action.kind == ActionKind::Retransmit;
+                if action.kind == ActionKind::Retransmit {
+                    self.transmission = Transmission::Repeated;
+                }
                 node.run_action(action);
             }
+            NodeAction::Stop => self.header.leadership = Leadership::Stopped,
             NodeAction::Restart(Disk::Empty) => self.restart_node(node, None),
             NodeAction::Restart(kind) => {
                 let mut disk = Vec::new();
                 node.encode_disk(&mut disk);
                 if *kind == Disk::Intact {
+                    self.depose_leader(node);
                     return self.restart_node(node, Some(&disk));
                 }
                 let is_per_node =
@@ -297,16 +391,34 @@ impl StepBuilder<'_> {
 
     fn deliver_envelope(&mut self, node: &mut Node, envelope: Envelope) {
         match envelope {
-            Envelope::Message { message, .. } => {
+            Envelope::Message {
+                message,
+                transmission,
+                ..
+            } => {
+                if transmission == Transmission::Persistent {
+                    self.transmission = transmission;
+                }
                 let positions = self
                     .machine
                     .can_delay_reply(&message)
                     .then(|| list_frame_positions(node));
-                if let Err(rejection) = node.handle_message(message) {
-                    panic!("the node rejected the message: {rejection}");
+                match node.handle_message(message.clone()) {
+                    Ok(()) | Err(Rejection::Overloaded) => {}
+                    Err(rejection) => panic!("the node rejected the message: {rejection}"),
+                }
+                if node.is_message_deferred(&message) && !self.is_deposed() {
+                    self.outcome.messages.push(encode(&Envelope::Message {
+                        message,
+                        local_restart_count: None,
+                        transmission: Transmission::Persistent,
+                    }));
                 }
                 self.outcome.is_partial =
                     positions.is_some_and(|before| before == list_frame_positions(node));
+            }
+            Envelope::Request(request) if self.is_deposed() => {
+                self.disconnect_client(node, &request, Disconnection::BeforeResponse)
             }
             Envelope::Request(request) => {
                 self.observe_request(&request, None);
@@ -315,6 +427,42 @@ impl StepBuilder<'_> {
                 self.header.pending_requests.sort();
             }
             Envelope::Restore { disk, .. } => self.restart_node(node, Some(&disk)),
+        }
+    }
+
+    fn is_deposed(&self) -> bool {
+        self.header.leadership == Leadership::Deposed
+    }
+
+    /// Ends `request` with an unknown outcome as it arrives.
+    fn disconnect_client(
+        &mut self,
+        node: &mut Node,
+        request: &ClientRequest,
+        disconnection: Disconnection,
+    ) {
+        self.observe_request(request, None);
+        let cause = match disconnection {
+            Disconnection::BeforeRequest => "the request is lost",
+            Disconnection::BeforeResponse => {
+                self.machine.send_request(node, request);
+                "the response is lost"
+            }
+        };
+        self.end_request(request, Err(Refusal::new(RefusalKind::Unknown, cause)));
+    }
+
+    /// Keeps the state of `node` as the deposed leader, if its restart is a failover.
+    fn depose_leader(&mut self, node: &mut Node) {
+        if self.machine.has_failovers(Member::from_node(self.index)) {
+            let header = StateHeader {
+                leadership: Leadership::Deposed,
+                ..StateHeader::default()
+            };
+            self.header.leadership = Leadership::Successor(DeposedLeader {
+                state: header.encode_state(node),
+                received: Vec::new(),
+            });
         }
     }
 
@@ -351,14 +499,17 @@ impl StepBuilder<'_> {
     fn handle_output(&mut self, output: Output) {
         self.has_output = true;
         match output {
+            _ if self.is_deposed() => {}
             Output::Message(message) => {
                 let header = &message.header;
                 let is_reliable = header.frame.is_durable() && header.delivery == Delivery::Once;
-                let is_local = header.receiver.get_node_index() == Some(self.index) && !is_reliable;
+                let is_local = header.receiver.get_node_index() == Some(self.index)
+                    && !is_reliable
+                    && !self.machine.has_failovers(header.receiver);
                 self.outcome.messages.push(encode(&Envelope::Message {
                     message,
                     local_restart_count: is_local.then_some(self.header.restart_count),
-                    is_retransmission: self.is_retransmission,
+                    transmission: self.transmission,
                 }));
             }
             Output::Response { token, result } => {
@@ -366,8 +517,10 @@ impl StepBuilder<'_> {
                 let index = pending
                     .iter()
                     .position(|request| request.get_token() == token);
-                let request = pending.remove(index.expect("a request is answered once"));
-                self.end_request(&request, result.map(Vec::from));
+                // The request of a disconnected client has ended already.
+                if let Some(request) = index.map(|index| pending.remove(index)) {
+                    self.end_request(&request, result.map(Vec::from));
+                }
             }
             Output::Event(event) => self.observe_occurrence(&Occurrence::Event(event)),
         }
@@ -398,13 +551,7 @@ impl StepBuilder<'_> {
         request: &ClientRequest,
         result: Option<Result<Vec<u8>, Refusal>>,
     ) {
-        self.observe_occurrence(&Occurrence::Request {
-            client_index: request.client_index,
-            request_index: request.request_index,
-            name: self.machine.get_request(request).name.to_owned(),
-            payload: request.payload.clone(),
-            result,
-        });
+        self.observe_occurrence(&self.machine.create_occurrence(request, result));
     }
 
     fn observe_occurrence(&mut self, occurrence: &Occurrence) {

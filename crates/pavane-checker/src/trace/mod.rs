@@ -16,8 +16,8 @@ use crate::semantics::{GlobalState, Input, Semantics, Step};
 use crate::transitions::Transitions;
 use crate::violation::Violation;
 
-/// The version of the trace format. Version 1 hashed messages and states differently.
-pub const FORMAT_VERSION: u32 = 2;
+/// The version of the trace format. Versions 1 and 2 hashed messages and states differently.
+pub const FORMAT_VERSION: u32 = 3;
 
 /// The content of a trace file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,7 +53,7 @@ pub struct TraceStep {
     pub outcome: u32,
     /// What the step does.
     pub description: String,
-    /// A hash of the whole state after the step. It is empty in a trace loaded from version 1, and
+    /// A hash of the whole state after the step. It is empty in a trace of an earlier version, and
     /// `description` then identifies the step.
     pub state: String,
 }
@@ -87,7 +87,7 @@ impl Trace {
             )));
         }
         let mut trace: Self = serde_json::from_str(text).map_err(reject)?;
-        if version == 1 {
+        if version < FORMAT_VERSION {
             trace.steps.iter_mut().for_each(|step| step.state.clear());
         }
         Ok(trace)

@@ -146,7 +146,9 @@ impl<'a> Recorder<'a> {
                 match self.transitions.get_details(source).actions[index as usize].kind {
                     ActionKind::Restart => StepKind::Crash,
                     ActionKind::Backup => StepKind::Backup,
-                    ActionKind::Timeout | ActionKind::Abandon => StepKind::Timeout,
+                    ActionKind::Timeout | ActionKind::Abandon | ActionKind::Collect => {
+                        StepKind::Timeout
+                    }
                     ActionKind::Internal | ActionKind::Start { .. } => StepKind::Local,
                 }
             }

@@ -52,6 +52,7 @@ choreography! {
 
 fn create_scenario(second_lock: usize) -> Scenario {
     Scenario::new("locks")
+        .limit_abandonments(0)
         .add_nodes(nodes::server(), 1)
         .add_nodes(nodes::worker(), 4)
         .add_request("server", lock_both::Request { first: 0 })

@@ -5,8 +5,8 @@ mod generated;
 use crate::environment::Environment;
 use crate::host::Services;
 use crate::{
-    Data, Event, FrameId, Member, MemberSet, Ordered, Output, PartInfo, Port, Recovery, Role,
-    Signal,
+    BootNonce, Data, Event, FrameId, Member, MemberSet, Ordered, Output, PartInfo, Port, Recovery,
+    Role, Signal,
 };
 use std::time::Duration;
 
@@ -25,10 +25,9 @@ impl Context<'_> {
         self.services.member
     }
 
-    /// Returns a number that differs between all starts of this member: the boot nonce of the node,
-    /// or the term in a replicated role. In the checker, different members may have the same one.
-    pub fn get_boot_nonce(&self) -> u64 {
-        self.services.nonce
+    /// Returns a value that differs between all starts of all members.
+    pub fn get_boot_nonce(&self) -> BootNonce {
+        BootNonce::new(self.services.member, self.services.nonce)
     }
 
     /// Returns where the role's durable state comes from.
@@ -38,6 +37,14 @@ impl Context<'_> {
     pub fn get_recovery(&self) -> Recovery {
         (self.services.recovery)
             .expect("get_recovery is called in the first step of an `on start` procedure")
+    }
+
+    /// Returns the term in which a replicated role runs, or `None` in a role on the node's own disk.
+    /// It is for tests of the runtime: a check without the log has no terms.
+    #[doc(hidden)]
+    pub fn get_term(&self) -> Option<u64> {
+        let group_index = self.services.member.get_group_index();
+        group_index.map(|_| self.services.nonce)
     }
 
     fn find_members<R: Role>(&self) -> Option<&MemberSet> {
@@ -122,20 +129,23 @@ impl Context<'_> {
         members.get_at(self.choose(members.len()))
     }
 
-    /// Returns a random duration between `minimum` and `maximum`, for use as a timeout only: the
-    /// checker always gets `minimum`, because it fires timeouts in every order.
+    /// Returns a random duration between `minimum` and `maximum`, for use as a timeout only. The
+    /// checker tries three values.
     pub fn draw_duration(&self, minimum: Duration, maximum: Duration) -> Duration {
-        if self.environment.is_checked() {
-            return minimum;
+        if let Some(sample) = self.environment.read_timing_sample() {
+            return sample.select_duration(minimum, maximum);
         }
         let range_us = maximum.saturating_sub(minimum).as_micros() as u64;
         minimum + Duration::from_micros(self.environment.draw_number(range_us))
     }
 
-    /// Returns how long syncs take on this node now, for lengthening timeouts only: the checker
-    /// always gets zero, because it fires timeouts in every order.
+    /// Returns how long syncs take on this node now, for lengthening timeouts only. The checker
+    /// tries three values from zero to a minute.
     pub fn get_sync_delay(&self) -> Duration {
-        self.environment.sync_delay
+        match self.environment.read_timing_sample() {
+            Some(sample) => sample.select_duration(Duration::ZERO, Duration::from_secs(60)),
+            None => self.environment.sync_delay,
+        }
     }
 
     /// Publishes `event` once the role's earlier durable writes are synced.

@@ -22,6 +22,8 @@ pub enum ActionKind {
     Receive,
     /// A role sends its unacknowledged durable messages again.
     Retransmit,
+    /// A role starts a sweep of the collector for its passive durable frames.
+    Collect,
 }
 
 #[derive(Clone, Debug)]
@@ -31,6 +33,7 @@ enum Target {
     Frame { slot: usize, wake: Wake<'static> },
     Message { slot: usize, index: usize },
     Channels,
+    Collector,
 }
 
 /// An enabled step. It is valid for the state that listed it, and after that state is decoded again.
@@ -46,6 +49,19 @@ pub struct Action {
     pub site: Option<u32>,
     pub(crate) host_index: usize,
     target: Target,
+}
+
+impl Action {
+    fn create_for_role(kind: ActionKind, host_index: usize, target: Target) -> Self {
+        Self {
+            kind,
+            part: None,
+            frame: None,
+            site: None,
+            host_index,
+            target,
+        }
+    }
 }
 
 /// A frame, for status reports and for the checker.
@@ -113,6 +129,9 @@ impl Host {
             return;
         }
         for slot in self.entries.list_sorted_slots() {
+            if self.is_paused(slot) {
+                continue;
+            }
             let is_condition_ready = self.evaluate_condition(surroundings, slot).is_ready();
             let entry = &self.entries.slots[slot];
             let site = entry.frame.as_ref().map(|frame| frame.get_site());
@@ -197,17 +216,20 @@ impl Host {
                 });
             }
         }
-        if self.services.channels.has_unacknowledged() {
-            let (kind, target) = (ActionKind::Retransmit, Target::Channels);
-            actions.push(Action {
-                kind,
-                part: None,
-                frame: None,
-                site: None,
+        if self.services.channels.list_in_flight().next().is_some() {
+            actions.push(Action::create_for_role(
+                ActionKind::Retransmit,
                 host_index,
-                target,
-            });
+                Target::Channels,
+            ));
         }
+    }
+
+    /// Returns the start of a sweep, if the role has a frame to test.
+    pub fn find_collection(&self, host_index: usize) -> Option<Action> {
+        let create =
+            |_| Action::create_for_role(ActionKind::Collect, host_index, Target::Collector);
+        self.list_passive_leaves().next().map(create)
     }
 
     pub fn run_action(&mut self, surroundings: &mut Surroundings, action: &Action) {
@@ -220,6 +242,7 @@ impl Host {
             Target::Message { slot, index } => {
                 self.consume_buffered_message(surroundings, slot, index)
             }
+            Target::Collector => self.sweep_passive_entries(surroundings),
             Target::Channels => self
                 .services
                 .channels

@@ -24,6 +24,7 @@ impl Host {
     /// Replaces the state with the output of [`Self::encode_disk`], or with an empty disk.
     pub fn decode_disk(&mut self, input: Option<&mut &[u8]>) -> io::Result<()> {
         self.clear_volatile_state();
+        self.collector = Default::default();
         self.released.clear();
         self.reset_storage();
         (self.is_running, self.has_stepped) = (false, false);
@@ -37,7 +38,7 @@ impl Host {
     }
 
     /// Appends the canonical state. Pending changes have been settled.
-    pub fn encode_state(&mut self, output: &mut Vec<u8>) {
+    pub fn encode_state(&mut self, has_channels: bool, output: &mut Vec<u8>) {
         // While the role runs, its stored frames repeat its live ones.
         let stored_frames = self
             .is_running
@@ -75,6 +76,12 @@ impl Host {
             ),
             output,
         );
+        if has_channels {
+            encode_into(&(&services.channels.windows, &self.collector), output);
+            for entry in slots.iter().map(|&slot| &self.entries.slots[slot]) {
+                encode_into(&(entry.get_lineage(), entry.needs_tombstone), output);
+            }
+        }
     }
 
     /// Replaces the state with the output of [`Self::encode_state`].
@@ -107,6 +114,16 @@ impl Host {
         let mut restored: Vec<_> = saved_entries
             .map(|saved| self.restore_entry(surroundings, saved))
             .collect::<io::Result<_>>()?;
+        if surroundings.environment.has_channels() {
+            (self.services.channels.windows, self.collector) =
+                BorshDeserialize::deserialize(input)?;
+            for &(slot, _) in &restored {
+                let entry = &mut self.entries.slots[slot];
+                entry.add_lineage(&BorshDeserialize::deserialize(input)?);
+                entry.needs_tombstone = bool::deserialize(input)?;
+                self.entries.add_pending_call(slot);
+            }
+        }
         self.restore_links(&mut restored);
         for (slot, _) in restored {
             self.store_frame(surroundings, slot);

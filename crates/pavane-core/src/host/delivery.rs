@@ -39,17 +39,20 @@ impl Host {
 
     /// Returns whether delivering `message` now would run a step. Its point is valid for `part`.
     pub fn classify_message(&self, part: &PartInfo, message: &Message) -> Readiness {
-        if message.header.delivery != Delivery::Once {
-            return Readiness::Ready;
-        }
         let entry = self
             .entries
             .find_slot(message.header.frame)
             .map(|slot| &self.entries.slots[slot]);
-        match (
-            entry.filter(|entry| entry.frame.is_some()),
-            part.points[usize::from(message.header.point)].arrival,
-        ) {
+        let arrival = part.points[usize::from(message.header.point)].arrival;
+        let is_shed = entry.is_none() && arrival != Arrival::Follows && self.is_overloaded();
+        if is_shed && message.header.frame.is_durable() {
+            // Its sender retransmits it.
+            return Readiness::Later;
+        } else if message.header.delivery != Delivery::Once {
+            return Readiness::Ready;
+        }
+        match (entry.filter(|entry| entry.frame.is_some()), arrival) {
+            (None, _) if is_shed => Readiness::Ready,
             (Some(entry), _) => entry.classify(message),
             (None, Arrival::Starts) => Readiness::Ready,
             (None, Arrival::Overtakes) => Readiness::Later,
@@ -91,8 +94,7 @@ impl Host {
         if !is_duplicate {
             self.collector.note_message(&message);
             message.header.delivery = Delivery::Once;
-            let lineage = (!surroundings.environment.is_checked()).then_some(&lineage);
-            self.deliver_message(surroundings, part, message, lineage)?;
+            self.deliver_message(surroundings, part, message, Some(&lineage))?;
             self.services.channels.record_delivery(&header, &number);
             self.has_stepped = true;
         }

@@ -8,17 +8,18 @@
 use super::channels::MessageKey;
 use super::{Host, Surroundings};
 use crate::{FrameId, Header, Wait};
+use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The unacknowledged messages that count against one frame.
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Window {
     keys: BTreeSet<MessageKey>,
     deferred_count: usize,
 }
 
-/// The windows of a role. They are volatile, and empty in the checker.
-#[derive(Default)]
+/// The windows of a role. They are volatile.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Windows {
     by_frame: BTreeMap<FrameId, Window>,
     owners: BTreeMap<MessageKey, FrameId>,
@@ -27,7 +28,8 @@ pub(super) struct Windows {
     /// The frames whose window has a deferred message or `unacknowledged_limit` messages, each with
     /// the children that it has started since. Older children may be what unblocks the receiver.
     congested: BTreeMap<FrameId, BTreeSet<FrameId>>,
-    /// The frames whose step was postponed.
+    /// The frames whose step was postponed. The checker asks [`Host::is_paused`] in each state instead.
+    #[borsh(skip)]
     paused_slots: BTreeSet<usize>,
 }
 
@@ -83,22 +85,28 @@ impl Windows {
 
 impl Host {
     /// Returns whether the frame at `slot` must postpone its step, because it is congested or a
-    /// congested caller started it. [`Self::resume_paused_frames`] then queues it again.
+    /// congested caller started it.
     #[inline]
-    pub(super) fn pause_if_congested(&mut self, slot: usize) -> bool {
-        let (windows, entries) = (&mut self.services.channels.windows, &self.entries);
+    pub(super) fn is_paused(&self, slot: usize) -> bool {
+        let (windows, entries) = (&self.services.channels.windows, &self.entries);
         if windows.congested.is_empty() {
             return false;
         }
         let slots = std::iter::successors(Some(slot), |&slot| entries.find_caller(slot));
         let ids = slots.map(|slot| entries.slots[slot].id);
-        let is_paused = windows.congested.contains_key(&entries.slots[slot].id)
+        windows.congested.contains_key(&entries.slots[slot].id)
             || ids.clone().zip(ids.skip(1)).any(|(child, caller)| {
                 let children = windows.congested.get(&caller);
                 children.is_some_and(|children| children.contains(&child))
-            });
+            })
+    }
+
+    /// Like [`Self::is_paused`]. [`Self::resume_paused_frames`] queues a paused frame again.
+    #[inline]
+    pub(super) fn pause_if_congested(&mut self, slot: usize) -> bool {
+        let is_paused = self.is_paused(slot);
         if is_paused {
-            windows.paused_slots.insert(slot);
+            self.services.channels.windows.paused_slots.insert(slot);
         }
         is_paused
     }
@@ -142,7 +150,7 @@ impl Host {
 
     /// If the message with `header` is buffered, returns by how much its backlog exceeds
     /// `mailbox_limit`. The backlog is its mailbox, or the pending calls of its outermost caller.
-    fn find_excess(&self, header: &Header) -> Option<usize> {
+    pub fn find_excess(&self, header: &Header) -> Option<usize> {
         let slot = self.entries.find_slot(header.frame)?;
         let mailbox = self.entries.slots[slot].list_mailbox();
         let backlog = mailbox.len().max(self.entries.count_pending_calls(slot));
@@ -162,9 +170,6 @@ impl Host {
         header: &Header,
         is_duplicate: bool,
     ) -> bool {
-        if surroundings.environment.is_checked() {
-            return false;
-        }
         // Messages for calls that have ended must not pause their sender until the next sweep.
         if !is_duplicate && self.find_excess(header) == Some(1) {
             let slots = self.entries.slots.iter().map(|(slot, _)| slot).collect();

@@ -2,9 +2,7 @@
 
 use super::{channels::Channels, waiters::Waiters};
 use crate::environment::Environment;
-use crate::{
-    Frame, FrameId, Lineage, Member, Message, Mode, Output, PartId, PartInfo, Refusal, RoleId,
-};
+use crate::{Frame, FrameId, Lineage, Member, Message, Output, PartId, PartInfo, Refusal, RoleId};
 use bytes::Bytes;
 use std::time::Duration;
 
@@ -85,7 +83,7 @@ pub(crate) struct Services {
     pub effects: Vec<Effect>,
     pub result: Option<Result<Bytes, Refusal>>,
     pub waiters: Waiters,
-    /// `None` unless a durable frame runs outside the checker.
+    /// `None` unless a durable frame runs on a node with channels.
     pub step_lineage: Option<StepLineage>,
     pub(super) role: RoleId,
     /// The number of instances of each procedure under `nonce`, sorted. Separate counters keep the
@@ -145,13 +143,9 @@ impl Services {
         if receiver.get_group_index().is_some() {
             self.awaited_groups = self.awaited_groups.add_group(receiver);
         }
-        let is_network_reliable = environment.config.mode
-            == Mode::Checked {
-                assume_reliable_delivery: true,
-            };
         if message.header.frame.is_durable()
             && message.header.part != PartId::NONE
-            && !is_network_reliable
+            && environment.has_channels()
         {
             let lineage = self.step_lineage.as_ref().map(|step| step.frame.clone());
             let channels = &mut self.channels;

@@ -107,7 +107,7 @@ impl Host {
         let entry = &mut self.entries.slots[slot];
         self.has_stepped = true;
         self.services.awaited_groups = AwaitedGroups::None;
-        let has_lineage = entry.id.is_durable() && !surroundings.environment.is_checked();
+        let has_lineage = entry.id.is_durable() && surroundings.environment.has_channels();
         self.services.step_lineage = has_lineage.then(|| StepLineage {
             id: entry.id,
             frame: entry.get_lineage().clone(),

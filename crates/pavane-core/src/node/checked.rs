@@ -4,7 +4,9 @@
 //! repairs a node whose last step panicked.
 
 use super::Node;
-use crate::{Action, Message, Observations, PartId, Readiness, Rejection, encode_into};
+use crate::{
+    Action, Message, Observations, PartId, Readiness, Rejection, TimingSample, encode_into,
+};
 use borsh::BorshDeserialize;
 use std::io;
 
@@ -17,6 +19,33 @@ impl Node {
             host.list_actions(&mut surroundings, host_index, &mut actions);
         }
         actions
+    }
+
+    /// Lists the starts of a sweep of the collector. Only a node with channels can run them.
+    pub fn list_collections(&self) -> impl Iterator<Item = Action> {
+        let hosts = self.list_hosts().enumerate();
+        hosts.filter_map(|(host_index, host)| host.find_collection(host_index))
+    }
+
+    /// Returns whether the node has stored `message` and would answer a copy with a deferral.
+    pub fn is_message_deferred(&self, message: &Message) -> bool {
+        let Ok((host_index, Some(_))) = self.find_target(message) else {
+            return false;
+        };
+        let host = self.list_hosts().nth(host_index);
+        host.is_some_and(|host| host.find_excess(&message.header).is_some())
+    }
+
+    /// Sets the values that depend on timing, and resets [`Node::has_read_timing`]. Returns the
+    /// previous sample.
+    pub fn set_timing_sample(&mut self, sample: TimingSample) -> TimingSample {
+        self.environment.has_read_timing.set(false);
+        std::mem::replace(&mut self.environment.timing_sample, sample)
+    }
+
+    /// Returns whether local code has read a value that depends on timing.
+    pub fn has_read_timing(&self) -> bool {
+        self.environment.has_read_timing.get()
     }
 
     /// Runs one action that [`Node::list_actions`] returned for the current state.
@@ -71,13 +100,14 @@ impl Node {
     /// Appends the state. It omits deadlines, arrival order and the node's own index, except where a
     /// field or frame holds its member.
     pub fn encode_state(&mut self, output: &mut Vec<u8>) {
+        let has_channels = self.environment.has_channels();
         if let Some(port) = &mut self.port {
             encode_into(&(port.applied_index, &port.host.services.problem), output);
-            port.host.encode_state(output);
+            port.host.encode_state(has_channels, output);
         }
         self.hosts
             .iter_mut()
-            .for_each(|host| host.encode_state(output));
+            .for_each(|host| host.encode_state(has_channels, output));
     }
 
     /// Replaces the state with the output of [`Node::encode_state`] on a node of the same kind.

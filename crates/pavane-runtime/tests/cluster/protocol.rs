@@ -95,7 +95,7 @@ choreography! {
     on request ask_leader() -> Option<u64> at front: Front {
         let service: Service = front.(context.get_single_member::<Service>());
         front.(()) -> service._: ();
-        service.(context.get_boot_nonce()) -> front.term: u64 timeout (REPLY_TIMEOUT) else {
+        service.(context.get_term().expect("the role is replicated")) -> front.term: u64 timeout (REPLY_TIMEOUT) else {
             return front.(None);
         }
         return front.(Some(term));

@@ -288,8 +288,8 @@ fn p12_a_reply_from_before_a_restart_does_not_count() {
             on start ask at a: Peer {
                 if a.(get_own_index(context) != 0) { return; }
                 let group: [Peer] = a.(list_peers(context, &[1]));
-                a.(context.get_boot_nonce()) -> group.nonce: u64;
-                group.(nonce) -> a.replies: u64 until all;
+                a.(context.get_boot_nonce()) -> group.nonce: BootNonce;
+                group.(nonce) -> a.replies: BootNonce until all;
                 emit a.(replies.has_all(context.get_boot_nonce()));
             }
         }

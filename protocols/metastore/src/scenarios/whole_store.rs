@@ -52,11 +52,13 @@ fn create_groups(name: &str, shard_size: usize, timeout_limit: u64) -> Scenario 
     })
 }
 
-/// The elections may be in any groups. Every replica may restart, but does not rejoin.
+/// The elections may be in any groups. Every replica may restart, but does not rejoin. The
+/// scenarios without the log cover the timeouts of a failover.
 fn create_whole_store(name: &str, shard_size: usize, election_count: usize) -> Scenario {
     let disks = &[Disk::Intact, Disk::Empty];
     create_groups(name, shard_size, 1)
         .set_engine(Engine::Decoupled)
+        .limit_timeouts(0)
         .limit_starts("elect", election_count)
         .limit_starts("catch_up", 0)
         .limit_starts("rejoin", 0)

@@ -33,7 +33,7 @@ const BATCH_SIZE: usize = 4096;
 const SWEEPS_PER_TIMEOUT: u32 = 4;
 
 /// One hosted role of one member.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct HostAddress {
     member: Member,
     role: RoleId,
@@ -79,12 +79,13 @@ enum Body {
     Report(Report),
 }
 
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Collector {
     /// The entries that have been passive for `abandon_timeout`, and await a sweep.
     suspects: BTreeSet<FrameId>,
     sweep: Option<Sweep>,
     /// The time at which the last round started.
+    #[borsh(skip)]
     round_time: Option<Duration>,
     watches: Watches,
     counter: u64,
@@ -159,6 +160,26 @@ impl Host {
         if now < start_time {
             return start_time.min(watch_deadline);
         }
+        self.start_sweep(surroundings);
+        now
+    }
+
+    /// Lists the entries that become suspects after `abandon_timeout`.
+    pub(super) fn list_passive_leaves(&self) -> impl Iterator<Item = FrameId> {
+        let entries = self.entries.slots.iter().map(|(_, entry)| entry);
+        entries
+            .filter(|entry| entry.is_abandonable() && entry.is_passive())
+            .map(|entry| entry.id)
+    }
+
+    /// Starts a sweep as if `abandon_timeout` had passed, for the checker.
+    pub(super) fn sweep_passive_entries(&mut self, surroundings: &mut Surroundings) {
+        self.collector.suspects = self.list_passive_leaves().collect();
+        self.start_sweep(surroundings);
+    }
+
+    fn start_sweep(&mut self, surroundings: &mut Surroundings) {
+        let (now, collector) = (surroundings.environment.now, &mut self.collector);
         collector.round_time = Some(now);
         let suspects = collector.suspects.iter();
         let slots = suspects.filter_map(|&id| self.entries.find_slot(id));
@@ -176,7 +197,6 @@ impl Host {
         let hosts = list_hosts(&surroundings.environment.config.membership);
         collector.sweep = (!targets.is_empty()).then(|| Sweep::new(targets, hosts));
         self.start_round(now);
-        now
     }
 
     /// Ends the entries at `slots` that wait for a call which their caller has passed. No sweep

@@ -5,7 +5,7 @@
 
 use crate::host::entry::Entry;
 use crate::{Frame, FrameId, Message, find_members};
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -59,18 +59,21 @@ pub(super) fn list_message_references(message: &Message) -> impl Iterator<Item =
     receiver.chain(list_references(&message.payload))
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
 struct Watch {
     /// The host's counter when the watch started, or when a message last referenced its target.
     counter: u64,
+    #[borsh(skip)]
     deadline: Duration,
 }
 
 /// The targets of recent probes. Without them, a reference could move from a host that a round
 /// probes late to one that it probes early, and never be seen.
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Watches {
     by_target: BTreeMap<FrameId, Watch>,
     /// No watch expires before this time.
+    #[borsh(skip)]
     next_deadline: Duration,
 }
 

@@ -8,6 +8,7 @@
 
 use super::{HostAddress, Probe, Report, Version};
 use crate::{FrameId, RoleId};
+use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(super) enum Progress {
@@ -19,6 +20,7 @@ pub(super) enum Progress {
     Finished(BTreeSet<FrameId>),
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Sweep {
     /// Each host, and the version of its last report.
     hosts: Vec<(HostAddress, Option<Version>)>,

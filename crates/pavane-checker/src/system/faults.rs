@@ -1,0 +1,189 @@
+//! The budgets of faults. Their defaults include what each allowed fault causes on a cluster.
+
+use pavane_core::NodeKind;
+
+use super::plan::{BudgetTable, Plan, RestartRule, get_procedure_key};
+use crate::scenario::{Disk, Scenario};
+
+/// Two losses defeat a message with one retry, and a multicast to two members.
+const DEFAULT_LOSS_LIMIT: usize = 2;
+
+fn has_node_parameter(scenario: &Scenario, name: &str) -> bool {
+    let mut keys = scenario.parameters.0.keys();
+    keys.any(|key| key.strip_prefix("Node.").unwrap_or(key) == name)
+}
+
+fn is_replicated(kind: &NodeKind) -> bool {
+    kind.programs
+        .iter()
+        .any(|program| program.role.is_replicated)
+}
+
+impl Plan {
+    pub(super) fn resolve_faults(
+        &mut self,
+        scenario: &Scenario,
+        budgets: &mut BudgetTable,
+    ) -> Result<(), String> {
+        let abandonment_limit = scenario.limits.abandonments.unwrap_or(1);
+        self.abandon_budgets = budgets.add_budget("abandonments", abandonment_limit)?;
+        self.resolve_restarts(scenario, budgets)?;
+        if !self.membership.is_replication_enabled() {
+            self.resolve_failovers(scenario, budgets)?;
+        }
+        self.resolve_early_timeouts(scenario, budgets)?;
+        self.resolve_losses(scenario, budgets)?;
+        self.resolve_channels(scenario, budgets)
+    }
+
+    fn resolve_restarts(
+        &mut self,
+        scenario: &Scenario,
+        budgets: &mut BudgetTable,
+    ) -> Result<(), String> {
+        let limits = &scenario.limits;
+        for restarts in limits.restarts.iter().filter(|restarts| restarts.limit > 0) {
+            let (kind_name, limit, disks) = (&restarts.kind_name, restarts.limit, &restarts.disks);
+            self.list_target_nodes(&kind_name.as_str().into())?;
+            if disks.is_empty() {
+                return Err(format!("the restarts of `{kind_name}` list no disk"));
+            }
+            let has_old_disk = disks.contains(&Disk::Old);
+            let mut rule = RestartRule {
+                disks: disks.clone(),
+                per_node_limit: usize::MAX,
+                ..Default::default()
+            };
+            let name = format!("restarts of {kind_name} with disks {disks:?}");
+            if restarts.is_per_node {
+                rule.per_node_limit = limit;
+            } else {
+                rule.budgets = budgets.add_budget(name, limit)?;
+            }
+            self.has_old_disks |= has_old_disk;
+            self.has_disk_faults |= has_old_disk || disks.contains(&Disk::Empty);
+            for group in self
+                .groups
+                .iter_mut()
+                .filter(|group| group.0.name == kind_name)
+            {
+                group.1 = rule.clone();
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the unreplicated kinds without a budget of restarts one failover in total.
+    fn resolve_failovers(
+        &mut self,
+        scenario: &Scenario,
+        budgets: &mut BudgetTable,
+    ) -> Result<(), String> {
+        let mut default_budgets = 0;
+        for (kind, rule) in self
+            .groups
+            .iter_mut()
+            .filter(|group| is_replicated(&group.0))
+        {
+            let mut restarts = scenario.limits.restarts.iter();
+            if restarts.all(|restarts| restarts.kind_name != kind.name) {
+                if default_budgets == 0 {
+                    default_budgets = budgets.add_budget("failovers", 1)?;
+                }
+                (rule.disks, rule.budgets) = (vec![Disk::Intact], default_budgets);
+                rule.per_node_limit = usize::MAX;
+            }
+            rule.has_failovers = rule.disks.contains(&Disk::Intact);
+        }
+        Ok(())
+    }
+
+    /// A change of leader expires the timeouts of the frames that wait for its group. Unless the
+    /// scenario limits them, the procedures of such a group's role share one timeout.
+    fn resolve_early_timeouts(
+        &mut self,
+        scenario: &Scenario,
+        budgets: &mut BudgetTable,
+    ) -> Result<(), String> {
+        let limits = &scenario.limits;
+        let is_listed = |entries: &[(String, usize)], least_limit, key| {
+            entries
+                .iter()
+                .any(|(name, limit)| *limit >= least_limit && self.find_procedure(name) == Ok(key))
+        };
+        let mut keys = Vec::new();
+        for (kind, rule) in &self.groups {
+            let list_keys = |is_replicated| {
+                let programs = kind
+                    .programs
+                    .iter()
+                    .filter(move |program| program.role.is_replicated == is_replicated);
+                programs
+                    .flat_map(|program| &program.parts)
+                    .map(|part| get_procedure_key(part))
+            };
+            // Any procedure of the log that starts by itself may be an election.
+            if !rule.disks.is_empty()
+                || list_keys(false).any(|key| is_listed(&limits.starts, 1, key))
+            {
+                keys.extend(
+                    list_keys(true).filter(|&key| !is_listed(&limits.procedure_timeouts, 0, key)),
+                );
+            }
+        }
+        if limits.timeouts.is_none() && !keys.is_empty() {
+            let mask = budgets.add_budget("timeouts at a change of leader", 1)?;
+            for (_, rule) in self
+                .procedures
+                .iter_mut()
+                .filter(|(key, _)| keys.contains(key))
+            {
+                rule.timeout_budgets = mask;
+            }
+        }
+        Ok(())
+    }
+
+    /// A crash breaks the connections of its node, and a role past `backlog_bytes` drops messages.
+    fn resolve_losses(
+        &mut self,
+        scenario: &Scenario,
+        budgets: &mut BudgetTable,
+    ) -> Result<(), String> {
+        let has_restarts = self.groups.iter().any(|group| !group.1.disks.is_empty());
+        if !has_restarts {
+            budgets.add_budget("restarts", 0)?;
+        }
+        let has_cause = has_restarts || has_node_parameter(scenario, "backlog_bytes");
+        let default_limit = if has_cause { DEFAULT_LOSS_LIMIT } else { 0 };
+        let limit = scenario.limits.losses.unwrap_or(default_limit);
+        self.has_losses = limit > 0;
+        // Only a check at quiescence distinguishes a lost message from a late one.
+        if !scenario.allows_deadlock || scenario.fair_procedures.is_some() {
+            let mask = budgets.add_budget("losses", limit)?;
+            self.loss_budgets = self.has_losses.then_some(mask);
+        }
+        Ok(())
+    }
+
+    /// Duplicates, flow control and the collector need the nodes' own channels of durable messages.
+    fn resolve_channels(
+        &mut self,
+        scenario: &Scenario,
+        budgets: &mut BudgetTable,
+    ) -> Result<(), String> {
+        if !self.parts.values().any(|part| part.procedure.is_durable) {
+            return Ok(());
+        }
+        let limits = &scenario.limits;
+        let collection_limit = limits.collections.unwrap_or(0);
+        self.collection_budgets = budgets.add_budget("collections", collection_limit)?;
+        let names = ["mailbox_limit", "unacknowledged_limit", "frame_limit"];
+        let has_channels = limits.duplicates > 0
+            || collection_limit > 0
+            || names.iter().any(|name| has_node_parameter(scenario, name));
+        self.duplicate_budgets =
+            has_channels.then_some(budgets.add_budget("duplicates", limits.duplicates)?);
+        Ok(())
+    }
+}

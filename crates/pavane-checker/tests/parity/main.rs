@@ -1,0 +1,35 @@
+//! Programs that fail on a cluster through a behaviour of the node itself, and so must fail the check.
+
+mod collector;
+mod failover;
+mod limits;
+mod network;
+#[path = "../choreographies/support.rs"]
+#[allow(dead_code)]
+mod support;
+mod timing;
+
+use pavane::System;
+use pavane::checker::prelude::*;
+use pavane::checker::violation::ViolationKind;
+
+/// Requires a violation of kind `expected`, with a trace that replays, from each engine that decides it.
+#[track_caller]
+fn assert_all_engines_fail(system: System, scenario: &Scenario, expected: ViolationKind) {
+    let engines = [
+        Engine::Stateful,
+        Engine::Dpor,
+        Engine::Oracle,
+        Engine::Random,
+    ];
+    let is_safety = expected != ViolationKind::Deadlock;
+    for engine in engines
+        .into_iter()
+        .chain(is_safety.then_some(Engine::Decoupled))
+    {
+        let (report, text) =
+            support::check_with(system, scenario.clone().set_engine(engine), |_| {});
+        let kind = report.violation.as_ref().map(|violation| violation.kind);
+        assert_eq!(kind, Some(expected), "{engine:?}: {report}{text}");
+    }
+}

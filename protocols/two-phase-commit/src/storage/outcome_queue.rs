@@ -1,8 +1,8 @@
 //! The latest outcomes of a shard in the order in which they were recorded, with a hash index.
 //!
 //! As in DEFLATE, a bucket points to its newest element and each element to the previous one, so
-//! trimming the queue does not touch the index. The index is never rehashed: a table of another
-//! size takes the further elements, and the previous one is dropped with its last element.
+//! trimming the queue does not touch the index. The index is resized incrementally: a new table
+//! takes over the elements from the oldest on, a few with each append.
 
 use super::outcomes::{RecordedOutcome, RequestKey};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,6 +13,8 @@ use std::{fmt, io, ops::Range};
 /// Elements are stored in pages, so that growth copies none.
 const PAGE_LENGTH: u64 = 1024;
 const MIN_BUCKET_COUNT: usize = 16;
+/// The elements that each append moves to the first table, while there are several.
+const REHASH_STEP_COUNT: u64 = 16;
 /// An append prefetches the element that lies this far ahead.
 const PREFETCH_DISTANCE: usize = 8;
 
@@ -80,7 +82,7 @@ impl BucketTable {
     }
 
     fn is_sized_for(&self, queue_length: usize) -> bool {
-        (self.heads.len() / 8..=self.heads.len() * 2).contains(&queue_length.max(MIN_BUCKET_COUNT))
+        (self.heads.len() / 8..=self.heads.len()).contains(&queue_length.max(MIN_BUCKET_COUNT))
     }
 
     fn find_bucket(&self, key: RequestKey) -> usize {
@@ -134,16 +136,22 @@ impl OutcomeQueue {
         (pointer != 0 && (self.range.start..end).contains(&index)).then_some(index)
     }
 
-    /// Iterates over the indices of a bucket, from the newest.
-    fn iter_bucket(&self, head: Pointer) -> impl Iterator<Item = u64> {
-        std::iter::successors(self.resolve_pointer(head, self.range.end), |&index| {
+    /// Iterates over the indices in the bucket of `key` in one table, from the newest.
+    fn iter_bucket(&self, table_index: usize, key: RequestKey) -> impl Iterator<Item = u64> {
+        let table = &self.tables[table_index];
+        let start = table_index
+            .checked_sub(1)
+            .map_or(0, |index| self.tables[index].end);
+        let newest = self.resolve_pointer(table.heads[table.find_bucket(key)], table.end);
+        std::iter::successors(newest, |&index| {
             self.resolve_pointer(self.get_element(index).previous, index)
         })
+        .take_while(move |&index| index >= start)
     }
 
     pub fn find_outcome(&self, key: RequestKey) -> Option<RecordedOutcome> {
-        (self.tables.iter().rev())
-            .flat_map(|table| self.iter_bucket(table.heads[table.find_bucket(key)]))
+        (0..self.tables.len())
+            .flat_map(|table_index| self.iter_bucket(table_index, key))
             .map(|index| self.get_element(index))
             .find(|element| element.key == key)
             .map(Element::get_outcome)
@@ -177,11 +185,37 @@ impl OutcomeQueue {
         }
     }
 
+    fn resize_first_table(&mut self) {
+        if !self.tables[0].is_sized_for(self.get_length()) {
+            self.tables
+                .push_front(BucketTable::new(self.range.start, self.get_length()));
+        }
+    }
+
+    fn rehash_elements(&mut self) {
+        let start = self.tables[0].end;
+        let end = self.range.end.min(start.saturating_add(REHASH_STEP_COUNT));
+        for index in start..end {
+            let bucket = self.tables[0].find_bucket(self.get_element(index).key);
+            let head = &mut self.tables[0].heads[bucket];
+            self.get_element_mut(index).previous = std::mem::replace(head, create_pointer(index));
+        }
+        self.tables[0].end = end;
+        while self.tables.get(1).is_some_and(|table| table.end <= end) {
+            self.tables.remove(1);
+        }
+    }
+
     pub fn push_back(&mut self, index: u64, outcome: RecordedOutcome) {
         self.move_end(index);
         let length = self.get_length();
-        if !(self.tables.back()).is_some_and(|table| table.is_sized_for(length)) {
+        // The last table takes all new elements until the first has caught up.
+        if (self.tables.back()).is_none_or(|table| table.heads.len() < length / 2) {
             self.tables.push_back(BucketTable::new(index, length));
+        }
+        self.resize_first_table();
+        if self.tables.len() > 1 {
+            self.rehash_elements();
         }
         self.range.end = index.saturating_add(1);
         let table = self.tables.back_mut().expect("a table was added");
@@ -212,11 +246,9 @@ impl OutcomeQueue {
         if length == 0 {
             return self.push_back(index, outcome);
         }
-        if !self.tables[0].is_sized_for(length) {
-            self.tables.push_front(BucketTable::new(start, length));
-        }
+        self.resize_first_table();
         let bucket = self.tables[0].find_bucket(outcome.key);
-        match self.iter_bucket(self.tables[0].heads[bucket]).last() {
+        match self.iter_bucket(0, outcome.key).last() {
             Some(oldest) => self.get_element_mut(oldest).previous = create_pointer(index),
             None => self.tables[0].heads[bucket] = create_pointer(index),
         }
@@ -268,32 +300,44 @@ impl fmt::Debug for OutcomeQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use proptest::{collection::vec, prelude::*};
 
-    #[test]
-    fn buckets_stay_short_for_every_order_of_request_ids() {
-        const START: u64 = (1 << 32) - 30_000;
-        let orders: [fn(u64) -> u64; 3] = [|index| index, |index| !index, |index| index << 24];
-        for get_request_id in orders {
-            let create_outcome = |index| {
-                let key = RequestKey::new(b"client", get_request_id(index));
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(32))]
+
+        #[test]
+        fn lookups_are_exact_and_short_for_every_order_of_request_ids(
+            steps in vec((0..3u8, prop_oneof![0..40u64, 0..3000u64]), 1..12),
+            multiplier in prop_oneof![Just(1), Just(u64::MAX), Just(1 << 24)],
+        ) {
+            // Pointers wrap around within the test.
+            const START: u64 = (1 << 32) - 1000;
+            let create_outcome = |index: u64| {
+                let key = RequestKey::new(b"client", index.wrapping_mul(multiplier));
                 RecordedOutcome::new(key, 1, None, index)
             };
             let mut queue = OutcomeQueue::default();
-            for index in START + 20_000..START + 40_000 {
-                queue.push_back(index, create_outcome(index));
+            queue.move_end(START);
+            let mut is_trimmed = false;
+            for (kind, count) in steps {
+                let Range { start, end } = queue.get_range();
+                match kind {
+                    0 if !is_trimmed => (start - count..start).rev()
+                        .for_each(|index| queue.restore_outcome(index, create_outcome(index))),
+                    1 => {
+                        queue.drop_prefix(start + count);
+                        is_trimmed = true;
+                    }
+                    _ => (end..end + count).for_each(|index| queue.push_back(index, create_outcome(index))),
+                }
+                for index in queue.range.start - 100..queue.range.end + 100 {
+                    let outcome = create_outcome(index);
+                    let expected = queue.range.contains(&index).then_some(outcome);
+                    prop_assert_eq!(queue.find_outcome(outcome.key), expected);
+                    let compared = (0..queue.tables.len()).flat_map(|table| queue.iter_bucket(table, outcome.key));
+                    prop_assert!(compared.count() <= 40);
+                }
             }
-            for index in (START..START + 20_000).rev() {
-                queue.restore_outcome(index, create_outcome(index));
-            }
-            queue.drop_prefix(START + 5000);
-            for index in START..START + 41_000 {
-                let outcome = create_outcome(index);
-                let expected = queue.range.contains(&index).then_some(outcome);
-                assert_eq!(queue.find_outcome(outcome.key), expected);
-            }
-            let mut heads = queue.tables.iter().flat_map(|table| &table.heads);
-            assert!(heads.all(|&head| queue.iter_bucket(head).count() <= 16));
-            assert!(queue.tables.len() <= 8);
         }
     }
 }

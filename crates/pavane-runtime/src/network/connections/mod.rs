@@ -5,6 +5,7 @@
 //! flushed more than once per interval.
 
 mod flush;
+mod keepalive;
 mod wait;
 
 use std::collections::VecDeque;
@@ -309,11 +310,14 @@ impl Connections {
         Ok(id)
     }
 
-    /// Makes the kernel end the connection if its output is not acknowledged within `timeout`.
+    /// Makes the kernel end the connection if its output, or a keepalive probe while it is idle, is
+    /// not acknowledged within `timeout`.
     pub fn set_write_timeout(&mut self, id: ConnectionId, timeout: Duration) {
-        #[cfg(target_os = "linux")]
         if let Some(connection) = self.find_connection(id) {
-            _ = SockRef::from(connection.channel.get_socket()).set_tcp_user_timeout(Some(timeout));
+            _ = keepalive::detect_dead_peer(
+                SockRef::from(connection.channel.get_socket()),
+                timeout,
+            );
         }
     }
 

@@ -26,3 +26,16 @@ the node itself encodes members in every step.
 
 A first test expected a warning for a step whose order-dependent value fed only an assertion that always
 held. There was none, correctly: that step commutes with every permutation.
+
+## Cost
+
+Processor seconds of three runs on two threads, on a shared and loaded 32-core AMD EPYC. "After" also
+includes the [determinism checks](determinism.md), which were not timed alone.
+
+| Scenario of `replicated-log` | Engine | Before | After |
+|---|---|---|---|
+| `catch-up-3` | stateful | 0.77 to 0.83 | 2.22 to 2.48 |
+| `failover-3` | decoupled | 1.60 to 1.81 | 1.82 to 2.41 |
+| `rejoin-3` | decoupled | 4.83 to 5.54 | 6.04 to 6.31 |
+
+The cost grows with the distinct node steps, not with the global states.

@@ -11,7 +11,9 @@ use crate::transitions::{Transitions, Watchdog};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long a job may still call user code after it was asked to stop.
-const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long one call of such a job may have run.
+const STOPPED_CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A call of a cancelled job that has run this long is suspended.
 const SUSPENSION_TIMEOUT: Duration = Duration::from_millis(100);
 /// How long a cancelled job may take to unwind and free its memory.
@@ -107,7 +109,8 @@ impl Supervision {
                 let resident_bytes = read_memory_bytes("/proc/self/status", "VmRSS:").unwrap_or(0);
                 let is_late = self.enforce_limits(&progress, resident_bytes)
                     && !progress.has_search_ended.load(Ordering::Relaxed)
-                    && stop_time.get_or_insert_with(Instant::now).elapsed() > STOP_TIMEOUT;
+                    && (stop_time.get_or_insert_with(Instant::now).elapsed() > STOP_TIMEOUT
+                        || watchdog.has_call_older_than(STOPPED_CALL_TIMEOUT));
                 if is_late || resident_bytes > self.memory_bytes {
                     watchdog.cancel_calls(SUSPENSION_TIMEOUT);
                 }

@@ -132,6 +132,13 @@ impl Watchdog {
             .collect()
     }
 
+    pub(crate) fn has_call_older_than(&self, duration: Duration) -> bool {
+        let is_old = |call: &RunningCall| {
+            call.start.elapsed() > duration && !call.is_suspended.load(Ordering::Relaxed)
+        };
+        self.running_calls.iter().any(|call| is_old(&call))
+    }
+
     /// Makes every further call unwind, and suspends those that have run for longer than `timeout`.
     pub(crate) fn cancel_calls(&self, timeout: Duration) {
         self.is_cancelled.store(true, Ordering::Relaxed);

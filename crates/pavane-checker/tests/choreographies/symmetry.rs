@@ -2,6 +2,7 @@
 
 use pavane::checker::prelude::*;
 use pavane::checker::run::Verdict;
+use pavane::checker::violation::ViolationKind;
 use pavane::prelude::*;
 
 use crate::support::check_with;
@@ -20,24 +21,31 @@ choreography! {
     protocol Tickets;
 
     role Office { tickets: MemberMap<u8>, winner: u8 }
-    role Worker[] { is_registered: bool }
+    role Worker[] { is_registered: bool, is_promoted: bool }
     role Shard[ordered] {}
 
     node office { Office }
     node worker { Worker }
     node shard { Shard }
 
-    on request register(method: String, forbidden_ticket: u8) at worker: Worker when (!self.is_registered) {
+    on condition register at worker: Worker when (!self.is_registered) {
         worker.{ self.is_registered = true; }
         let office: Office = worker.(context.get_single_member::<Office>());
-        worker.((context.get_member(), method, forbidden_ticket)) -> office.entry: (Member, String, u8);
+        worker.(context.get_member()) -> office.member: Member;
         office.{
             let ticket = self.tickets.len() as u8;
-            self.tickets.insert(entry.0, ticket);
+            self.tickets.insert(member, ticket);
         }
-        yield office;
-        office.{ self.winner = select_ticket(&self.tickets, &entry.1); }
-        assert office.(self.tickets.len() < 3 || self.winner != entry.2);
+        office.(()) -> worker._: ();
+    }
+
+    on request draw(method: String, forbidden_ticket: u8) at office: Office when (self.tickets.len() == 3) {
+        office.{ self.winner = select_ticket(&self.tickets, &method); }
+        assert office.(self.winner != forbidden_ticket);
+    }
+
+    on request promote() at worker: Worker {
+        worker.{ self.is_promoted = true; }
     }
 }
 
@@ -58,18 +66,14 @@ fn select_ticket(tickets: &MemberMap<u8>, method: &str) -> u8 {
 }
 
 fn create_scenario(method: &str, forbidden_ticket: u8) -> Scenario {
-    let scenario = Scenario::new("tickets")
+    let request = draw::Request {
+        method: method.to_owned(),
+        forbidden_ticket,
+    };
+    Scenario::new("tickets")
         .add_nodes(nodes::office(), 1)
-        .add_nodes(nodes::worker(), 3);
-    (0..3).fold(scenario, |scenario, _| {
-        scenario.add_request(
-            "worker",
-            register::Request {
-                method: method.to_owned(),
-                forbidden_ticket,
-            },
-        )
-    })
+        .add_nodes(nodes::worker(), 3)
+        .add_request("office", request)
 }
 
 #[test]
@@ -84,8 +88,10 @@ fn a_step_that_orders_members_is_explored_for_every_order() {
             .0
         };
         for method in ["join", "encoding", "text", "other family"] {
-            let report = check_method(method, 2);
-            assert_eq!(report.result, Verdict::Violation, "{method}: {report:#}");
+            for ticket in 0..3 {
+                let report = check_method(method, ticket);
+                assert_eq!(report.result, Verdict::Violation, "{method}: {report:#}");
+            }
             let report = check_method(method, 3);
             assert_eq!(report.result, Verdict::Passed, "{method}: {report:#}");
             assert!(
@@ -102,22 +108,18 @@ fn a_step_that_orders_members_is_explored_for_every_order() {
 
 #[test]
 fn an_invariant_that_orders_members_is_checked_for_every_order() {
-    let scenario = Scenario::new("one-request")
-        .add_nodes(nodes::office(), 1)
-        .add_nodes(nodes::worker(), 3)
-        .add_request(
-            "worker",
-            register::Request {
-                method: String::new(),
-                forbidden_ticket: 0,
-            },
-        )
-        .add_node_invariant("node 3 never registers", |node| {
-            let is_registered = node
+    let scenario = create_scenario("minimum", 2)
+        .limit_starts("register", 0)
+        .add_request("worker", promote::Request {})
+        .add_node_invariant("node 3 is never promoted", |node| {
+            let is_promoted = node
                 .get_role::<Worker>()
-                .is_some_and(|worker| worker.is_registered);
-            !is_registered || pavane::encode(&node.get_member()).last() != Some(&3)
+                .is_some_and(|worker| worker.is_promoted);
+            !is_promoted || pavane::encode(&node.get_member()).last() != Some(&3)
         });
     let (report, _) = check_with(describe_system(), scenario, |_| {});
-    assert_eq!(report.result, Verdict::Violation);
+    assert_eq!(
+        report.violation.map(|violation| violation.kind),
+        Some(ViolationKind::Invariant)
+    );
 }

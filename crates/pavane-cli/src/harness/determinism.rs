@@ -17,6 +17,7 @@ const DEFECTS: [(&str, &[&str]); 4] = [
             ">::addr(",
             ">::expose_provenance(",
             "::new_pointer::<",
+            "::new_debug::<*",
             "ptr::hash::<",
         ],
     ),
@@ -34,18 +35,58 @@ const DEFECTS: [(&str, &[&str]); 4] = [
     ),
 ];
 
-/// The initialization of a `LazyLock` would hide a change of these in the same step.
-const MUTABLE_TYPES: [&str; 4] = ["Mutex<", "RwLock<", "Atomic", "OnceLock<"];
+/// The checker cannot see a change of these behind a pointer, or in the step that initializes them.
+const MUTABLE_TYPES: [&str; 5] = ["Mutex<", "RwLock<", "Atomic", "OnceLock<", "DashMap<"];
+/// Types that are constant behind a shared reference if their parameters are.
+const IMMUTABLE_TYPES: [&str; 12] = [
+    "Arc", "BTreeMap", "BTreeSet", "Box", "Bytes", "Duration", "Lazy", "LazyLock", "Option",
+    "String", "Vec", "VecDeque",
+];
+
+fn has_mutable_type(code: &str) -> bool {
+    MUTABLE_TYPES.iter().any(|name| code.contains(name))
+}
+
+fn list_identifiers(code: &str) -> impl Iterator<Item = &str> {
+    code.split(|character: char| !character.is_alphanumeric() && character != '_')
+}
+
+/// Returns whether `function` uses a field of the struct `type_name` that is a lock or an atomic. MIR
+/// has no type definitions, but prints each use of a field like `((*_1).0: Mutex<u64>)`.
+fn uses_mutable_field(function: &str, type_name: &str) -> bool {
+    let (declarations, body) = function.split_once("bb0").unwrap_or_default();
+    let has_type = |variable: &str| {
+        let declaration = declarations.split_once(&format!("{variable}: "));
+        let type_text = declaration.and_then(|(_, rest)| rest.split([';', ',', ')']).next());
+        list_identifiers(type_text.unwrap_or_default()).any(|name| name == type_name)
+    };
+    let lines = body.lines().filter(|line| has_mutable_type(line));
+    lines
+        .filter_map(|line| Some(line.split_once("(*")?.1.split_once(").")?.0))
+        .any(has_type)
+}
+
+/// Returns the name of a lazy static that holds a lock or an atomic.
+fn find_mutable_lazy_static(mir: &str) -> Option<&str> {
+    let has_mutable_field = |type_name: &str| {
+        mir.split("\nfn ")
+            .any(|function| uses_mutable_field(function, type_name))
+    };
+    let mut statics = mir
+        .lines()
+        .filter_map(|line| line.strip_prefix("static ")?.rsplit_once(": "));
+    let found = statics.find(|(_, type_text)| {
+        let mut structs = list_identifiers(type_text)
+            .filter(|name| name.starts_with(char::is_uppercase) && !IMMUTABLE_TYPES.contains(name));
+        type_text.contains("Lazy")
+            && (has_mutable_type(type_text) || structs.any(has_mutable_field))
+    });
+    found.map(|(name, _)| name)
+}
 
 fn find_defect(line: &str) -> Option<&'static str> {
     // The rest of the line is in a string literal.
     let code = line.split('"').next()?;
-    if code.starts_with("static ")
-        && let Some((_, content)) = code.split_once("LazyLock<")
-        && MUTABLE_TYPES.iter().any(|name| content.contains(name))
-    {
-        return Some("is mutable state outside the roles");
-    }
     // A method of the user may be named `addr` too.
     let is_match = |fragment: &&str| {
         code.contains(fragment)
@@ -59,18 +100,23 @@ fn find_defect(line: &str) -> Option<&'static str> {
 
 /// Fails at the first defect in the MIR file at `path`, of the crate `crate_name`.
 pub fn check_determinism(crate_name: &str, path: &Path) -> Result<()> {
-    let (text, mut item) = (read_text(path)?, "");
-    for line in text.lines() {
-        if let Some(signature) = line.strip_prefix("fn ") {
-            item = signature.split('(').next().unwrap_or_default();
-        } else if let Some(declaration) = line.strip_prefix("static ") {
-            item = declaration.split(": ").next().unwrap_or_default();
-        }
-        if let Some(defect) = find_defect(line) {
-            bail!(
-                "nondeterminism: `{item}` in crate `{crate_name}` {defect}; local code must depend only on its role, its variables and `context`"
-            );
-        }
+    let mir = read_text(path)?;
+    let in_function = mir.split("\nfn ").find_map(|function| {
+        Some((
+            function.split('(').next()?,
+            function.lines().find_map(find_defect)?,
+        ))
+    });
+    let in_static = || {
+        Some((
+            find_mutable_lazy_static(&mir)?,
+            "is mutable state outside the roles",
+        ))
+    };
+    if let Some((item, defect)) = in_function.or_else(in_static) {
+        bail!(
+            "nondeterminism: `{item}` in crate `{crate_name}` {defect}; local code must depend only on its role, its variables and `context`"
+        );
     }
     Ok(())
 }

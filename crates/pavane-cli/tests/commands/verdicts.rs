@@ -88,6 +88,14 @@ fn local_code_is_deterministic_checked_for_overflow_and_limited() {
         let expected = format!("`decrement_count` in crate `verdicts_helper` {expected}");
         assert_contains(&project.run_pavane("check", 2).stderr, &expected);
     }
+    let source = HELPER_SOURCE.replace("count - 1", "struct Counter(Box<std::sync::atomic::AtomicU64>);
+         static COUNTER: std::sync::LazyLock<Counter> = std::sync::LazyLock::new(|| Counter(Box::default()));
+         COUNTER.0.fetch_add(count, Ordering::Relaxed)");
+    fs::write(project.directory.join("helper/src/lib.rs"), source).unwrap();
+    assert_contains(
+        &project.run_pavane("check", 2).stderr,
+        "COUNTER` in crate `verdicts_helper` is mutable state",
+    );
 }
 
 #[test]

@@ -7,27 +7,19 @@ mod source;
 #[path = "src/extension.rs"]
 mod extension;
 
-use source::PlantedBug;
+use source::{FAULTY_SEEDS, PlantedBug, REGRESSION_SEEDS};
 use std::path::PathBuf;
 
 const PROGRAM_COUNT: usize = 60;
 
 const EXTENDED_PROGRAM_COUNT: usize = 30;
 
-/// Programs that once exposed a bug of the projection or of the conformance check.
-const REGRESSION_SEEDS: [u64; 17] = [
-    2080, 2972, 6340, 7101, 7133, 7491, 7904, 7977, 7995, 8025, 8454, 9735, 11130, 11852, 13309,
-    14048, 14206,
-];
-
-/// A search for programs with a site for each bug would slow down every build.
-const FAULTY_SEEDS: [&[u64]; 3] = [&[28, 75], &[824, 1068], &[1, 2, 3, 5, 16, 17]];
-
 fn main() -> std::io::Result<()> {
     println!("cargo::rerun-if-changed=src/source");
     println!("cargo::rerun-if-changed=src/extension.rs");
     let directory = PathBuf::from(std::env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
     let seeds = source::list_seeds(0)
+        .filter(|&seed| source::find_refusal(seed).is_none())
         .take(PROGRAM_COUNT)
         .chain(REGRESSION_SEEDS);
     let programs = Vec::from_iter(seeds.map(|seed| (seed, source::emit_choreography(seed))));

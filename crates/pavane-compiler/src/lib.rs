@@ -85,7 +85,8 @@ pub fn compile_choreography(tokens: TokenStream, options: Options) -> Compilatio
             || attributes.any(|attribute| attribute.path().is_ident(BROADCAST_ATTRIBUTE));
         projection = describe::describe_projections(&choreography, &projections);
         let json = serde_json::Value::to_string(&projection);
-        items = emit::emit_choreography(&choreography, &roles, &projections, &json, is_broadcast);
+        items =
+            emit::emit_choreography(&choreography, &roles, &mut projections, &json, is_broadcast);
     }
     Compilation {
         items,

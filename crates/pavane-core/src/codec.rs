@@ -4,8 +4,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::{fmt::Debug, io};
 
 /// The bounds on every field, variable and message.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` is sent, stored or emitted: put `#[pavane::data]` before the definition of each of your types in it"
+)]
 pub trait Data: Debug + BorshSerialize + BorshDeserialize + 'static {}
 
+#[diagnostic::do_not_recommend]
 impl<T: Debug + BorshSerialize + BorshDeserialize + 'static> Data for T {}
 
 /// The object-safe form of [`Data`].

@@ -24,6 +24,7 @@ mod procedure;
 mod role;
 mod schema;
 mod step;
+mod type_check;
 
 pub use schema::derive_schema;
 
@@ -41,7 +42,7 @@ use syn::{Attribute, Ident};
 pub(crate) fn emit_choreography(
     choreography: &Choreography,
     roles: &Roles,
-    projections: &[Projection],
+    projections: &mut [Projection],
     projection_json: &str,
     is_broadcast: bool,
 ) -> TokenStream {
@@ -49,15 +50,17 @@ pub(crate) fn emit_choreography(
     let mut attributes = choreography.attributes.clone();
     attributes.retain(|attribute| !attribute.path().is_ident(crate::BROADCAST_ATTRIBUTE));
     let attributes = emit_documented(&attributes, &format!("The protocol `{name}`."));
+    let type_checks = type_check::TypeChecks::new(choreography, projections);
+    let (own_guards, shared_guard) = type_checks.emit_guards();
     let (role_structs, role_impls): (Vec<_>, Vec<_>) = choreography
         .roles
         .iter()
-        .map(|role| role::emit_role(role, roles))
+        .map(|role| role::emit_role(role, roles, &type_checks))
         .unzip();
     let interfaces = choreography
         .procedures
         .iter()
-        .map(procedure::emit_interface);
+        .map(|source| procedure::emit_interface(source, &type_checks));
     let nodes = role::emit_nodes(choreography, roles);
     let imports = choreography
         .used_roles
@@ -65,8 +68,8 @@ pub(crate) fn emit_choreography(
         .filter(|path| path.segments.len() > 1);
 
     let emitters = projections
-        .iter()
-        .map(|projection| ProcedureEmitter::new(name, projection, is_broadcast));
+        .iter_mut()
+        .map(|projection| ProcedureEmitter::new(name, projection, &type_checks, is_broadcast));
     let emitters: Vec<_> = emitters.collect();
     let procedures = emitters.iter().map(ProcedureEmitter::emit_procedure);
     let infos = emitters.iter().map(|emitter| &emitter.info_static);
@@ -78,6 +81,7 @@ pub(crate) fn emit_choreography(
         pub struct #name;
 
         #(#role_structs)*
+        #own_guards
         #(#interfaces)*
         #nodes
 
@@ -85,6 +89,7 @@ pub(crate) fn emit_choreography(
             use ::pavane::__private as pavane_core;
             #(#[allow(unused_imports)] use #imports;)*
 
+            #shared_guard
             #(#role_impls)*
             #(#procedures)*
 

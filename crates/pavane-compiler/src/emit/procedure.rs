@@ -2,6 +2,7 @@
 
 use super::naming::{PartEmitter, PartItems, create_ident, emit_tuple, name_parts};
 use super::schema::emit_schema_hash;
+use super::type_check::{TypeChecks, emit_public_field, has_derived_encoding};
 use super::{emit_documented, emit_in_child_module};
 use crate::ast::{self, Trigger};
 use crate::program::{NameId, Procedure};
@@ -24,7 +25,7 @@ fn emit_result_type(header: &ast::Procedure) -> TokenStream {
 }
 
 /// Returns the public item that stands for a request or a callable procedure.
-pub(super) fn emit_interface(source: &ast::Procedure) -> TokenStream {
+pub(super) fn emit_interface(source: &ast::Procedure, type_checks: &TypeChecks) -> TokenStream {
     let name = &source.name;
     let list_attributes = |names: &[&str]| {
         let attributes = source.attributes.iter();
@@ -47,6 +48,7 @@ pub(super) fn emit_interface(source: &ast::Procedure) -> TokenStream {
         },
         Trigger::Request => emit_request_module(
             source,
+            type_checks,
             &documentation,
             &list_attributes(&["derive", "serde"]),
         ),
@@ -56,21 +58,24 @@ pub(super) fn emit_interface(source: &ast::Procedure) -> TokenStream {
 
 fn emit_request_module(
     source: &ast::Procedure,
+    type_checks: &TypeChecks,
     documentation: &TokenStream,
     attributes: &[syn::Attribute],
 ) -> TokenStream {
     let (name, name_text) = (&source.name, source.name.unraw().to_string());
     let parameters = &source.participants[0].parameters;
     let fields = parameters.iter().map(|parameter| {
-        let (name, ty) = (
-            &parameter.variable.name,
-            emit_in_child_module(&parameter.variable.ty, "Request"),
-        );
+        let (name, mut ty) = (&parameter.variable.name, parameter.variable.ty.clone());
+        if has_derived_encoding(parameter) {
+            ty = ty.map(|ty| type_checks.wrap_type(&ty));
+        }
+        let ty = emit_in_child_module(&ty, "Request");
         let attributes = emit_documented(
             &parameter.attributes,
             &format!("The parameter `{}`.", format_tokens(name)),
         );
-        code!(@name => #attributes pub #name: #ty)
+        let plain = emit_in_child_module(&parameter.variable.ty, "Request");
+        emit_public_field(&attributes, name, &plain, &ty)
     });
     let result = emit_result_type(source);
     let types = parameters
@@ -80,6 +85,8 @@ fn emit_request_module(
     let signature = format!("{spellings:?} {}", format_tokens(&result));
     let fingerprint = xxhash_rust::xxh3::xxh3_64(signature.as_bytes());
     let schema = emit_schema_hash(types.chain(&source.result));
+    let result =
+        (source.result.as_ref()).map_or(result, |ty| type_checks.wrap_type(ty).into_token_stream());
     let request_text = format!("The parameters of `{name}`.");
     code! {@name =>
         #documentation
@@ -114,6 +121,25 @@ fn emit_request_module(
     }
 }
 
+/// Lists the types in messages and frames, once each. The fingerprint has their positions.
+pub(super) fn list_encoded_types(projection: &Projection) -> impl Iterator<Item = &Type> {
+    let procedure = &projection.procedure;
+    let (mut types, mut variables) = (Vec::new(), BTreeSet::new());
+    for part in &projection.parts {
+        types.extend(part.messages.iter().map(|&id| &procedure[id].ty));
+        variables.extend(list_results(procedure, part.body, part.name));
+        let states = part.states.iter().map(|&state| &part.vertices[state]);
+        for local in states.flat_map(|state| &state.live) {
+            if let Local::Variable(id) = local {
+                variables.insert(*id);
+            }
+        }
+    }
+    types.extend(variables.into_iter().flat_map(|id| &procedure[id].ty));
+    let by_spelling = types.into_iter().map(|ty| (format_tokens(ty), ty));
+    BTreeMap::from_iter(by_spelling).into_values()
+}
+
 /// Emits the code of one procedure.
 pub(super) struct ProcedureEmitter<'a> {
     pub projection: &'a Projection,
@@ -123,10 +149,19 @@ pub(super) struct ProcedureEmitter<'a> {
     pub repeated_names: HashSet<NameId>,
     pub is_broadcast: bool,
     pub protocol: &'a Ident,
+    schema: TokenStream,
 }
 
 impl<'a> ProcedureEmitter<'a> {
-    pub fn new(protocol: &'a Ident, projection: &'a Projection, is_broadcast: bool) -> Self {
+    pub fn new(
+        protocol: &'a Ident,
+        projection: &'a mut Projection,
+        type_checks: &TypeChecks,
+        is_broadcast: bool,
+    ) -> Self {
+        // The schema covers the user's spelling of each type.
+        let schema = emit_schema_hash(list_encoded_types(projection));
+        type_checks.wrap_types(projection);
         let procedure = &projection.procedure;
         let name = procedure.header.name.unraw().to_string();
         let mut idents = HashSet::new();
@@ -140,6 +175,7 @@ impl<'a> ProcedureEmitter<'a> {
                 .collect(),
             is_broadcast,
             protocol,
+            schema,
         }
     }
 
@@ -156,7 +192,7 @@ impl<'a> ProcedureEmitter<'a> {
             code!(pavane_core::SiteInfo { kind: pavane_core::SiteKind::#kind, line: #line, text: #text })
         });
         let (has_regions, has_returns) = (!procedure.regions.is_empty(), procedure.has_returns);
-        let schema = emit_schema_hash(self.list_encoded_types());
+        let schema = &self.schema;
         let Projection {
             layout_hash,
             accepts_legacy_ids,
@@ -187,25 +223,6 @@ impl<'a> ProcedureEmitter<'a> {
             #(#parts)*
             #callee
         }
-    }
-
-    /// Lists the types in messages and frames, once each. The fingerprint has their positions.
-    fn list_encoded_types(&self) -> impl Iterator<Item = &'a Type> {
-        let procedure = &self.projection.procedure;
-        let (mut types, mut variables) = (Vec::new(), BTreeSet::new());
-        for part in &self.projection.parts {
-            types.extend(part.messages.iter().map(|&id| &procedure[id].ty));
-            variables.extend(list_results(procedure, part.body, part.name));
-            let states = part.states.iter().map(|&state| &part.vertices[state]);
-            for local in states.flat_map(|state| &state.live) {
-                if let Local::Variable(id) = local {
-                    variables.insert(*id);
-                }
-            }
-        }
-        types.extend(variables.into_iter().flat_map(|id| &procedure[id].ty));
-        let by_spelling = types.into_iter().map(|ty| (format_tokens(ty), ty));
-        BTreeMap::from_iter(by_spelling).into_values()
     }
 
     /// Returns the statements that register the parts of `HostedRole`.

@@ -1,6 +1,7 @@
 //! Roles and node kinds.
 
 use super::schema::{emit_describe_fields, list_rust_attributes};
+use super::type_check::{TypeChecks, emit_public_field};
 use super::{emit_documented, emit_in_child_module};
 use crate::ast::{Cardinality, Choreography, Field, FieldKind, Role};
 use crate::check::Roles;
@@ -19,7 +20,11 @@ fn emit_field_type(field: &Field, roles: &Roles) -> TokenStream {
 }
 
 /// Returns the struct of `role`, and its trait implementations.
-pub(super) fn emit_role(role: &Role, roles: &Roles) -> (TokenStream, TokenStream) {
+pub(super) fn emit_role(
+    role: &Role,
+    roles: &Roles,
+    type_checks: &TypeChecks,
+) -> (TokenStream, TokenStream) {
     let (name, name_text) = (&role.name, role.name.to_string());
     let attributes = emit_documented(
         &list_rust_attributes(&role.attributes),
@@ -31,7 +36,10 @@ pub(super) fn emit_role(role: &Role, roles: &Roles) -> (TokenStream, TokenStream
             &list_rust_attributes(&field.attributes),
             &format!("The field `{name}`."),
         );
-        code!(@name => #attributes pub #name: #ty)
+        match field.kind {
+            FieldKind::Include => code!(@name => #attributes pub #name: #ty),
+            _ => emit_public_field(&attributes, name, &ty, &type_checks.wrap_type(&field.ty)),
+        }
     });
     let definition = code! {
         #attributes

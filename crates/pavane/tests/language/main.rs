@@ -9,6 +9,7 @@ mod explorer;
 mod calls;
 mod cases;
 mod collection;
+mod compile_errors;
 mod flow;
 mod gathers;
 mod interruptions;

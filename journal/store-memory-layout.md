@@ -54,7 +54,7 @@ the client's number and the link in the record, so a follower appends and does o
 A request above its client's highest id needs no search. Otherwise the chain is followed until an
 outcome that was the highest of its time lies below the request, so a search is as long as the
 reordering. An outcome that leaves the queue becomes its client's floor, which keeps an idle client's
-last request answerable.
+last request answerable. [Deduplication](deduplication.md) describes what replaced the chains.
 
 ## Prefetching
 

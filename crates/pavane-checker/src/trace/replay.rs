@@ -1,7 +1,10 @@
 //! Runs a recorded schedule.
 
+mod matching;
+
 use pavane_html::Execution;
 
+use self::matching::match_descriptions;
 use super::recorder::Recorder;
 use super::{TraceStep, describe_step, format_input, format_state};
 use crate::quiescence;
@@ -96,15 +99,16 @@ fn run_steps(
     let semantics = Semantics::new(transitions);
     let (mut state, mut list) = (semantics.create_initial_state()?, StepList::default());
     recorder.record_initial_state(&state);
+    let has_hashes = steps.iter().all(|step| !step.state.is_empty());
+    let matched = (!has_hashes).then(|| match_descriptions(&semantics, &state, steps));
     for (number, recorded) in (1..).zip(steps) {
         semantics.list_steps_where(&state, |node| node == recorded.node as usize, &mut list);
-        let has_hashes = !recorded.state.is_empty();
-        let is_recorded = |next: &&EnabledStep<'_>| {
-            next.step.outcome == recorded.outcome
-                && match has_hashes {
-                    true => format_input(transitions, next.step.input) == recorded.input,
-                    false => describe_step(transitions, &state, next.step) == recorded.description,
-                }
+        let is_recorded = |next: &&EnabledStep<'_>| match &matched {
+            Some(matched) => matched.get(number - 1) == Some(&next.step),
+            None => {
+                next.step.outcome == recorded.outcome
+                    && format_input(transitions, next.step.input) == recorded.input
+            }
         };
         let Some(enabled) = list.steps.iter().find(is_recorded) else {
             let description = &recorded.description;

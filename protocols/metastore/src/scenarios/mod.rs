@@ -43,6 +43,22 @@ fn list_plain_scenarios() -> Vec<Scenario> {
                 .send("gateway", transaction())
                 .send("gateway", create_read(&[1])),
         ),
+        // The client repeats its transaction, while a deposed leader may take any message.
+        create_plain_store("retry-after-shard-failover", 1, 1)
+            .add_client(
+                Client::new()
+                    .send("gateway", transaction())
+                    .send("gateway", transaction()),
+            )
+            .allow_restarts("shard", 1, INTACT)
+            .set_suite(Suite::Nightly),
+        create_plain_store("read-after-sequencer-failover", 1, 1)
+            .add_client(
+                Client::new()
+                    .send("gateway", transaction())
+                    .send("gateway", create_read(&[1])),
+            )
+            .allow_restarts("sequencer", 1, INTACT),
         create_plain_store("puts-in-real-time", 1, 1)
             .add_client(
                 Client::new()
@@ -266,4 +282,7 @@ fn create_plain_store(name: &str, gateway_count: usize, timeout_limit: u64) -> S
         .add_nodes(nodes::gateway(), gateway_count)
         .run_unreplicated("shard")
         .run_unreplicated("sequencer")
+        // A failover multiplies the states by hundreds, so only some scenarios allow one.
+        .allow_restarts("shard", 0, INTACT)
+        .allow_restarts("sequencer", 0, INTACT)
 }

@@ -66,6 +66,8 @@ pub fn create_scenario(name: &str, size: usize, bounds: Bounds) -> Scenario {
     .limit_starts("send_heartbeat", bounds.heartbeats)
     .limit_starts("catch_up", bounds.catch_ups)
     .limit_starts("rejoin", bounds.rejoins)
+    // A restart ends requests with an unknown outcome anyway, since each spans several steps.
+    .allow_losses(0)
     .set_engine(Engine::Decoupled);
     if bounds.can_all_restart {
         scenario = scenario.allow_restarts_per_node(KIND, 1, bounds.disks);
@@ -112,6 +114,8 @@ pub fn create_compacted_scenario(name: &str, size: usize, bounds: Bounds) -> Sce
 pub fn enable_timers(scenario: Scenario) -> Scenario {
     scenario
         .set_parameter("always_suspect_leader", false)
+        // With the checker's slowest disk, a leader steps down after two of these instead of one.
+        .set_parameter("quorum_timeout", std::time::Duration::from_secs(120))
         .limit_starts("suspect_leader", UNLIMITED)
         .limit_starts("step_down", UNLIMITED)
         .limit_timeouts(UNLIMITED)

@@ -28,6 +28,7 @@ fn put_races_with_a_failover() {
         .set_parameter("use_pre_vote", false)
         .limit_starts("catch_up", 0)
         .limit_starts("elect", 1)
+        .limit_timeouts(0)
         .add_setup(bootstrap_log(Target::group("sequencer", 0)))
         .add_setup(bootstrap_log(Target::group("shard", 0)))
         .add_request("gateway", put);

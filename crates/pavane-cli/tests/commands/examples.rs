@@ -69,9 +69,11 @@ fn every_example_answers_requests() {
 }
 
 #[test]
-fn trace_of_version_0_1_0_reproduces_its_violation() {
+fn traces_of_earlier_versions_reproduce_their_violations() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let arguments = "replay --no-html tests/fixtures/trace-0.1.0.json";
-    let output = run_command(&mut create_command(directory, arguments), 1);
-    assert_contains(&output.stdout, "right: Some(2)");
+    for version in ["0.1.0", "0.2.0"] {
+        let arguments = format!("replay --no-html tests/fixtures/trace-{version}.json");
+        let output = run_command(&mut create_command(directory, &arguments), 1);
+        assert_contains(&output.stdout, "right: Some(2)");
+    }
 }

@@ -16,7 +16,12 @@ impl Grantor {
         }
     }
 
+    /// While the shard does not serve, no holder can renew, so the timer waits.
     pub(crate) fn restart_timer(&mut self, key: Key, context: &Context) {
+        if !self.participant.source.is_serving() {
+            self.participant.changed_keys.insert(key);
+            return;
+        }
         match self.participant.get_newest(&key) {
             Some((value, _)) => {
                 let ttl_ms = Terms::parse_value(value).map_or(0, |terms| terms.ttl_ms);
@@ -29,6 +34,9 @@ impl Grantor {
 
     /// Returns whether `token` is current. The answer waits until the key's version has a position.
     pub(crate) fn renew_lease(&mut self, key: &Key, token: u64, context: &Context) -> Status<bool> {
+        if !self.participant.source.is_serving() {
+            return Status::Unconfirmed;
+        }
         let is_current = self
             .participant
             .get_newest(key)
@@ -37,6 +45,19 @@ impl Grantor {
             self.restart_timer(key.clone(), context);
         }
         self.participant.require_position_of(key, is_current)
+    }
+
+    pub(crate) fn continue_renewal(
+        &mut self,
+        key: &Key,
+        token: u64,
+        status: Status<bool>,
+        context: &Context,
+    ) -> Status<bool> {
+        match status {
+            Status::Unconfirmed => self.renew_lease(key, token, context),
+            _ => status.confirm_coverage(),
+        }
     }
 
     /// Deletes the lease, unless it was renewed or transferred after its timer expired.

@@ -56,7 +56,9 @@ choreography! {
     }
 
     /// Restarts the timers of the leases that commits have changed.
-    on condition restart_timers at grantor: Grantor when (!self.participant.changed_keys.is_empty()) {
+    on condition restart_timers at grantor: Grantor
+        when (!self.participant.changed_keys.is_empty() && self.participant.source.is_serving())
+    {
         grantor.{
             for key in std::mem::take(&mut self.participant.changed_keys) {
                 self.restart_timer(key, context);
@@ -87,7 +89,7 @@ choreography! {
             while grantor.(status.is_waiting()) {
                 wait grantor.(self.participant.can_continue(&status))
                     timeout (self.participant.wait_timeout) else { break; }
-                grantor.{ status = status.confirm_coverage(); }
+                grantor.{ status = self.continue_renewal(&lease.0, lease.1, status, context); }
             }
             grantor.(status.into_result())? -> coordinator.is_current: bool
                 timeout (self.get_reply_timeout(failures)) else {

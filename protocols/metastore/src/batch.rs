@@ -195,9 +195,15 @@ impl Batches {
     ) -> Result<Item, Key> {
         let Record { batch, reply, .. } = self.get_record_mut(id);
         let key = std::mem::take(&mut batch.keys[index]);
+        let session = reply.session;
         let reading = reply.readings.get_mut(index).and_then(Option::take);
         self.release_ticket(id);
-        let is_covered = |count| coordinator.subscriber.is_covered(shard, count).is_ready();
+        let is_covered = |count| {
+            coordinator
+                .subscriber
+                .is_covered(shard, session, count)
+                .is_ready()
+        };
         match reading {
             Some(reading) if is_covered(reading.required_count) => Ok(reading.into_item(key)),
             _ => Err(key),
@@ -213,11 +219,12 @@ impl Batches {
     ) -> Result<Outcome, Box<Attempt>> {
         let Record { batch, reply, .. } = self.get_record_mut(id);
         let commit = std::mem::take(&mut batch.commits[index]);
+        let session = reply.session;
         let receipt = reply.receipts.get(index).copied();
         self.release_ticket(id);
         let outcome = receipt
             .flatten()
-            .and_then(|receipt| coordinator.find_outcome(shard, receipt));
+            .and_then(|receipt| coordinator.find_outcome(shard, session, receipt));
         outcome.ok_or_else(|| {
             Box::new(match receipt {
                 // It met a lock, which is no failure.

@@ -33,7 +33,7 @@ use pavane::prelude::*;
 use query::{Answer, Answers, Query, ShardQuery, clamp_length};
 use responses::{convert_lease_outcome, convert_outcome, refuse_as_unavailable};
 use routing::{ReadRoute, Route, find_shard, plan_commit};
-use sequencer::Snapshot;
+use sequencer::{SessionId, Snapshot};
 use std::collections::BTreeMap;
 use storage_node::{Instruction, Policy, Rotation, get_successor};
 use transactions::{RequestIds, Transactions};
@@ -196,9 +196,10 @@ choreography! {
                 gateway.{ self.batches.end_batch(id, context); }
                 return;
             }
+        let session: SessionId = gateway.(reply.session);
         let required_count: u64 = gateway.(reply.get_required_count());
         gateway.{ self.batches.set_reply(id, reply, context); }
-        wait gateway.(self.coordinator.subscriber.is_covered(shard, required_count))
+        wait gateway.(self.coordinator.subscriber.is_covered(shard, session, required_count))
             timeout (self.coordinator.subscriber.cut_timeout) else {}
         gateway.{ self.batches.end_batch(id, context); }
     }
@@ -237,6 +238,9 @@ choreography! {
     procedure query_snapshot(query: Query) -> Result<Answers, Refusal> at gateway: Gateway {
         let mut failures: Failures = gateway.(Failures::default());
         while gateway.(self.coordinator.can_attempt(failures)) {
+            if let Err(refusal) = gateway.(self.coordinator.subscriber.verify_health(|_| false, context)) {
+                return gateway.(Err(refusal));
+            }
             let fetched: Option<Snapshot> = call sequencer::fetch_snapshot() at gateway;
             if gateway.(fetched.is_none()) {
                 gateway.{ failures.count_failure(); }
@@ -244,6 +248,11 @@ choreography! {
             }
             let snapshot: Snapshot = gateway.(fetched.expect("the sequencer answered"));
             let parts: MemberMap<ShardQuery> = gateway.(query.split_query(&snapshot, context));
+            if let Err(refusal) =
+                gateway.(self.coordinator.subscriber.verify_health(|shard| parts.get(shard).is_some(), context))
+            {
+                return gateway.(Err(refusal));
+            }
             let shards: [Shard] = gateway.(parts.list_members());
             gateway.(|shard| parts[shard]) -> shards.part: ShardQuery;
 
@@ -342,7 +351,7 @@ choreography! {
 
     /// Validates and commits a change of a lease.
     procedure transfer_lease(transfer: Transfer) -> Result<LeaseResponse, Refusal> at gateway: Gateway {
-        if let Err(refusal) = gateway.(validate_transfer(&transfer)) {
+        if let Err(refusal) = gateway.(validate_transfer(&transfer).and(self.verify_shards([&transfer.key], context))) {
             return gateway.(Err(refusal));
         }
         let attempt: Attempt = gateway.(Attempt::new(transfer.to_commit(), Action::Apply));
@@ -354,7 +363,7 @@ choreography! {
     /// Restarts the time to live of the lease `name`, if `token` is current. The token stays.
     on request renew_lease(name: Key, token: u64) -> LeaseResponse at gateway: Gateway {
         let key: Key = gateway.(get_lease_key(&name));
-        if let Err(refusal) = gateway.(validate_key(&key)) {
+        if let Err(refusal) = gateway.(validate_key(&key).and(self.verify_shards([&key], context))) {
             refuse gateway.(refusal);
         }
         let is_current: Option<bool> = call lease::renew(find_shard(&key, context), key, token) at gateway;
@@ -368,7 +377,7 @@ choreography! {
     /// Returns the holder and token of the lease `name`, or `None` if it is free.
     on request get_lease(name: Key) -> Option<LeaseDescription> at gateway: Gateway {
         let key: Key = gateway.(get_lease_key(&name));
-        if let Err(refusal) = gateway.(validate_key(&key)) {
+        if let Err(refusal) = gateway.(validate_key(&key).and(self.verify_shards([&key], context))) {
             refuse gateway.(refusal);
         }
         let item: Option<Item> = call two_phase_commit::read_key(find_shard(&key, context), key) at gateway;

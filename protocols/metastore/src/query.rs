@@ -136,9 +136,12 @@ pub(crate) fn clamp_length(limit: u32) -> usize {
 }
 
 impl Shard {
-    /// Holds once this shard has received its slices up to the query's cut.
+    /// Holds once this shard serves, and has received its slices up to the query's cut.
     pub(crate) fn has_reached(&self, part: &ShardQuery) -> Condition {
         let participant = &self.grantor.participant;
+        if !participant.source.is_serving() {
+            return participant.source.can_serve();
+        }
         let is_applied = participant.has_applied(&part.frontier);
         if is_applied.is_ready() {
             participant.source.is_covered(part.frontier.count)

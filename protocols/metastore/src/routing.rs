@@ -64,6 +64,23 @@ pub(crate) enum ReadRoute {
 }
 
 impl Gateway {
+    /// Refuses a request for `keys` if the sequencer or one of their shards waits for an operator.
+    pub(crate) fn verify_shards<'a>(
+        &self,
+        keys: impl IntoIterator<Item = &'a Key>,
+        context: &Context,
+    ) -> Result<(), Refusal> {
+        let subscriber = &self.coordinator.subscriber;
+        if subscriber.mismatches.is_empty() {
+            return Ok(());
+        }
+        let shards: MemberSet = keys
+            .into_iter()
+            .map(|key| find_shard(key, context))
+            .collect();
+        subscriber.verify_health(|shard| shards.contains(shard), context)
+    }
+
     /// Validates `commit`, and adds it to `commit_backlog`.
     pub(crate) fn admit_commit(
         &mut self,
@@ -71,6 +88,7 @@ impl Gateway {
         context: &Context,
     ) -> Result<Route, Refusal> {
         validate_commit(&commit)?;
+        self.verify_shards(commit.iter_keys(), context)?;
         let first_key = commit.iter_keys().next().map_or(&[][..], |key| key);
         let (backlog, home_index) = (
             &mut self.commit_backlog,
@@ -93,6 +111,7 @@ impl Gateway {
         context: &Context,
     ) -> Result<ReadRoute, Refusal> {
         validate_keys(&keys)?;
+        self.verify_shards(&keys, context)?;
         let backlog = &mut self.read_backlog;
         if let [key] = &keys[..] {
             let index = find_shard_index(key, context);

@@ -2,8 +2,8 @@
 
 use crate::ledger::{Boundary, SourceRecord};
 use crate::{
-    Cut, Decision, Ledger, Notice, Progress, Report, Run, Slice, Transaction, TransactionId,
-    Verdict,
+    Cut, Decision, Ledger, Notice, Progress, Report, Run, Sequencer, Slice, Transaction,
+    TransactionId, Verdict,
 };
 use pavane::prelude::*;
 
@@ -37,7 +37,24 @@ impl Batch {
         !self.updates.is_empty() || !self.refused.is_empty()
     }
 
-    fn get_count(&self, ledger: &Ledger, source: Member) -> u64 {
+    pub(crate) fn from_applied_cuts(applied_cuts: MemberMap<u64>) -> Self {
+        Self {
+            applied_cuts,
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn get_applied_cut(&self, source: Member) -> u64 {
+        self.applied_cuts.get(source).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn list_decisions(&self, source: Member) -> &[Decision] {
+        self.updates
+            .get(source)
+            .map_or(&[], |update| &update.decisions)
+    }
+
+    pub(crate) fn get_count(&self, ledger: &Ledger, source: Member) -> u64 {
         let stored = ledger
             .sources
             .get(source)
@@ -194,14 +211,25 @@ impl Batch {
         }
     }
 
-    pub(crate) fn build_notice(&self, cut: &Cut, subscriber: Member) -> Notice {
+    pub(crate) fn build_notice(
+        &self,
+        cut: &Cut,
+        subscriber: Member,
+        sequencer: &Sequencer,
+    ) -> Notice {
         let positions = cut.end.position - self.accepted.len() as u64..;
         let committed = self.accepted.iter().zip(positions.map(Verdict::Committed));
         let refused = self.refused.iter().map(|entry| (entry, Verdict::Refused));
         let verdicts = committed
             .chain(refused)
             .filter(|(entry, _)| entry.0 == subscriber);
-        let get_run = |&source| (source, cut.slices[source].run);
+        let get_run = |&source| {
+            (
+                source,
+                sequencer.get_session_id(source),
+                cut.slices[source].run,
+            )
+        };
         Notice {
             cut: cut.number,
             runs: self.appenders.iter().map(get_run).collect(),

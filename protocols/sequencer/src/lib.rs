@@ -7,22 +7,38 @@
 //!
 //! Cuts are pushed in the step that creates them. On a replicated sequencer, an answer to a later
 //! request would wait for a second majority round.
+//!
+//! Each side is the witness of the other's history. After a start from disks alone, which may be old
+//! or empty, a role serves only once `open_session` has compared the two.
 
 mod batch;
+mod comparison;
+mod health;
 mod ledger;
 mod scenarios;
+mod session;
 mod source;
 mod subscriber;
 mod types;
 
 pub use batch::Batch;
+pub use comparison::Sessions;
+pub use health::Health;
 pub use ledger::{Cut, Ledger};
 pub use scenarios::{describe_system, list_scenarios, nodes};
+pub use session::{Claim, Grant, Session, SessionId};
 pub use source::AppliedState;
+pub use subscriber::RecentRuns;
 pub use types::*;
 
+use health::format_members;
 use pavane::prelude::*;
 use std::collections::{BTreeMap, VecDeque};
+
+/// The time between two attempts to open a session.
+const CLAIM_INTERVAL: Duration = Duration::from_millis(100);
+/// The longest wait for one message of such an attempt.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 
 choreography! {
     protocol Sequencing;
@@ -31,21 +47,56 @@ choreography! {
     role Sequencer {
         /// The sum of all cuts.
         durable ledger: Logged<Ledger>,
+        /// The latest session of each source.
+        durable sessions: Cell<Sessions>,
+        /// [`Recovery::id`].
+        recovery_id: u64,
+        /// [`Recovery::restore_time_ms`].
+        restore_time_ms: u64,
+        /// [`Recovery::accepts_loss`].
+        accepts_loss: bool,
+        /// The claims since the recovery, until every source has made one.
+        claims: MemberMap<Claim>,
+        /// How one of `claims` shows that the ledger is old.
+        mismatch: Option<String>,
         /// What has arrived since the last cut. Sources repeat their reports if it is lost.
         batch: Batch,
         /// The least time between two cuts.
         parameter cut_interval: Duration = Duration::from_millis(1),
         /// The least number of bytes of the global log that sources retain.
         parameter retained_bytes: u64 = 256 << 20,
+        /// Skips the comparison of histories. Off by default, because an old disk would then go unnoticed.
+        /// Scenarios turn it on where the restart of a plain role stands for a failover, after which
+        /// nothing is compared either (journal/lost-history.md).
+        parameter trusts_disks: bool = false,
     }
 
     /// Owns one local log. The role that includes it calls [`Source::set_progress`] at its start and
-    /// after each append, and applies the slices that [`Source::take_slice`] returns.
+    /// after each append, and applies the slices that [`Source::take_slice`] returns. It answers and
+    /// appends only while [`Source::is_serving`].
     role Source[] {
         /// The last slice that was taken.
         durable applied: Cell<AppliedState>,
         /// The positions of the local entries.
         durable runs: Sequence<Run>,
+        /// The latest session.
+        durable session: Cell<Session>,
+        /// Whether the sequencer has recovered since it granted `session`.
+        durable has_session_ended: Cell<bool>,
+        /// [`Recovery::id`].
+        recovery_id: u64,
+        /// The transactions that were undecided at the recovery, until a session is open.
+        recovered_transactions: Vec<TransactionId>,
+        /// The position of the last transaction in a slice, or 0.
+        transaction_position: u64,
+        /// Why the sequencer refused the last claim.
+        mismatch: Option<String>,
+        /// Starts `open_session`.
+        is_claim_due: bool,
+        /// Starts `repeat_claim`.
+        claim_timer: Timer,
+        /// Starts `expire_inbox`.
+        inbox_timer: Timer,
         /// The slices that follow `applied`, without a gap. The sequencer keeps its own copy.
         inbox: VecDeque<Slice>,
         /// The length of the local log.
@@ -58,27 +109,40 @@ choreography! {
         has_prepared: bool,
         /// The time between two requests for missing slices.
         parameter pull_interval: Duration = Duration::from_millis(50),
+        /// The longest time for which a slice waits for another write. Until it is stored, a crash
+        /// loses this source's evidence of the cut.
+        parameter inbox_timeout: Duration = Duration::from_millis(20),
+        /// See [`Sequencer::trusts_disks`].
+        parameter trusts_disks: bool = false,
     }
 
     /// Learns positions from the cuts. It may miss any of them.
     role Subscriber[] {
         /// The number of the newest cut that was received.
         cut_number: u64,
-        /// The recent runs of each source by index, with gaps where a cut was missed.
-        runs: MemberMap<VecDeque<Run>>,
+        /// The recent runs of each source.
+        runs: MemberMap<RecentRuns>,
         /// The verdicts that frames wait for.
         verdicts: BTreeMap<TransactionId, Option<Verdict>>,
         /// The number in the last transaction id.
         attempt_count: u64,
+        /// Why sources or the sequencer refused to serve at the last probe.
+        mismatches: MemberMap<String>,
+        /// Whether all of them served at the last probe.
+        is_healthy: bool,
+        /// Starts `probe`.
+        probe_timer: Timer,
+        /// The time between two probes, and half the wait for their answers.
+        parameter probe_interval: Duration = Duration::from_millis(500),
         /// The longest wait for a cut.
         parameter cut_timeout: Duration = Duration::from_millis(500),
     }
 
     /// Tells the sequencer of new entries, or asks it to raise the abort floor.
-    on condition report at source: Source when (self.is_report_due) {
+    on condition report at source: Source when (self.is_report_due && self.has_session()) {
         let sequencer: Sequencer = source.(context.get_single_member::<Sequencer>());
         source.(self.take_report()) -> sequencer.report: Report;
-        sequencer.{ self.batch.add_report(&self.ledger, source, &report); }
+        sequencer.{ self.handle_report(source, &report); }
     }
 
     /// Stores the next cut. Subscribers get all of it; a source gets its slice, if it has one.
@@ -90,26 +154,27 @@ choreography! {
         sequencer.{ self.ledger.apply_change(cut.clone()); }
 
         let subscribers: [Subscriber] = sequencer.(context.list_members::<Subscriber>());
-        sequencer.(|subscriber| batch.build_notice(&cut, subscriber)) -> subscribers.notice: Notice;
+        sequencer.(|subscriber| batch.build_notice(&cut, subscriber, self)) -> subscribers.notice: Notice;
         subscribers.{ self.handle_notice(&notice, context); }
 
         let sources: [Source] = sequencer.(cut.slices.list_members());
-        sequencer.(|source| cut.slices[source]) -> sources.slice: Slice;
-        sources.{ self.handle_slice(slice, context); }
+        sequencer.(|source| (self.recovery_id, cut.slices[source].clone())) -> sources.update: (u64, Slice);
+        sources.{ self.handle_slice(update.0, update.1, context); }
     }
 
     /// Recovers from lost reports and slices, while the source expects a slice.
-    on timer pull at source: Source every (self.pull_interval) when (self.is_slice_expected()) {
+    on timer pull at source: Source every (self.pull_interval) when (self.is_slice_expected() && self.has_session()) {
         let sequencer: Sequencer = source.(context.get_single_member::<Sequencer>());
         source.((self.take_report(), self.get_received_cut())) -> sequencer.request: (Report, u64);
-        sequencer.{ self.batch.add_report(&self.ledger, source, &request.0); }
+        sequencer.{ self.handle_report(source, &request.0); }
 
         // A second name for the source, so that no frame waits for an answer that may not come.
         let receiver: Source = sequencer.(source);
-        sequencer.(self.ledger.list_slices(source, request.1))? -> receiver.slices: Vec<Slice>;
+        sequencer.(self.ledger.list_slices(source, request.1).map(|slices| (self.recovery_id, slices)))?
+            -> receiver.update: (u64, Vec<Slice>);
         receiver.{
-            for slice in slices {
-                self.handle_slice(slice, context);
+            for slice in update.1 {
+                self.handle_slice(update.0, slice, context);
             }
         }
     }
@@ -119,7 +184,7 @@ choreography! {
         let id: TransactionId = subscriber.(transaction.id);
         subscriber.{ self.verdicts.insert(id, None); }
         let sequencer: Sequencer = subscriber.(context.get_single_member::<Sequencer>());
-        subscriber.(transaction) -> sequencer.transaction: Transaction;
+        subscriber.(transaction) -> sequencer.transaction: Transaction when (self.has_current_votes(&transaction));
         sequencer.{ self.batch.add_transaction(&self.ledger, subscriber, &transaction, context); }
 
         wait subscriber.(self.has_verdict(id)) timeout (self.cut_timeout) else {
@@ -131,12 +196,103 @@ choreography! {
     /// Returns the end of the global log at some time after the call, or `None` after a timeout.
     procedure fetch_snapshot() -> Option<Snapshot> at subscriber: Subscriber {
         let sequencer: Sequencer = subscriber.(context.get_single_member::<Sequencer>());
-        subscriber.(()) -> sequencer._: ();
+        subscriber.(()) -> sequencer._: () when (self.is_serving());
         sequencer.(self.ledger.get_snapshot()) -> subscriber.snapshot: Snapshot
             timeout (self.cut_timeout) else
         {
             return subscriber.(None);
         }
         return subscriber.(Some(snapshot));
+    }
+
+    // Sessions. A failover ends none, and so sends none of these messages.
+
+    on start start_source at source: Source {
+        source.{ self.begin_recovery(context); }
+    }
+
+    on start start_sequencer at sequencer: Sequencer {
+        sequencer.{ self.begin_recovery(context); }
+        if sequencer.(!self.is_serving()) {
+            call end_sessions() at sequencer;
+        }
+    }
+
+    on timer repeat_end_sessions at sequencer: Sequencer every (CLAIM_INTERVAL) when (!self.is_serving()) {
+        call end_sessions() at sequencer;
+    }
+
+    /// Makes the sources claim new sessions. Any one of them may be the only witness of a lost cut.
+    procedure end_sessions() at sequencer: Sequencer {
+        let sources: [Source] = sequencer.(self.list_awaited_sources(context));
+        sequencer.(self.recovery_id) -> sources.recovery_id: u64
+            when (self.has_session() && !self.has_session_with(recovery_id));
+        sources.{ self.end_session(); }
+    }
+
+    /// Compares the histories of a source and the sequencer. The sequencer's frame dies with its
+    /// process, so a claim that reaches it was made after its recovery.
+    on condition open_session at source: Source when (self.is_claim_due) {
+        source.{
+            self.is_claim_due = false;
+            self.claim_timer.set(CLAIM_INTERVAL, context);
+        }
+        let sequencer: Sequencer = source.(context.get_single_member::<Sequencer>());
+        source.(()) -> sequencer._: ();
+        let session: SessionId = sequencer.(self.get_session_id(source));
+        sequencer.(()) -> source._: () timeout (CLAIM_TIMEOUT) else { return; }
+
+        source.(self.create_claim()) -> sequencer.claim: Claim;
+        sequencer.{
+            // Otherwise the claim may be from a process that a later one has replaced.
+            if session == self.get_session_id(source) {
+                self.add_claim(source, &claim, context);
+            }
+        }
+        wait sequencer.(self.is_serving() || self.mismatch.is_some()) timeout (CLAIM_TIMEOUT / 4) else {}
+        sequencer.(self.answer_claim(source, &claim, context)) -> source.answer: Option<Result<Grant, String>>
+            timeout (CLAIM_TIMEOUT) else { return; }
+        source.{
+            if let Some(result) = answer {
+                self.handle_comparison(result, context);
+            }
+        }
+    }
+
+    on timer repeat_claim at source: Source from self.claim_timer {
+        source.{ self.is_claim_due = true; }
+    }
+
+    /// From here on `has_urgent_slice` holds.
+    on timer expire_inbox at source: Source from self.inbox_timer {
+        source.{ self.inbox_timer.cancel(); }
+    }
+
+    // Status.
+
+    on start start_subscriber at subscriber: Subscriber {
+        subscriber.{
+            context.set_problem(Some("waiting for the first answers to its probe".into()));
+            self.probe_timer.set(Duration::ZERO, context);
+        }
+    }
+
+    /// Reports a problem at a subscriber unless every source and the sequencer serve it.
+    on timer probe at subscriber: Subscriber from self.probe_timer {
+        par {
+            let sources: [Source] = subscriber.(context.list_members::<Source>());
+            sources.(self.get_health()) -> subscriber.replies: Health
+                until all or timeout (2 * self.probe_interval);
+        } and {
+            let sequencer_health: Option<Health> = call probe_sequencer() at subscriber;
+        }
+        subscriber.{ self.handle_probe(replies.into_map(), sequencer_health, context); }
+    }
+
+    procedure probe_sequencer() -> Option<Health> at subscriber: Subscriber {
+        let sequencer: Sequencer = subscriber.(context.get_single_member::<Sequencer>());
+        sequencer.(self.get_health(context)) -> subscriber.health: Health
+            timeout (2 * self.probe_interval) else { return subscriber.(None); }
+        return subscriber.(Some(health));
     }
 }

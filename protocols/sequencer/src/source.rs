@@ -1,7 +1,7 @@
 //! The local code of a [`Source`].
 //!
 //! Slices first wait in a volatile inbox. The including role takes them with its next own write,
-//! so a slice that only assigns positions costs no extra sync.
+//! so a slice that only assigns positions costs no extra sync unless the source is idle.
 
 use crate::{Progress, Report, Run, Slice, Source, TransactionId};
 use pavane::prelude::*;
@@ -69,10 +69,12 @@ impl Source {
         COVERED.until_level(self.get_covered_count(), count)
     }
 
-    /// Whether a received slice decides a transaction or trims the log, and must be taken now.
+    /// Whether a received slice decides a transaction or trims the log, or has waited for
+    /// `inbox_timeout`, and must be taken now.
     pub fn has_urgent_slice(&self) -> bool {
         self.inbox.iter().any(|slice| {
-            !slice.decisions.is_empty()
+            !self.inbox_timer.is_set()
+                || !slice.decisions.is_empty()
                 || slice.abort_floor > self.applied.abort_floor
                 || slice.first_position > self.applied.first_position
         })
@@ -90,6 +92,9 @@ impl Source {
     /// of its successor. It drops such a slice; none of its outputs is released any more.
     pub fn take_slice(&mut self, is_prepared: impl Fn(TransactionId) -> bool) -> Option<Slice> {
         let slice = self.inbox.pop_front()?;
+        if self.inbox.is_empty() {
+            self.inbox_timer.cancel();
+        }
         if slice.run.get_end_index() > self.progress.count
             || !slice
                 .decisions
@@ -97,6 +102,7 @@ impl Source {
                 .all(|decision| is_prepared(decision.id))
         {
             self.inbox.clear();
+            self.inbox_timer.cancel();
             return None;
         }
         if slice.run.length > 0 {
@@ -163,15 +169,30 @@ impl Source {
     pub(crate) fn take_report(&mut self) -> Report {
         self.is_report_due = false;
         Report {
+            session: self.get_session_id(),
             progress: self.progress,
             applied_cut: self.applied.cut,
             abort_floor: self.requested_floor,
         }
     }
 
-    /// Ignores a duplicate, and a slice after a gap, which a later pull fills.
-    pub(crate) fn handle_slice(&mut self, slice: Slice, context: &mut Context) {
-        if slice.previous_cut == self.get_received_cut() {
+    /// Ignores a duplicate, and a slice after a gap, which a later pull fills. A slice from an earlier
+    /// recovery of the sequencer may be one that it has lost.
+    pub(crate) fn handle_slice(
+        &mut self,
+        sequencer_recovery: u64,
+        slice: Slice,
+        context: &mut Context,
+    ) {
+        if self.has_session_with(sequencer_recovery)
+            && slice.previous_cut == self.get_received_cut()
+        {
+            if self.inbox.is_empty() {
+                self.inbox_timer.set(self.inbox_timeout, context);
+            }
+            if let Some(decision) = slice.decisions.last() {
+                self.transaction_position = decision.position;
+            }
             context.notify_level(COVERED, slice.run.get_end_index());
             self.inbox.push_back(slice);
         }

@@ -1,7 +1,8 @@
 //! The local code of a [`Subscriber`].
 
-use crate::{Notice, Run, Subscriber, TransactionId, Verdict};
+use crate::{Notice, Run, SessionId, Subscriber, TransactionId, Verdict};
 use pavane::prelude::*;
+use std::collections::VecDeque;
 
 const COVERED: Signal = Signal::new("subscriber.covered");
 const DECIDED: Signal = Signal::new("subscriber.decided");
@@ -9,23 +10,37 @@ const DECIDED: Signal = Signal::new("subscriber.decided");
 /// The runs kept for each source, for replies that arrive after their cut.
 const RUN_LIMIT: usize = 256;
 
+/// The last runs of one source by index, with gaps where a cut was missed.
+#[pavane::data]
+#[derive(Default)]
+pub struct RecentRuns {
+    /// In another session, the same indices may belong to other entries.
+    session: SessionId,
+    runs: VecDeque<Run>,
+}
+
 impl Subscriber {
-    /// Holds once the first `count` entries of `source` are known to have positions.
-    pub fn is_covered(&self, source: Member, count: u64) -> Condition {
+    fn find_runs(&self, source: Member, session: SessionId) -> Option<&VecDeque<Run>> {
+        let recent = self.runs.get(source)?;
+        (recent.session == session).then_some(&recent.runs)
+    }
+
+    /// Holds once the first `count` entries that `source` had in `session` are known to have positions.
+    pub fn is_covered(&self, source: Member, session: SessionId, count: u64) -> Condition {
         if count == 0 {
             return Condition::Ready;
         }
         let covered_count = self
-            .runs
-            .get(source)
+            .find_runs(source, session)
             .and_then(|runs| runs.back())
             .map_or(0, Run::get_end_index);
         COVERED.with(&source).until_level(covered_count, count)
     }
 
-    /// Returns the position of the entry of `source` at `index`, if a recent cut gave it one.
-    pub fn find_position(&self, source: Member, index: u64) -> Option<u64> {
-        let mut runs = self.runs.get(source)?.iter().rev();
+    /// Returns the position of the entry that `source` had at `index` in `session`, if a recent cut
+    /// gave it one.
+    pub fn find_position(&self, source: Member, session: SessionId, index: u64) -> Option<u64> {
+        let mut runs = self.find_runs(source, session)?.iter().rev();
         runs.find(|run| run.first_index <= index)?
             .find_position(index)
     }
@@ -46,8 +61,12 @@ impl Subscriber {
 
     pub(crate) fn handle_notice(&mut self, notice: &Notice, context: &mut Context) {
         self.cut_number = self.cut_number.max(notice.cut);
-        for &(source, run) in &notice.runs {
-            let runs = self.runs.get_or_default(source);
+        for &(source, session, run) in &notice.runs {
+            let recent = self.runs.get_or_default(source);
+            if std::mem::replace(&mut recent.session, session) != session {
+                recent.runs.clear();
+            }
+            let runs = &mut recent.runs;
             // Notices rarely overtake each other.
             let later_runs = runs.iter().rev();
             let later_runs = later_runs.take_while(|other| other.first_index >= run.first_index);

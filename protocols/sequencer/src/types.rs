@@ -1,5 +1,6 @@
 //! The messages between sources, the sequencer and subscribers.
 
+use crate::SessionId;
 use pavane::prelude::*;
 
 /// The length of a source's log.
@@ -16,6 +17,8 @@ pub struct Progress {
 #[pavane::data]
 #[derive(Copy, Default)]
 pub struct Report {
+    /// The session of the source.
+    pub session: SessionId,
     /// The entries that the next cut must cover.
     pub progress: Progress,
     /// The sequencer may forget the source's slices up to this cut.
@@ -45,6 +48,8 @@ pub struct Transaction {
     pub base_cut: u64,
     /// The sources.
     pub sources: MemberSet,
+    /// The session in which each source voted. The session 0 is omitted.
+    pub sessions: MemberMap<SessionId>,
     /// The logs that had entries without a position when they voted. Those precede the transaction.
     pub uncovered: MemberMap<Progress>,
     /// A number that is passed on to every source with the decision.
@@ -131,8 +136,8 @@ pub struct Slice {
 pub struct Notice {
     /// The number of the cut.
     pub cut: u64,
-    /// The entries that it covers.
-    pub runs: Vec<(Member, Run)>,
+    /// The entries that it covers, with the current session of their source.
+    pub runs: Vec<(Member, SessionId, Run)>,
     /// The verdicts on this subscriber's transactions.
     pub verdicts: Vec<(TransactionId, Verdict)>,
 }

@@ -7,6 +7,7 @@ use crate::{
     Action, Attempt, Commit, Coordinator, Key, Outcome, Participant, Reading, Reply, Status,
 };
 use pavane::prelude::*;
+use sequencer::SessionId;
 
 /// Independent operations on one shard.
 #[pavane::data]
@@ -31,6 +32,8 @@ pub struct Receipt {
 #[pavane::data]
 #[derive(Default)]
 pub struct BatchReply {
+    /// The session to which its indices and counts belong.
+    pub session: SessionId,
     /// One for each key.
     pub readings: Vec<Option<Reading>>,
     /// One for each commit.
@@ -53,12 +56,17 @@ impl Participant {
     /// Runs the reads first, so that they need not wait for the positions of the batch's commits.
     pub fn run_batch(&mut self, batch: Batch, context: &mut Context) -> BatchReply {
         self.store.prefetch_batch(&batch.keys, &batch.commits);
-        let readings = self.read_unlocked_keys(&batch.keys);
+        let readings = if self.source.is_serving() {
+            self.read_unlocked_keys(&batch.keys)
+        } else {
+            vec![None; batch.keys.len()]
+        };
         let commits = batch.commits.into_iter();
         let receipts = commits.map(|commit| self.try_commit(commit, context));
         BatchReply {
             readings,
             receipts: receipts.collect(),
+            session: self.source.get_session_id(),
         }
     }
 
@@ -71,7 +79,7 @@ impl Participant {
                 (count, reply)
             }
             Status::Uncovered(_, reply) => (0, self.resolve_position(reply)),
-            Status::Locked(_) | Status::Queued(..) => {
+            Status::Locked(_) | Status::Queued(..) | Status::Unconfirmed => {
                 self.cancel_wait(&status, context);
                 return None;
             }
@@ -85,14 +93,21 @@ impl Participant {
 
 impl Coordinator {
     /// Returns the outcome that `shard` gave in `receipt`, unless its cut has not arrived.
-    pub fn find_outcome(&self, shard: Member, receipt: Receipt) -> Option<Outcome> {
+    pub fn find_outcome(
+        &self,
+        shard: Member,
+        session: SessionId,
+        receipt: Receipt,
+    ) -> Option<Outcome> {
         match receipt.reply {
             Reply::Appended { index, version } => {
-                let position = self.subscriber.find_position(shard, index)?;
+                let position = self.subscriber.find_position(shard, session, index)?;
                 Some(Outcome::Committed { position, version })
             }
             Reply::Finished(outcome) => {
-                let is_covered = self.subscriber.is_covered(shard, receipt.required_count);
+                let is_covered = self
+                    .subscriber
+                    .is_covered(shard, session, receipt.required_count);
                 is_covered.is_ready().then_some(outcome)
             }
             Reply::Prepared | Reply::Busy | Reply::TimedOut => None,

@@ -36,7 +36,7 @@ pub use undo::UndoQueue;
 
 use participant::OUTCOME_MARK_COUNT;
 use pavane::prelude::*;
-use sequencer::{TransactionId, Verdict};
+use sequencer::{SessionId, TransactionId, Verdict};
 use std::collections::{BTreeSet, VecDeque};
 use transaction::{Retries, Tally, Vote};
 
@@ -123,7 +123,8 @@ choreography! {
                 }
                 participant.{ status = self.continue_attempt(&attempt, status, context); }
             }
-            participant.(status.into_result().unwrap_or(Reply::TimedOut)) -> coordinator.reply: Reply
+            participant.((self.source.get_session_id(), status.into_result().unwrap_or(Reply::TimedOut)))
+                -> coordinator.answer: (SessionId, Reply)
                 timeout (self.get_reply_timeout(failures)) else {
                     coordinator.{ failures.count_missing_reply(); }
                     continue;
@@ -131,14 +132,16 @@ choreography! {
 
             // Counted in advance: the loop continues from here only if the attempt has failed.
             coordinator.{ failures.count_failure(); }
+            let session: SessionId = coordinator.(answer.0);
+            let reply: Reply = coordinator.(answer.1);
             if let Reply::Finished(outcome) = coordinator.(reply) {
                 return coordinator.(outcome);
             }
             if let Reply::Appended { index, version } = coordinator.(reply) {
                 let entry: (u64, u64) = coordinator.((index, version));
-                wait coordinator.(self.subscriber.is_covered(shard, entry.0 + 1))
+                wait coordinator.(self.subscriber.is_covered(shard, session, entry.0 + 1))
                     timeout (self.subscriber.cut_timeout) else { continue; }
-                if let Some(position) = coordinator.(self.subscriber.find_position(shard, entry.0)) {
+                if let Some(position) = coordinator.(self.subscriber.find_position(shard, session, entry.0)) {
                     return coordinator.(Outcome::Committed { position, version: entry.1 });
                 }
             }
@@ -249,7 +252,8 @@ choreography! {
                 wait participant.(self.can_continue(&status)) timeout (self.wait_timeout) else { break; }
                 participant.{ status = self.continue_read(&query, status); }
             }
-            participant.(status.into_result())? -> coordinator.reading: Reading
+            participant.(status.into_result().map(|reading| (self.source.get_session_id(), reading)))?
+                -> coordinator.answer: (SessionId, Reading)
                 timeout (self.get_reply_timeout(failures)) else {
                     coordinator.{ failures.count_missing_reply(); }
                     continue;
@@ -257,7 +261,9 @@ choreography! {
 
             // Counted in advance: the loop continues from here only if the attempt has failed.
             coordinator.{ failures.count_failure(); }
-            wait coordinator.(self.subscriber.is_covered(shard, reading.required_count))
+            let session: SessionId = coordinator.(answer.0);
+            let reading: Reading = coordinator.(answer.1);
+            wait coordinator.(self.subscriber.is_covered(shard, session, reading.required_count))
                 timeout (self.subscriber.cut_timeout) else { continue; }
             return coordinator.(Some(reading.into_item(query.key)));
         }

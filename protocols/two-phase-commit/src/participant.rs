@@ -41,6 +41,8 @@ pub enum Status<T> {
     Queued(TransactionId, u64),
     /// It has this result once so many entries of the shard's log have positions.
     Uncovered(u64, T),
+    /// It has not begun, because the sequencer has not confirmed the shard's history.
+    Unconfirmed,
 }
 
 impl<T> Status<T> {
@@ -76,7 +78,9 @@ impl Participant {
             self.store.prepare_part(attempt);
         }
         self.source.set_progress(self.counters.progress);
-        self.source.has_prepared = !self.store.get_parts().is_empty();
+        let prepared = self.store.get_parts().keys().copied().collect();
+        self.source
+            .restore_transactions(prepared, self.counters.transaction_position, context);
         self.undo_queue = UndoQueue::new(
             self.counters.progress.count,
             self.counters.transaction_position,
@@ -94,6 +98,7 @@ impl Participant {
             Status::Locked(id) => self.locks.is_decided(id),
             Status::Queued(id, start_cut) => self.locks.is_removed(id, start_cut),
             Status::Uncovered(count, _) => self.source.is_covered(count),
+            Status::Unconfirmed => self.source.can_serve(),
         }
     }
 
@@ -123,6 +128,9 @@ impl Participant {
         attempt: &Attempt,
         context: &mut Context,
     ) -> Status<Reply> {
+        if !self.source.is_serving() {
+            return Status::Unconfirmed;
+        }
         if let Some(id) = self.find_committed_blocker(attempt) {
             // Applying the slice here would let this attempt overtake the older ones that wait.
             return Status::Queued(id, attempt.get_start_cut());
@@ -177,7 +185,7 @@ impl Participant {
             Status::Done(reply) | Status::Uncovered(_, reply) => {
                 Status::Done(self.resolve_position(reply))
             }
-            Status::Locked(_) | Status::Queued(..) => {
+            Status::Locked(_) | Status::Queued(..) | Status::Unconfirmed => {
                 self.cancel_wait(&status, context);
                 self.begin_attempt(attempt, context)
             }
@@ -299,12 +307,12 @@ impl Participant {
     /// Applies `commit` as the next entry of the shard's log, and returns its index and version.
     /// With a `content_hash`, its outcome is recorded.
     fn append_commit(&mut self, commit: &Commit, content_hash: Option<u64>) -> (u64, u64) {
+        let version = self.get_next_version();
         let counters = &mut *self.counters;
         let index = counters.progress.count;
-        counters.version += 1;
+        counters.version = version;
         counters.progress.count += 1;
         counters.progress.byte_count += commit.count_log_bytes();
-        let version = counters.version;
         self.source.set_progress(counters.progress);
 
         self.uncovered_versions.push_back(version);
@@ -324,6 +332,10 @@ impl Participant {
         self.outcome_marks.truncate(OUTCOME_MARK_COUNT as usize);
         self.outcome_marks
             .push_front(self.store.get_outcome_range().end);
+    }
+
+    fn get_next_version(&self) -> u64 {
+        self.counters.version.max(self.source.get_version_floor()) + 1
     }
 
     fn get_retry_limits(&self) -> RetryLimits {
@@ -375,7 +387,8 @@ impl Participant {
                     .get_uncovered_progress()
                     .map(|progress| (context.get_member(), progress));
                 Vote {
-                    version: self.counters.version + 1,
+                    version: self.get_next_version(),
+                    sessions: self.source.list_vote_sessions(context),
                     uncovered: uncovered.into_iter().collect(),
                     ..Vote::new(Tally::Prepared)
                 }

@@ -116,6 +116,9 @@ impl Participant {
 
     /// A prepared write may already be acknowledged, so the read waits for its decision.
     pub(crate) fn begin_read(&self, query: &KeyQuery) -> Status<Reading> {
+        if !self.source.is_serving() {
+            return Status::Unconfirmed;
+        }
         self.locks
             .find_writer(&query.key)
             .map_or_else(|| self.read_newest(query), Status::Locked)
@@ -131,6 +134,7 @@ impl Participant {
         match status {
             Status::Done(_) | Status::Uncovered(..) => status.confirm_coverage(),
             Status::Locked(_) | Status::Queued(..) => self.read_newest(query),
+            Status::Unconfirmed => self.begin_read(query),
         }
     }
 

@@ -4,7 +4,7 @@ use crate::backoff::{compute_max_backoff, scale_busy_limit};
 use crate::content_hash::combine_hashes;
 use crate::{Action, Attempt, Commit, Coordinator, Failures, Header, Outcome, Part};
 use pavane::prelude::*;
-use sequencer::{Progress, Transaction};
+use sequencer::{Progress, SessionId, Transaction};
 
 /// The verdict of some votes. A later variant overrides an earlier one.
 ///
@@ -27,14 +27,15 @@ pub(crate) enum Tally {
     Finished(Outcome),
 }
 
-/// One vote, or the join of several. It names a shard only if that has entries without a position,
-/// so the checker need not distinguish who voted what (journal/store-checking.md).
+/// One vote, or the join of several. With `trusts_disks`, it names a shard only if that has entries
+/// without a position, so the checker need not distinguish who voted what (journal/store-checking.md).
 #[pavane::data]
 pub(crate) struct Vote {
     pub tally: Tally,
     /// Exceeds every version of the locked keys.
     pub version: u64,
     pub uncovered: MemberMap<Progress>,
+    pub sessions: MemberMap<SessionId>,
     /// The least base cut that the next attempt needs, or 0.
     pub abort_floor: u64,
 }
@@ -45,6 +46,7 @@ impl Vote {
             tally,
             version: 0,
             uncovered: MemberMap::new(),
+            sessions: MemberMap::new(),
             abort_floor: 0,
         }
     }
@@ -62,6 +64,9 @@ impl Join for Vote {
                 ..Self::new(tally)
             };
         }
+        self.sessions.merge(&other.sessions, |session, &other| {
+            *session = other.max(*session)
+        });
         self.uncovered.merge(&other.uncovered, |progress, &other| {
             *progress = other.max(*progress)
         });
@@ -155,13 +160,17 @@ impl Plan {
 
     pub(crate) fn create_transaction(&self, header: Header, vote: Vote) -> Transaction {
         let Vote {
-            version, uncovered, ..
+            version,
+            uncovered,
+            sessions,
+            ..
         } = vote;
         let (sources, byte_count) = (self.list_shards(), self.byte_count);
         Transaction {
             id: header.id,
             base_cut: header.base_cut,
             sources,
+            sessions,
             uncovered,
             version,
             byte_count,

@@ -6,6 +6,7 @@ mod commands;
 mod durability;
 mod http;
 mod leases;
+mod lost_history;
 mod overload;
 mod support;
 mod upgrade;

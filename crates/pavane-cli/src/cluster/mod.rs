@@ -1,7 +1,9 @@
 //! `pavane cluster`: runs each node as a process of its own.
 
+mod backup;
 mod builds;
 mod certificates;
+mod directory_copy;
 mod install;
 mod majority;
 mod process;
@@ -102,6 +104,25 @@ pub enum ClusterCommand {
     },
     /// Stops every local node gracefully, and keeps the stored data
     Down(DirectoryArgument),
+    /// Copies the stored data of this machine's nodes as it is at one instant
+    ///
+    /// Running nodes are paused while their last changes are copied. With several machines, pause or
+    /// stop the nodes of all, then run it on each.
+    Backup {
+        /// An empty or new directory
+        backup: PathBuf,
+        #[command(flatten)]
+        directory: DirectoryArgument,
+    },
+    /// Replaces the stored data of this machine's nodes with a backup, while the cluster is down
+    Restore {
+        /// The output of `pavane cluster backup`
+        backup: PathBuf,
+        #[command(flatten)]
+        directory: DirectoryArgument,
+    },
+    /// Lets the next start serve although acknowledged data is lost. The cluster must be down
+    AcceptLoss(DirectoryArgument),
     /// Ends a node with SIGKILL, and waits for its exit
     Kill(NodeArguments),
     /// Freezes a node with SIGSTOP
@@ -399,6 +420,13 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
             print_line(&directory.open_cluster()?.find_nodes(&[node])?[0].address)
         }
         ClusterCommand::Down(directory) => signal::stop_cluster(&directory.open_cluster()?),
+        ClusterCommand::Backup { backup, directory } => {
+            backup::create_backup(&directory.open_cluster()?, &backup)
+        }
+        ClusterCommand::Restore { backup, directory } => {
+            backup::restore_backup(directory.resolve_directory()?, &backup)
+        }
+        ClusterCommand::AcceptLoss(directory) => backup::accept_loss(&directory.open_cluster()?),
         ClusterCommand::Kill(nodes) => nodes.apply_action(signal::kill_nodes),
         ClusterCommand::Pause(nodes) => nodes.apply_action(signal::pause_nodes),
         ClusterCommand::Resume(nodes) => nodes.apply_action(signal::resume_nodes),

@@ -2,6 +2,7 @@
 
 use pavane::RefusalKind;
 use pavane_runtime::client::ClientError;
+use pavane_runtime::config::RestoreMarker;
 use rustix::process::Signal;
 
 use crate::fixture::*;
@@ -128,6 +129,38 @@ pub async fn corrupt_data_stops_a_plain_node_and_empties_a_replica() {
             .get_node_directory(REPLICAS[0])
             .join("corrupt-1")
             .is_dir()
+    );
+}
+
+pub async fn emptied_plain_node_refuses_until_the_loss_is_accepted() {
+    let mut cluster = Cluster::start("", &[FRONT, BACK]).await;
+    let front = cluster.connect_client(FRONT).await;
+    front.call(&create_put("a", "1")).await.unwrap();
+    cluster.kill_node(BACK).await;
+    std::fs::remove_dir_all(cluster.directory.get_node_directory(BACK)).unwrap();
+    for _ in 0..2 {
+        cluster.start_node(BACK).await;
+        let back = cluster.connect_client(BACK).await;
+        let status = back.get_status().await.unwrap();
+        assert!(!status.is_serving);
+        assert_contains(&status.problem.unwrap(), "its stored data is lost");
+        assert_refused(
+            back.call(&count_posts::Request {}).await,
+            RefusalKind::Unavailable,
+            "not started",
+        );
+        cluster.kill_node(BACK).await;
+    }
+
+    let marker = RestoreMarker {
+        time_ms: 1,
+        accepts_loss: true,
+    };
+    cluster.directory.save_restore_marker(BACK, marker).unwrap();
+    cluster.start_node(BACK).await;
+    assert_eq!(
+        get_value(&cluster.connect_client(BACK).await, "a").await,
+        None
     );
 }
 

@@ -48,6 +48,7 @@ fn main() {
             sigterm_drains_durable_instances,
             sigterm_refuses_requests_that_do_not_end,
             failed_write_stops_the_node_without_an_acknowledgement,
+            emptied_plain_node_refuses_until_the_loss_is_accepted,
             corrupt_data_stops_a_plain_node_and_empties_a_replica,
             node_refuses_to_start_with_the_cause,
         },

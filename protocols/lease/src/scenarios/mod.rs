@@ -145,6 +145,8 @@ fn create_cluster(name: &str, user_count: usize, data_shard_count: usize) -> Sce
 /// Creates all nodes but the users, of which the first of `user_kind` holds the lease.
 fn create_services(name: &str, data_shard_count: usize, user_kind: &str) -> Scenario {
     Scenario::new(name)
+        // The restart of a plain role stands for a failover.
+        .set_parameter("trusts_disks", true)
         .add_nodes(nodes::coordinator(), 1)
         .add_nodes(nodes::sequencer(), 1)
         .add_nodes(nodes::lease_shard(), 1)

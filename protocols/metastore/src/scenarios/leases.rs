@@ -144,6 +144,32 @@ pub fn list_scenarios() -> Vec<Scenario> {
             )
             .limit_timeouts(1)
             .add_monitor("a token is given up once", count_token_uses),
+        create_plain_store("renewal-at-old-shard", 1, 1)
+            .allow_unexercised("linearizability")
+            .set_parameter("trusts_disks", false)
+            .add_setup(Setup::request("gateway", create_acquisition(NAME.into())))
+            .add_client(
+                Client::new()
+                    .send("gateway", create_handoff(NAME.into()))
+                    .send_after::<hand_off_lease::Request, _>("gateway", |response| {
+                        response.map(|_| renew_lease::Request {
+                            name: NAME.into(),
+                            token: FIRST_TOKEN,
+                        })
+                    }),
+            )
+            .allow_restarts("shard", 1, &[Disk::Intact, Disk::Old, Disk::Empty])
+            .add_monitor(
+                "a replaced token is not renewed",
+                |(): &mut (), observation: &Observation| match observation
+                    .get_response::<renew_lease::Request>()
+                {
+                    Some((_, LeaseResponse::Granted { token })) => {
+                        Err(format!("token {token} was renewed"))
+                    }
+                    _ => Ok(()),
+                },
+            ),
         create_plain_store("lease-contention", 1, 1)
             .allow_unexercised("linearizability")
             .add_nodes(nodes::storage(), 1)

@@ -171,6 +171,18 @@ fn list_plain_scenarios() -> Vec<Scenario> {
                     ),
             )
             .limit_timeouts(1),
+        create_plain_store("old-shard", 1, 1)
+            .set_parameter("trusts_disks", false)
+            .add_setup(Setup::settle())
+            .add_client(
+                Client::new()
+                    .send("gateway", create_commit(1, &[], &[0]))
+                    .send("gateway", create_read(&[0]))
+                    .send("gateway", create_commit(2, &[], &[0]))
+                    .send("gateway", create_log_read()),
+            )
+            .limit_starts("probe", 1)
+            .allow_restarts("shard", 1, &[Disk::Intact, Disk::Old, Disk::Empty]),
         create_plain_store("snapshot-after-restart", 1, 2)
             .add_request("gateway", transaction())
             .add_request("gateway", create_read(&[0, 1]))
@@ -285,4 +297,6 @@ fn create_plain_store(name: &str, gateway_count: usize, timeout_limit: u64) -> S
         // A failover multiplies the states by hundreds, so only some scenarios allow one.
         .allow_restarts("shard", 0, INTACT)
         .allow_restarts("sequencer", 0, INTACT)
+        // The restart of a plain role stands for a failover.
+        .set_parameter("trusts_disks", true)
 }

@@ -19,6 +19,11 @@ fn start_gateway() -> Node {
     };
     let mut gateway = Node::new(&nodes::gateway(), config);
     gateway.start(1).unwrap();
+    assert_eq!(
+        end_turn(&mut gateway),
+        2,
+        "the probes of the shard and the sequencer"
+    );
     gateway
 }
 

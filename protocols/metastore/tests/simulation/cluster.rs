@@ -42,6 +42,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    /// Returns once every node serves, as `pavane cluster up` does.
     pub fn start(seed: u64, parameters: &[(&str, u64)]) -> Self {
         let groups: Vec<_> = (0..NODE_COUNT)
             .map(|index| (get_kind(index).name, 1))
@@ -50,7 +51,7 @@ impl Cluster {
         let parameters = parameters
             .iter()
             .map(|&(name, value)| (name, ParameterValue::Integer(value)));
-        Self {
+        let mut cluster = Self {
             simulation: Simulation::start(membership, get_kind, parameters, seed),
             random: ChaCha8Rng::seed_from_u64(seed),
             loss_probability: 0.0,
@@ -58,7 +59,20 @@ impl Cluster {
             isolated_nodes: Vec::new(),
             round_tick_count: 1,
             messages: BTreeMap::new(),
+        };
+        while cluster.has_problem() || !cluster.messages.is_empty() {
+            assert!(
+                cluster.now < Duration::from_secs(1),
+                "the cluster does not serve"
+            );
+            cluster.run_tick();
         }
+        cluster
+    }
+
+    fn has_problem(&self) -> bool {
+        let mut nodes = self.machines.iter().flat_map(|machine| &machine.node);
+        nodes.any(|node| node.get_problem().is_some())
     }
 
     /// Paces each shard like the leader of a log that takes one batch in each `interval`.

@@ -1,6 +1,6 @@
 //! The smallest users of the sequencer: logs that only count their entries, and their clients.
 
-use crate::{Progress, Source};
+use crate::{Progress, SessionId, Source};
 use pavane::prelude::*;
 
 choreography! {
@@ -29,23 +29,40 @@ choreography! {
         writer.{ while self.source.take_slice(|_| false).is_some() {} }
     }
 
+    /// Stands for `pavane cluster accept-loss` before the start of the sequencer.
+    on timer accept_loss at sequencer: Sequencer every (Duration::MAX) when (!self.is_serving()) {
+        sequencer.{ (self.accepts_loss, self.restore_time_ms) = (true, 1); }
+    }
+
+    /// Returns the length of the only log.
+    on request count_entries() -> u64 at client: Client {
+        let writer: Writer = client.(context.get_single_member::<Writer>());
+        client.(()) -> writer._: () when (self.source.is_serving());
+        writer.(*self.count) -> client.count: u64 timeout (self.subscriber.cut_timeout) else {
+            refuse client.(Refusal::new(RefusalKind::Unavailable, "the writer did not answer"));
+        }
+        return client.(count);
+    }
+
     /// Appends one entry to any log, and returns its position.
     on request append() -> u64 at client: Client {
         let writer: Writer = client.(context.choose_member(&context.list_members::<Writer>()));
-        client.(()) -> writer._: ();
+        client.(()) -> writer._: () when (self.source.is_serving());
         writer.{
             *self.count += 1;
             self.source.set_progress(get_progress(*self.count));
         }
-        writer.(*self.count - 1) -> client.index: u64 timeout (self.subscriber.cut_timeout) else {
+        writer.((self.source.get_session_id(), *self.count - 1)) -> client.entry: (SessionId, u64)
+            timeout (self.subscriber.cut_timeout) else
+        {
             refuse client.(Refusal::new(RefusalKind::Unknown, "the writer did not answer"));
         }
-        wait client.(self.subscriber.is_covered(writer, index + 1))
+        wait client.(self.subscriber.is_covered(writer, entry.0, entry.1 + 1))
             timeout (self.subscriber.cut_timeout) else
         {
             refuse client.(Refusal::new(RefusalKind::Unknown, "no cut arrived"));
         }
-        match client.(self.subscriber.find_position(writer, index)) {
+        match client.(self.subscriber.find_position(writer, entry.0, entry.1)) {
             Some(position) => { return client.(position); }
             None => { refuse client.(Refusal::new(RefusalKind::Unknown, "the cut was missed")); }
         }

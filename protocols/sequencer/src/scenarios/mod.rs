@@ -4,11 +4,87 @@ mod driver;
 
 pub use driver::{describe_system, nodes};
 
-use driver::{Writer, append, list_positions};
+use crate::{Sequencer, Source, Subscriber};
+use driver::{Writer, append, count_entries, list_positions};
 use pavane::checker::prelude::*;
+
+const ANY_DISK: &[Disk] = &[Disk::Intact, Disk::Old, Disk::Empty];
 
 /// Returns the scenarios of this protocol.
 pub fn list_scenarios() -> Vec<Scenario> {
+    let mut scenarios = list_order_scenarios();
+    scenarios.extend(list_history_scenarios());
+    scenarios
+}
+
+fn has_mismatch(node: &NodeView, text: &str) -> bool {
+    let mismatch = node
+        .get_role::<Source>()
+        .and_then(|source| source.mismatch.as_ref());
+    mismatch.is_some_and(|mismatch| mismatch.contains(text))
+}
+
+/// Whole roles return with old and empty disks.
+fn list_history_scenarios() -> Vec<Scenario> {
+    let reader = Client::new()
+        .send("client", append::Request {})
+        .send("client", count_entries::Request {});
+    vec![
+        create_scenario("old-writer", 1, 2)
+            .allow_restarts("writer", 1, ANY_DISK)
+            .expect_node("the writer is refused", |node| {
+                has_mismatch(node, "is behind the sequencer")
+            }),
+        create_scenario("read-from-old-writer", 1, 0)
+            .add_client(reader)
+            .allow_restarts("writer", 1, ANY_DISK)
+            .allow_restarts("sequencer", 1, &[Disk::Intact]),
+        // A cut that no source has received has no witness, so clients may see its positions again.
+        create_cluster("old-sequencer", 2, 2)
+            .allow_restarts("sequencer", 1, ANY_DISK)
+            .expect_node("the sequencer is refused", |node| {
+                has_mismatch(node, "the sequencer is behind")
+            }),
+        create_cluster("diverged-histories", 1, 0)
+            .allow_restarts("writer", 2, ANY_DISK)
+            .allow_restarts("sequencer", 2, ANY_DISK)
+            .expect_node("the histories diverge", |node| {
+                has_mismatch(node, "have diverged")
+            }),
+        create_cluster("accepted-loss", 2, 2)
+            .allow_restarts("sequencer", 1, &[Disk::Empty])
+            .limit_starts("accept_loss", 1)
+            .expect_node("the log is trimmed and continues", |node| {
+                node.get_role::<Sequencer>().is_some_and(|sequencer| {
+                    let snapshot = sequencer.ledger.get_snapshot();
+                    (snapshot.first_position, snapshot.next_position) == (2, 3)
+                })
+            }),
+        create_scenario("intact-disks", 1, 1)
+            .allow_restarts("writer", 1, &[Disk::Intact])
+            .allow_restarts("sequencer", 1, &[Disk::Intact])
+            .allow_losses(1)
+            .limit_starts("expire_inbox", 1)
+            .add_node_invariant("intact disks are never refused", |node| {
+                !has_mismatch(node, "")
+            })
+            .require_progress(&["pull", "repeat_claim", "repeat_end_sessions"])
+            .add_progress_goal(
+                "every writer has a session",
+                |node| node.get_role::<Source>().map(Source::has_session),
+                |views: &[bool]| views.iter().all(|&has_session| has_session),
+            ),
+        create_scenario("probe", 1, 1)
+            .allow_restarts("writer", 1, &[Disk::Empty])
+            .limit_starts("probe", 1)
+            .expect_node("the client learns of the loss", |node| {
+                node.get_role::<Subscriber>()
+                    .is_some_and(|subscriber| !subscriber.mismatches.is_empty())
+            }),
+    ]
+}
+
+fn list_order_scenarios() -> Vec<Scenario> {
     let restart = |name, kind| {
         create_scenario(name, 2, 2)
             .allow_restarts(kind, 1, &[Disk::Intact])
@@ -41,6 +117,19 @@ pub fn list_scenarios() -> Vec<Scenario> {
 }
 
 fn create_scenario(name: &str, writer_count: usize, append_count: usize) -> Scenario {
+    let model = SequentialModel::new(0u64)
+        .add_operation(|count, _: &append::Request, position| {
+            *count += 1;
+            position.is_none_or(|position| position == count)
+        })
+        // The length includes the entries that have no position yet.
+        .add_operation(|count, _: &count_entries::Request, length| {
+            length.is_none_or(|length| length >= count)
+        });
+    create_cluster(name, writer_count, append_count).require_linearizability(model)
+}
+
+fn create_cluster(name: &str, writer_count: usize, append_count: usize) -> Scenario {
     let get_positions = |node: &NodeView| {
         node.get_role::<Writer>()
             .map(|writer| list_positions(&writer.source))
@@ -49,10 +138,15 @@ fn create_scenario(name: &str, writer_count: usize, append_count: usize) -> Scen
         .add_nodes(nodes::sequencer(), 1)
         .add_nodes(nodes::writer(), writer_count)
         .add_nodes(nodes::client(), 1)
+        .add_setup(Setup::settle())
         .add_node_invariant(
             "a source knows the position of each covered entry",
             move |node| get_positions(node).is_none_or(|positions| !positions.contains(&None)),
         )
+        .add_node_invariant("no position belongs to a lost entry", |node| {
+            node.get_role::<Writer>()
+                .is_none_or(|writer| writer.source.get_covered_count() <= *writer.count)
+        })
         .add_node_invariant("a source has one run for each entry", |node| {
             node.get_role::<Writer>().is_none_or(|writer| {
                 writer
@@ -68,13 +162,7 @@ fn create_scenario(name: &str, writer_count: usize, append_count: usize) -> Scen
             "positions are unique",
             get_positions,
             |left: &Vec<Option<u64>>, right| left.iter().all(|position| !right.contains(position)),
-        )
-        .require_linearizability(SequentialModel::new(0u64).add_operation(
-            |count, _: &append::Request, position| {
-                *count += 1;
-                position.is_none_or(|position| position == count)
-            },
-        ));
+        );
     (0..append_count).fold(scenario, |scenario, _| {
         scenario.add_request("client", append::Request {})
     })

@@ -59,6 +59,15 @@ fn list_quick_scenarios() -> Vec<Scenario> {
             .add_request("driver", create_transaction(1, false))
             .add_request("driver", create_put(3, true))
             .limit_timeouts(1),
+        create_scenario("old-participant", 2, 1, 1)
+            .set_parameter("trusts_disks", false)
+            .add_setup(Setup::settle())
+            .add_client(
+                Client::new()
+                    .send("driver", create_transaction(1, false))
+                    .send("driver", get::Request {}),
+            )
+            .allow_restarts("participant", 1, &[Disk::Intact, Disk::Old, Disk::Empty]),
         create_restart_scenario("participant-restart", "participant"),
         create_restart_scenario("sequencer-restart", "sequencer"),
         create_restart_scenario("coordinator-restart", "driver"),
@@ -239,7 +248,9 @@ fn get_view(node: &NodeView) -> Option<View> {
             prepared: None,
         });
     }
-    let shard = node.get_role::<Participant>()?;
+    let shard = node
+        .get_role::<Participant>()
+        .filter(|shard| shard.source.is_serving())?;
     let page = shard.read_log(
         1..u64::MAX,
         PageLimit {
@@ -286,6 +297,8 @@ fn create_scenario(
         model.apply_commit(&update.to_commit(), outcome.copied())
     };
     Scenario::new(name)
+        // The restart of a plain role stands for a failover.
+        .set_parameter("trusts_disks", true)
         .add_nodes(nodes::driver(), 1)
         .add_nodes(nodes::sequencer(), 1)
         .add_nodes(nodes::participant(), shard_count)

@@ -1,0 +1,155 @@
+//! Copies of directories that may change meanwhile.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, Metadata};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+
+use crate::files::create_private_directory;
+
+/// A write in progress has already set its file's time. A file that is this close to the newest one
+/// of its directory is therefore copied again, even if its time stays the same.
+const RECENT_SECONDS: i64 = 5;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct FileVersion {
+    inode: u64,
+    length: u64,
+    change_seconds: i64,
+    change_nanoseconds: i64,
+}
+
+impl From<Metadata> for FileVersion {
+    fn from(metadata: Metadata) -> Self {
+        Self {
+            inode: metadata.ino(),
+            length: metadata.len(),
+            change_seconds: metadata.ctime(),
+            change_nanoseconds: metadata.ctime_nsec(),
+        }
+    }
+}
+
+/// A copy of the files of one directory, without its subdirectories.
+pub struct DirectoryCopy {
+    source: PathBuf,
+    destination: PathBuf,
+    /// The files that need no further copy while they keep this version.
+    copied: BTreeMap<PathBuf, FileVersion>,
+}
+
+/// Returns `None` for a file that a running node has deleted.
+fn allow_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn list_files(directory: &Path) -> io::Result<BTreeMap<PathBuf, FileVersion>> {
+    let mut files = BTreeMap::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let metadata = allow_missing(fs::metadata(entry.path()))?.filter(Metadata::is_file);
+        files.extend(metadata.map(|metadata| (entry.file_name().into(), metadata.into())));
+    }
+    Ok(files)
+}
+
+pub fn sync_path(path: &Path) -> Result<()> {
+    File::open(path)
+        .and_then(|file| file.sync_all())
+        .with_context(|| format!("cannot sync {}", path.display()))
+}
+
+impl DirectoryCopy {
+    /// Copies `source` once, unless it does not exist.
+    pub fn create(source: PathBuf, destination: PathBuf) -> Result<Option<Self>> {
+        if !source.try_exists()? {
+            return Ok(None);
+        }
+        create_private_directory(&destination)?;
+        let mut copy = Self {
+            source,
+            destination,
+            copied: BTreeMap::new(),
+        };
+        copy.update_files()?;
+        Ok(Some(copy))
+    }
+
+    /// Copies what has changed. The result is exact if the source does not change during the call.
+    pub fn update_files(&mut self) -> Result<()> {
+        self.copy_changes().with_context(|| {
+            format!(
+                "cannot copy {} to {}",
+                self.source.display(),
+                self.destination.display()
+            )
+        })
+    }
+
+    fn copy_changes(&mut self) -> io::Result<()> {
+        let mut files = list_files(&self.source)?;
+        let is_current = |name: &PathBuf| {
+            files
+                .get(name)
+                .is_some_and(|version| self.copied.get(name) == Some(version))
+        };
+        for name in list_files(&self.destination)?
+            .keys()
+            .filter(|name| !is_current(name))
+        {
+            fs::remove_file(self.destination.join(name))?;
+        }
+        for name in files.keys().filter(|name| !is_current(name)) {
+            allow_missing(fs::copy(
+                self.source.join(name),
+                self.destination.join(name),
+            ))?;
+        }
+        let newest_seconds = files.values().map(|version| version.change_seconds).max();
+        files.retain(|_, version| Some(version.change_seconds + RECENT_SECONDS) < newest_seconds);
+        self.copied = files;
+        Ok(())
+    }
+
+    /// Makes the copy and its directory entry durable.
+    pub fn sync_files(&self) -> Result<()> {
+        for name in list_files(&self.destination)?.keys() {
+            sync_path(&self.destination.join(name))?;
+        }
+        sync_path(&self.destination)?;
+        sync_path(&self.destination.join(".."))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn update_follows_overwritten_renamed_and_deleted_files() {
+        let root = tempfile::tempdir().unwrap();
+        let (source, destination) = (root.path().join("source"), root.path().join("copy"));
+        fs::create_dir(&source).unwrap();
+        for name in ["a", "b", "c"] {
+            fs::write(source.join(name), name).unwrap();
+        }
+        let mut copy = DirectoryCopy::create(source.clone(), destination.clone())
+            .unwrap()
+            .unwrap();
+        fs::write(source.join("a"), "x").unwrap();
+        fs::rename(source.join("b"), source.join("d")).unwrap();
+        fs::remove_file(source.join("c")).unwrap();
+        copy.update_files().unwrap();
+        let read_text = |name| fs::read_to_string(destination.join(name)).ok();
+        assert_eq!(
+            ["a", "b", "c", "d"].map(read_text),
+            [Some("x".into()), None, None, Some("b".into())]
+        );
+    }
+}

@@ -1,0 +1,62 @@
+# Detecting lost and older history
+
+## Problem
+
+On 5927815, a shard or sequencer whose directories were all emptied served as a new group and acknowledged position 1 again. Copies
+from different times gave 503 for ever while status said that all nodes served, and a restore repeated fencing tokens.
+
+## Bootstrapping once
+
+An empty directory cannot say whether it was ever full, so the evidence must lie elsewhere.
+
+| Option | Verdict |
+|---|---|
+| A permit that `init` creates and the first start consumes | Rejected. The documented setup copies only `cluster.json` and `tls/` to other machines |
+| A flag in `cluster.json` | Rejected. Each machine has its own copy, and nodes under a service manager never pass through the command |
+| A marker for each node beside `nodes/`, written after its first sync | Chosen. One surviving marker suffices, because `recover` needs every replica |
+
+The log copies the fact into a durable field. Otherwise an emptied replica would store a term from a pre-vote, restart, and look like one
+whose first start was interrupted.
+
+## When to compare
+
+| Option | Verdict |
+|---|---|
+| Compare counts in ordinary reports | Unsound. An old shard answers reads without reporting, and hides the gap by appending |
+| Compare at every start of a role | Sound, but a sequencer needs every shard, so one dead shard and a failover would stop the store. It also adds rounds to each failover |
+| Compare only after `recover` | Chosen. Without `recover` the log is safe whatever happens to disks, so a failover needs nothing |
+
+The leader of a recovery can die before it starts the role. Every voter therefore learns the epoch with its vote, and a rejoining replica
+with its admission. Terms repeat on old disks, so the epoch's id is a hash of the candidate's boot nonce.
+
+The price is that after a cold start the sequencer waits for every shard. Any shard can be the only witness of a lost cut.
+
+## Fencing
+
+A comparison alone is not enough. Each of these is a mutation that a scenario catches:
+
+- A report from before the rollback arrives after the comparison, and covers an entry that the shard has lost.
+- A vote from before the rollback commits a transaction whose part is gone.
+- A gateway holds a reply for index 4, and acknowledges it when another entry at index 4 gets a position.
+- A slice from before the sequencer's rollback reaches a shard after its claim.
+
+Raising the abort floor does not fence votes, because retries raise a base cut without bound. Comparing cut numbers at the gateway fails
+when they repeat. So these messages carry a session id: 8 bytes for each report, batch reply, vote and run.
+
+A vote with a session names its shard, so the checker could no longer count votes, and each restart of a plain role would be a recovery.
+In the large scenarios such a restart stands for a failover, which compares nothing. They set `trusts_disks`. The whole-store scenarios,
+those of the sequencer, and those with old disks do not.
+
+A cut is acknowledged before any shard stores it. Closing that window would add a round to every commit, so it stays, narrowed by
+`inbox_timeout`.
+
+## Tokens after a restore
+
+A counter in the backup repeats when the backup is restored twice, and one in the data directory is lost with the machine. A random
+jump does not increase. Only the clock survives everything, so versions restart at 2,048 per millisecond of Unix time.
+
+## Online backup
+
+A shard's copy must have every entry that the sequencer's covers, and no slice that it lacks, so neither can be copied first. The command
+instead makes a crash-consistent copy, which works for any protocol: copy, pause all nodes, copy the changes. On several machines the
+operator pauses them.

@@ -1,0 +1,329 @@
+//! The sequencer's half of the comparison of histories.
+
+use crate::ledger::{Boundary, SourceRecord};
+use crate::session::{Claim, Grant, Session};
+use crate::{
+    Batch, Cut, Decision, Health, Report, Run, Sequencer, SessionId, Slice, Source, Transaction,
+    format_members,
+};
+use pavane::prelude::*;
+
+const REMEDY: &str = "Put the current data directories back, or run `pavane cluster restore` or `pavane cluster accept-loss`";
+
+/// The latest session of each source.
+#[pavane::data]
+#[derive(Default)]
+pub struct Sessions {
+    /// [`Recovery::id`] of the sequencer, once every source has confirmed its history.
+    recovery_id: u64,
+    restore_time_ms: u64,
+    records: MemberMap<SessionRecord>,
+}
+
+#[pavane::data]
+#[derive(Copy, Default)]
+struct SessionRecord {
+    session: Session,
+    /// The session that the source still has if it did not store the grant.
+    previous_id: SessionId,
+    /// The source's reported entries at the time of the grant.
+    first_count: u64,
+    /// The cut of the source's last slice at that time.
+    first_cut: u64,
+}
+
+/// Which side lacks a part of the history that the other has seen.
+#[derive(Clone, Copy)]
+struct Comparison {
+    is_source_behind: bool,
+    is_sequencer_behind: bool,
+}
+
+impl Comparison {
+    fn is_match(self) -> bool {
+        !self.is_source_behind && !self.is_sequencer_behind
+    }
+}
+
+impl Sequencer {
+    pub(crate) fn begin_recovery(&mut self, context: &mut Context) {
+        if !self.trusts_disks {
+            let recovery = context.get_recovery();
+            self.recovery_id = recovery.id;
+            self.restore_time_ms = recovery.restore_time_ms;
+            self.accepts_loss = recovery.accepts_loss;
+        }
+        context.set_problem(self.get_health(context).into_problem());
+    }
+
+    /// Whether no source has a cut that the ledger lacks.
+    pub fn is_serving(&self) -> bool {
+        self.sessions.recovery_id == self.recovery_id
+    }
+
+    fn get_record(&self, source: Member) -> SessionRecord {
+        self.sessions
+            .records
+            .get(source)
+            .copied()
+            .unwrap_or_default()
+    }
+
+    pub(crate) fn get_session_id(&self, source: Member) -> SessionId {
+        self.get_record(source).session.id
+    }
+
+    /// Whether a message of `source` in the session `id` still describes its state.
+    fn is_current(&self, source: Member, id: SessionId) -> bool {
+        let session = self.get_record(source).session;
+        self.is_serving() && session.sequencer_recovery == self.recovery_id && session.id == id
+    }
+
+    pub(crate) fn handle_report(&mut self, source: Member, report: &Report) {
+        if self.is_current(source, report.session) {
+            self.batch.add_report(&self.ledger, source, report);
+        }
+    }
+
+    pub(crate) fn has_current_votes(&self, transaction: &Transaction) -> bool {
+        let get_session = |source| {
+            transaction
+                .sessions
+                .get(source)
+                .copied()
+                .unwrap_or_default()
+        };
+        let is_stale = |source| !self.is_current(source, get_session(source));
+        transaction.sources.select_members(is_stale).is_empty()
+    }
+
+    /// Lists the sources whose claims the sequencer needs before it serves.
+    pub(crate) fn list_awaited_sources(&self, context: &Context) -> MemberSet {
+        let sources = context.list_members::<Source>();
+        sources.select_members(|source| !self.is_serving() && self.claims.get(source).is_none())
+    }
+
+    pub(crate) fn add_claim(&mut self, source: Member, claim: &Claim, context: &mut Context) {
+        if self.is_serving() {
+            if self.find_session(source, claim).is_none()
+                && self.compare_claim(source, claim).is_match()
+            {
+                self.open_session(source, claim);
+            }
+            return;
+        }
+        self.claims.insert(source, claim.clone());
+        // An acceptance that some disk has already recorded belongs to an earlier loss.
+        let restore_times = self
+            .claims
+            .join_values(|claim| Max(claim.last_session.restore_time_ms));
+        let last_restore_time_ms = restore_times
+            .map_or(0, |time| time.0)
+            .max(self.sessions.restore_time_ms);
+        let accepts_loss = self.accepts_loss && self.restore_time_ms > last_restore_time_ms;
+
+        let mut mismatches = self.claims.map_values(|source, claim| {
+            let is_blocking =
+                self.compare_claim(source, claim).is_sequencer_behind && !accepts_loss;
+            self.describe_mismatch(source, claim, context)
+                .filter(|_| is_blocking)
+        });
+        mismatches.retain(|_, mismatch| mismatch.is_some());
+        self.mismatch = mismatches
+            .join_values(|mismatch| Min(mismatch.clone()))
+            .and_then(|mismatch| mismatch.0);
+        if self.mismatch.is_none() && self.list_awaited_sources(context).is_empty() {
+            self.sessions.recovery_id = self.recovery_id;
+            self.sessions.restore_time_ms = last_restore_time_ms.max(self.restore_time_ms);
+            self.open_claimed_sessions(accepts_loss);
+        }
+        context.set_problem(self.get_health(context).into_problem());
+    }
+
+    fn open_claimed_sessions(&mut self, accepts_loss: bool) {
+        let mut claims = std::mem::take(&mut self.claims);
+        if accepts_loss {
+            self.adopt_claims(&claims);
+        } else {
+            claims.retain(|source, claim| self.compare_claim(source, claim).is_match());
+        }
+        let records = claims.map_values(|source, claim| self.create_record(source, claim));
+        self.sessions
+            .records
+            .merge(&records, |record, new| *record = *new);
+    }
+
+    fn open_session(&mut self, source: Member, claim: &Claim) {
+        let record = self.create_record(source, claim);
+        self.sessions.records.insert(source, record);
+    }
+
+    fn create_record(&self, source: Member, claim: &Claim) -> SessionRecord {
+        SessionRecord {
+            session: Session {
+                id: Recovery::derive_id(&(self.recovery_id, claim.recovery_id)),
+                number: self
+                    .get_record(source)
+                    .session
+                    .number
+                    .max(claim.last_session.number)
+                    + 1,
+                source_recovery: claim.recovery_id,
+                sequencer_recovery: self.recovery_id,
+                restore_time_ms: self.sessions.restore_time_ms,
+            },
+            previous_id: claim.last_session.id,
+            first_count: self.batch.get_count(&self.ledger, source),
+            first_cut: self.get_last_cut(source),
+        }
+    }
+
+    fn get_last_cut(&self, source: Member) -> u64 {
+        self.ledger
+            .sources
+            .get(source)
+            .map_or(0, |record| record.last_cut)
+    }
+
+    /// Within one session each side's history only grows, so counts decide. Equal counts in unrelated
+    /// sessions may stand for different entries.
+    fn compare_claim(&self, source: Member, claim: &Claim) -> Comparison {
+        let (record, last_session) = (self.get_record(source), claim.last_session);
+        let count = self.batch.get_count(&self.ledger, source);
+        let is_related = last_session.id == record.session.id
+            || (last_session.id == record.previous_id
+                && count <= record.first_count
+                && claim.cut <= record.first_cut);
+        Comparison {
+            is_source_behind: claim.progress.count < count
+                || !self.can_continue_slices(source, claim)
+                || (!is_related && last_session.number <= record.session.number),
+            is_sequencer_behind: claim.cut > self.get_last_cut(source)
+                || (!is_related && last_session.number >= record.session.number),
+        }
+    }
+
+    /// Whether every slice after the claim's cut is retained, and decides only prepared transactions.
+    fn can_continue_slices(&self, source: Member, claim: &Claim) -> bool {
+        let empty_record = SourceRecord::default();
+        let record = self.ledger.sources.get(source).unwrap_or(&empty_record);
+        let forgotten_cut = record
+            .slices
+            .front()
+            .map_or(record.last_cut, |slice| slice.previous_cut);
+        let slices = record.slices.iter().filter(|slice| slice.cut > claim.cut);
+        let mut decisions = slices
+            .flat_map(|slice| &slice.decisions)
+            .chain(self.batch.list_decisions(source));
+        claim.cut >= forgotten_cut.max(self.batch.get_applied_cut(source))
+            && (claim.prepared.as_ref())
+                .is_none_or(|ids| decisions.all(|decision| ids.contains(&decision.id)))
+    }
+
+    fn describe_mismatch(
+        &self,
+        source: Member,
+        claim: &Claim,
+        context: &Context,
+    ) -> Option<String> {
+        let comparison = self.compare_claim(source, claim);
+        let name = context.format_member(source);
+        let summary = match (comparison.is_source_behind, comparison.is_sequencer_behind) {
+            (false, false) => return None,
+            (true, false) => {
+                format!("{name} is behind the sequencer: its data is lost or an older copy")
+            }
+            (false, true) => {
+                format!("the sequencer is behind {name}: its data is lost or an older copy")
+            }
+            (true, true) => format!("the histories of {name} and the sequencer have diverged"),
+        };
+        Some(format!(
+            "{summary} ({name} has session {}, cut {} and {} entries; the sequencer recorded session {}, cut {} and {} entries). {REMEDY}",
+            claim.last_session.number,
+            claim.cut,
+            claim.progress.count,
+            self.get_record(source).session.number,
+            self.get_last_cut(source),
+            self.batch.get_count(&self.ledger, source),
+        ))
+    }
+
+    fn find_session(&self, source: Member, claim: &Claim) -> Option<Session> {
+        let session = self.get_record(source).session;
+        (self.is_current(source, session.id) && session.source_recovery == claim.recovery_id)
+            .then_some(session)
+    }
+
+    /// Returns the session of `claim` or the reason for its refusal, once either is known.
+    pub(crate) fn answer_claim(
+        &self,
+        source: Member,
+        claim: &Claim,
+        context: &Context,
+    ) -> Option<Result<Grant, String>> {
+        let Some(session) = self.find_session(source, claim) else {
+            let mismatch = self.describe_mismatch(source, claim, context);
+            return mismatch.or_else(|| self.mismatch.clone()).map(Err);
+        };
+        let slices = self
+            .ledger
+            .list_slices(source, claim.cut)
+            .unwrap_or_default();
+        Some(Ok(Grant { session, slices }))
+    }
+
+    /// Makes the ledger agree with every claim. If one differed, the global log has gaps, so it is
+    /// trimmed to its end.
+    fn adopt_claims(&mut self, claims: &MemberMap<Claim>) {
+        let mut differing = claims.clone();
+        differing.retain(|source, claim| !self.compare_claim(source, claim).is_match());
+        let Some((Max(cut), Max(position))) =
+            differing.join_values(|claim| (Max(claim.cut), Max(claim.end_position)))
+        else {
+            return;
+        };
+        // Each of these slices stands for all that its source has received. The next cut drops them.
+        let first_position = self.ledger.get_first_position();
+        let slices = differing.map_values(|_, claim| Slice {
+            cut: claim.cut,
+            previous_cut: 0,
+            run: Run {
+                first_index: claim.covered_count,
+                ..Run::default()
+            },
+            byte_count: claim.progress.byte_count,
+            decisions: vec![Decision {
+                id: Default::default(),
+                position: claim.transaction_position,
+                version: 0,
+            }],
+            abort_floor: claim.abort_floor,
+            first_position,
+        });
+        self.ledger.apply_change(Cut {
+            number: self.ledger.cut_number.max(cut),
+            end: Boundary {
+                position: self.ledger.end.position.max(position),
+                ..self.ledger.end
+            },
+            is_trim_point: true,
+            first_position,
+            slices,
+            applied_cuts: MemberMap::new(),
+        });
+        let batch = Batch::from_applied_cuts(differing.map_values(|_, _| u64::MAX));
+        self.ledger.apply_change(batch.build_cut(&self.ledger, 0));
+    }
+
+    pub(crate) fn get_health(&self, context: &Context) -> Health {
+        match &self.mismatch {
+            Some(mismatch) => Health::Refusing(mismatch.clone()),
+            None if self.is_serving() => Health::Serving,
+            None => Health::Waiting(format!(
+                "waiting to compare its history with that of {}",
+                format_members(&self.list_awaited_sources(context), context)
+            )),
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! A source's half of the comparison of histories.
+//!
+//! A source and the sequencer exchange reports and slices only within a *session*. A session ends
+//! when either reads its state from disks again (a [`Recovery`]), since those may be old or empty.
+
+use crate::{Health, Progress, Slice, Source, TransactionId};
+use pavane::prelude::*;
+
+/// The versions that one source may use in a millisecond, on average since the last restore. Floors
+/// stay below 2^53, the limit of JavaScript's integers, until the year 2109.
+const VERSIONS_PER_MILLISECOND: u64 = 2048;
+
+const SERVING: Signal = Signal::new("source.serving");
+
+/// Identifies a session. It never repeats for one source, whichever disks are restored.
+pub type SessionId = u64;
+
+/// A period in which neither a source nor the sequencer can have lost a change.
+#[pavane::data]
+#[derive(Copy, Default)]
+pub struct Session {
+    pub(crate) id: SessionId,
+    /// Counts the sessions of the source.
+    pub(crate) number: u64,
+    /// [`Recovery::id`] of the source.
+    pub(crate) source_recovery: u64,
+    /// [`Recovery::id`] of the sequencer.
+    pub(crate) sequencer_recovery: u64,
+    /// The time of the cluster's last restore, or 0.
+    pub(crate) restore_time_ms: u64,
+}
+
+/// What a source without a session has stored or received.
+#[pavane::data]
+pub struct Claim {
+    pub(crate) recovery_id: u64,
+    pub(crate) last_session: Session,
+    pub(crate) progress: Progress,
+    /// The cut of its last slice.
+    pub(crate) cut: u64,
+    pub(crate) covered_count: u64,
+    pub(crate) abort_floor: u64,
+    pub(crate) transaction_position: u64,
+    /// Exceeds every position that it knows.
+    pub(crate) end_position: u64,
+    /// Its undecided transactions, if it has recovered since `last_session`.
+    pub(crate) prepared: Option<Vec<TransactionId>>,
+}
+
+/// The sequencer's answer to a [`Claim`] that agrees with its own history.
+#[pavane::data]
+pub struct Grant {
+    pub(crate) session: Session,
+    pub(crate) slices: Vec<Slice>,
+}
+
+impl Source {
+    /// Whether the including role may answer requests and append entries.
+    pub fn is_serving(&self) -> bool {
+        !self.is_recovering() && self.mismatch.is_none()
+    }
+
+    /// [`Self::is_serving`] as the condition of a `wait`.
+    pub fn can_serve(&self) -> Condition {
+        SERVING.until(self.is_serving())
+    }
+
+    /// Returns the id that must accompany an index or a count to a subscriber.
+    pub fn get_session_id(&self) -> SessionId {
+        self.session.id
+    }
+
+    /// Returns this source's share of [`crate::Transaction::sessions`].
+    pub fn list_vote_sessions(&self, context: &Context) -> MemberMap<SessionId> {
+        let entry = (self.session.id != 0).then(|| (context.get_member(), self.session.id));
+        entry.into_iter().collect()
+    }
+
+    /// Returns a number above every version that was issued before the last restore, even in the
+    /// part of the history that the restore discarded.
+    pub fn get_version_floor(&self) -> u64 {
+        self.session
+            .restore_time_ms
+            .saturating_mul(VERSIONS_PER_MILLISECOND)
+    }
+
+    /// Sets the undecided transactions, and the position of the last one that was applied. A role that
+    /// prepares transactions calls it at its start.
+    pub fn restore_transactions(
+        &mut self,
+        prepared: Vec<TransactionId>,
+        last_position: u64,
+        context: &mut Context,
+    ) {
+        self.begin_recovery(context);
+        self.has_prepared = !prepared.is_empty();
+        self.transaction_position = last_position;
+        if self.is_recovering() {
+            self.recovered_transactions = prepared;
+        }
+    }
+
+    pub(crate) fn begin_recovery(&mut self, context: &mut Context) {
+        if !self.trusts_disks {
+            self.recovery_id = context.get_recovery().id;
+        }
+        self.is_claim_due = !self.has_session();
+        context.set_problem(self.get_health().into_problem());
+    }
+
+    fn is_recovering(&self) -> bool {
+        self.session.source_recovery != self.recovery_id
+    }
+
+    pub(crate) fn has_session(&self) -> bool {
+        !self.is_recovering() && !*self.has_session_ended
+    }
+
+    pub(crate) fn has_session_with(&self, sequencer_recovery: u64) -> bool {
+        self.has_session() && self.session.sequencer_recovery == sequencer_recovery
+    }
+
+    pub(crate) fn end_session(&mut self) {
+        self.has_session_ended.set(true);
+        self.is_claim_due = true;
+    }
+
+    pub(crate) fn create_claim(&self) -> Claim {
+        let last_slice = self.inbox.back();
+        let runs = self
+            .runs
+            .get_last()
+            .into_iter()
+            .chain(self.inbox.iter().map(|slice| &slice.run));
+        let first_position =
+            last_slice.map_or(self.applied.first_position, |slice| slice.first_position);
+        Claim {
+            recovery_id: self.recovery_id,
+            last_session: *self.session,
+            progress: self.progress,
+            cut: self.get_received_cut(),
+            covered_count: self.get_covered_count(),
+            abort_floor: last_slice.map_or(self.applied.abort_floor, |slice| slice.abort_floor),
+            transaction_position: self.transaction_position,
+            end_position: (runs.map(|run| run.get_end_position()))
+                .fold(first_position.max(self.transaction_position + 1), u64::max),
+            prepared: self
+                .is_recovering()
+                .then(|| self.recovered_transactions.clone()),
+        }
+    }
+
+    pub(crate) fn handle_comparison(
+        &mut self,
+        result: Result<Grant, String>,
+        context: &mut Context,
+    ) {
+        self.mismatch = result.as_ref().err().cloned();
+        if let Ok(Grant { session, slices }) = result {
+            self.session.set(session);
+            self.has_session_ended.set(false);
+            self.recovered_transactions.clear();
+            context.notify(SERVING);
+            self.is_claim_due = false;
+            self.claim_timer.cancel();
+            self.is_report_due |=
+                self.get_uncovered_progress().is_some() || self.requested_floor > 0;
+            for slice in slices {
+                self.handle_slice(session.sequencer_recovery, slice, context);
+            }
+        }
+        context.set_problem(self.get_health().into_problem());
+    }
+
+    pub(crate) fn get_health(&self) -> Health {
+        match &self.mismatch {
+            Some(mismatch) => Health::Refusing(mismatch.clone()),
+            None if self.is_recovering() => {
+                Health::Waiting("waiting for the sequencer to compare their histories".into())
+            }
+            None => Health::Serving,
+        }
+    }
+}

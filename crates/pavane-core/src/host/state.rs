@@ -131,7 +131,7 @@ impl Host {
             }
             let entry = self.restore_entry(surroundings, saved).map_err(|error| {
                 create_error(format!(
-                    "cannot resume a stored instance of procedure `{procedure}`: {error}; start the previous build and stop it gracefully, which drains its durable instances"
+                    "cannot resume a stored instance of procedure `{procedure}`: {error}; start the previous build and stop it gracefully, which drains its durable instances; or, if version 0.1.0 or 0.2.0 stored it and its source is unchanged, put `#[resume_legacy_frames]` before the procedure"
                 ))
             })?;
             self.entries.slots[entry.0].add_lineage(&lineage);

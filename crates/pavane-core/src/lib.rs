@@ -47,7 +47,10 @@ pub use context::Context;
 pub use durable::{Cell, Changeable, Durable, Logged, PHASE_COUNT, Sequence, SpillSequence, Table};
 pub use environment::{Disk, Mode, NodeConfig, Observations};
 pub use gather::{Join, JoinFunction, Joined, Max, Min, Replies, join_encoded};
-pub use host::{Action, ActionKind, FrameStatus, Rejection};
+pub use host::{
+    Action, ActionKind, FrameStatus, Rejection, Resolution, SuspendedInstance, Suspension,
+    Suspensions,
+};
 pub use lineage::Lineage;
 pub use member::{Member, find_members, rename_members};
 pub use member_map::{MemberMap, MemberSet};

@@ -58,6 +58,9 @@ pub struct NodeStatus {
     pub frame_count: usize,
     /// The frames that have been blocked for a long time, grouped by statement.
     pub stuck_instances: Vec<StuckInstance>,
+    /// The durable instances that have panicked, and await `pavane cluster resolve`.
+    #[serde(default)]
+    pub suspended_instances: Vec<crate::SuspendedInstance>,
 }
 
 /// The frames that are blocked at one statement.

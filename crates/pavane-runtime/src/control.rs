@@ -28,6 +28,8 @@ pub enum ControlRequest {
     },
     /// Writes these files to the node's `tls/`, and uses them for new connections.
     InstallCertificates(Certificates),
+    /// Resolves the suspended instance with this id.
+    ResolveInstance(String, crate::Resolution),
 }
 
 /// The response to every [`ControlRequest`].

@@ -28,6 +28,7 @@ mod placement;
 mod process;
 mod server;
 mod storage;
+mod suspensions;
 pub mod tls;
 mod wire;
 
@@ -35,4 +36,5 @@ pub use allocator::Allocator;
 pub use embedded::EmbeddedNode;
 pub use error::NodeError;
 pub use memory::defer_huge_pages;
+pub use pavane_core::{Resolution, SuspendedInstance};
 pub use process::run_main;

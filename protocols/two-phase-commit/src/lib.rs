@@ -27,7 +27,7 @@ pub use locks::Locks;
 pub use participant::{Counters, Status};
 pub use reads::{KeyQuery, Page, PageLimit, Reading};
 pub use scenarios::{describe_system, list_scenarios, nodes};
-pub use storage::{LegacyParts, Store};
+pub use storage::Store;
 pub use transaction::Plan;
 pub use types::{
     ClientId, Commit, Condition, Item, Key, LogEntry, LogFragment, Outcome, Value, Write,
@@ -58,6 +58,7 @@ choreography! {
     }
 
     /// One shard.
+    #[pavane(migrate(prepared: Table<TransactionId, crate::storage::LegacyPart> => Participant::migrate_parts))]
     role Participant[] {
         /// Reports the shard's log and receives its slices.
         include source: sequencer::Source,
@@ -65,8 +66,6 @@ choreography! {
         durable store: Store,
         /// Versions and the length of the log.
         durable counters: Cell<Counters>,
-        /// The undecided parts that version 0.1.0 stored. `restore` moves them to `store`.
-        durable prepared: LegacyParts,
         /// The locks of the undecided parts.
         locks: Locks,
         /// One timer for each undecided part.

@@ -71,12 +71,19 @@ impl<T> Status<T> {
 }
 
 impl Participant {
+    /// Takes the undecided parts that version 0.1.0 stored beside the store.
+    pub(crate) fn migrate_parts(
+        &mut self,
+        prepared: Table<TransactionId, crate::storage::LegacyPart>,
+    ) {
+        for part in prepared.values() {
+            self.store.prepare_part(part.clone().into());
+        }
+    }
+
     /// Derives the volatile fields from the durable ones.
     pub(crate) fn restore_state(&mut self, context: &mut Context) {
         self.store.migrate_outcomes();
-        for attempt in self.prepared.take_parts() {
-            self.store.prepare_part(attempt);
-        }
         self.source.set_progress(self.counters.progress);
         let prepared = self.store.get_parts().keys().copied().collect();
         self.source

@@ -8,6 +8,7 @@ mod install;
 mod majority;
 mod process;
 mod relocation;
+mod resolve;
 mod restart;
 mod signal;
 mod start;
@@ -149,6 +150,8 @@ pub enum ClusterCommand {
         #[command(flatten)]
         timeout: TimeoutArgument,
     },
+    /// Retries or ends a durable instance that is suspended because its step panicked
+    Resolve(resolve::ResolveArguments),
     /// Installs the build that the last `init` or `up` replaced
     Rollback(DirectoryArgument),
     /// Moves nodes to another machine while the cluster serves, at most one replica of each group
@@ -464,6 +467,7 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
         ClusterCommand::Move { names, arguments } => {
             arguments.move_nodes(|cluster| cluster.find_nodes(&names))
         }
+        ClusterCommand::Resolve(arguments) => arguments.resolve_instance(),
         ClusterCommand::Rollback(directory) => builds::roll_back_build(directory.open_cluster()?),
         ClusterCommand::Certificates(arguments) => arguments.update_certificates(),
         ClusterCommand::Replace { machine, arguments } => {

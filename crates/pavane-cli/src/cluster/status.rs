@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use pavane_runtime::SuspendedInstance;
 use pavane_runtime::client::{ClientConfig, NodeStatus, StuckInstance, query_status};
 use pavane_runtime::config::NodeEntry;
 use pavane_runtime::control::{ControlClient, ControlRequest, NodeDescription};
@@ -48,6 +49,7 @@ pub struct NodeReport {
     log_path: PathBuf,
     problem: Option<String>,
     stuck_instances: Vec<StuckInstance>,
+    pub suspended_instances: Vec<SuspendedInstance>,
     /// The hashes of the build and of the placement, if the node has answered.
     #[serde(skip)]
     pub deployment_hashes: Option<[String; 2]>,
@@ -73,6 +75,7 @@ impl NodeReport {
             log_path: cluster.get_log_path(node),
             problem: None,
             stuck_instances: Vec::new(),
+            suspended_instances: Vec::new(),
             deployment_hashes: None,
         }
     }
@@ -94,6 +97,7 @@ impl NodeReport {
         self.deployment_hashes = Some([status.build_hash, status.placement_hash]);
         self.problem = status.problem;
         self.stuck_instances = status.stuck_instances;
+        self.suspended_instances = status.suspended_instances;
     }
 
     pub fn has_answered(&self) -> bool {
@@ -326,6 +330,20 @@ pub fn print_status(survey: Survey, as_json: bool) -> Result<()> {
         .any(|report| report.state != NodeState::Stopped)
     {
         problems.iter().try_for_each(print_line)?;
+    }
+    for report in &reports {
+        for SuspendedInstance {
+            id,
+            procedure,
+            location,
+            message,
+        } in &report.suspended_instances
+        {
+            print_line(format_args!(
+                "{}: instance {id} of {procedure} is suspended, because its step from {location} panicked: {message}\n  to resolve it: pavane cluster resolve {id} retry|abandon|discard",
+                report.name
+            ))?;
+        }
     }
     list_stuck_instances(&reports, problems.is_empty())
         .iter()

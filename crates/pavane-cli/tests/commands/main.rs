@@ -4,6 +4,8 @@ mod check;
 mod cluster;
 mod examples;
 mod resumption;
+mod stored_types;
+mod suspension;
 mod tutorial;
 mod verdicts;
 

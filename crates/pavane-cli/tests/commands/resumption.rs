@@ -26,7 +26,7 @@ const STEPS: [&[&str]; 3] = [
 /// Only a failing test reaches it.
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 
-fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
+pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
     let start = Instant::now();
     while !is_done() {
         assert!(

@@ -164,7 +164,7 @@ impl PartEmitter<'_> {
             Effect::Return => {
                 let value =
                     self.emit_reference(code, Some(self.procedure.header.result.to_token_stream()));
-                code!({ #value #context.set_result(value); })
+                code!({ #value #context.verify_value(value); #context.set_result(value); })
             }
             Effect::Refuse => {
                 code!({ #members let refusal: pavane_core::Refusal = #expression; #context.refuse(refusal); })
@@ -252,6 +252,7 @@ impl PartEmitter<'_> {
         let Some(value) = value else {
             return send;
         };
+        send = code!(@ty => #context.verify_value(value); #send);
         if *is_optional {
             ty = code!(::core::option::Option<#ty>);
             send = code!(if let ::core::option::Option::Some(value) = value { #send });

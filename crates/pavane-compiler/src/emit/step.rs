@@ -167,9 +167,9 @@ impl PartEmitter<'_> {
             let results = (self.part.body != Procedure::ROOT_BODY).then(|| {
                 let results = self.emit_results(self.part.body, |local| {
                     let ident = self.get_ident(local);
-                    code!(&#ident)
+                    code!(#context.verify_value(&#ident))
                 });
-                code!(#context.set_result(&#results);)
+                code!({ let results = &#results; #context.set_result(results); })
             });
             return code!(#results return ::core::result::Result::Ok(pavane_core::Wait::Done););
         }

@@ -2,7 +2,7 @@
 
 use super::Context;
 use crate::activity::{ActivityKind, hash_address};
-use crate::host::Effect;
+use crate::host::{Effect, verify_decoded};
 use crate::{
     Delivery, Frame, FrameId, GroupName, Header, Iteration, Member, MemberSet, Message, Name,
     PartId, PartInfo, Refusal,
@@ -48,6 +48,21 @@ impl Context<'_> {
             self.frame
         };
         parent.derive_child(site, iteration)
+    }
+
+    /// Returns `value`, which is about to be encoded. The checker first verifies that it decodes whole.
+    #[inline]
+    pub fn verify_value<'a, T: crate::Data>(&self, value: &'a T) -> &'a T {
+        if self.environment.is_checked() {
+            let decoded = crate::decode::<T>(&crate::encode(value));
+            verify_decoded(
+                "a message or result",
+                self.part,
+                value,
+                decoded.as_ref().map(|decoded| decoded as _),
+            );
+        }
+        value
     }
 
     pub fn send<T: BorshSerialize + ?Sized>(

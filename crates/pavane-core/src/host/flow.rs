@@ -104,6 +104,9 @@ impl Host {
     /// Like [`Self::is_paused`]. [`Self::resume_paused_frames`] queues a paused frame again.
     #[inline]
     pub(super) fn pause_if_congested(&mut self, slot: usize) -> bool {
+        if self.pause_if_suspended(slot) {
+            return true;
+        }
         let is_paused = self.is_paused(slot);
         if is_paused {
             self.services.channels.windows.paused_slots.insert(slot);

@@ -13,6 +13,7 @@ mod schedule;
 mod services;
 mod state;
 mod step;
+mod suspension;
 mod triggers;
 mod verification;
 mod waiters;
@@ -21,6 +22,8 @@ pub use actions::{Action, ActionKind, FrameStatus};
 pub(crate) use collector::read_receiving_role;
 pub use delivery::Rejection;
 pub(crate) use services::{Effect, Services};
+pub use suspension::{Resolution, SuspendedInstance, Suspension, Suspensions};
+pub(crate) use verification::verify_decoded;
 
 use crate::environment::Environment;
 use crate::settings::Settings;
@@ -90,6 +93,7 @@ pub(crate) struct Host {
     /// Whether any frame has made a call inside a `scope`. Until then, no step inspects its callers.
     has_scoped_calls: bool,
     pub released: VecDeque<Output>,
+    pub suspended: suspension::SuspendedFrames,
     settings: Settings,
     entries: Entries,
     /// The encoded durable frames, which `start` loads.
@@ -156,6 +160,7 @@ impl Host {
             has_stepped: false,
             has_scoped_calls: false,
             released: VecDeque::new(),
+            suspended: Default::default(),
             settings: environment.settings,
             entries: Entries::default(),
             stored_frames: Table::default(),

@@ -56,6 +56,7 @@ impl Host {
             return Duration::MAX;
         }
         self.note_changes();
+        self.apply_resolutions(surroundings);
         for slot in std::mem::take(&mut self.services.waiters.yielded) {
             if self
                 .entries

@@ -28,15 +28,17 @@ impl Host {
         slot: usize,
         wake: Wake,
     ) -> io::Result<()> {
-        match self.find_failed_scope(surroundings, slot) {
-            Some(caller) => self.resume_frame(surroundings, caller, Wake::Condition)?,
-            None => self.resume_frame(surroundings, slot, wake)?,
-        }
+        let is_attributed = self.begin_attribution(slot);
+        let result = match self.find_failed_scope(surroundings, slot) {
+            Some(caller) => self.resume_frame(surroundings, caller, Wake::Condition),
+            None => self.resume_frame(surroundings, slot, wake),
+        };
         while let Some(task) = self.tasks.pop_front() {
             self.run_task(surroundings, task)
                 .expect("a frame decodes the result of its own call");
         }
-        Ok(())
+        self.end_attribution(is_attributed);
+        result
     }
 
     /// Returns the outermost caller of the frame at `slot` whose `scope` has failed. That caller
@@ -349,12 +351,19 @@ impl Host {
         surroundings: &mut Surroundings,
         slot: usize,
     ) -> Condition {
+        // A polled frame is never passive, so the collector leaves it alone.
+        if self.pause_if_suspended(slot) {
+            return Condition::Polled;
+        }
         let entry = &self.entries.slots[slot];
         let Some(frame) = &entry.frame else {
             return Condition::Never;
         };
+        let is_attributed = self.begin_attribution(slot);
         let context = surroundings.create_context(&mut self.services, entry.part, entry.id);
-        frame.get_condition(self.role.get_role(entry.part), &context)
+        let condition = frame.get_condition(self.role.get_role(entry.part), &context);
+        self.end_attribution(is_attributed);
+        condition
     }
 
     /// Evaluates the condition of the frame at `slot`, and indexes the frame unless it holds.

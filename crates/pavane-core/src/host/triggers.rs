@@ -82,6 +82,7 @@ impl Host {
         let trigger = &self.triggers[index];
         let deadline = match trigger.info.kind {
             TriggerKind::Start | TriggerKind::Request(_) => return None,
+            _ if self.is_trigger_suspended(trigger.part) => return None,
             TriggerKind::Condition(_) | TriggerKind::Periodic(_) => trigger.next_start,
             TriggerKind::Timer(get_source) => {
                 get_source(self.role.get_role(trigger.part)).get_deadline()?

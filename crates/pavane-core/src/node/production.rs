@@ -4,8 +4,8 @@ use super::Node;
 use crate::codec::{read_slice, write_slice};
 use crate::host::Host;
 use crate::storage::refuse_unknown_name;
-use crate::{BatchSchedule, Disk, FrameStatus, Member, encode_into};
-use std::{io, time::Duration};
+use crate::{BatchSchedule, Disk, FrameStatus, Member, Suspensions, encode_into};
+use std::{io, rc::Rc, time::Duration};
 
 /// The rounds of one `run_ready`. The bound returns control to the runtime while work remains.
 const ROUND_COUNT: usize = 4;
@@ -30,6 +30,13 @@ impl Node {
     /// Gives the node read access to its write-ahead log, before [`Node::start`].
     pub fn set_disk(&mut self, disk: Box<dyn Disk>) {
         self.environment.disk = Some(disk);
+    }
+
+    /// Gives the node the instances that have panicked, before [`Node::start`].
+    pub fn set_suspensions(&mut self, suspensions: &Rc<Suspensions>) {
+        for host_index in 0..self.count_hosts() {
+            self.get_host(host_index).0.suspended.shared = suspensions.clone();
+        }
     }
 
     /// Replays one retained record of the write-ahead log, before [`Node::start`].
@@ -202,9 +209,13 @@ impl Node {
         self.environment.is_voting
     }
 
-    /// Returns the first problem that a role has passed to `Context::set_problem`.
+    /// Returns why this build cannot read its group's entries, or the first problem that a role has
+    /// passed to `Context::set_problem`.
     pub fn get_problem(&self) -> Option<&str> {
-        self.list_hosts()
-            .find_map(|host| host.services.problem.as_deref())
+        self.list_hosts().find_map(|host| {
+            host.storage
+                .get_schema_error()
+                .or(host.services.problem.as_deref())
+        })
     }
 }

@@ -196,6 +196,9 @@ impl Server {
             .map_err(|error| format!("malformed control request: {error}"))?
         {
             ControlRequest::Describe => {}
+            ControlRequest::ResolveInstance(id, resolution) => {
+                self.suspension_file.resolve_instance(&id, resolution)?
+            }
             ControlRequest::UpdatePlacement {
                 base: Some(base), ..
             } if base.is_behind(&self.deployment.placement) => {

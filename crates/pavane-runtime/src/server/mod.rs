@@ -28,6 +28,7 @@ use crate::NodeError;
 use crate::config::{ClusterId, NodeEntry, Settings};
 use crate::network::{Connections, Peers, Waker};
 use crate::storage::Storage;
+use crate::suspensions::SuspensionFile;
 use crate::wire::Packet;
 use clients::Clients;
 use deployment::Deployment;
@@ -79,6 +80,7 @@ pub(crate) struct Server {
     settings: Settings,
     control: Control,
     storage: Storage,
+    suspension_file: SuspensionFile,
     connections: Connections,
     peers: Peers,
     router: Router,
@@ -108,8 +110,9 @@ impl Server {
         self.node
             .set_epoch(unix_time.saturating_sub(self.start_time.elapsed()));
         self.announce_placement();
+        let suspension_file = self.suspension_file.clone();
         loop {
-            self.run_turn()?;
+            suspension_file.record_panic(|| self.run_turn())?;
             self.record_turn();
             if self.is_drained() || self.deployment.failure.is_some() {
                 break;

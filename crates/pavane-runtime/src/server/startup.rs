@@ -15,6 +15,7 @@ use crate::config::{
 };
 use crate::network::{Connections, Peers, resolve_address};
 use crate::storage::{Storage, recover_node};
+use crate::suspensions::SuspensionFile;
 use crate::tls;
 
 const RANK_PARAMETER: &str = "election_rank";
@@ -55,8 +56,14 @@ impl Server {
         };
         let path = directory.get_node_directory(name);
         let mut history = DiskHistory::load(directory, name, manifest.cluster_id)?;
-        let (node, writer) = recover_node(&path, identity, is_replica, &mut history, || {
-            Node::new(kind, config.clone())
+        let suspension_file = SuspensionFile::load(&path)?;
+        let create_node = || {
+            let mut node = Node::new(kind, config.clone());
+            node.set_suspensions(&suspension_file.suspensions);
+            node
+        };
+        let (node, writer) = suspension_file.record_panic(|| {
+            recover_node(&path, identity, is_replica, &mut history, create_node)
         })?;
 
         let connections = get_listen_address(&entry.address)
@@ -78,6 +85,7 @@ impl Server {
         );
         Ok(Self {
             storage: Storage::spawn(writer, history, control.waker.clone())?,
+            suspension_file,
             peers: Peers::new(
                 &manifest,
                 node_index,

@@ -66,6 +66,7 @@ impl Server {
                 .collect(),
             frame_count: self.node.count_frames(),
             stuck_instances: self.list_stuck_instances(),
+            suspended_instances: self.suspension_file.suspensions.list_instances(),
         }
     }
 

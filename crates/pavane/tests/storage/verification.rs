@@ -98,6 +98,11 @@ choreography! {
         }
     }
 
+    on request send() at a: Server {
+        let b: Server = a.(context.get_member());
+        a.(Truncated(256)) -> b._: Truncated;
+    }
+
     on request hold() -> Option<u8> at a: Server {
         let held: Cached = a.(Cached { cache: Some(1) });
         sleep a.(Duration::from_secs(1));
@@ -171,6 +176,16 @@ fn a_variable_with_state_outside_its_encoding_is_a_violation() {
     let message = find_violation(describe_system(), scenario).unwrap_or_default();
     assert!(
         message.contains("`a` in `hold` has state outside its encoding"),
+        "{message}"
+    );
+}
+
+#[test]
+fn a_message_with_state_outside_its_encoding_is_a_violation() {
+    let scenario = create_scenario(nodes::server(), [send::Request {}]);
+    let message = find_violation(describe_system(), scenario).unwrap_or_default();
+    assert!(
+        message.contains("`a` in `send` has state outside its encoding"),
         "{message}"
     );
 }

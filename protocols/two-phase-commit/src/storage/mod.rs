@@ -25,7 +25,7 @@ mod tests;
 pub(crate) use entry::Entry;
 pub(crate) use history::History;
 pub(crate) use outcomes::RequestStatus;
-pub use parts::LegacyParts;
+pub(crate) use parts::LegacyPart;
 pub(crate) use record::Payload;
 pub(crate) use retries::RetryLimits;
 
@@ -211,6 +211,13 @@ impl Store {
     fn log_record(&mut self, record: Record) {
         encode_into(&record, &mut self.changes);
         self.contents.apply_record(record);
+    }
+}
+
+/// Changes and chunks begin with a tag, and the store reads those of every earlier version.
+impl pavane::Schema for Store {
+    fn describe_schema(hasher: &mut pavane::SchemaHasher) {
+        hasher.add_text("Store, version 1");
     }
 }
 

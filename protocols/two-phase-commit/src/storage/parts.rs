@@ -5,8 +5,8 @@
 use super::outcomes::{UNKNOWN_CONTENT_HASH, read_content_hash, write_content_hash};
 use super::record::{Payload, read_bytes, read_integer, write_integer, write_payload};
 use crate::{Action, Attempt, Commit, Condition, Header, LogEntry, LogFragment, Part};
-use borsh::{BorshDeserialize, BorshSerialize};
-use pavane::{Durable, Table, encode_into, read_slice, write_slice};
+use borsh::BorshDeserialize;
+use pavane::{encode_into, read_slice, write_slice};
 use sequencer::TransactionId;
 use std::io;
 
@@ -137,7 +137,7 @@ pub fn read_part(input: &mut &[u8]) -> io::Result<(TransactionId, Attempt)> {
 
 /// An [`Attempt`] with [`Action::Prepare`], as version 0.1.0 encoded it.
 #[pavane::data]
-struct LegacyPart {
+pub struct LegacyPart {
     commit: Commit,
     action_tag: u8,
     write_indices: Vec<u32>,
@@ -158,40 +158,5 @@ impl From<LegacyPart> for Attempt {
             }),
             is_retry: legacy.is_retry,
         }
-    }
-}
-
-/// The parts that version 0.1.0 stored beside the store.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct LegacyParts(Table<TransactionId, LegacyPart>);
-
-impl LegacyParts {
-    /// Removes and returns all parts.
-    pub(crate) fn take_parts(&mut self) -> Vec<Attempt> {
-        let attempts = self.0.values().cloned().map(Attempt::from).collect();
-        self.0.retain(|_, _| false);
-        attempts
-    }
-}
-
-impl Durable for LegacyParts {
-    fn has_changes(&self) -> bool {
-        self.0.has_changes()
-    }
-
-    fn take_changes(&mut self, output: &mut Vec<u8>, offset: Option<u64>) {
-        self.0.take_changes(output, offset)
-    }
-
-    fn apply_changes(&mut self, changes: &[u8], offset: Option<u64>) -> io::Result<()> {
-        self.0.apply_changes(changes, offset)
-    }
-
-    fn write_chunk(&self, cursor: &mut Vec<u8>, byte_limit: usize, output: &mut Vec<u8>) -> bool {
-        self.0.write_chunk(cursor, byte_limit, output)
-    }
-
-    fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
-        self.0.apply_chunk(chunk)
     }
 }

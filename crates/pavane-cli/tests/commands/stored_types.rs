@@ -1,0 +1,155 @@
+//! Real nodes open, migrate or refuse the data of a build with other types.
+
+use serde_json::json;
+
+use crate::resumption::wait_until;
+use crate::*;
+
+const UP: &str = "cluster up --topology topologies/local.toml --data-dir data";
+
+#[test]
+fn a_changed_durable_struct_opens_correctly_or_is_refused() {
+    let project = Project::create("stored-types");
+    let redeploy = |old_text, new_text, expected_exit_code| {
+        project.run_pavane("cluster down --data-dir data", 0);
+        project.replace_text("src/lib.rs", old_text, new_text);
+        project.run_pavane(UP, expected_exit_code)
+    };
+    let read_register = || project.call_node("primary-0", "read", &json!({}));
+    project.run_pavane(UP, 0);
+    project.call_node("primary-0", "write", &json!({ "value": 7 }));
+
+    redeploy(
+        "version: u64,\n    pub value: u64,",
+        "value: u64,\n    pub version: u64,",
+        0,
+    );
+    assert_eq!(read_register(), json!({ "version": 1, "value": 7 }));
+
+    project.replace_text(
+        "src/lib.rs",
+        "{ version, value }",
+        "{ version, value, weight: 1 }",
+    );
+    let output = redeploy("pub value: u64,", "pub weight: u8, pub value: u64,", 2);
+    assert_contains(
+        &output.stderr,
+        "the stored data lacks field `weight` of `Versioned`",
+    );
+
+    redeploy("pub weight", "#[pavane(added = 3)] pub weight", 0);
+    assert_eq!(
+        read_register(),
+        json!({ "version": 1, "value": 7, "weight": 3 })
+    );
+}
+
+const REPLICAS: [&str; 3] = ["shard-0-0", "shard-0-1", "shard-0-2"];
+
+impl Project {
+    fn find_leader(&self) -> &'static str {
+        let mut leader = None;
+        wait_until("a leader", || {
+            leader = REPLICAS
+                .into_iter()
+                .find(|name| self.get_node(name)["is_leader"] == true);
+            leader.is_some()
+        });
+        leader.unwrap()
+    }
+
+    /// Retries the idempotent `procedure` across changes of the leader.
+    fn call_leader(&self, procedure: &str, body: &Value) -> Value {
+        let mut response = String::new();
+        wait_until(procedure, || {
+            response.clear();
+            let mut stream = send_request(&self.get_address(self.find_leader()), procedure, body);
+            stream.read_to_string(&mut response).is_ok() && response.starts_with("HTTP/1.1 200")
+        });
+        serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap()
+    }
+}
+
+#[test]
+fn replicas_read_the_entries_of_other_builds_and_suspend_an_instance_together() {
+    let project = Project::create("replicated-pairs");
+    let log_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../protocols/replicated-log");
+    let dependency = format!(
+        "[dependencies]\nreplicated-log = {{ path = {:?} }}",
+        log_path.canonicalize().unwrap()
+    );
+    project.replace_text("Cargo.toml", "[dependencies]", &dependency);
+    fs::write(
+        project.directory.join("src/lib.rs"),
+        include_str!("../fixtures/replicated_pairs.rs"),
+    )
+    .unwrap();
+    fs::write(
+        project.directory.join("topologies/local.toml"),
+        "[[group]]\nkind = 'shard'\nreplicas = 3\n",
+    )
+    .unwrap();
+    let run_cluster =
+        |arguments: &str| project.run_pavane(&format!("cluster {arguments} --data-dir data"), 0);
+    let list_pairs = || project.call_leader("list_pairs", &json!({}));
+    project.run_pavane(UP, 0);
+    project.call_leader("put", &json!({ "key": 1 }));
+
+    // One replica gets the new build, and pauses move the leadership to it and back.
+    project.replace_text(
+        "src/lib.rs",
+        "first: u32,\n    pub second: u32,",
+        "second: u32,\n    pub first: u32,",
+    );
+    run_cluster("init --topology topologies/local.toml");
+    run_cluster(&format!("restart {}", REPLICAS[0]));
+    for (key, is_new_build) in [(2, true), (3, false)] {
+        wait_until("a leader with the other build", || {
+            run_cluster("status --wait");
+            let leader = project.find_leader();
+            let is_expected = (leader == REPLICAS[0]) == is_new_build;
+            if !is_expected {
+                run_cluster(&format!("pause {leader}"));
+                project.find_leader();
+                run_cluster(&format!("resume {leader}"));
+            }
+            is_expected
+        });
+        project.call_leader("put", &json!({ "key": key }));
+        let expected = (1..=key).map(|first| json!({ "first": first, "second": 0 }));
+        assert_eq!(list_pairs(), Value::from_iter(expected));
+    }
+
+    run_cluster("down");
+    project.replace_text(
+        "src/lib.rs",
+        "pub first",
+        "#[pavane(added = 9)] pub third: u8, pub first",
+    );
+    project.run_pavane(UP, 0);
+    let expected =
+        Value::from_iter((1..=3).map(|first| json!({ "first": first, "second": 0, "third": 9 })));
+    assert_eq!(list_pairs(), expected);
+
+    // The leader may exit before it has responded.
+    let _connection = send_request(
+        &project.get_address(project.find_leader()),
+        "remove_later",
+        &json!({ "key": 4 }),
+    );
+    let mut id = Value::Null;
+    wait_until("a leader that has suspended the instance", || {
+        for name in REPLICAS {
+            let node = project.get_node(name);
+            if node["state"] == "stopped" {
+                run_cluster(&format!("start {name}"));
+            } else if node["is_leader"] == true {
+                id = node["suspended_instances"][0]["id"].clone();
+            }
+        }
+        id.is_string()
+    });
+    project.call_leader("put", &json!({ "key": 4 }));
+    run_cluster(&format!("resolve {} retry", id.as_str().unwrap()));
+    wait_until("the removal", || list_pairs() == expected);
+}

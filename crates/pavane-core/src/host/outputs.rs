@@ -158,7 +158,7 @@ impl Host {
             let (storage, mut fields) = self.split_storage();
             storage.stage_changes(&mut fields);
         }
-        self.verify_state();
+        self.role.state.verify_fields();
         if !is_replicated {
             self.storage.discard_staged_changes();
             self.has_changes = false;

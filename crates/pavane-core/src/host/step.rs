@@ -148,6 +148,9 @@ impl Host {
                 self.store_frame(surroundings, slot);
             }
         } else {
+            if surroundings.environment.is_checked() {
+                self.entries.slots[slot].verify_frame();
+            }
             self.block_frame(surroundings, slot);
             self.store_frame(surroundings, slot);
         }

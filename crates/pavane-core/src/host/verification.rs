@@ -1,30 +1,24 @@
-//! The checker's test that the encoding of a role holds its whole state.
+//! The checker's test that the encoding of a frame or message holds its whole state.
 
-use super::Host;
+use super::entry::Entry;
 use crate::PartInfo;
 use crate::codec::is_same_text;
 use std::{fmt::Debug, io};
 
-impl Host {
-    /// # Panics
-    /// If a field or frame differs from its decoded encoding, or a field has an unlogged change.
-    pub fn verify_state(&mut self) {
-        if !self.role.state.verify_fields() {
-            return;
-        }
+impl Entry {
+    /// Panics if the frame, which has just taken a step, differs from its decoded encoding.
+    #[cold]
+    pub(super) fn verify_frame(&self) {
+        let Some(frame) = &self.frame else { return };
         let mut bytes = Vec::new();
-        for (_, entry) in self.entries.slots.iter() {
-            let Some(frame) = &entry.frame else { continue };
-            bytes.clear();
-            frame.encode(&mut bytes);
-            let decoded = (entry.part.decode)(&bytes);
-            verify_decoded(
-                "the frame",
-                entry.part,
-                frame,
-                decoded.as_ref().map(|decoded| decoded as _),
-            );
-        }
+        frame.encode(&mut bytes);
+        let decoded = (self.part.decode)(&bytes);
+        verify_decoded(
+            "the frame",
+            self.part,
+            frame,
+            decoded.as_ref().map(|decoded| decoded as _),
+        );
     }
 }
 

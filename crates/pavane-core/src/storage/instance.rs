@@ -110,13 +110,12 @@ impl RoleInstance {
     }
 
     /// Verifies in the checker that each field equals its encoding, and has no unlogged change.
-    /// Returns false, without a test, if no local code has run since the last call.
     ///
     /// # Panics
     /// With the name of the field and both values, if not.
-    pub fn verify_fields(&mut self) -> bool {
+    pub fn verify_fields(&mut self) {
         if !std::mem::take(&mut self.is_unverified) {
-            return false;
+            return;
         }
         let mut verifiers = self.verifiers.iter_mut().zip(&self.tokens);
         self.state
@@ -136,6 +135,5 @@ impl RoleInstance {
                     }
                 }
             });
-        true
     }
 }

@@ -22,3 +22,6 @@ projected code and explores this. The reference semantics follows one path, and 
 
 - A skipped label no longer proves that another name has started, so later messages to that name are buffered, not dropped.
 - The binder activates a name whose first wait has a timeout. Before, the sender did, which is the node that may be dead.
+- A name that misses the exit of a loop repeats it until its own code leaves. One of about 1,900 random programs could choose
+  never to leave, and its search did not end. Refusing such loops would also refuse bounded retries, so they stay legal, and the
+  generator gives them `#[await_labels]`.

@@ -30,11 +30,12 @@ impl Disk for LogDisk {
 
 /// Locks the data directory at `path`, replays it into a node from `create_node`, and starts that
 /// node. If the data is corrupt and `is_replica`, the files are set aside and the node starts empty.
-/// A node without a replicated role is not started if its data is lost.
+/// A node without a replicated role is not started if its data is lost, unless `allow_lost_disk`.
 pub(crate) fn recover_node(
     path: &Path,
     identity: Identity,
     is_replica: bool,
+    allow_lost_disk: bool,
     history: &mut DiskHistory,
     create_node: impl Fn() -> Node,
 ) -> Result<(Node, Writer), NodeError> {
@@ -60,8 +61,10 @@ pub(crate) fn recover_node(
             history.mark_stored()?;
         }
         // A log decides itself whether its other replicas still have the data.
-        let has_lost_data =
-            recovery.has_lost_disk && !recovery.accepts_loss && node.get_port().is_none();
+        let has_lost_data = recovery.has_lost_disk
+            && !recovery.accepts_loss
+            && !allow_lost_disk
+            && node.get_port().is_none();
         if !has_lost_data {
             node.start_after_recovery(rand::random(), recovery)
                 .map_err(create_error)?;

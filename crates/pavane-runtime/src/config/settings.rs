@@ -87,6 +87,10 @@ declare_settings! {
     /// The longest time for which SIGTERM waits for durable instances to end.
     #[serde(with = "humantime_serde")]
     drain_timeout: Duration = Duration::from_secs(5),
+    /// Whether an unreplicated node serves after its disk was emptied. Off by default, because it would
+    /// answer as if it had never stored anything. Turn it on for a kind that the protocol's scenarios
+    /// restart with `Disk::Empty` (journal/lost-history.md).
+    allow_lost_disk: bool = false,
     /// Whether clients may cut the node off from its peers. Off by default, because any client
     /// could stop the cluster; turn it on for fault tests only (journal/transport.md).
     allow_fault_injection: bool = false,

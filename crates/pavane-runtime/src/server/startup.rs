@@ -63,7 +63,14 @@ impl Server {
             node
         };
         let (node, writer) = suspension_file.record_panic(|| {
-            recover_node(&path, identity, is_replica, &mut history, create_node)
+            recover_node(
+                &path,
+                identity,
+                is_replica,
+                settings.allow_lost_disk,
+                &mut history,
+                create_node,
+            )
         })?;
 
         let connections = get_listen_address(&entry.address)

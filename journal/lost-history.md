@@ -50,6 +50,9 @@ those of the sequencer, and those with old disks do not.
 A cut is acknowledged before any shard stores it. Closing that window would add a round to every commit, so it stays, narrowed by
 `inbox_timeout`.
 
+The first version dropped requests at a shard until its comparison ended. They then waited for the gateway's 2 s timeout, and a simulated
+lease expired although its holder renewed it. Requests now wait at the shard, as they do for a lock.
+
 ## Tokens after a restore
 
 A counter in the backup repeats when the backup is restored twice, and one in the data directory is lost with the machine. A random

@@ -172,6 +172,8 @@ fn list_plain_scenarios() -> Vec<Scenario> {
             )
             .limit_timeouts(1),
         create_plain_store("old-shard", 1, 1)
+            // Lost responses would make the four requests concurrent.
+            .allow_losses(0)
             .set_parameter("trusts_disks", false)
             .add_setup(Setup::settle())
             .add_client(

@@ -83,6 +83,8 @@ fn list_quick_scenarios() -> Vec<Scenario> {
             )
             .limit_starts("age_outcomes", 2),
         create_scenario("retried-put", 1, 2, 1)
+            // Lost responses would make the four requests concurrent.
+            .allow_losses(0)
             .add_client(
                 Client::new()
                     .send("driver", create_put(1, true))

@@ -13,6 +13,9 @@ pub struct Recovery {
     pub restore_time_ms: u64,
     /// Whether the operator has just accepted that acknowledged changes may be missing.
     pub accepts_loss: bool,
+    /// Rises each time the node is given another address, from 0. The process of an earlier
+    /// generation may still run. It is 0 in a replicated role.
+    pub generation: u64,
 }
 
 impl Recovery {

@@ -1,7 +1,7 @@
 //! The local code of the [`Leader`] role.
 
 use crate::Leader;
-use crate::messages::{Append, Ballot, Entry, Epoch, Position, Term};
+use crate::messages::{Append, Entry, Epoch, Generations, Position, Term, VoteRequest};
 use pavane::prelude::*;
 
 /// Until its first entry is committed, a leader sends heartbeats this many times as often: the
@@ -20,6 +20,8 @@ const MAX_QUORUM_TIMEOUT_COUNT: u32 = 10;
 pub struct Tenure {
     term: Term,
     epoch: Epoch,
+    /// Those of the elected replica, and of each replica that has asked for admission.
+    generations: Generations,
     /// The end of the leader's log.
     last: Position,
     /// The last entry that this leader has committed.
@@ -101,12 +103,17 @@ impl Leader {
     }
 
     /// Starts to lead `ballot.term`, and returns the append of its first entry.
-    pub(crate) fn begin_tenure(&mut self, ballot: Ballot, context: &mut Context) -> Append {
+    pub(crate) fn begin_tenure(&mut self, election: VoteRequest, context: &mut Context) -> Append {
+        let VoteRequest {
+            ballot,
+            generations,
+        } = election;
         self.end_tenure(context);
         self.quorum_timer.set(self.quorum_timeout, context);
         let tenure = self.tenure.insert(Tenure {
             term: ballot.term,
             epoch: ballot.epoch,
+            generations,
             last: ballot.last,
             is_batch_pending: true,
             ..Tenure::default()
@@ -181,11 +188,17 @@ impl Leader {
         add_problem(self.get_tenure().create_append(None), context)
     }
 
-    /// Makes the next batch an entry even if it is empty, and returns its position.
-    pub(crate) fn request_entry(&mut self) -> Position {
+    /// Makes the next batch an entry even if it is empty, and returns its position. Its rounds carry
+    /// `generations`, so the joiner's earlier process does not acknowledge it.
+    pub(crate) fn request_entry(&mut self, generations: Generations) -> Position {
         let tenure = self.get_tenure();
+        tenure.generations = generations.join(tenure.generations.clone());
         tenure.needs_entry = true;
         tenure.last.get_next(tenure.term)
+    }
+
+    pub(crate) fn add_generations(&mut self, append: Append) -> (Append, Generations) {
+        (append, self.get_tenure().generations.clone())
     }
 
     pub(crate) fn begin_round(&mut self, context: &Context) -> Round {

@@ -39,7 +39,38 @@ pub fn get_entry_bytes(payload: &Bytes) -> usize {
     payload.len() + 64
 }
 
+/// The highest known [`Recovery::generation`] of each member that was moved.
+#[pavane::data]
+#[derive(Default)]
+pub struct Generations(MemberMap<u64>);
+
+impl Generations {
+    pub fn new(member: Member, generation: u64) -> Self {
+        Self(MemberMap::from_iter([(member, generation)]))
+    }
+
+    pub fn get_generation(&self, member: Member) -> u64 {
+        self.0.get(member).copied().unwrap_or(0)
+    }
+}
+
+impl Join for Generations {
+    fn join(mut self, other: Self) -> Self {
+        self.0
+            .merge(&other.0, |known, &other| *known = other.max(*known));
+        self
+    }
+}
+
 /// Raft's `RequestVote`.
+#[pavane::data]
+pub struct VoteRequest {
+    pub ballot: Ballot,
+    /// What the candidate knows.
+    pub generations: Generations,
+}
+
+/// A candidacy.
 #[pavane::data]
 #[derive(Copy)]
 pub struct Ballot {
@@ -69,6 +100,7 @@ impl From<Epoch> for Recovery {
         Self {
             id: epoch.id,
             has_lost_disk: false,
+            generation: 0,
             restore_time_ms: epoch.restore_time_ms,
             accepts_loss: epoch.accepts_loss,
         }

@@ -5,7 +5,10 @@
 //! count. Timers drive all retries, and each retry is a new instance.
 
 use crate::leader::{Round, Tenure};
-use crate::messages::{Append, Ballot, Chunk, DiskReport, Elected, Epoch, Position, Pull, Term};
+use crate::messages::{
+    Append, Ballot, Chunk, DiskReport, Elected, Epoch, Generations, Position, Pull, Term,
+    VoteRequest,
+};
 use crate::replica::{Backlog, CatchUp, VotingStatus};
 use pavane::prelude::*;
 
@@ -23,6 +26,8 @@ choreography! {
         durable log: SpillSequence<Term>,
         /// Whether `log` is empty because the node lost its disk, and not because the group is new.
         durable has_lost_log: Cell<bool>,
+        /// The latest process of each member. The own entry is that of this process.
+        durable generations: Cell<Generations>,
         /// The latest epoch. A replica learns it by its vote in `recover`, or by its admission.
         epoch: Epoch,
         /// [`Recovery::id`] of this node.
@@ -102,6 +107,7 @@ choreography! {
 
     on start start_replica at replica: Replica {
         replica.{ self.inspect_disk(context.get_recovery()); self.suspect_leader(context); }
+        replica.{ self.record_own_generation(context.get_recovery().generation, context); }
     }
 
     /// From here on `has_leader` is false, so the replica grants pre-votes.
@@ -118,8 +124,8 @@ choreography! {
         candidate.{ self.election_timer.set(self.draw_retry_delay(context), context); }
         if candidate.(self.use_pre_vote) {
             let voters: [Replica] = candidate.(context.list_group());
-            candidate.(ballot) -> voters.ballot: Ballot when (self.is_voting());
-            voters.(self.grant_pre_vote(ballot, context))? -> candidate.pre_votes: join ()
+            candidate.(self.create_vote_request(ballot)) -> voters.request: VoteRequest when (self.is_voting());
+            voters.(self.grant_pre_vote(request, context))? -> candidate.pre_votes: join ()
                 until majority or timeout (self.quorum_timeout);
             if candidate.(!pre_votes.is_met() || !self.can_campaign(ballot)) {
                 return;
@@ -131,8 +137,8 @@ choreography! {
     procedure request_votes(ballot: Ballot) at candidate: Replica {
         let ballot: Ballot = candidate.(self.begin_campaign(ballot, context));
         let voters: [Replica] = candidate.(context.list_group());
-        candidate.(ballot) -> voters.ballot: Ballot when (self.is_voting());
-        voters.(self.grant_vote(ballot, candidate, context))? -> candidate.votes: join ()
+        candidate.(self.create_vote_request(ballot)) -> voters.request: VoteRequest when (self.is_voting());
+        voters.(self.grant_vote(request, candidate, context))? -> candidate.votes: join ()
             until majority or timeout (self.quorum_timeout);
         if candidate.(votes.is_met() && *self.term == ballot.term) {
             call take_office(ballot) at candidate;
@@ -143,15 +149,18 @@ choreography! {
     procedure take_office(ballot: Ballot) at winner: Replica {
         winner.{ self.record_election(context); }
         let leader: Leader = winner.(context.get_member());
-        winner.(ballot) -> leader.ballot: Ballot when (self.get_term() < ballot.term);
+        winner.(self.create_vote_request(ballot)) -> leader.election: VoteRequest
+            when (self.get_term() < election.ballot.term);
+        let ballot: Ballot = leader.(election.ballot);
         emit leader.(Elected { term: ballot.term, last: ballot.last });
-        let first_append: Append = leader.(self.begin_tenure(ballot, context));
+        let first_append: Append = leader.(self.begin_tenure(election, context));
         call replicate(first_append) at leader;
 
         // The role starts once the replica on this node has applied that entry.
         if leader.(self.get_term() == ballot.term) {
             let own_replica: Replica = leader.(context.get_member());
-            leader.(self.create_heartbeat(context)) -> own_replica.heartbeat: Append;
+            let heartbeat: Append = leader.(self.create_heartbeat(context));
+            leader.(self.add_generations(heartbeat)) -> own_replica.heartbeat: (Append, Generations);
             own_replica.{ self.accept_append(heartbeat, context); }
         }
     }
@@ -185,7 +194,7 @@ choreography! {
     procedure replicate(append: Append) at leader: Leader {
         let round: Round = leader.(self.begin_round(context));
         let replicas: [Replica] = leader.(context.list_group());
-        leader.(append) -> replicas.append: Append;
+        leader.(self.add_generations(append)) -> replicas.append: (Append, Generations);
         replicas.(self.accept_append(append, context))? -> leader.acknowledgements: join ()
             until majority or timeout (self.get_round_timeout(context));
         if leader.(acknowledgements.is_met()) {
@@ -208,9 +217,9 @@ choreography! {
         let term: Term = follower.(*self.term);
         let sources: [Replica] = follower.(context.list_group());
         follower.(self.begin_pull()) -> sources.pull: Pull when (self.can_serve_pull(&pull));
-        sources.(Max(self.read_chunk(&pull, context))) -> follower.chunk: join Max<Chunk>
-            until count(1) or timeout (self.quorum_timeout);
-        follower.{ self.end_pull(term, chunk.into_value().map(|chunk| chunk.0), context); }
+        sources.((Max(self.read_chunk(&pull, context)), (*self.generations).clone()))
+            -> follower.chunk: join (Max<Chunk>, Generations) until count(1) or timeout (self.quorum_timeout);
+        follower.{ self.end_pull(term, chunk.into_value(), context); }
     }
 
     // Rejoin. Raft trusts a restarted replica's disk; this log does not.
@@ -222,8 +231,8 @@ choreography! {
         limit (32) interval (self.heartbeat_interval)
     {
         let leaders: [Leader] = joiner.(context.list_group());
-        joiner.(()) -> leaders._: () when (self.tenure.is_some());
-        let entry: Position = leaders.(self.request_entry());
+        joiner.((*self.generations).clone()) -> leaders.generations: Generations when (self.tenure.is_some());
+        let entry: Position = leaders.(self.request_entry(generations));
         wait leaders.(self.has_committed(entry) || self.get_term() != entry.term);
         leaders.(self.create_admission(entry))? -> joiner.admission: join Min<(Position, Epoch)>
             until count(1) or timeout (self.quorum_timeout);
@@ -241,7 +250,7 @@ choreography! {
         let ballot: Ballot = candidate.(self.create_ballot());
         candidate.{ self.recovery_timer.set(self.draw_recovery_delay(context), context); }
         let voters: [Replica] = candidate.(context.list_group());
-        candidate.(ballot) -> voters.proposal: Ballot;
+        candidate.(self.create_vote_request(ballot)) -> voters.proposal: VoteRequest;
         voters.(self.grant_recovery(proposal, candidate, context))? -> candidate.pre_votes: join DiskReport
             until all or timeout (self.quorum_timeout);
         let disks: Option<DiskReport> = candidate.(pre_votes.into_value());
@@ -251,8 +260,8 @@ choreography! {
 
         let ballot: Ballot = candidate.(self.begin_epoch(ballot, disks.expect("all replicas replied")));
         let ballot: Ballot = candidate.(self.begin_campaign(ballot, context));
-        candidate.(ballot) -> voters.ballot: Ballot;
-        voters.(self.grant_vote(ballot, candidate, context))? -> candidate.votes: join ()
+        candidate.(self.create_vote_request(ballot)) -> voters.request: VoteRequest;
+        voters.(self.grant_vote(request, candidate, context))? -> candidate.votes: join ()
             until all or timeout (self.quorum_timeout);
         if candidate.(!votes.is_met() || *self.term != ballot.term) {
             return;

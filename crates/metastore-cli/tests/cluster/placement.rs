@@ -20,16 +20,29 @@ const OPERATOR: &str = "operator";
 
 /// Machine `mN` has the host `127.0.0.N`.
 fn format_topology(machine_numbers: &[u8]) -> String {
-    let format_machine = |number| format!("[[machine]]\nname = 'm{number}'\nhost = '127.0.0.{number}'\n");
-    GROUPS.to_owned() + &machine_numbers.iter().map(format_machine).collect::<String>()
+    let format_machine =
+        |number| format!("[[machine]]\nname = 'm{number}'\nhost = '127.0.0.{number}'\n");
+    GROUPS.to_owned()
+        + &machine_numbers
+            .iter()
+            .map(format_machine)
+            .collect::<String>()
 }
 
 fn copy_path(source: &Path, destination: &Path) {
-    expect_success(Command::new("cp").arg("-aT").args([source, destination]).output().unwrap());
+    expect_success(
+        Command::new("cp")
+            .arg("-aT")
+            .args([source, destination])
+            .output()
+            .unwrap(),
+    );
 }
 
 fn block_on<T>(future: impl Future<Output = T>) -> T {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build();
     runtime.unwrap().block_on(future)
 }
 
@@ -41,7 +54,10 @@ struct Machines {
 
 impl Machines {
     fn create() -> Self {
-        Self { parent: Cluster::create_empty(), key_count: 0.into() }
+        Self {
+            parent: Cluster::create_empty(),
+            key_count: 0.into(),
+        }
     }
 
     /// Starts machines 1 to 3, and commits 40 keys.
@@ -71,14 +87,22 @@ impl Machines {
 
     #[track_caller]
     fn expect_refusal(&self, machine: &str, arguments: &str, expected: &str) {
-        assert_refused(self.create_command(machine, arguments).output().unwrap(), expected);
+        assert_refused(
+            self.create_command(machine, arguments).output().unwrap(),
+            expected,
+        );
     }
 
     fn run_init(&self, topology: &str) -> Output {
         let path = self.get_path("topology.toml");
         fs::write(&path, topology).unwrap();
-        let profile = if cfg!(debug_assertions) { "dev" } else { "release" };
-        let mut command = self.create_command(OPERATOR, &format!("init -p metastore --profile {profile}"));
+        let profile = if cfg!(debug_assertions) {
+            "dev"
+        } else {
+            "release"
+        };
+        let mut command =
+            self.create_command(OPERATOR, &format!("init -p metastore --profile {profile}"));
         command.arg("--topology").arg(path).output().unwrap()
     }
 
@@ -88,7 +112,10 @@ impl Machines {
         if fs::create_dir(&destination).is_ok() {
             std::os::unix::fs::symlink(source.join("bin"), destination.join("bin")).unwrap();
         }
-        for name in ["cluster.json", "tls"].iter().filter(|name| source.join(name).exists()) {
+        for name in ["cluster.json", "tls"]
+            .iter()
+            .filter(|name| source.join(name).exists())
+        {
             copy_path(&source.join(name), &destination.join(name));
         }
     }
@@ -103,9 +130,12 @@ impl Machines {
 
     /// Returns `field` of every node, by name.
     fn get_fields(&self, field: &str) -> Value {
-        let status: Value = serde_json::from_str(&self.run_pavane(OPERATOR, "status --json")).unwrap();
+        let status: Value =
+            serde_json::from_str(&self.run_pavane(OPERATOR, "status --json")).unwrap();
         let nodes = status["nodes"].as_array().unwrap().iter();
-        nodes.map(|node| (node["name"].as_str().unwrap(), node[field].clone())).collect()
+        nodes
+            .map(|node| (node["name"].as_str().unwrap(), node[field].clone()))
+            .collect()
     }
 
     /// Returns a client of the newest gateway.
@@ -120,7 +150,10 @@ impl Machines {
         block_on(async {
             for _ in 0..count {
                 let key = self.key_count.load(Ordering::Relaxed).to_string();
-                let write = Write { key: key.as_str().into(), value: Some(key.into()) };
+                let write = Write {
+                    key: key.as_str().into(),
+                    value: Some(key.into()),
+                };
                 client.commit_writes(Vec::new(), vec![write]).await.unwrap();
                 self.key_count.fetch_add(1, Ordering::Relaxed);
             }
@@ -132,7 +165,10 @@ impl Machines {
         let numbers = Vec::from_iter(0..self.key_count.load(Ordering::Relaxed));
         block_on(async {
             for chunk in numbers.chunks(500) {
-                let keys = chunk.iter().map(|number| number.to_string().into()).collect();
+                let keys = chunk
+                    .iter()
+                    .map(|number| number.to_string().into())
+                    .collect();
                 let items = client.call(&read::Request { keys }).await.unwrap().items;
                 assert_eq!(items.len(), chunk.len());
                 for item in items {
@@ -171,12 +207,21 @@ impl Drop for Machines {
 #[track_caller]
 fn assert_refused(output: Output, expected: &str) {
     let stderr = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.code() == Some(2) && stderr.contains(expected), "{}: {stderr}", output.status);
+    assert!(
+        output.status.code() == Some(2) && stderr.contains(expected),
+        "{}: {stderr}",
+        output.status
+    );
 }
 
 fn assert_private(path: &Path) {
     let mode = fs::metadata(path).unwrap().permissions().mode() & 0o777;
-    assert_eq!(mode, if path.is_dir() { 0o700 } else { 0o600 }, "{}", path.display());
+    assert_eq!(
+        mode,
+        if path.is_dir() { 0o700 } else { 0o600 },
+        "{}",
+        path.display()
+    );
     for entry in fs::read_dir(path).into_iter().flatten() {
         assert_private(&entry.unwrap().path());
     }
@@ -215,11 +260,22 @@ fn added_machines_and_a_lost_manifest_lose_no_key() {
 fn stored_data_is_accessible_to_its_owner_only() {
     let machines = Machines::start("tls = true\n");
     machines.run_pavane("m3", "down");
-    for path in ["m3/nodes", "m3/logs", "operator/tls", "operator/cluster.json"] {
+    for path in [
+        "m3/nodes",
+        "m3/logs",
+        "operator/tls",
+        "operator/cluster.json",
+    ] {
         assert_private(&machines.get_path(path));
     }
     let directory = machines.get_path("m3/nodes/shard-0-2");
-    expect_success(Command::new("chmod").args(["-R", "go+rX"]).arg(&directory).output().unwrap());
+    expect_success(
+        Command::new("chmod")
+            .args(["-R", "go+rX"])
+            .arg(&directory)
+            .output()
+            .unwrap(),
+    );
     machines.run_pavane("m3", "start shard-0-2");
     machines.run_pavane("m3", "down");
     assert_private(&directory);
@@ -229,8 +285,14 @@ fn stored_data_is_accessible_to_its_owner_only() {
 fn topology_without_a_required_kind_is_refused() {
     let machines = Machines::create();
     let without_sequencer = GROUPS.replace("{ kind = 'sequencer', replicas = 3 },", "");
-    assert_refused(machines.run_init(&without_sequencer), "no node hosts role `Sequencer`");
-    assert_refused(machines.run_init(&GROUPS.replace("count = 2", "count = 0")), "no node hosts role `Shard`");
+    assert_refused(
+        machines.run_init(&without_sequencer),
+        "no node hosts role `Sequencer`",
+    );
+    assert_refused(
+        machines.run_init(&GROUPS.replace("count = 2", "count = 0")),
+        "no node hosts role `Shard`",
+    );
 }
 
 #[test]
@@ -242,11 +304,18 @@ fn planned_operations_keep_a_majority_and_a_dead_machine_is_replaced() {
     machines.expect_refusal("m1", "restart", expected);
     machines.expect_refusal("m1", "restart gateway-0 shard-0-0", expected);
     let topology = format_topology(&[1, 2, 3, 4]);
-    assert_refused(machines.run_init(&topology.replace("127.0.0.2", "127.0.0.9")), expected);
+    assert_refused(
+        machines.run_init(&topology.replace("127.0.0.2", "127.0.0.9")),
+        expected,
+    );
     expect_success(machines.run_init(&topology));
     machines.distribute_files("m4");
     machines.expect_refusal("m4", "move shard-0-0", expected);
-    machines.expect_refusal("m4", "replace m2 --trust-disks", "only replaces a dead replica");
+    machines.expect_refusal(
+        "m4",
+        "replace m2 --trust-disks",
+        "only replaces a dead replica",
+    );
     machines.expect_refusal("m4", "move shard-0-1 shard-0-2", "move one at a time");
     assert_eq!(machines.get_fields("pid"), pids);
 
@@ -294,7 +363,11 @@ fn replaced_process_never_counts_again() {
     machines.run_pavane("m1", "up --machine m1");
     for name in OLD_NODES.split(' ') {
         let log_path = machines.get_path(&format!("m3/logs/{name}.log"));
-        wait_until(|| fs::read_to_string(&log_path).unwrap().contains("was moved to 127.0.0.4"));
+        wait_until(|| {
+            fs::read_to_string(&log_path)
+                .unwrap()
+                .contains("was moved to 127.0.0.4")
+        });
     }
     machines.run_pavane("m4", "up --machine m4");
     machines.run_pavane(OPERATOR, "status --wait");
@@ -302,7 +375,8 @@ fn replaced_process_never_counts_again() {
     // A live replica moves back onto its outdated directory.
     machines.distribute_files("m3");
     machines.run_under_load(|| _ = machines.run_pavane("m3", "move shard-0-2 --to m3"));
-    machines.run_under_load(|| _ = machines.run_pavane("m1", "kill shard-0-0 shard-1-0 sequencer-0-0"));
+    machines
+        .run_under_load(|| _ = machines.run_pavane("m1", "kill shard-0-0 shard-1-0 sequencer-0-0"));
 }
 
 #[test]
@@ -317,7 +391,11 @@ fn gateways_and_storage_nodes_join_a_running_cluster() {
     let addresses = machines.get_fields("http_address");
     let gateway = addresses["gateway-0"].as_str().unwrap();
     wait_until(|| call_gateway(gateway, "describe_store", &json!({}))["storage_count"] == 2);
-    call_gateway(gateway, "assign_leases", &json!({"names": ["a", "b"], "ttl_ms": 60_000}));
+    call_gateway(
+        gateway,
+        "assign_leases",
+        &json!({"names": ["a", "b"], "ttl_ms": 60_000}),
+    );
     wait_until(|| call_gateway(gateway, "get_holder_statistics", &json!({}))["held_count"] == 2);
     let new_pids = machines.get_fields("pid");
     for (name, pid) in pids.as_object().unwrap() {
@@ -330,30 +408,45 @@ fn verify_https_certificate(tls_directory: &Path, address: &str) -> std::io::Res
     let config = load_client_config(tls_directory, Identity::Client).unwrap();
     let host = address.split(':').next().unwrap().to_owned();
     let mut session = rustls::ClientConnection::new(config, host.try_into().unwrap()).unwrap();
-    session.complete_io(&mut std::net::TcpStream::connect(address)?).map(drop)
+    session
+        .complete_io(&mut std::net::TcpStream::connect(address)?)
+        .map(drop)
 }
 
 #[test]
 fn certificates_and_a_host_change_while_the_cluster_serves() {
     let machines = Machines::start("tls = true\n");
-    let format_with_host = |host| "tls = true\n".to_owned() + &format_topology(&[1, 2, 3]).replace("127.0.0.1", host);
+    let format_with_host =
+        |host| "tls = true\n".to_owned() + &format_topology(&[1, 2, 3]).replace("127.0.0.1", host);
     // Release 0.2.0 discarded the authority's key.
     for name in [OPERATOR, "m1", "m2", "m3"] {
         _ = fs::remove_file(machines.get_path(&format!("{name}/tls/ca.key")));
     }
     machines.distribute_files("old-client");
-    assert_refused(machines.run_init(&format_with_host("127.0.0.7")), "certificates renew");
+    assert_refused(
+        machines.run_init(&format_with_host("127.0.0.7")),
+        "certificates renew",
+    );
 
     let pids = machines.get_fields("pid");
     machines.run_under_load(|| {
         machines.run_pavane(OPERATOR, "certificates add-authority");
-        machines.expect_refusal(OPERATOR, "certificates remove-old-authorities", "does not accept");
-        copy_path(&machines.get_path("m2/tls/ca.pem"), &machines.get_path("old-client/tls/ca.pem"));
+        machines.expect_refusal(
+            OPERATOR,
+            "certificates remove-old-authorities",
+            "does not accept",
+        );
+        copy_path(
+            &machines.get_path("m2/tls/ca.pem"),
+            &machines.get_path("old-client/tls/ca.pem"),
+        );
         machines.run_pavane(OPERATOR, "certificates renew");
         machines.run_pavane("old-client", "status --wait");
         machines.run_pavane(OPERATOR, "status --wait");
     });
-    machines.run_under_load(|| _ = machines.run_pavane(OPERATOR, "certificates remove-old-authorities"));
+    machines.run_under_load(|| {
+        _ = machines.run_pavane(OPERATOR, "certificates remove-old-authorities")
+    });
     machines.expect_refusal("old-client", "status --wait --timeout 0", "is unreachable");
     assert_eq!(machines.get_fields("pid"), pids);
 

@@ -2,12 +2,13 @@
 
 use pavane_core::Recovery;
 
-use super::{ClusterDirectory, ClusterId, ConfigError, RestoreMarker, StorageMarker};
+use super::{ClusterDirectory, ClusterId, ConfigError, NodeEntry, RestoreMarker, StorageMarker};
 
 /// The markers of one node.
 pub(crate) struct DiskHistory {
     directory: ClusterDirectory,
     name: String,
+    generation: u64,
     cluster_id: ClusterId,
     storage: Option<StorageMarker>,
     restore: RestoreMarker,
@@ -16,13 +17,15 @@ pub(crate) struct DiskHistory {
 impl DiskHistory {
     pub fn load(
         directory: &ClusterDirectory,
-        name: &str,
+        node: &NodeEntry,
         cluster_id: ClusterId,
     ) -> Result<Self, ConfigError> {
+        let name = &node.name;
         let storage = directory.load_storage_marker(name)?;
         Ok(Self {
             directory: directory.clone(),
             name: name.to_owned(),
+            generation: node.generation,
             cluster_id,
             storage: storage.filter(|marker| marker.cluster_id == cluster_id),
             restore: directory.load_restore_marker(name)?.unwrap_or_default(),
@@ -39,6 +42,7 @@ impl DiskHistory {
     pub fn describe_recovery(&self, is_log_empty: bool) -> Recovery {
         Recovery {
             id: 0,
+            generation: self.generation,
             has_lost_disk: is_log_empty && self.storage.is_some(),
             restore_time_ms: self.restore.time_ms,
             accepts_loss: self.restore.accepts_loss && self.storage != Some(self.create_marker()),

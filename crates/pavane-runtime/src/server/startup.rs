@@ -55,7 +55,7 @@ impl Server {
             node: entry.name.clone(),
         };
         let path = directory.get_node_directory(name);
-        let mut history = DiskHistory::load(directory, name, manifest.cluster_id)?;
+        let mut history = DiskHistory::load(directory, &entry, manifest.cluster_id)?;
         let suspension_file = SuspensionFile::load(&path)?;
         let create_node = || {
             let mut node = Node::new(kind, config.clone());

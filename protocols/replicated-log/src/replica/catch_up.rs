@@ -1,7 +1,7 @@
 //! Pulling missing entries.
 
 use crate::Replica;
-use crate::messages::{Append, Chunk, Entry, Position, Pull, Term, get_entry_bytes};
+use crate::messages::{Append, Chunk, Entry, Generations, Position, Pull, Term, get_entry_bytes};
 use pavane::prelude::*;
 use std::collections::VecDeque;
 
@@ -139,19 +139,25 @@ impl Replica {
 
     /// Handles the reply to a pull of `term`. After a timeout, the leader's next message starts
     /// the catch-up again.
-    pub(crate) fn end_pull(&mut self, term: Term, chunk: Option<Chunk>, context: &mut Context) {
+    pub(crate) fn end_pull(
+        &mut self,
+        term: Term,
+        reply: Option<(Max<Chunk>, Generations)>,
+        context: &mut Context,
+    ) {
         if term != *self.term {
             return;
         }
         self.catch_up = CatchUp::Idle;
-        let Some(Chunk {
-            append,
-            is_first,
-            is_last,
-        }) = chunk
+        let Some((Max(chunk), _)) = reply.filter(|reply| self.learn_generations(&reply.1, context))
         else {
             return;
         };
+        let Chunk {
+            append,
+            is_first,
+            is_last,
+        } = chunk;
         // The source's log begins with a checkpoint, so it replaces the entries that it dropped.
         if is_first && !self.matches_leader(append.previous) {
             self.reset_log(append.previous);

@@ -2,7 +2,7 @@
 
 use super::{Backlog, CatchUp};
 use crate::Replica;
-use crate::messages::{Ballot, DiskReport, Term};
+use crate::messages::{Ballot, DiskReport, Term, VoteRequest};
 use pavane::prelude::*;
 
 const MAX_BACKOFF_EXPONENT: u64 = 3;
@@ -87,8 +87,13 @@ impl Replica {
         ballot.term > *self.term && ballot.last >= self.get_last()
     }
 
-    /// Replies if this replica would vote for `ballot`, and has no leader.
-    pub(crate) fn grant_pre_vote(&mut self, ballot: Ballot, context: &mut Context) -> Option<()> {
+    /// Replies if this replica would grant `request`, and has no leader.
+    pub(crate) fn grant_pre_vote(
+        &mut self,
+        request: VoteRequest,
+        context: &mut Context,
+    ) -> Option<()> {
+        let ballot = self.accept_vote_request(request, context)?;
         // A candidate whose own term is higher ignores the present leader, so only an election
         // can bring it back.
         let candidate_term = ballot.term - 1;
@@ -105,15 +110,15 @@ impl Replica {
     /// and it yields only to a longer log. Otherwise the machines that start first would lead.
     pub(crate) fn grant_recovery(
         &mut self,
-        ballot: Ballot,
+        request: VoteRequest,
         candidate: Member,
         context: &mut Context,
     ) -> Option<DiskReport> {
         let is_preferred = self.election_rank == 0
             && self.election_rank_count > 1
             && candidate != context.get_member()
-            && ballot.last <= self.get_last();
-        self.grant_pre_vote(ballot, context)
+            && request.ballot.last <= self.get_last();
+        self.grant_pre_vote(request, context)
             .filter(|()| !is_preferred)
             .map(|()| self.create_disk_report())
     }
@@ -136,13 +141,14 @@ impl Replica {
         }
     }
 
-    /// Replies if this replica votes for `ballot`. The candidate has voted in `begin_campaign`.
+    /// Replies if this replica grants `request`. The candidate has voted in `begin_campaign`.
     pub(crate) fn grant_vote(
         &mut self,
-        ballot: Ballot,
+        request: VoteRequest,
         candidate: Member,
         context: &mut Context,
     ) -> Option<()> {
+        let ballot = self.accept_vote_request(request, context)?;
         if candidate == context.get_member() {
             return Some(());
         }

@@ -5,6 +5,7 @@ mod election;
 mod log;
 mod recovery;
 mod rejoin;
+mod replacement;
 mod replication;
 
 pub use catch_up::{Backlog, CatchUp};

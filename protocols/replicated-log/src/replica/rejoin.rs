@@ -15,6 +15,8 @@ pub enum VotingStatus {
     Admitted(Position),
     /// They count.
     Voting,
+    /// They never count again, because a later process has taken over this member.
+    Replaced,
 }
 
 impl Replica {
@@ -47,6 +49,9 @@ impl Replica {
     /// Publishes the voting status, and the reason why this replica or its group is not serving.
     pub(crate) fn report_status(&self, context: &mut Context) {
         let problem = match (self.has_leader(), self.is_voting()) {
+            _ if self.voting_status == VotingStatus::Replaced => {
+                Some("a later process has replaced it")
+            }
             (true, true) => self.role_problem.as_deref(),
             (true, false) => {
                 Some("rejoining: copying the log, until a majority without this replica admits it")

@@ -1,7 +1,7 @@
 //! Storing the leader's entries and applying the committed ones.
 
 use crate::Replica;
-use crate::messages::{Append, get_entry_bytes};
+use crate::messages::{Append, Generations, get_entry_bytes};
 use pavane::prelude::*;
 
 /// With more unapplied entries, a replica that won an election could not serve at once.
@@ -9,7 +9,14 @@ const MAX_CANDIDATE_UNAPPLIED_COUNT: u64 = 256;
 
 impl Replica {
     /// Handles a message of a leader, and replies if this replica counts toward its majority.
-    pub(crate) fn accept_append(&mut self, append: Append, context: &mut Context) -> Option<()> {
+    pub(crate) fn accept_append(
+        &mut self,
+        (append, generations): (Append, Generations),
+        context: &mut Context,
+    ) -> Option<()> {
+        if !self.learn_generations(&generations, context) {
+            return None;
+        }
         if append.term < *self.term {
             return None;
         }

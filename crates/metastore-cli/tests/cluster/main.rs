@@ -8,5 +8,6 @@ mod http;
 mod leases;
 mod lost_history;
 mod overload;
+mod placement;
 mod support;
 mod upgrade;

@@ -56,6 +56,8 @@ pub enum Disk {
     Old,
     /// Nothing.
     Empty,
+    /// Nothing, on another machine, as after `pavane cluster move`. The old process keeps running.
+    Replaced,
 }
 
 /// One group size, or several that each give a scenario.

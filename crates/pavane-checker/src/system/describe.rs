@@ -157,6 +157,9 @@ impl SystemMachine {
             NodeAction::Restart(Disk::Empty) => {
                 return "crashes and restarts with an empty disk".to_owned();
             }
+            NodeAction::Restart(Disk::Replaced) => {
+                return "is replaced, and keeps running".to_owned();
+            }
             NodeAction::Restart(Disk::Old) => return "has its disk copied".to_owned(),
         };
         let verb = match action.kind {

@@ -34,6 +34,10 @@ pub(super) struct StateHeader {
     /// Sorted.
     pub pending_requests: Vec<ClientRequest>,
     pub leadership: Leadership,
+    /// The states of the replaced processes of the node, by generation.
+    pub old_processes: Vec<Vec<u8>>,
+    /// Whether this is the state of such a process.
+    pub is_replaced: bool,
 }
 
 impl StateHeader {
@@ -215,6 +219,9 @@ impl SystemMachine {
 
     fn canonicalize_state(&self, index: usize, state: &[u8]) -> Vec<u8> {
         let mut header = StateHeader::split_state(state).0;
+        for process in &mut header.old_processes {
+            *process = self.canonicalize_state(index, process);
+        }
         if let Leadership::Successor(deposed) = &mut header.leadership {
             deposed.state = self.canonicalize_state(index, &deposed.state);
             deposed

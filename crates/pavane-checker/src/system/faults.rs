@@ -61,7 +61,7 @@ impl Plan {
                 rule.budgets = budgets.add_budget(name, limit)?;
             }
             self.has_old_disks |= has_old_disk;
-            self.has_disk_faults |= has_old_disk || disks.contains(&Disk::Empty);
+            self.has_disk_faults |= disks.iter().any(|&disk| disk != Disk::Intact);
             for group in self
                 .groups
                 .iter_mut()

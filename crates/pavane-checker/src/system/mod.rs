@@ -7,6 +7,7 @@ mod failover;
 mod faults;
 mod join_laws;
 mod plan;
+mod replacement;
 mod setup;
 mod steps;
 mod timing;
@@ -139,8 +140,13 @@ impl SystemMachine {
     fn find_gather(&self, message: &Message) -> Option<u64> {
         let is_gather =
             self.find_point(message)?.1.is_gather && message.header.delivery == Delivery::Once;
-        // A deposed leader can take the reply instead.
-        (is_gather && !self.has_failovers(message.header.receiver))
+        let receiver = message.header.receiver;
+        let group = receiver
+            .get_group_index()
+            .or_else(|| Some(self.plan.layout.nodes[receiver.get_node_index()?].group))?;
+        let has_replacements = self.plan.groups[group].1.disks.contains(&Disk::Replaced);
+        // A deposed leader or a replaced process can take the reply instead.
+        (is_gather && !has_replacements && !self.has_failovers(message.header.receiver))
             .then(|| get_gather_key(message.header.frame))
     }
 
@@ -274,7 +280,7 @@ impl Machine for SystemMachine {
     }
 
     fn inspect_state(&self, index: usize, state: &[u8]) -> StateInfo {
-        self.inspect_leaders(index, state)
+        self.inspect_processes(index, state)
     }
 
     fn inspect_message(&self, bytes: &[u8]) -> MessageInfo {
@@ -337,11 +343,11 @@ impl Machine for SystemMachine {
     }
 
     fn classify_message(&self, node: usize, state: &[u8], message: &[u8]) -> Readiness {
-        self.classify_at_leaders(node, state, message)
+        self.classify_at_processes(node, state, message)
     }
 
     fn run_input(&self, node: usize, state: &[u8], input: NodeInput<'_>) -> Vec<Outcome> {
-        self.run_at_leaders(node, state, input)
+        self.run_at_processes(node, state, input)
     }
 
     fn observe_event(&self, observer: &[u8], event: &[u8]) -> ObserverOutcome {
@@ -456,6 +462,9 @@ impl Machine for SystemMachine {
     }
 
     fn describe_action(&self, index: usize, state: &[u8], action: usize) -> String {
+        if let Some(text) = self.describe_old_action(index, state, action) {
+            return text;
+        }
         if let Some((deposed, action)) = self.find_deposed_action(index, state, action) {
             return format!(
                 "(deposed) {}",

@@ -55,10 +55,9 @@ impl SystemMachine {
         // A backup reserves one of the remaining restarts.
         let count_used =
             |disk| header.restart_count + u32::from(disk == Disk::Old) * header.backup_count;
-        let disks = rule
-            .disks
-            .iter()
-            .filter(|&&disk| (count_used(disk) as usize) < rule.per_node_limit);
+        let disks = rule.disks.iter().filter(|&&disk| {
+            !header.is_replaced && (count_used(disk) as usize) < rule.per_node_limit
+        });
         let restarts = disks.map(|&disk| NodeAction::Restart(disk));
         let mut actions = node.list_actions();
         let get_timer = |action: &Action| {
@@ -229,7 +228,11 @@ impl SystemMachine {
     }
 
     pub(super) fn classify_envelope(&self, index: usize, state: &[u8], bytes: &[u8]) -> Readiness {
-        let restart_count = StateHeader::split_state(state).0.restart_count;
+        let StateHeader {
+            restart_count,
+            is_replaced,
+            ..
+        } = StateHeader::split_state(state).0;
         match Envelope::decode_message(bytes) {
             Envelope::Message {
                 local_restart_count: Some(count),
@@ -262,6 +265,7 @@ impl SystemMachine {
                     false => Readiness::Ready,
                 }
             }),
+            Envelope::Restore { .. } if is_replaced => Readiness::Never,
             Envelope::Restore { .. } => {
                 match (restart_count as usize) < self.plan.get_group(index).1.per_node_limit {
                     true => Readiness::Ready,
@@ -371,6 +375,7 @@ impl StepBuilder<'_> {
             }
             NodeAction::Stop => self.header.leadership = Leadership::Stopped,
             NodeAction::Restart(Disk::Empty) => self.restart_node(node, None),
+            NodeAction::Restart(Disk::Replaced) => self.replace_node(node),
             NodeAction::Restart(kind) => {
                 let mut disk = Vec::new();
                 node.encode_disk(&mut disk);
@@ -466,6 +471,21 @@ impl StepBuilder<'_> {
         }
     }
 
+    fn replace_node(&mut self, node: &mut Node) {
+        let header = StateHeader {
+            restart_count: self.header.restart_count,
+            pending_requests: std::mem::take(&mut self.header.pending_requests),
+            is_replaced: true,
+            ..StateHeader::default()
+        };
+        self.header.old_processes.push(header.encode_state(node));
+        // The new machine has an empty disk, but has not lost one.
+        let mut disk = Vec::new();
+        node.decode_disk(None).expect("an empty disk decodes");
+        node.encode_disk(&mut disk);
+        self.restart_node(node, Some(&disk));
+    }
+
     fn restart_node(&mut self, node: &mut Node, disk: Option<&[u8]>) {
         let blocked = node
             .list_frames()
@@ -488,6 +508,7 @@ impl StepBuilder<'_> {
         node.decode_disk(disk).expect("a node decodes its own disk");
         let restart_count = u64::from(self.header.restart_count);
         let recovery = pavane_core::Recovery {
+            generation: self.header.old_processes.len() as u64,
             has_lost_disk: disk.is_none() && restart_count > 0,
             ..Default::default()
         };

@@ -3,6 +3,7 @@
 use super::bounds::{
     Bounds, KIND, NONE, create_compacted_scenario, create_scenario, enable_timers,
 };
+use crate::replica::VotingStatus;
 use crate::{Elected, Replica};
 use pavane::checker::prelude::*;
 
@@ -29,6 +30,35 @@ fn create_emptied_group(name: &str, size: usize) -> Scenario {
                 .is_some_and(|replica| *replica.has_lost_log)
         })
 }
+
+/// A replica moves to another machine, and its old process keeps running.
+pub fn create_replacement(name: &str, bounds: Bounds) -> Scenario {
+    create_scenario(
+        name,
+        3,
+        Bounds {
+            use_pre_vote: false,
+            ..bounds
+        },
+    )
+    .limit_abandonments(0)
+    .limit_timeouts(0)
+    .expect_node("a new process votes", |node| {
+        node.get_role::<Replica>().is_some_and(|replica| {
+            replica.is_voting() && replica.generations.get_generation(node.get_member()) > 0
+        })
+    })
+    .expect_node("an old process learns of its successor", |node| {
+        node.get_role::<Replica>()
+            .is_some_and(|replica| replica.voting_status == VotingStatus::Replaced)
+    })
+}
+
+pub const REPLACED: Bounds = Bounds {
+    restarts: 1,
+    disks: &[Disk::Replaced],
+    ..NONE
+};
 
 #[rustfmt::skip]
 pub fn list_scenarios() -> Vec<Scenario> {
@@ -63,6 +93,8 @@ pub fn list_scenarios() -> Vec<Scenario> {
     scenarios.extend([
         create_emptied_group("emptied-group", 3).allow_restarts_per_node(KIND, 1, &[Disk::Empty]),
         create_emptied_group("emptied-twice", 1).allow_restarts_per_node(KIND, 2, &[Disk::Intact, Disk::Empty]),
+        create_replacement("replacement", Bounds { elections: 1, rejoins: 1, catch_ups: 1, heartbeats: 1, ..REPLACED }),
+        create_replacement("replacement-in-recovery", Bounds { has_leader: false, recoveries: 1, elections: 1, ..REPLACED }),
     ]);
     scenarios
 }

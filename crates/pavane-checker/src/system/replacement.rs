@@ -1,0 +1,131 @@
+//! The old processes of a node that was replaced.
+//!
+//! Their states lie inside that of the current process. They take every step but a restart, their
+//! outputs leave, and each message to the node reaches any one process that can receive it.
+
+use pavane_core::encode;
+
+use super::SystemMachine;
+use super::encoding::StateHeader;
+use crate::machine::{NodeInput, Outcome, Readiness, StateInfo};
+
+fn list_old_processes(state: &[u8]) -> Vec<Vec<u8>> {
+    StateHeader::split_state(state).0.old_processes
+}
+
+impl SystemMachine {
+    /// Describes `state`. The actions of its old processes follow its own, and the views are its own.
+    pub(super) fn inspect_processes(&self, index: usize, state: &[u8]) -> StateInfo {
+        let mut info = self.inspect_leaders(index, state);
+        for process in list_old_processes(state) {
+            let other = self.inspect_node(index, &process);
+            info.actions.extend(other.actions);
+            info.frames.extend(other.frames);
+            info.goals |= other.goals;
+            info.pending_request_count += other.pending_request_count;
+            info.violation = info.violation.or(other.violation);
+        }
+        info
+    }
+
+    /// Returns the index of an old process and of one of its actions, if `action` is not the current one's.
+    fn find_old_action(&self, index: usize, state: &[u8], action: usize) -> Option<(usize, usize)> {
+        let processes = Some(list_old_processes(state)).filter(|list| !list.is_empty())?;
+        let mut action = action.checked_sub(self.inspect_leaders(index, state).actions.len())?;
+        for (process_index, process) in processes.iter().enumerate() {
+            match action.checked_sub(self.inspect_node(index, process).actions.len()) {
+                Some(remainder) => action = remainder,
+                None => return Some((process_index, action)),
+            }
+        }
+        None
+    }
+
+    pub(super) fn describe_old_action(
+        &self,
+        index: usize,
+        state: &[u8],
+        action: usize,
+    ) -> Option<String> {
+        let (process_index, action) = self.find_old_action(index, state, action)?;
+        let text = crate::machine::Machine::describe_action(
+            self,
+            index,
+            &list_old_processes(state)[process_index],
+            action,
+        );
+        Some(format!("(replaced) {text}"))
+    }
+
+    /// Returns whether any process of the node can receive the message `bytes`.
+    pub(super) fn classify_at_processes(
+        &self,
+        index: usize,
+        state: &[u8],
+        bytes: &[u8],
+    ) -> Readiness {
+        let mut readiness = self.classify_at_leaders(index, state, bytes);
+        for process in list_old_processes(state) {
+            readiness = match (readiness, self.classify_envelope(index, &process, bytes)) {
+                (Readiness::Ready, _) | (_, Readiness::Never) => readiness,
+                (_, other) => other,
+            };
+        }
+        readiness
+    }
+
+    /// Runs `input` on each process that can take it, as alternatives.
+    pub(super) fn run_at_processes(
+        &self,
+        index: usize,
+        state: &[u8],
+        input: NodeInput<'_>,
+    ) -> Vec<Outcome> {
+        let bytes = match input {
+            NodeInput::Message(bytes) => bytes,
+            NodeInput::Action(action) => {
+                return match self.find_old_action(index, state, action) {
+                    Some((process_index, action)) => self.run_at_old_process(
+                        index,
+                        state,
+                        process_index,
+                        NodeInput::Action(action),
+                    ),
+                    None => self.run_at_leaders(index, state, input),
+                };
+            }
+        };
+        let mut outcomes = Vec::new();
+        for (process_index, process) in list_old_processes(state).iter().enumerate() {
+            if self.classify_envelope(index, process, bytes) == Readiness::Ready {
+                outcomes.extend(self.run_at_old_process(index, state, process_index, input));
+            }
+        }
+        if outcomes.is_empty() || self.classify_at_leaders(index, state, bytes) == Readiness::Ready
+        {
+            outcomes.extend(self.run_at_leaders(index, state, input));
+        }
+        outcomes
+    }
+
+    fn run_at_old_process(
+        &self,
+        index: usize,
+        state: &[u8],
+        process_index: usize,
+        input: NodeInput<'_>,
+    ) -> Vec<Outcome> {
+        let (mut header, body) = StateHeader::split_state(state);
+        let mut outcomes = self.run_step(index, &header.old_processes[process_index], input);
+        for outcome in &mut outcomes {
+            outcome
+                .notes
+                .insert(0, "at the replaced process".to_owned());
+            if outcome.violation.is_none() {
+                header.old_processes[process_index] = std::mem::take(&mut outcome.state);
+                outcome.state = [&encode(&header), body].concat();
+            }
+        }
+        outcomes
+    }
+}

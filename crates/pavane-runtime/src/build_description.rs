@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pavane_core::{NodeKind, ProcedureInfo, System};
+use pavane_core::{NodeKind, ProcedureInfo, StorageDescription, System};
 use serde::{Deserialize, Serialize};
 
 /// The properties of a build of one node kind that decide how it can be deployed.
@@ -18,6 +18,8 @@ pub struct BuildDescription {
     pub has_durable_state: bool,
     /// Whether it has an `on request` procedure.
     pub has_requests: bool,
+    /// The types of its durable fields.
+    pub storage: StorageDescription,
     /// The fingerprint of each procedure of the protocol, including its types.
     fingerprints: BTreeMap<String, u64>,
     /// The procedures of which the kind has a part, and whether such a part receives messages or is stored.
@@ -58,6 +60,7 @@ impl BuildDescription {
                 || kind.list_parts().any(|part| part.procedure.is_durable),
             has_requests: triggers
                 .any(|trigger| matches!(trigger.kind, pavane_core::TriggerKind::Request(_))),
+            storage: kind.describe_storage(),
             fingerprints: fingerprints.collect(),
             hosted_procedures,
         }

@@ -3,6 +3,7 @@
 
 use std::io;
 
+pub use pavane_core::{StorageConflict, StorageDescription};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -19,6 +20,8 @@ use crate::wire::{MAX_HANDSHAKE_BYTES, PREAMBLE, Packet, WireError, decode_packe
 pub enum ControlRequest {
     /// Changes nothing.
     Describe,
+    /// Changes nothing, and lists the fields of another build that the node could not read.
+    CheckStorage(StorageDescription),
     /// Merges `placement` into the node's.
     UpdatePlacement {
         /// The new placement.
@@ -41,6 +44,8 @@ pub struct NodeDescription {
     pub build: BuildDescription,
     /// Whether its write-ahead log was empty when the process started.
     pub has_started_empty: bool,
+    /// The result of [`ControlRequest::CheckStorage`].
+    pub storage_conflicts: Vec<StorageConflict>,
 }
 
 /// Sends [`ControlRequest`]s.

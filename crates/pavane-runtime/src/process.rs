@@ -42,6 +42,9 @@ struct QueryArguments {
     /// Prints the description of the build as JSON
     #[arg(long)]
     describe_build: bool,
+    /// Prints, as JSON, the fields of the storage description in this file that the build cannot open
+    #[arg(long)]
+    check_storage: Option<PathBuf>,
 }
 
 fn run_query(
@@ -49,9 +52,13 @@ fn run_query(
     kind: &NodeKind,
     query: &QueryArguments,
 ) -> Result<(), Box<dyn Error>> {
-    match &query.check_topology {
-        Some(path) => Topology::load(path)?.validate_protocol(system)?,
-        None => serde_json::to_writer(std::io::stdout(), &BuildDescription::new(system, kind))?,
+    if let Some(path) = &query.check_topology {
+        Topology::load(path)?.validate_protocol(system)?;
+    } else if let Some(path) = &query.check_storage {
+        let other = serde_json::from_slice(&std::fs::read(path)?)?;
+        serde_json::to_writer(std::io::stdout(), &kind.list_storage_conflicts(&other))?;
+    } else {
+        serde_json::to_writer(std::io::stdout(), &BuildDescription::new(system, kind))?;
     }
     Ok(())
 }

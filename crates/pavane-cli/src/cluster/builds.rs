@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use pavane_runtime::control::BuildDescription;
+use pavane_runtime::config::Manifest;
+use pavane_runtime::control::{BuildDescription, StorageConflict};
 
 use super::survey::Survey;
 use super::{Cluster, summarize_items};
@@ -24,18 +25,12 @@ pub struct Build {
     pub descriptions: BTreeMap<String, BuildDescription>,
 }
 
-/// Lists the reasons for which nodes of the `left` and of the `right` builds cannot work together.
-pub fn list_incompatibilities<'a>(
-    left: impl IntoIterator<Item = &'a BuildDescription>,
-    right: &'a [BuildDescription],
-) -> BTreeSet<String> {
-    let pairs = left
-        .into_iter()
-        .flat_map(|left| right.iter().map(move |right| (left, right)));
-    pairs
-        .flat_map(|(left, right)| left.list_incompatible_procedures(right))
-        .map(|name| format!("procedure `{name}` differs"))
-        .collect()
+/// Returns whether a node of `kind` refuses data with `conflict`, under the parameters of `manifest`.
+pub fn is_refused(conflict: &StorageConflict, manifest: &Manifest, kind: &str) -> bool {
+    !conflict.is_unknown
+        || !manifest
+            .get_parameters(kind)
+            .get_or("Node", "drop_unknown_fields", false)
 }
 
 impl Build {
@@ -74,13 +69,37 @@ impl Build {
         update_file(&self.directory.join(DEPLOYED_MARKER), self.list_hashes()).map(drop)
     }
 
-    /// Fails unless nodes of this build can run beside the running ones.
-    pub fn verify_compatibility(&self, survey: &Survey) -> Result<()> {
+    /// Lists the fields that `running` has stored and this build cannot open.
+    fn list_storage_conflicts(&self, running: &BuildDescription) -> Result<Vec<StorageConflict>> {
+        let own = self.descriptions.get(&running.kind);
+        if own.is_none_or(|own| own.storage == running.storage) {
+            return Ok(Vec::new());
+        }
+        let file = tempfile::NamedTempFile::new()?;
+        fs::write(&file, serde_json::to_vec(&running.storage)?)?;
+        let mut command = Command::new(self.directory.join(&running.kind));
+        let output = command.arg("--check-storage").arg(file.path()).output()?;
+        serde_json::from_slice(&output.stdout).with_context(|| format!("{command:?} failed"))
+    }
+
+    /// Fails unless nodes of this build, with the parameters of `cluster`, can replace the running ones
+    /// one at a time.
+    pub fn verify_compatibility(&self, cluster: &Cluster, survey: &Survey) -> Result<()> {
         // A cluster that is mixed already needs restarts to become uniform.
-        if !list_incompatibilities(&survey.builds, &survey.builds).is_empty() {
+        if !survey.incompatibilities.is_empty() {
             return Ok(());
         }
-        let mut reasons = list_incompatibilities(self.descriptions.values(), &survey.builds);
+        for (running, _) in &survey.builds {
+            let mut conflicts = self.list_storage_conflicts(running)?;
+            conflicts.retain(|conflict| is_refused(conflict, &cluster.manifest, &running.kind));
+            ensure!(
+                conflicts.is_empty(),
+                "the build in {} cannot open the data of the running nodes, so nothing was changed:\n  {}",
+                self.directory.display(),
+                summarize_items(conflicts.iter().map(ToString::to_string), "\n  ")
+            );
+        }
+        let mut reasons = survey.list_incompatibilities(cluster, self.descriptions.values())?;
         if survey
             .reports
             .iter()
@@ -149,7 +168,8 @@ pub fn roll_back_build(mut cluster: Cluster) -> Result<()> {
         "the build in {} is from an earlier release of Pavane, which cannot read this directory",
         previous.directory.display()
     );
-    previous.verify_compatibility(&Survey::run(&mut cluster)?)?;
+    let survey = Survey::run(&mut cluster)?;
+    previous.verify_compatibility(&cluster, &survey)?;
     previous.install(&cluster)?;
     print_line(
         "Installed the previous build; roll it out with `pavane cluster restart`, or `up` if the nodes are stopped",

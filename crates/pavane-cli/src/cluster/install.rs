@@ -125,7 +125,11 @@ impl InstallArguments {
             None => previous_manifest.with_context(describe_absence)?.clone(),
         };
         if let Some((previous, survey)) = previous.as_ref().zip(survey.as_ref()) {
-            build.verify_compatibility(survey)?;
+            let updated = Cluster {
+                directory: directory.clone(),
+                manifest: manifest.clone(),
+            };
+            build.verify_compatibility(&updated, survey)?;
             ensure!(
                 manifest.tls == previous.manifest.tls
                     || previous.list_answering_nodes(survey).is_empty(),

@@ -437,7 +437,7 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
             // A survey waits for unreachable nodes, so the start of a deployed build goes without.
             let build = cluster.inspect_build();
             if !build.is_deployed() {
-                build.verify_compatibility(&Survey::run(&mut cluster.clone())?)?;
+                build.verify_compatibility(cluster, &Survey::run(&mut cluster.clone())?)?;
             }
             start::start_nodes(
                 cluster,

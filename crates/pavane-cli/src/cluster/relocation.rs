@@ -128,7 +128,7 @@ impl MoveArguments {
         names: &BTreeSet<String>,
     ) -> Result<Goal> {
         let build = cluster.inspect_build();
-        build.verify_compatibility(survey)?;
+        build.verify_compatibility(cluster, survey)?;
         let is_moved = |replica: &NodeReport| names.contains(&replica.name);
         let mut goal = Goal::Voting;
         for replicas in survey.reports.chunk_by(is_same_group) {

@@ -32,7 +32,9 @@ pub fn restart_nodes(
     timeout: Duration,
 ) -> Result<()> {
     survey.verify_agreement()?;
-    cluster.inspect_build().verify_compatibility(survey)?;
+    cluster
+        .inspect_build()
+        .verify_compatibility(cluster, survey)?;
     for node in nodes {
         verify_restart(&survey.reports, node).context("no node was stopped")?;
     }

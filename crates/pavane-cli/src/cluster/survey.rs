@@ -1,23 +1,26 @@
 //! Learns the placement and the builds of the running nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
+use pavane_runtime::config::NodeEntry;
 use pavane_runtime::control::{BuildDescription, ControlRequest};
 
-use super::builds::list_incompatibilities;
+use super::builds::is_refused;
 use super::status::{NodeReport, StatusClient, list_problems};
 use super::{Cluster, summarize_items};
 
-/// A node that is added during a survey needs one further round.
+/// A changed placement needs one further round.
 const MAX_ROUND_COUNT: usize = 3;
 
 /// The state of all nodes.
 pub struct Survey {
     /// One for each node of the manifest.
     pub reports: Vec<NodeReport>,
-    /// The distinct builds that run.
-    pub builds: Vec<BuildDescription>,
+    /// The builds that run, each with one of its nodes.
+    pub builds: Vec<(BuildDescription, NodeEntry)>,
+    /// The reasons for which those builds cannot work together.
+    pub incompatibilities: BTreeSet<String>,
     conflicts: Vec<String>,
 }
 
@@ -46,36 +49,76 @@ impl Survey {
                         node.name
                     ));
                 }
-                builds.push(description.build);
+                builds.push((description.build, node.clone()));
             }
             if manifest == cluster.manifest {
-                return Ok(Self {
+                let mut survey = Self {
                     reports,
                     builds,
+                    incompatibilities: BTreeSet::new(),
                     conflicts,
-                });
+                };
+                let builds = survey.builds.iter().map(|(build, _)| build);
+                survey.incompatibilities = survey.list_incompatibilities(cluster, builds)?;
+                return Ok(survey);
             }
             cluster.manifest = manifest;
         }
-        anyhow::bail!(
-            "the placement changed {MAX_ROUND_COUNT} times during this command; run it again"
-        )
+        bail!("the placement changed {MAX_ROUND_COUNT} times during this command; run it again")
+    }
+
+    /// Lists the messages and log entries of `builds` that a running node would refuse.
+    pub fn list_incompatibilities<'a>(
+        &self,
+        cluster: &Cluster,
+        builds: impl Iterator<Item = &'a BuildDescription>,
+    ) -> Result<BTreeSet<String>> {
+        let mut reasons = BTreeSet::new();
+        for build in builds {
+            for (running, node) in &self.builds {
+                let names = build.list_incompatible_procedures(running);
+                reasons.extend(
+                    names
+                        .iter()
+                        .map(|name| format!("procedure `{name}` differs")),
+                );
+                if build.kind != running.kind
+                    || !build.is_replicated
+                    || build.storage == running.storage
+                {
+                    continue;
+                }
+                let request = ControlRequest::CheckStorage(build.storage.clone());
+                let response = StatusClient::new(cluster)?
+                    .send_requests(&[node], &request)?
+                    .remove(0)?;
+                let conflicts = (response.storage_conflicts.iter()).filter(|conflict| {
+                    conflict.is_replicated && is_refused(conflict, &cluster.manifest, &node.kind)
+                });
+                reasons.extend(conflicts.map(|conflict| {
+                    format!(
+                        "running replicas cannot read the new type of `{}`",
+                        conflict.field
+                    )
+                }));
+            }
+        }
+        Ok(reasons)
     }
 
     /// Fails if a running node has a manifest that contradicts this directory's.
     pub fn verify_agreement(&self) -> Result<()> {
-        anyhow::ensure!(self.conflicts.is_empty(), "{}", self.conflicts.join("\n"));
+        ensure!(self.conflicts.is_empty(), "{}", self.conflicts.join("\n"));
         Ok(())
     }
 
     /// Fails if the running nodes disagree about the manifest, or run incompatible builds.
     pub fn verify_uniformity(&self) -> Result<()> {
         self.verify_agreement()?;
-        let incompatibilities = list_incompatibilities(&self.builds, &self.builds);
-        anyhow::ensure!(
-            incompatibilities.is_empty(),
+        ensure!(
+            self.incompatibilities.is_empty(),
             "the nodes run incompatible builds ({}); install one build everywhere and restart them",
-            summarize_items(incompatibilities.into_iter(), ", ")
+            summarize_items(self.incompatibilities.iter().cloned(), ", ")
         );
         Ok(())
     }

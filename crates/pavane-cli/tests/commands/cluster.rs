@@ -304,4 +304,9 @@ fn incompatible_build_is_reported_before_any_node_stops() {
     }
     assert!(is_old_build_installed());
     assert_eq!(project.call_primary("write", json!({ "value": 9 })), 3);
+
+    project.replace_text("src/lib.rs", "last_version", "newest_version");
+    let stderr = project.run_pavane(INIT_ARGUMENTS, 2).stderr;
+    assert_contains(&stderr, "cannot open the data of the running nodes");
+    assert_contains(&stderr, "`Primary.last_version`");
 }

@@ -16,6 +16,7 @@ use crate::wire::Packet;
 
 pub(super) struct Deployment {
     system: System,
+    kind: NodeKind,
     directory: ClusterDirectory,
     /// The manifest of the start, with all later changes of the placement.
     pub manifest: Manifest,
@@ -77,6 +78,7 @@ impl Deployment {
         let load_certificates = || Certificates::load(&directory.get_tls_directory());
         Ok(Self {
             system: *system,
+            kind: kind.clone(),
             directory: directory.clone(),
             placement: manifest.get_placement(),
             build: BuildDescription::new(system, kind),
@@ -192,10 +194,14 @@ impl Server {
 
     /// Runs the encoded [`ControlRequest`] in `json`, and returns the encoded response.
     pub(super) fn handle_control_request(&mut self, json: &[u8]) -> Result<Vec<u8>, String> {
+        let mut storage_conflicts = Vec::new();
         match serde_json::from_slice(json)
             .map_err(|error| format!("malformed control request: {error}"))?
         {
             ControlRequest::Describe => {}
+            ControlRequest::CheckStorage(other) => {
+                storage_conflicts = self.deployment.kind.list_storage_conflicts(&other)
+            }
             ControlRequest::ResolveInstance(id, resolution) => {
                 self.suspension_file.resolve_instance(&id, resolution)?
             }
@@ -215,6 +221,7 @@ impl Server {
             placement: self.deployment.placement.clone(),
             build: self.deployment.build.clone(),
             has_started_empty: self.deployment.has_started_empty,
+            storage_conflicts,
         };
         Ok(serde_json::to_vec(&description)
             .expect("a description has only string and integer keys"))

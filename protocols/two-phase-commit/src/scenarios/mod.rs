@@ -93,6 +93,8 @@ fn list_quick_scenarios() -> Vec<Scenario> {
                     .send("driver", get::Request {}),
             )
             .allow_restarts("participant", 1, INTACT)
+            // Lost responses would make all four requests concurrent.
+            .allow_losses(0)
             .limit_starts("pull", 1)
             .limit_timeouts(1),
     ]

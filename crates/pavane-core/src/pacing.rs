@@ -24,6 +24,17 @@ impl BatchSchedule {
     }
 }
 
+/// Running totals of a replicated role's batches on one node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BatchCounts {
+    /// The batches that the log has taken.
+    pub taken_count: u64,
+    /// The batches that it has committed.
+    pub committed_count: u64,
+    /// The messages, responses and events of the taken batches.
+    pub output_count: u64,
+}
+
 /// 2^32 divided by the golden ratio. Its multiples spread any number of groups evenly over a period.
 const PHASE_STEP: u32 = 0x9E37_79B9;
 
@@ -42,6 +53,7 @@ pub(crate) struct Pacing {
     /// The wall-clock time at which the node's time was zero.
     pub epoch: Duration,
     pub schedule: BatchSchedule,
+    pub batch_interval: Duration,
     /// By group index: whether the runtime holds the messages to that group's replicated role.
     held_groups: Vec<bool>,
 }
@@ -58,6 +70,15 @@ impl Pacing {
 }
 
 impl Context<'_> {
+    /// Returns the time between batches that the runtime has chosen for this node's load, for use as a
+    /// delay only. It is zero on a lightly loaded node.
+    pub fn get_batch_interval(&self) -> Duration {
+        match self.environment.read_timing_sample() {
+            Some(sample) => sample.select_duration(Duration::ZERO, BatchSchedule::MAX_DELAY),
+            None => self.environment.pacing.batch_interval,
+        }
+    }
+
     /// Returns the delay to this group's next turn in a period of `interval`, for use as a delay only.
     /// It is between 0.25 and 1.25 intervals.
     ///
@@ -73,13 +94,13 @@ impl Context<'_> {
     }
 
     /// Tells the runtime that the log, which is taking a batch of the replicated role, takes the next
-    /// one after `align_interval(interval)` at the earliest. Until then, loaded peers hold their messages to the role.
+    /// one after `interval` at the earliest. Until then, loaded peers hold their messages to the role.
     pub fn announce_batch_interval(&mut self, interval: Duration) {
-        let (now, delay) = (self.environment.now, self.align_interval(interval));
+        let now = self.environment.now;
         let schedule = &mut self.environment.pacing.schedule;
         let was_idle = now > schedule.next_time.saturating_add(interval / 2);
         *schedule = BatchSchedule {
-            next_time: now.saturating_add(delay),
+            next_time: now.saturating_add(interval),
             period: if was_idle { Duration::ZERO } else { interval },
         };
     }

@@ -1,6 +1,6 @@
 //! The interface through which a replicated log drives the role that it stores.
 
-use crate::Recovery;
+use crate::{BatchCounts, Recovery};
 use crate::host::Host;
 use bytes::Bytes;
 
@@ -12,6 +12,7 @@ pub struct Port {
     pub(crate) host: Host,
     pub(crate) applied_index: u64,
     pub(crate) is_start_pending: bool,
+    pub(crate) batch_counts: BatchCounts,
 }
 
 impl Port {
@@ -20,6 +21,7 @@ impl Port {
             host,
             applied_index: 0,
             is_start_pending: false,
+batch_counts: BatchCounts::default(),
         }
     }
 
@@ -135,6 +137,8 @@ impl Port {
             self.is_running(),
             "a batch was taken while the replicated role was stopped"
         );
+        self.batch_counts.taken_count += 1;
+        self.batch_counts.output_count += self.host.services.outputs.len() as u64;
         let mut payload = Vec::new();
         if self.host.has_changes {
             self.host.write_record(&mut payload, None, 0);
@@ -150,6 +154,7 @@ impl Port {
     /// # Panics
     /// If there is no such batch.
     pub fn commit_batch(&mut self, index: u64) {
+        self.batch_counts.committed_count += 1;
         self.host.release_oldest(index);
         self.applied_index = self.applied_index.max(index);
     }

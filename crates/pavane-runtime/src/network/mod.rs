@@ -4,10 +4,11 @@ mod connections;
 mod pacer;
 mod peers;
 mod schedule;
-mod thrift;
+mod surplus;
 mod waker;
 
 pub(crate) use connections::{Connection, ConnectionId, Connections, Protocol};
+pub(crate) use pacer::Share;
 pub(crate) use peers::{Peers, resolve_address};
 pub(crate) use schedule::Announcement;
 pub(crate) use waker::Waker;

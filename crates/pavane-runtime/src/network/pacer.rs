@@ -1,68 +1,174 @@
-//! Chooses how long a node batches its input and output. It performs no I/O.
+//! The controller that chooses a node's one batching interval. It performs no I/O.
 //!
-//! A read or write costs about the same for one message as for fifty, so a loaded node spends its
-//! time in the kernel unless it makes fewer calls. The pacer is a feedback loop: it lengthens the
-//! interval between calls until their rate falls to a target, and shortens it to zero while the
-//! rate is below the target.
+//! A socket call or a sync costs about the same for one message as for fifty. A leader takes one
+//! batch in each interval, and any other node reads and writes each connection once. The interval is
+//! the longer of two terms, both of which are zero on a lightly loaded node (journal/pacing.md):
+//!
+//! - The *budget* term holds the rate of calls to the node's share of its machine.
+//! - The *congestion* term follows the time for which a leader's rounds queue, wherever they do.
 
 use std::time::Duration;
 
-/// The time over which the rate is measured. It spans several intervals.
-const WINDOW: Duration = Duration::from_millis(20);
+use crate::config::{Manifest, NodeEntry};
+
+/// The calls per second and core that all nodes of one kind may make: about a tenth of the core.
+const CORE_CALL_RATE: f64 = 12_000.0;
+/// The socket calls per second that one event loop may make.
+const THREAD_CALL_RATE: f64 = 30_000.0;
+/// The cost of a round to the machine, in socket calls: the syncs and wakeups of a majority.
+const ROUND_CALL_COUNT: f64 = 36.0;
+/// With fewer messages in a round, one client at a time is being served, and a delay merges nothing.
+const MIN_ROUND_MESSAGE_COUNT: f64 = 2.5;
+
+/// The least time over which rates are measured, and the least number of intervals.
+const MIN_WINDOW: Duration = Duration::from_millis(20);
+const WINDOW_INTERVAL_COUNT: u32 = 6;
 /// A shorter interval would cost more in timers than it saves.
 const MIN_INTERVAL: Duration = Duration::from_micros(100);
-
 /// Two windows take an idle node to milliseconds, so that a sudden load builds no long queue.
 const MAX_GROWTH_FACTOR: f64 = 16.0;
+/// A leader's longest interval, as a multiple of that of other nodes. A request passes it once, and
+/// its batches cost syncs.
+const LEADER_INTERVAL_FACTOR: u32 = 6;
+/// The rounds whose median is the typical duration.
+const ROUND_SAMPLE_COUNT: usize = 15;
+/// The shortest duration of a round rises by this fraction in a second, so that it follows a new path.
+const BASE_DRIFT_RATE: f64 = 0.02;
 
-pub(super) struct Pacer {
-    target_calls_per_second: f64,
-    max_interval: Duration,
-    interval: Duration,
-    window_start: Duration,
+/// The part of its machine and of its cluster that a node is.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Share {
+    /// The machine's cores for each of its nodes, or expected leaders, of this kind.
+    core_count: f64,
+    /// The cluster's groups of this kind.
+    group_count: f64,
+}
+
+impl Share {
+    pub fn new(manifest: &Manifest, node: &NodeEntry, core_count: usize) -> Self {
+        let list_nodes = || manifest.list_nodes(&node.kind);
+        let replicas = list_nodes().filter(|other| other.is_same_group(node));
+        let replica_count = replicas.count().max(1) as f64;
+        let neighbors = list_nodes().filter(|other| other.get_host() == node.get_host());
+        Self {
+            core_count: core_count as f64 / (neighbors.count() as f64 / replica_count).max(1.0),
+            group_count: list_nodes().count() as f64 / replica_count,
+        }
+    }
+}
+
+#[derive(Default)]
+struct Window {
+    start: Duration,
     call_count: u32,
+    round_count: u32,
+    message_count: u32,
+}
+
+pub(crate) struct Pacer {
+    share: Share,
+    max_interval: Duration,
+    window: Window,
+    budget_interval: Duration,
+    interval: Duration,
+    /// The durations of the latest rounds, oldest first.
+    round_durations: [Duration; ROUND_SAMPLE_COUNT],
+    typical_round: Duration,
+    /// The duration of a round that does not queue.
+    base_round: Option<Duration>,
 }
 
 impl Pacer {
-    pub fn new(target_calls_per_second: u32, max_interval: Duration) -> Self {
+    pub fn new(share: Share, max_interval: Duration) -> Self {
         Self {
-            target_calls_per_second: target_calls_per_second.max(1).into(),
+            share,
             max_interval,
+            window: Window::default(),
+            budget_interval: Duration::ZERO,
             interval: Duration::ZERO,
-            window_start: Duration::ZERO,
-            call_count: 0,
+            round_durations: Default::default(),
+            typical_round: Duration::ZERO,
+            base_round: None,
         }
     }
 
-    /// Returns the least time between two reads, or two writes, of a paced connection.
     pub fn get_interval(&self) -> Duration {
         self.interval
     }
 
-    pub fn record_call(&mut self) {
-        self.call_count += 1;
+    /// Returns the median time from the start of a batch's replication to its commit.
+    pub fn get_typical_round(&self) -> Duration {
+        self.typical_round
     }
 
-    pub fn update_interval(&mut self, now: Duration) {
-        let elapsed = now - self.window_start;
-        if elapsed < WINDOW {
+    /// Counts a read or write of a paced connection.
+    pub fn record_call(&mut self) {
+        self.window.call_count += 1;
+    }
+
+    /// Counts the messages and responses that wait for a round.
+    pub fn record_messages(&mut self, count: u32) {
+        self.window.message_count += count;
+    }
+
+    pub fn record_round(&mut self, duration: Duration) {
+        self.window.round_count += 1;
+        self.base_round = Some(self.base_round.unwrap_or(duration).min(duration));
+        self.round_durations.rotate_left(1);
+        self.round_durations[ROUND_SAMPLE_COUNT - 1] = duration;
+        let mut durations = self.round_durations;
+        self.typical_round = *durations.select_nth_unstable(ROUND_SAMPLE_COUNT / 2).1;
+    }
+
+    pub fn update_interval(&mut self, now: Duration, is_leader: bool) {
+        let elapsed = now - self.window.start;
+        if elapsed < MIN_WINDOW.max(self.interval * WINDOW_INTERVAL_COUNT) {
             return;
         }
-        let load =
-            f64::from(self.call_count) / elapsed.as_secs_f64() / self.target_calls_per_second;
-        let interval = if load > 1.0 {
-            self.interval.max(MIN_INTERVAL)
-        } else {
-            self.interval
+        let factor = if is_leader { LEADER_INTERVAL_FACTOR } else { 1 };
+        let max_interval = self.max_interval.saturating_mul(factor);
+        let bound = |interval: Duration| match interval < MIN_INTERVAL {
+            true => Duration::ZERO,
+            false => interval.min(max_interval),
         };
-        let interval = interval.mul_f64(load.min(MAX_GROWTH_FACTOR));
-        self.interval = if interval < MIN_INTERVAL {
-            Duration::ZERO
+        let (round_count, message_count) = (self.window.round_count, self.window.message_count);
+        if f64::from(message_count) < f64::from(round_count) * MIN_ROUND_MESSAGE_COUNT {
+            self.budget_interval = bound(self.budget_interval / 2);
+            self.interval = self.budget_interval;
         } else {
-            interval.min(self.max_interval)
-        };
-        self.window_start = now;
-        self.call_count = 0;
+            self.budget_interval = bound(self.compute_budget_term(elapsed));
+            self.interval = bound(self.budget_interval.max(self.compute_congestion_term()));
+        }
+        let drift = 1.0 + BASE_DRIFT_RATE * elapsed.as_secs_f64();
+        self.base_round = (self.base_round).map(|base| base.mul_f64(drift).min(base.max(self.typical_round)));
+        self.window = Window { start: now, ..Window::default() };
+    }
+
+    fn compute_budget_term(&self, elapsed: Duration) -> Duration {
+        let get_rate = |count: u32| f64::from(count) / elapsed.as_secs_f64();
+        let (call_rate, round_rate) = (get_rate(self.window.call_count), get_rate(self.window.round_count));
+        let machine_load = (call_rate + round_rate * ROUND_CALL_COUNT) / (CORE_CALL_RATE * self.share.core_count);
+        let load = machine_load.max(call_rate / THREAD_CALL_RATE);
+        if load <= 1.0 {
+            // A stall looks like idleness, and the backlog after it needs the interval most.
+            let floor = if elapsed < Duration::from_secs(1) { 0.75 } else { 0.0 };
+            return self.budget_interval.mul_f64(load.max(floor));
+        }
+        // An interval below the present time between rounds would change nothing.
+        let round_period = elapsed.checked_div(self.window.round_count).unwrap_or_default();
+        let interval = self.interval.max(MIN_INTERVAL).max(round_period.min(self.typical_round));
+        interval.mul_f64(load.min(MAX_GROWTH_FACTOR))
+    }
+
+    /// One group's rounds never queue behind each other, and many groups' do.
+    fn compute_congestion_term(&self) -> Duration {
+        match self.base_round {
+            Some(base) if self.window.round_count > 0 => {
+                let gain = (self.share.group_count - 1.0).sqrt() / 2.0;
+                self.typical_round.saturating_sub(base).mul_f64(gain)
+            }
+            _ => Duration::ZERO,
+        }
     }
 }
 
@@ -72,49 +178,81 @@ mod tests {
 
     const MAX_INTERVAL: Duration = Duration::from_millis(3);
 
+    fn create_pacer(core_count: f64, group_count: f64) -> Pacer {
+        Pacer::new(Share { core_count, group_count }, MAX_INTERVAL)
+    }
+
     /// Runs 50 windows in which each connection has `messages_per_second`, and makes one call per
     /// message or per interval, whichever is fewer.
-    fn simulate_load(
-        pacer: &mut Pacer,
-        connection_count: u32,
-        messages_per_second: f64,
-    ) -> Duration {
+    fn simulate_load(pacer: &mut Pacer, connection_count: u32, messages_per_second: f64) -> Duration {
         for _ in 0..50 {
-            let calls_per_second =
-                messages_per_second.min(1.0 / pacer.get_interval().as_secs_f64());
-            pacer.call_count = (calls_per_second * WINDOW.as_secs_f64()) as u32 * connection_count;
-            pacer.update_interval(pacer.window_start + WINDOW);
+            let call_rate = messages_per_second.min(1.0 / pacer.get_interval().as_secs_f64());
+            pacer.window.call_count = (call_rate * MIN_WINDOW.as_secs_f64()) as u32 * connection_count;
+            pacer.update_interval(pacer.window.start + MIN_WINDOW, false);
         }
         pacer.get_interval()
     }
 
-    #[test]
-    fn interval_is_zero_below_the_target_rate() {
-        assert_eq!(
-            simulate_load(&mut Pacer::new(20_000, MAX_INTERVAL), 4, 4_000.0),
-            Duration::ZERO
-        );
+    /// Runs 200 rounds of `round_us`, each with a read and a write for each of `peer_count` messages.
+    /// Returns the interval in microseconds.
+    fn simulate_rounds(pacer: &mut Pacer, peer_count: u32, round_us: u64) -> u128 {
+        let (mut now, duration) = (pacer.window.start, Duration::from_micros(round_us));
+        for _ in 0..200 {
+            now += duration.max(pacer.get_interval());
+            pacer.window.call_count += 2 * peer_count;
+            pacer.record_messages(peer_count);
+            pacer.record_round(duration);
+            pacer.update_interval(now, true);
+        }
+        pacer.get_interval().as_micros()
     }
 
     #[test]
-    fn interval_converges_to_the_target_rate() {
-        let interval = simulate_load(&mut Pacer::new(20_000, MAX_INTERVAL), 20, 50_000.0);
-        assert!((900..1100).contains(&interval.as_micros()), "{interval:?}");
+    fn interval_is_zero_within_the_budget() {
+        assert!(simulate_load(&mut create_pacer(4.0, 1.0), 4, 4_000.0).is_zero());
+    }
+
+    #[test]
+    fn interval_converges_to_the_budget_of_the_thread_or_the_machine() {
+        for (core_count, connection_count) in [(32.0, 30), (1.0, 12)] {
+            let interval = simulate_load(&mut create_pacer(core_count, 1.0), connection_count, 50_000.0);
+            assert!((900..1100).contains(&interval.as_micros()), "{interval:?}");
+        }
     }
 
     #[test]
     fn interval_stops_at_the_maximum_and_resets_after_an_idle_period() {
-        let mut pacer = Pacer::new(20_000, MAX_INTERVAL);
+        let mut pacer = create_pacer(4.0, 1.0);
         assert_eq!(simulate_load(&mut pacer, 300, 1_000.0), MAX_INTERVAL);
-        pacer.update_interval(pacer.window_start + Duration::from_secs(1));
-        assert_eq!(pacer.get_interval(), Duration::ZERO);
+        pacer.update_interval(pacer.window.start + Duration::from_secs(1), false);
+        assert!(pacer.get_interval().is_zero());
     }
 
     #[test]
     fn zero_maximum_disables_pacing() {
-        assert_eq!(
-            simulate_load(&mut Pacer::new(20_000, Duration::ZERO), 300, 1_000.0),
-            Duration::ZERO
-        );
+        let mut pacer = create_pacer(0.5, 64.0);
+        pacer.max_interval = Duration::ZERO;
+        assert!(simulate_load(&mut pacer, 300, 1_000.0).is_zero());
+        assert_eq!(simulate_rounds(&mut pacer, 12, 1_000), 0);
+    }
+
+    #[test]
+    fn leaders_that_share_a_machine_take_fewer_batches() {
+        assert_eq!(simulate_rounds(&mut create_pacer(32.0, 1.0), 12, 1_000), 0);
+        let interval_us = simulate_rounds(&mut create_pacer(0.5, 64.0), 12, 1_000);
+        assert!((9_000..11_000).contains(&interval_us), "{interval_us}");
+    }
+
+    #[test]
+    fn one_client_at_a_time_is_never_delayed() {
+        assert_eq!(simulate_rounds(&mut create_pacer(0.5, 64.0), 2, 500), 0);
+    }
+
+    #[test]
+    fn queueing_lengthens_the_interval_but_distance_does_not() {
+        let mut pacer = create_pacer(32.0, 64.0);
+        assert_eq!(simulate_rounds(&mut pacer, 12, 3_000), 0);
+        assert!(simulate_rounds(&mut pacer, 12, 6_000) > 6_000);
+        assert_eq!(simulate_rounds(&mut pacer, 12, 3_000), 0);
     }
 }

@@ -47,8 +47,6 @@ pub(crate) struct Peers {
     cluster_id: ClusterId,
     node_index: usize,
     group_nodes: Range<usize>,
-    /// The nodes whose kind sets `wake_paced_peers`.
-    waking_nodes: HashSet<usize>,
     addresses: Vec<Box<str>>,
     /// The payload of [`Packet::Placement`].
     placement_json: Vec<u8>,
@@ -79,7 +77,6 @@ impl Peers {
             cluster_id: manifest.cluster_id,
             node_index,
             group_nodes,
-            waking_nodes: HashSet::default(),
             addresses: Vec::new(),
             placement_json: Vec::new(),
             tls,
@@ -101,10 +98,6 @@ impl Peers {
 
     fn set_manifest(&mut self, manifest: &Manifest) {
         let nodes = manifest.nodes.iter();
-        self.waking_nodes = (nodes.clone().enumerate())
-            .filter(|(_, node)| manifest.get_settings(&node.kind).wake_paced_peers)
-            .map(|(index, _)| index)
-            .collect();
         self.addresses = nodes.map(|node| node.address.as_str().into()).collect();
         self.placement_json = serde_json::to_vec(&manifest.get_placement())
             .expect("a placement has only string and integer keys");
@@ -307,8 +300,6 @@ impl Peers {
         connections.prepare_output(id);
         if self.group_nodes.contains(&index) {
             connections.mark_urgent(id);
-        } else if self.waking_nodes.contains(&index) {
-            connections.mark_waking(id);
         }
     }
 

@@ -22,11 +22,13 @@ pub(crate) struct Announcement {
     delay_us: u16,
     /// From that batch to the following one, or 0 if none is expected.
     period_us: u16,
+    /// How long before a batch a peer must write for its output to be in time.
+    lead_time_us: u16,
 }
 
 impl Announcement {
     /// Returns `None` unless the next batch is between `now` and [`BatchSchedule::MAX_DELAY`] later.
-    pub fn new(schedule: BatchSchedule, now: Duration) -> Option<Self> {
+    pub fn new(schedule: BatchSchedule, lead_time: Duration, now: Duration) -> Option<Self> {
         let convert = |duration: Duration| {
             (duration <= BatchSchedule::MAX_DELAY).then_some(duration.as_micros() as u16)
         };
@@ -34,6 +36,7 @@ impl Announcement {
             time_us: now.as_micros() as u64,
             delay_us: convert(schedule.next_time.saturating_sub(now)).filter(|&delay| delay > 0)?,
             period_us: convert(schedule.period)?,
+lead_time_us: convert(lead_time)?,
         })
     }
 }
@@ -45,11 +48,12 @@ struct Leader {
     offset_us: i64,
     /// On this node's clock.
     schedule: BatchSchedule,
+    lead_time: Duration,
     is_held: bool,
 }
 
+#[derive(Default)]
 pub(crate) struct Schedules {
-    lead_time: Duration,
     /// By node index, and at most one for each group.
     leaders: HashMap<usize, Leader>,
     next_deadline: Option<Duration>,
@@ -59,16 +63,6 @@ pub(crate) struct Schedules {
 }
 
 impl Schedules {
-    pub fn new(lead_time: Duration) -> Self {
-        Self {
-            lead_time,
-            leaders: HashMap::default(),
-            next_deadline: None,
-            last_update: Duration::ZERO,
-            longest_gap: Duration::ZERO,
-        }
-    }
-
     pub fn handle_announcement(
         &mut self,
         node_index: usize,
@@ -85,6 +79,7 @@ impl Schedules {
                 group_index,
                 offset_us: sample_us,
                 schedule: BatchSchedule::default(),
+lead_time: Duration::ZERO,
                 is_held: previous.any(|(_, leader)| leader.is_held),
             };
             self.leaders.insert(node_index, leader);
@@ -93,6 +88,7 @@ impl Schedules {
         let excess_us = sample_us.saturating_sub(leader.offset_us).max(0);
         let age_us = excess_us - excess_us / OFFSET_SMOOTHING;
         leader.offset_us = sample_us - age_us;
+        leader.lead_time = Duration::from_micros(announcement.lead_time_us.into());
         leader.schedule = BatchSchedule {
             next_time: (now + Duration::from_micros(announcement.delay_us.into()))
                 .saturating_sub(Duration::from_micros(age_us as u64)),
@@ -118,7 +114,7 @@ impl Schedules {
                 // The announcement of this batch comes only with the answers to the last one.
                 schedule.next_time += std::mem::take(&mut schedule.period);
             }
-            let deadline = schedule.next_time.saturating_sub(self.lead_time);
+            let deadline = schedule.next_time.saturating_sub(leader.lead_time);
             let is_held = !turn_interval.is_zero() && next_turn < deadline;
             if is_held {
                 self.next_deadline = Some(self.next_deadline.unwrap_or(deadline).min(deadline));
@@ -157,7 +153,7 @@ mod tests {
             next_time: now + from_ms(20),
             period: from_ms(period),
         };
-        let announcement = Announcement::new(schedule, now).unwrap();
+        let announcement = Announcement::new(schedule, from_ms(3), now).unwrap();
         schedules.handle_announcement(node, GROUP, announcement, from_ms(read_ms));
     }
 
@@ -176,7 +172,7 @@ mod tests {
 
     #[test]
     fn hold_ends_before_the_batch_and_repeats_once_with_a_period() {
-        let mut schedules = Schedules::new(from_ms(3));
+        let mut schedules = Schedules::default();
         announce(&mut schedules, 1, 0, 0, 0);
         assert_eq!(list_changes(&mut schedules, 0), [(0, true), (16, false)]);
         announce(&mut schedules, 1, 100, 100, 20);
@@ -186,7 +182,7 @@ mod tests {
 
     #[test]
     fn late_read_does_not_extend_the_hold() {
-        let mut schedules = Schedules::new(from_ms(3));
+        let mut schedules = Schedules::default();
         announce(&mut schedules, 1, 0, 0, 0);
         announce(&mut schedules, 1, 100, 108, 0);
         let expected = [(108, true), (117, false)];
@@ -195,7 +191,7 @@ mod tests {
 
     #[test]
     fn new_leader_takes_over_the_hold_of_its_group() {
-        let mut schedules = Schedules::new(from_ms(3));
+        let mut schedules = Schedules::default();
         announce(&mut schedules, 1, 0, 0, 0);
         schedules.update_holds(from_ms(0), from_ms(1), |_, _| {});
         assert_eq!(schedules.get_next_deadline(), Some(from_ms(17)));
@@ -206,7 +202,7 @@ mod tests {
 
     #[test]
     fn slow_turns_end_the_hold_earlier() {
-        let mut schedules = Schedules::new(from_ms(3));
+        let mut schedules = Schedules::default();
         announce(&mut schedules, 1, 0, 0, 0);
         for (time_ms, expected) in [(6, true), (12, false)] {
             schedules.update_holds(from_ms(time_ms), from_ms(2), |_, _| {});
@@ -216,7 +212,7 @@ mod tests {
 
     #[test]
     fn node_without_load_holds_nothing() {
-        let mut schedules = Schedules::new(from_ms(3));
+        let mut schedules = Schedules::default();
         announce(&mut schedules, 1, 0, 0, 20);
         schedules.update_holds(from_ms(0), Duration::ZERO, |_, _| {});
         assert!(!schedules.is_held(1));

@@ -73,7 +73,7 @@ impl Server {
         if subscriber.leadership != self.leadership {
             self.announce_leadership(node_index);
         }
-        if !is_known && let Some(announcement) = Announcement::new(schedule, self.now) {
+        if !is_known && let Some(announcement) = Announcement::new(schedule, self.get_lead_time(), self.now) {
             self.send_packet(node_index, Packet::NextBatch(announcement), Bytes::new());
         }
     }
@@ -101,9 +101,9 @@ impl Server {
         match leadership {
             Some(_) => self
                 .connections
-                .thrift
+                .surplus
                 .start_leading(self.node_index, group_nodes),
-            None => self.connections.thrift.stop_leading(),
+            None => self.connections.surplus.stop_leading(),
         }
         self.metrics.leadership_change_count += 1;
         let packet = leadership.map_or(Packet::NotLeader, |term| Packet::Leader { term });

@@ -9,6 +9,7 @@ mod http;
 mod input;
 mod messages;
 mod metrics;
+mod pacing;
 mod router;
 mod startup;
 mod status;
@@ -94,6 +95,7 @@ pub(crate) struct Server {
     leadership: Option<u64>,
     /// The nodes that are told when this node starts or stops leading, by index.
     subscribers: HashMap<usize, Subscriber>,
+    rounds: pacing::Rounds,
     start_time: Instant,
     /// The start of the current turn, since `start_time`.
     now: Duration,
@@ -140,7 +142,7 @@ impl Server {
         }
         self.node.set_time(self.now);
         let schedule = self.node.get_batch_schedule();
-        if self.leadership.is_some() && !schedule.period.is_zero() && self.now >= schedule.next_time
+        if self.leadership.is_some() && self.now >= schedule.next_time
         {
             // This turn may take the batch, and unread input would wait for a whole period.
             self.connections.poll_paced_input()?;
@@ -155,7 +157,7 @@ impl Server {
         self.read_connections();
         self.connections.expire_connections();
         self.handle_failures();
-        self.update_holds();
+        self.update_pacing();
         self.run_node();
         if self.storage.has_inline_record() {
             // The node's time stands still, so no timer fires before the waiting input is read.
@@ -210,6 +212,7 @@ impl Server {
         };
         self.storage
             .submit_changes(&mut self.node, max_inline_bytes);
+        self.record_rounds();
         self.peers.connect_peers(&mut self.connections, self.now);
         self.connections.flush_connections(false);
     }
@@ -229,26 +232,6 @@ impl Server {
             }
         }
         self.clients.send_responses(&mut self.connections, self.now);
-    }
-
-    /// Until the log takes the replicated role's next batch, whatever a message causes waits for
-    /// that batch. The turn that takes it reads first, so waking earlier would gain nothing.
-    fn get_read_time(&self) -> Option<Duration> {
-        let port = self.node.get_port().filter(|port| port.is_running())?;
-        let wake_time = self.node.get_batch_schedule().find_wake_time(self.now);
-        wake_time.or_else(|| {
-            port.has_batch()
-                .then(|| self.start_time.elapsed() + self.settings.max_flush_interval)
-        })
-    }
-
-    fn update_holds(&mut self) {
-        let turn_interval = self.connections.get_flush_interval();
-        self.connections.schedules.update_holds(
-            self.start_time.elapsed(),
-            turn_interval,
-            |group_index, is_held| self.node.set_group_held(group_index, is_held),
-        );
     }
 
     fn get_next_deadline(&self) -> Option<Duration> {

@@ -12,7 +12,7 @@ const MAX_HELD_OUTPUT_BYTES: usize = 1 << 20;
 impl Connections {
     /// Flushes the urgent connections, and the paced ones if their interval has passed.
     pub fn flush_connections(&mut self, ignore_pacing: bool) {
-        let is_due = ignore_pacing || self.now >= self.next_paced_flush;
+        let is_due = ignore_pacing || self.is_leader || self.now >= self.next_paced_flush;
         let mut ids = std::mem::take(&mut self.unflushed);
         self.flush_urgent_connections(ignore_pacing);
         self.is_flush_pending = false;
@@ -49,7 +49,7 @@ impl Connections {
             let flush_time = match connection.protocol {
                 _ if !connection.is_flush_queued => continue,
                 Protocol::Peer(node_index) if can_hold => {
-                    self.thrift.get_flush_time(node_index, self.now)
+                    self.surplus.get_flush_time(node_index, self.now)
                 }
                 _ => None,
             };
@@ -60,7 +60,7 @@ impl Connections {
             }
         }
         if has_flushed {
-            self.thrift.record_flush(self.now);
+            self.surplus.record_flush(self.now, self.pacer.get_interval());
         }
     }
 

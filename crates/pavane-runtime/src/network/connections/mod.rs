@@ -22,9 +22,9 @@ use slab::Slab;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use super::Waker;
-use super::pacer::Pacer;
+use super::pacer::{Pacer, Share};
 use super::schedule::Schedules;
-use super::thrift::Thrift;
+use super::surplus::SurplusReplicas;
 use crate::channel::Channel;
 use crate::config::Settings;
 
@@ -106,8 +106,6 @@ pub(crate) struct Connections {
     slots: Slab<Connection>,
     next_generation: u32,
     urgent: Vec<ConnectionId>,
-    /// The paced connections whose input starts the next paced turn.
-    waking: Vec<ConnectionId>,
     /// Peers are read before clients: their messages end requests, while clients start new ones.
     readable_peers: VecDeque<ConnectionId>,
     /// Each has the value of `busy_time` at which it was queued.
@@ -117,14 +115,14 @@ pub(crate) struct Connections {
     unflushed: Vec<ConnectionId>,
     closures: Vec<Closure>,
     timeouts: VecDeque<(Duration, ConnectionId)>,
-    pacer: Pacer,
-    /// The ratio of the interval between paced reads to that between paced flushes.
-    read_interval_factor: f64,
+    pub pacer: Pacer,
+    /// A leader's output leaves once for each round, so it needs no further delay.
+    pub is_leader: bool,
     pub schedules: Schedules,
     /// Whether `unflushed` has a connection that `schedules` does not hold.
     is_flush_pending: bool,
-    pub thrift: Thrift,
-    /// When the output that `thrift` holds is due.
+    pub surplus: SurplusReplicas,
+    /// When the output that `surplus` holds is due.
     next_held_flush: Option<Duration>,
     /// The start of the current turn of the event loop.
     now: Duration,
@@ -139,6 +137,7 @@ impl Connections {
         tls: Option<Arc<rustls::ServerConfig>>,
         waker: Waker,
         settings: &Settings,
+        share: Share,
     ) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         socket.set_reuse_address(true)?;
@@ -168,24 +167,17 @@ impl Connections {
             slots: Slab::new(),
             next_generation: 0,
             urgent: Vec::new(),
-            waking: Vec::new(),
             readable_peers: VecDeque::new(),
             readable_clients: VecDeque::new(),
             busy_time: Duration::ZERO,
             unflushed: Vec::new(),
             closures: Vec::new(),
             timeouts: VecDeque::new(),
-            pacer: Pacer::new(
-                settings.target_socket_call_rate,
-                settings.max_flush_interval,
-            ),
-            read_interval_factor: settings
-                .max_read_interval
-                .div_duration_f64(settings.max_flush_interval.max(Duration::from_nanos(1)))
-                .max(1.0),
-            schedules: Schedules::new(settings.batch_lead_time),
+            pacer: Pacer::new(share, settings.max_flush_interval),
+            is_leader: false,
+            schedules: Schedules::default(),
             is_flush_pending: false,
-            thrift: Thrift::new(settings.surplus_replica_interval),
+            surplus: SurplusReplicas::default(),
             next_held_flush: None,
             now: Duration::ZERO,
             next_paced_read: Duration::ZERO,
@@ -249,10 +241,9 @@ impl Connections {
             self.call_counts.reads += 1;
             if !connection.is_urgent {
                 self.pacer.record_call();
-                self.next_paced_read =
-                    self.now + self.pacer.get_interval().mul_f64(self.read_interval_factor);
+                self.next_paced_read = self.now + self.pacer.get_interval();
             } else if let Protocol::Peer(node_index) = connection.protocol {
-                self.thrift.record_input(node_index, self.now);
+                self.surplus.record_input(node_index, self.now);
             }
             return Some((id, self.busy_time - queue_time));
         }
@@ -266,12 +257,6 @@ impl Connections {
         if let Some(connection) = self.find_connection(id) {
             connection.is_urgent = true;
             self.urgent.push(id);
-        }
-    }
-
-    pub fn mark_waking(&mut self, id: ConnectionId) {
-        if self.find_connection(id).is_some() {
-            self.waking.push(id);
         }
     }
 
@@ -327,7 +312,6 @@ impl Connections {
             if connection.is_urgent {
                 self.urgent.retain(|&urgent| urgent != id);
             }
-            self.waking.retain(|&waking| waking != id);
             self.closures.push(Closure {
                 id,
                 protocol: connection.protocol,

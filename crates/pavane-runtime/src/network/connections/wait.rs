@@ -50,8 +50,10 @@ impl Connections {
                 .unwrap_or(self.next_paced_read)
                 .saturating_sub(now);
             if !hold.is_zero() {
-                let hold = timeout.map_or(hold, |timeout| timeout.min(hold));
-                if self.wait_for_urgent_input(hold, read_time.is_none()) {
+                let early_timeout = timeout.filter(|&timeout| timeout < hold);
+                // A leader's timers within the interval, such as for a late round, need no input.
+                let is_idle_turn = early_timeout.is_some() && read_time.is_some();
+                if self.wait_for_urgent_input(early_timeout.unwrap_or(hold), is_idle_turn) {
                     self.events.clear();
                     self.is_poll_skipped = true;
                     return Ok(());
@@ -86,13 +88,10 @@ impl Connections {
 
     /// No thread waits on the paced sockets meanwhile, so their senders pay for no wakeup. Returns
     /// whether the wait ended for urgent input alone, which is then queued and the rest left unread.
-    /// If `can_wake`, input on a waking connection ends the pacing delay.
-    fn wait_for_urgent_input(&mut self, timeout: Duration, can_wake: bool) -> bool {
+    /// If `is_idle_turn`, so is a wait that ends without any input.
+    fn wait_for_urgent_input(&mut self, timeout: Duration, is_idle_turn: bool) -> bool {
         let mut descriptors: SmallVec<[_; 16]> = smallvec![PollFd::new(&self.waker, PollFlags::IN)];
-        for id in self
-            .urgent
-            .iter()
-            .chain(self.waking.iter().filter(|_| can_wake))
+        for id in &self.urgent
         {
             let connection = &self.slots[id.key as usize];
             let mut flags = PollFlags::IN;
@@ -104,17 +103,9 @@ impl Connections {
             .into_iter()
             .map(|descriptor| descriptor.revents())
             .collect();
-        let waking_events = &events[1 + self.urgent.len()..];
-        if waking_events.iter().any(|flags| !flags.is_empty()) {
-            self.next_paced_flush = Duration::ZERO;
-            return false;
-        }
-        if events
-            .iter()
-            .fold(PollFlags::empty(), |all, &flags| all | flags)
-            != PollFlags::IN
-        {
-            return false;
+        let all_flags = PollFlags::from_iter(events.iter().copied());
+        if all_flags != PollFlags::IN {
+            return is_idle_turn && all_flags.is_empty();
         }
         if !events[0].is_empty() {
             self.waker.clear_wakeups();
@@ -131,7 +122,6 @@ impl Connections {
     pub fn handle_events(&mut self, now: Duration) {
         self.busy_time += (now - self.now).min(MAX_COUNTED_TURN);
         self.now = now;
-        self.pacer.update_interval(now);
         let events = std::mem::replace(&mut self.events, Events::with_capacity(0));
         for event in &events {
             match event.token() {

@@ -1,0 +1,65 @@
+//! Connects the node's batches to the pacer, and the pacer's interval to the node.
+
+use std::time::Duration;
+
+use pavane_core::BatchCounts;
+
+use super::Server;
+
+/// The replicated role's batches, as the server last saw them.
+#[derive(Default)]
+pub(super) struct Rounds {
+    counts: BatchCounts,
+    /// When the replication of the uncommitted batch began.
+    start_time: Option<Duration>,
+}
+
+impl Server {
+    /// Starts a turn with a new interval, and with the holds that follow from it.
+    pub(super) fn update_pacing(&mut self) {
+        let connections = &mut self.connections;
+        connections.is_leader = self.leadership.is_some();
+        connections.pacer.update_interval(self.now, connections.is_leader);
+        let interval = connections.pacer.get_interval();
+        self.node.set_batch_interval(interval);
+        connections.schedules.update_holds(self.start_time.elapsed(), interval, |group_index, is_held| {
+            self.node.set_group_held(group_index, is_held)
+        });
+    }
+
+    /// Reports the round that has ended in this turn, and the one that has begun.
+    pub(super) fn record_rounds(&mut self) {
+        let counts = self.node.get_batch_counts();
+        let previous = std::mem::replace(&mut self.rounds.counts, counts);
+        let (pacer, surplus) = (&mut self.connections.pacer, &mut self.connections.surplus);
+        if counts.committed_count != previous.committed_count
+            && let Some(start_time) = self.rounds.start_time.take()
+        {
+            pacer.record_round(self.now.saturating_sub(start_time));
+            surplus.commit_round();
+        }
+        if counts.taken_count != previous.taken_count {
+            let now = *self.rounds.start_time.insert(self.start_time.elapsed());
+            pacer.record_messages((counts.output_count - previous.output_count) as u32);
+            surplus.begin_round(now, pacer.get_typical_round());
+        }
+    }
+
+    /// Until the log takes the replicated role's next batch, whatever a message causes waits for
+    /// that batch. The turn that takes it reads first, so waking earlier would gain nothing.
+    pub(super) fn get_read_time(&self) -> Option<Duration> {
+        let port = self.node.get_port().filter(|port| port.is_running())?;
+        let wake_time = self.node.get_batch_schedule().find_wake_time(self.now);
+        let wait = match port.has_batch() {
+            true => self.connections.pacer.get_interval(),
+            false => Duration::ZERO,
+        };
+        Some(wake_time.unwrap_or(self.now + wait))
+    }
+
+    /// Returns how long before its next batch this leader asks its peers to write.
+    pub(super) fn get_lead_time(&self) -> Duration {
+        let pacer = &self.connections.pacer;
+        pacer.get_typical_round().min(pacer.get_interval() / 3)
+    }
+}

@@ -53,6 +53,7 @@ class Sample:
     time: float
     counters: Counter[str]
     resident_bytes: Counter[str]
+    intervals_ms: dict[str, list[float]]
 
 
 def run_pavane(*arguments: str | Path) -> str:
@@ -82,6 +83,10 @@ def add_metrics(sample: Sample, node: dict[str, Any]) -> None:
             sample.counters[f"{classify_node(node)} {name}"] += round(
                 float(value) * METRIC_SCALES[name]
             )
+        elif name == "pavane_flush_interval_seconds":
+            sample.intervals_ms.setdefault(classify_node(node), []).append(
+                round(float(value) * 1000, 1)
+            )
         elif match := BUCKET.fullmatch(name):
             sample.counters[f"{classify_node(node)} {match[1]} {match[2]}"] += int(value)
 
@@ -104,7 +109,7 @@ def describe_metrics(rates: dict[str, float], name: str, node_count: int) -> str
 
 
 def take_sample(classes: dict[int, str], probes: list[dict[str, Any]], directory: Path) -> Sample:
-    sample = Sample(time.monotonic(), Counter(), Counter())
+    sample = Sample(time.monotonic(), Counter(), Counter(), {})
     for node in probes:
         add_metrics(sample, node)
     for pid, name in classes.items():
@@ -159,6 +164,7 @@ def measure_rate(directory: Path, arguments: list[str], duration: float) -> dict
     start = samples[0].time + report["preload_seconds"]
     window = [s for s in samples if start + 0.15 * duration <= s.time <= start + duration]
     first, last = (window[0], window[-1]) if len(window) > 1 else (samples[0], samples[-1])
+    window_middle = window[len(window) // 2] if window else last
     seconds = max(last.time - first.time, SAMPLE_INTERVAL_SECONDS)
     rates = {name: (last.counters[name] - first.counters[name]) / seconds for name in last.counters}
     report["cores"] = {
@@ -177,6 +183,7 @@ def measure_rate(directory: Path, arguments: list[str], duration: float) -> dict
         for name, node_count in Counter(map(classify_node, probes)).items()
         if f"{name} pavane_loop_turns_total" in rates
     }
+    report["intervals_ms"] = {name: n for name, n in window_middle.intervals_ms.items() if any(n)}
     report["resident_mib"] = {name: size >> 20 for name, size in last.resident_bytes.items()}
     report["stored_mib"] = sum(p.stat().st_size for p in directory.glob("**/*.wal")) >> 20
     report["disk_writes_per_second"] = round(rates.get("disk_writes", 0))
@@ -193,14 +200,17 @@ def format_report(report: dict[str, Any]) -> str:
         return "inf" if value is None else f"{value:.1f}"
 
     separate = [o for o in report["operations"] if o["name"] in ("read", "transaction_64")]
+    p99s = [interval["commit_latency"]["p99_ms"] for interval in report["timeline"]]
     return " ".join(
         [
             f"offered={report['rate']:.0f} commits/s={report['commits_per_second']:.0f}",
             f"p50={format_ms(report['commit_p50_ms'])} p99={format_ms(report['commit_p99_ms'])}",
             *(f"{o['name']}_p99={format_ms(o['p99_ms'])}" for o in separate),
+            "p99_by_second=" + ",".join(format_ms(p99).partition(".")[0] for p99 in p99s),
             f"violations={report['violation_count']} elections={report['election_count']}",
             f"log_error={report['log_error']}" if report["log_error"] else "",
             f"disk={report['disk_writes_per_second']}/s,{report['disk_mb_per_second']}MB/s",
+            f"intervals_ms={report['intervals_ms']}",
             f"stored={report['stored_mib']}MiB",
             *(
                 f"{key}:" + ",".join(f"{name}={n}" for name, n in report[key].items() if n > 0)

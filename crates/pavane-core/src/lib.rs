@@ -57,7 +57,7 @@ pub use member_map::{MemberMap, MemberSet};
 pub use membership::{Group, Membership};
 pub use message::{Delivery, Event, Header, Iteration, Message, Output, SequenceNumber};
 pub use node::{Node, Write};
-pub use pacing::BatchSchedule;
+pub use pacing::{BatchCounts, BatchSchedule};
 pub use parameters::{Parameter, ParameterInfo, ParameterValue, Parameters};
 pub use port::Port;
 pub use prefetch::{prefetch_range, prefetch_value};

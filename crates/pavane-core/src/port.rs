@@ -1,7 +1,7 @@
 //! The interface through which a replicated log drives the role that it stores.
 
-use crate::{BatchCounts, Recovery};
 use crate::host::Host;
+use crate::{BatchCounts, Recovery};
 use bytes::Bytes;
 
 /// The replicated role of a node, as the roles that implement its log see it.
@@ -21,7 +21,7 @@ impl Port {
             host,
             applied_index: 0,
             is_start_pending: false,
-batch_counts: BatchCounts::default(),
+            batch_counts: BatchCounts::default(),
         }
     }
 

@@ -173,9 +173,13 @@ impl Leader {
         })
     }
 
+    pub(crate) fn get_batch_interval(&self, context: &Context) -> Duration {
+        self.batch_interval.max(context.get_batch_interval())
+    }
+
     /// Takes the role's next batch, and returns the append that replicates it.
     pub(crate) fn take_batch(&mut self, context: &mut Context) -> Append {
-        context.announce_batch_interval(self.batch_interval);
+        context.announce_batch_interval(self.get_batch_interval(context));
         let tenure = self.get_tenure();
         tenure.batch_count += 1;
         tenure.is_batch_pending = true;

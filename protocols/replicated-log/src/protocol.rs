@@ -95,7 +95,7 @@ choreography! {
         /// Starts `step_down`.
         quorum_timer: Timer,
 
-        /// The period of batches under load. An idle leader starts a batch at once.
+        /// The least time between two batches. Under load the runtime chooses a longer one.
         parameter batch_interval: Duration = Duration::ZERO,
         /// The longest time between two rounds.
         parameter heartbeat_interval: Duration = HEARTBEAT_INTERVAL,
@@ -177,7 +177,7 @@ choreography! {
 
     /// Replicates what the role did since the last batch. A batch of reads has no entry.
     on condition append_batch at leader: Leader when (self.can_append(context))
-        limit (64) interval (context.align_interval(self.batch_interval))
+        limit (64) interval (self.get_batch_interval(context))
     {
         let append: Append = leader.(self.take_batch(context));
         call replicate(append) at leader;

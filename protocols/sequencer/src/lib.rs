@@ -62,7 +62,7 @@ choreography! {
         /// What has arrived since the last cut. Sources repeat their reports if it is lost.
         batch: Batch,
         /// The least time between two cuts.
-        parameter cut_interval: Duration = Duration::from_millis(1),
+        parameter cut_interval: Duration = Duration::ZERO,
         /// The least number of bytes of the global log that sources retain.
         parameter retained_bytes: u64 = 256 << 20,
         /// Skips the comparison of histories. Off by default, because an old disk would then go unnoticed.

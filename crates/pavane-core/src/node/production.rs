@@ -4,7 +4,7 @@ use super::Node;
 use crate::codec::{read_slice, write_slice};
 use crate::host::Host;
 use crate::storage::refuse_unknown_name;
-use crate::{BatchSchedule, Disk, FrameStatus, Member, Suspensions, encode_into};
+use crate::{BatchCounts, BatchSchedule, Disk, FrameStatus, Member, Suspensions, encode_into};
 use std::{io, rc::Rc, time::Duration};
 
 /// The rounds of one `run_ready`. The bound returns control to the runtime while work remains.
@@ -164,6 +164,18 @@ impl Node {
                 host.expire_timeouts_for(group, surroundings.environment.now)
             });
         }
+    }
+
+    /// Sets the result of `Context::get_batch_interval`.
+    pub fn set_batch_interval(&mut self, interval: Duration) {
+        self.environment.pacing.batch_interval = interval;
+    }
+
+    /// Returns the totals of the replicated role's batches, or zeros without such a role.
+    pub fn get_batch_counts(&self) -> BatchCounts {
+        self.get_port()
+            .map(|port| port.batch_counts)
+            .unwrap_or_default()
     }
 
     /// Returns what the log last passed to `Context::announce_batch_interval`, in the node's time.

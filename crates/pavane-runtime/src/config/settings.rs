@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// Declares each setting once, for both its resolved and its optional form.
 macro_rules! declare_settings {
-    ($($(#[doc = $doc:literal])* $(#[serde($option:meta)])? $name:ident: $type:ty = $default:expr,)*) => {
+    (removed: [$($removed:ident),*] $($(#[doc = $doc:literal])* $(#[serde($option:meta)])? $name:ident: $type:ty = $default:expr,)*) => {
         /// The runtime settings of one node.
         #[derive(Clone, Debug, PartialEq, Eq)]
         pub struct Settings {
@@ -22,6 +23,10 @@ macro_rules! declare_settings {
                 $(#[serde($option)])?
                 #[serde(skip_serializing_if = "Option::is_none")]
                 pub $name: Option<$type>,
+            )*
+            $(
+                #[serde(skip_serializing)]
+                $removed: RemovedSetting,
             )*
         }
 
@@ -40,17 +45,22 @@ macro_rules! declare_settings {
     };
 }
 
+/// The value of a setting that the pacer now derives. Manifests of version 1 contain such values.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct RemovedSetting;
+
+impl<'de> Deserialize<'de> for RemovedSetting {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        IgnoredAny::deserialize(deserializer).map(|_| Self)
+    }
+}
+
 declare_settings! {
-    /// The longest time for which a loaded node holds output to batch it. Zero disables pacing.
+    removed: [target_socket_call_rate, batch_lead_time, max_read_interval, surplus_replica_interval, wake_paced_peers]
+    /// The longest time for which a loaded node holds output to batch it. A leader's batches are at
+    /// most six times as far apart. Zero disables pacing.
     #[serde(with = "humantime_serde")]
     max_flush_interval: Duration = Duration::from_millis(3),
-    /// The socket reads and writes per second above which a node counts as loaded.
-    target_socket_call_rate: u32 = 20_000,
-    /// The least time before a leader's next batch at which a loaded node writes what it has held
-    /// for that leader. It must cover a round trip and the node's stalls: what is late waits for
-    /// another batch. A value above the leader's batch interval disables holding.
-    #[serde(with = "humantime_serde")]
-    batch_lead_time: Duration = Duration::from_millis(3),
     /// The bytes queued for one connection, past which messages to a peer are dropped and a
     /// client's requests are no longer read.
     max_queue_bytes: usize = 64 << 20,
@@ -63,22 +73,6 @@ declare_settings! {
     /// The longest record that a follower syncs on its event loop, which saves two thread wakeups.
     /// Zero leaves every sync to the log's thread.
     max_inline_sync_bytes: usize = 256 << 10,
-    /// The longest time for which a loaded node leaves input unread, if that is more than
-    /// `max_flush_interval`. It is off by default, because it delays requests. Set it where CPU time
-    /// matters more. A leader reads once for each batch without it (journal/batch-schedule.md).
-    #[serde(with = "humantime_serde")]
-    max_read_interval: Duration = Duration::ZERO,
-    /// The time for which a leader holds its output to the replicas beyond a majority, so that they
-    /// sync once for several rounds. It is off by default, because a round then waits for the slowest
-    /// of a fixed majority. Turn it on when many groups share a disk; it saves about 30% of the syncs
-    /// at five replicas (journal/fleet-on-one-machine.md). Keep it well below the election timeout.
-    #[serde(with = "humantime_serde")]
-    surplus_replica_interval: Duration = Duration::ZERO,
-    /// Whether input from this node ends the pacing delay of a loaded peer, which saves that peer half
-    /// of its flush interval on average. It is off by default, because each packet then costs the peer
-    /// a turn. Turn it on for a kind that sends at about the peers' pace, and whose messages most
-    /// requests wait for (journal/fleet-on-one-machine.md).
-    wake_paced_peers: bool = false,
     /// The accepted connections of one node, past which connections are closed.
     max_connections: usize = 16_384,
     /// The time without an answer from a group's leader after which the group is probed.

@@ -140,23 +140,40 @@ impl Pacer {
             self.interval = bound(self.budget_interval.max(self.compute_congestion_term()));
         }
         let drift = 1.0 + BASE_DRIFT_RATE * elapsed.as_secs_f64();
-        self.base_round = (self.base_round).map(|base| base.mul_f64(drift).min(base.max(self.typical_round)));
-        self.window = Window { start: now, ..Window::default() };
+        self.base_round =
+            (self.base_round).map(|base| base.mul_f64(drift).min(base.max(self.typical_round)));
+        self.window = Window {
+            start: now,
+            ..Window::default()
+        };
     }
 
     fn compute_budget_term(&self, elapsed: Duration) -> Duration {
         let get_rate = |count: u32| f64::from(count) / elapsed.as_secs_f64();
-        let (call_rate, round_rate) = (get_rate(self.window.call_count), get_rate(self.window.round_count));
-        let machine_load = (call_rate + round_rate * ROUND_CALL_COUNT) / (CORE_CALL_RATE * self.share.core_count);
+        let (call_rate, round_rate) = (
+            get_rate(self.window.call_count),
+            get_rate(self.window.round_count),
+        );
+        let machine_load =
+            (call_rate + round_rate * ROUND_CALL_COUNT) / (CORE_CALL_RATE * self.share.core_count);
         let load = machine_load.max(call_rate / THREAD_CALL_RATE);
         if load <= 1.0 {
             // A stall looks like idleness, and the backlog after it needs the interval most.
-            let floor = if elapsed < Duration::from_secs(1) { 0.75 } else { 0.0 };
+            let floor = if elapsed < Duration::from_secs(1) {
+                0.75
+            } else {
+                0.0
+            };
             return self.budget_interval.mul_f64(load.max(floor));
         }
         // An interval below the present time between rounds would change nothing.
-        let round_period = elapsed.checked_div(self.window.round_count).unwrap_or_default();
-        let interval = self.interval.max(MIN_INTERVAL).max(round_period.min(self.typical_round));
+        let round_period = elapsed
+            .checked_div(self.window.round_count)
+            .unwrap_or_default();
+        let interval = self
+            .interval
+            .max(MIN_INTERVAL)
+            .max(round_period.min(self.typical_round));
         interval.mul_f64(load.min(MAX_GROWTH_FACTOR))
     }
 
@@ -179,15 +196,26 @@ mod tests {
     const MAX_INTERVAL: Duration = Duration::from_millis(3);
 
     fn create_pacer(core_count: f64, group_count: f64) -> Pacer {
-        Pacer::new(Share { core_count, group_count }, MAX_INTERVAL)
+        Pacer::new(
+            Share {
+                core_count,
+                group_count,
+            },
+            MAX_INTERVAL,
+        )
     }
 
     /// Runs 50 windows in which each connection has `messages_per_second`, and makes one call per
     /// message or per interval, whichever is fewer.
-    fn simulate_load(pacer: &mut Pacer, connection_count: u32, messages_per_second: f64) -> Duration {
+    fn simulate_load(
+        pacer: &mut Pacer,
+        connection_count: u32,
+        messages_per_second: f64,
+    ) -> Duration {
         for _ in 0..50 {
             let call_rate = messages_per_second.min(1.0 / pacer.get_interval().as_secs_f64());
-            pacer.window.call_count = (call_rate * MIN_WINDOW.as_secs_f64()) as u32 * connection_count;
+            pacer.window.call_count =
+                (call_rate * MIN_WINDOW.as_secs_f64()) as u32 * connection_count;
             pacer.update_interval(pacer.window.start + MIN_WINDOW, false);
         }
         pacer.get_interval()
@@ -215,7 +243,11 @@ mod tests {
     #[test]
     fn interval_converges_to_the_budget_of_the_thread_or_the_machine() {
         for (core_count, connection_count) in [(32.0, 30), (1.0, 12)] {
-            let interval = simulate_load(&mut create_pacer(core_count, 1.0), connection_count, 50_000.0);
+            let interval = simulate_load(
+                &mut create_pacer(core_count, 1.0),
+                connection_count,
+                50_000.0,
+            );
             assert!((900..1100).contains(&interval.as_micros()), "{interval:?}");
         }
     }

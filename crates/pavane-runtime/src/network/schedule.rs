@@ -36,7 +36,7 @@ impl Announcement {
             time_us: now.as_micros() as u64,
             delay_us: convert(schedule.next_time.saturating_sub(now)).filter(|&delay| delay > 0)?,
             period_us: convert(schedule.period)?,
-lead_time_us: convert(lead_time)?,
+            lead_time_us: convert(lead_time)?,
         })
     }
 }
@@ -79,7 +79,7 @@ impl Schedules {
                 group_index,
                 offset_us: sample_us,
                 schedule: BatchSchedule::default(),
-lead_time: Duration::ZERO,
+                lead_time: Duration::ZERO,
                 is_held: previous.any(|(_, leader)| leader.is_held),
             };
             self.leaders.insert(node_index, leader);

@@ -40,7 +40,13 @@ pub(crate) struct SurplusReplicas {
 impl SurplusReplicas {
     pub fn start_leading(&mut self, node_index: usize, group_nodes: Range<usize>) {
         let indices = group_nodes.filter(|&index| index != node_index);
-        self.followers = indices.map(|node_index| Follower { node_index, has_answered: false, is_surplus: false }).collect();
+        self.followers = indices
+            .map(|node_index| Follower {
+                node_index,
+                has_answered: false,
+                is_surplus: false,
+            })
+            .collect();
         self.needed_count = None;
     }
 
@@ -50,7 +56,8 @@ impl SurplusReplicas {
 
     pub fn begin_round(&mut self, now: Duration, typical_duration: Duration) {
         self.bypass_credit = MAX_BYPASS_CREDIT.min(self.bypass_credit + 1);
-        self.bypass_time = (self.bypass_credit >= BYPASS_COST).then(|| now + typical_duration * LATE_ROUND_FACTOR);
+        self.bypass_time =
+            (self.bypass_credit >= BYPASS_COST).then(|| now + typical_duration * LATE_ROUND_FACTOR);
         for follower in &mut self.followers {
             follower.has_answered = false;
         }
@@ -65,10 +72,15 @@ impl SurplusReplicas {
     /// Keeps as few of the followers that answered as have ever sufficed, the present ones first.
     pub fn commit_round(&mut self) {
         self.bypass_time = None;
-        let answer_count = self.followers.iter().filter(|follower| follower.has_answered).count();
+        let answer_count = self
+            .followers
+            .iter()
+            .filter(|follower| follower.has_answered)
+            .count();
         let needed_count = answer_count.min(self.needed_count.unwrap_or(usize::MAX));
         self.needed_count = Some(needed_count);
-        self.followers.sort_by_key(|follower| !follower.has_answered);
+        self.followers
+            .sort_by_key(|follower| !follower.has_answered);
         for (rank, follower) in self.followers.iter_mut().enumerate() {
             follower.is_surplus = rank >= needed_count;
         }
@@ -80,8 +92,10 @@ impl SurplusReplicas {
 
     /// Returns the time until which the output to `node_index` is held, if that is after `now`.
     pub fn get_flush_time(&self, node_index: usize, now: Duration) -> Option<Duration> {
-        let is_held = |follower: &Follower| follower.node_index == node_index && follower.is_surplus;
-        Some(self.get_release_time()).filter(|&time| now < time && self.followers.iter().any(is_held))
+        let is_held =
+            |follower: &Follower| follower.node_index == node_index && follower.is_surplus;
+        Some(self.get_release_time())
+            .filter(|&time| now < time && self.followers.iter().any(is_held))
     }
 
     /// Notes a flush at `now`. If it included the surplus, the next hold begins.
@@ -106,14 +120,21 @@ mod tests {
 
     /// Runs a round each 10 ms that needs two answers, which the `silent` followers never give.
     /// Returns the number of flushes to each follower, and the longest wait for a flush that commits.
-    fn run_rounds(surplus: &mut SurplusReplicas, rounds: Range<u64>, interval_ms: u64, silent: &[usize]) -> ([usize; 4], Duration) {
+    fn run_rounds(
+        surplus: &mut SurplusReplicas,
+        rounds: Range<u64>,
+        interval_ms: u64,
+        silent: &[usize],
+    ) -> ([usize; 4], Duration) {
         let (mut counts, mut longest_wait) = ([0; 4], Duration::ZERO);
         for start in rounds.map(|round| Duration::from_millis(10 * round)) {
             surplus.begin_round(start, ROUND);
             let (mut now, mut unsent, mut answer_count) = (start, vec![1, 2, 3, 4], 0);
             while answer_count < 2 {
                 longest_wait = longest_wait.max(now - start);
-                let sent: Vec<_> = unsent.extract_if(.., |index| surplus.get_flush_time(*index, now).is_none()).collect();
+                let sent: Vec<_> = unsent
+                    .extract_if(.., |index| surplus.get_flush_time(*index, now).is_none())
+                    .collect();
                 surplus.record_flush(now, Duration::from_millis(interval_ms));
                 for index in sent {
                     counts[index - 1] += 1;
@@ -137,15 +158,24 @@ mod tests {
 
     #[test]
     fn only_the_needed_followers_get_every_round() {
-        assert_eq!(run_rounds(&mut create_leader(), 0..60, 10, &[]), ([60, 60, 10, 10], Duration::ZERO));
+        assert_eq!(
+            run_rounds(&mut create_leader(), 0..60, 10, &[]),
+            ([60, 60, 10, 10], Duration::ZERO)
+        );
     }
 
     #[test]
     fn late_follower_is_bypassed_within_its_round_and_joins_the_surplus() {
         let mut surplus = create_leader();
         run_rounds(&mut surplus, 0..7, 10, &[]);
-        assert_eq!(run_rounds(&mut surplus, 7..8, 10, &[1]), ([1; 4], 2 * ROUND));
-        assert_eq!(run_rounds(&mut surplus, 8..68, 10, &[1]), ([9, 60, 60, 9], Duration::ZERO));
+        assert_eq!(
+            run_rounds(&mut surplus, 7..8, 10, &[1]),
+            ([1; 4], 2 * ROUND)
+        );
+        assert_eq!(
+            run_rounds(&mut surplus, 8..68, 10, &[1]),
+            ([9, 60, 60, 9], Duration::ZERO)
+        );
     }
 
     #[test]

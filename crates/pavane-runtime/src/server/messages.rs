@@ -73,7 +73,9 @@ impl Server {
         if subscriber.leadership != self.leadership {
             self.announce_leadership(node_index);
         }
-        if !is_known && let Some(announcement) = Announcement::new(schedule, self.get_lead_time(), self.now) {
+        if !is_known
+            && let Some(announcement) = Announcement::new(schedule, self.get_lead_time(), self.now)
+        {
             self.send_packet(node_index, Packet::NextBatch(announcement), Bytes::new());
         }
     }

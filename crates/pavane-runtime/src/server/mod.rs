@@ -142,8 +142,7 @@ impl Server {
         }
         self.node.set_time(self.now);
         let schedule = self.node.get_batch_schedule();
-        if self.leadership.is_some() && self.now >= schedule.next_time
-        {
+        if self.leadership.is_some() && self.now >= schedule.next_time {
             // This turn may take the batch, and unread input would wait for a whole period.
             self.connections.poll_paced_input()?;
         }

@@ -19,12 +19,16 @@ impl Server {
     pub(super) fn update_pacing(&mut self) {
         let connections = &mut self.connections;
         connections.is_leader = self.leadership.is_some();
-        connections.pacer.update_interval(self.now, connections.is_leader);
+        connections
+            .pacer
+            .update_interval(self.now, connections.is_leader);
         let interval = connections.pacer.get_interval();
         self.node.set_batch_interval(interval);
-        connections.schedules.update_holds(self.start_time.elapsed(), interval, |group_index, is_held| {
-            self.node.set_group_held(group_index, is_held)
-        });
+        connections.schedules.update_holds(
+            self.start_time.elapsed(),
+            interval,
+            |group_index, is_held| self.node.set_group_held(group_index, is_held),
+        );
     }
 
     /// Reports the round that has ended in this turn, and the one that has begun.

@@ -13,7 +13,7 @@ use crate::NodeError;
 use crate::config::{
     ClusterDirectory, ConfigError, DiskHistory, Manifest, NodeEntry, is_loopback_host,
 };
-use crate::network::{Connections, Peers, resolve_address};
+use crate::network::{Connections, Peers, Share, resolve_address};
 use crate::storage::{Storage, recover_node};
 use crate::suspensions::SuspensionFile;
 use crate::tls;
@@ -73,9 +73,11 @@ impl Server {
             )
         })?;
 
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let share = Share::new(&manifest, &entry, core_count);
         let connections = get_listen_address(&entry.address)
             .and_then(|address| {
-                Connections::listen(address, server_tls, control.waker.clone(), &settings)
+                Connections::listen(address, server_tls, control.waker.clone(), &settings, share)
             })
             .map_err(|error| NodeError::Listen {
                 address: entry.address.clone(),
@@ -124,6 +126,7 @@ impl Server {
             local_packets: Default::default(),
             leadership: None,
             subscribers: Default::default(),
+            rounds: Default::default(),
             start_time: Instant::now(),
             now: Duration::ZERO,
             stop_time: None,

@@ -16,7 +16,7 @@ fn format_post(procedure: &str, body: &str) -> String {
 }
 
 pub async fn pipelined_calls_get_their_own_responses() {
-    // The lowest target rate makes the nodes pace from the first burst.
+    // The last one is a setting that only earlier releases have.
     for prefix in ["", "tls = true", "[runtime]\ntarget_socket_call_rate = 1"] {
         let cluster = Cluster::start(prefix, &[FRONT, BACK]).await;
         let (front, back) = (

@@ -60,7 +60,8 @@ impl Connections {
             }
         }
         if has_flushed {
-            self.surplus.record_flush(self.now, self.pacer.get_interval());
+            self.surplus
+                .record_flush(self.now, self.pacer.get_interval());
         }
     }
 

@@ -91,8 +91,7 @@ impl Connections {
     /// If `is_idle_turn`, so is a wait that ends without any input.
     fn wait_for_urgent_input(&mut self, timeout: Duration, is_idle_turn: bool) -> bool {
         let mut descriptors: SmallVec<[_; 16]> = smallvec![PollFd::new(&self.waker, PollFlags::IN)];
-        for id in &self.urgent
-        {
+        for id in &self.urgent {
             let connection = &self.slots[id.key as usize];
             let mut flags = PollFlags::IN;
             flags.set(PollFlags::OUT, connection.is_write_blocked);

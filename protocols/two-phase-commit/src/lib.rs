@@ -4,34 +4,28 @@
 //! several shards is a two-phase commit whose decision is the cut, so no coordinator holds state
 //! that anyone waits for. Either way it takes one round at the shards and one at the sequencer.
 
-mod attempt;
 mod backoff;
 mod batch;
-mod byte_string;
-mod content_hash;
-pub mod json_integer;
 mod locks;
 mod participant;
 mod reads;
+mod reply;
 pub mod scenarios;
-mod storage;
 mod transaction;
-mod types;
 mod undo;
 
-pub use attempt::{Action, Attempt, Header, Part, Reply};
 pub use backoff::Failures;
 pub use batch::{Batch, BatchReply, Receipt};
-pub use byte_string::ByteString;
 pub use locks::Locks;
 pub use participant::{Counters, Status};
 pub use reads::{KeyQuery, Page, PageLimit, Reading};
+pub use reply::Reply;
 pub use scenarios::{describe_system, list_scenarios, nodes};
-pub use storage::Store;
-pub use transaction::Plan;
-pub use types::{
-    ClientId, Commit, Condition, Item, Key, LogEntry, LogFragment, Outcome, Value, Write,
+pub use shard_store::{
+    Action, Attempt, ByteString, ClientId, Commit, Condition, Header, Item, Key, LogEntry,
+    LogFragment, Outcome, Part, Store, Value, Write, json_integer,
 };
+pub use transaction::Plan;
 pub use undo::UndoQueue;
 
 use participant::OUTCOME_MARK_COUNT;
@@ -58,7 +52,7 @@ choreography! {
     }
 
     /// One shard.
-    #[pavane(migrate(prepared: Table<TransactionId, crate::storage::LegacyPart> => Participant::migrate_parts))]
+    #[pavane(migrate(prepared: Table<TransactionId, shard_store::LegacyPart> => Participant::migrate_parts))]
     role Participant[] {
         /// Reports the shard's log and receives its slices.
         include source: sequencer::Source,

@@ -1,10 +1,10 @@
 //! The local code of a [`Participant`] for commits.
 
-use crate::storage::{Append, Entry, Location, RequestStatus, RetryLimits};
 use crate::transaction::{Tally, Vote};
 use crate::{Action, Attempt, Commit, Header, Outcome, Participant, Reply, UndoQueue};
 use pavane::prelude::*;
 use sequencer::{AppliedState, Decision, Progress, TransactionId};
+use shard_store::{Append, Entry, Location, RequestStatus, RetryLimits};
 
 pub(crate) const TRANSACTION_APPLIED: Signal = Signal::new("participant.transaction_applied");
 
@@ -74,7 +74,7 @@ impl Participant {
     /// Takes the undecided parts that version 0.1.0 stored beside the store.
     pub(crate) fn migrate_parts(
         &mut self,
-        prepared: Table<TransactionId, crate::storage::LegacyPart>,
+        prepared: Table<TransactionId, shard_store::LegacyPart>,
     ) {
         for part in prepared.values() {
             self.store.prepare_part(part.clone().into());

@@ -1,10 +1,10 @@
 //! The local code of a [`Participant`] for reads: of the newest value, at a cut, and of the log.
 
 use crate::participant::TRANSACTION_APPLIED;
-use crate::storage::{Entry, Payload};
 use crate::{Item, Key, LogFragment, Participant, Status, Value};
 use pavane::prelude::*;
 use sequencer::Frontier;
+use shard_store::{Entry, Payload};
 use std::collections::BTreeSet;
 use std::ops::Range;
 

@@ -1,10 +1,10 @@
 //! How a coordinator splits a commit over several shards, and combines their votes.
 
 use crate::backoff::{compute_max_backoff, scale_busy_limit};
-use crate::content_hash::combine_hashes;
 use crate::{Action, Attempt, Commit, Coordinator, Failures, Header, Outcome, Part};
 use pavane::prelude::*;
 use sequencer::{Progress, SessionId, Transaction};
+use shard_store::combine_hashes;
 
 /// The verdict of some votes. A later variant overrides an earlier one.
 ///

@@ -1,7 +1,7 @@
 //! The entries that recent commits replaced, from which reads at a cut restore older versions.
 
-use crate::storage::{Entry, History, Location};
 use sequencer::Frontier;
+use shard_store::{Entry, History, Location};
 use std::collections::{BTreeMap, VecDeque};
 
 /// The queue drops its oldest entries beyond this size, whatever their age.

@@ -3,7 +3,7 @@
 //! A bucket holds a handle and part of its key's hash. So a lookup reads one cache line, whose address
 //! is known in advance, and growth reads no entry. See journal/store-memory-layout.md.
 
-use super::arena::Handle;
+use crate::arena::Handle;
 use pavane::prefetch_range;
 
 const TAG_BITS: u32 = u64::BITS - Handle::BITS;

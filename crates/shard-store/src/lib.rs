@@ -5,11 +5,15 @@
 
 mod apply;
 mod arena;
+mod attempt;
+mod byte_string;
 mod checkpoint;
 mod clients;
+mod content_hash;
 mod entry;
 mod forgotten;
 mod history;
+pub mod json_integer;
 mod key_index;
 mod key_table;
 mod legacy_outcomes;
@@ -21,15 +25,21 @@ mod record;
 mod retries;
 #[cfg(test)]
 mod tests;
+mod types;
 
-pub(crate) use entry::Entry;
-pub(crate) use history::History;
-pub(crate) use outcomes::RequestStatus;
-pub(crate) use parts::LegacyPart;
-pub(crate) use record::Payload;
-pub(crate) use retries::RetryLimits;
+pub use attempt::{Action, Attempt, Header, Part};
+pub use byte_string::ByteString;
+pub use content_hash::combine_hashes;
+pub use entry::Entry;
+pub use history::History;
+pub use outcomes::RequestStatus;
+pub use parts::LegacyPart;
+pub use record::Payload;
+pub use retries::RetryLimits;
+pub use types::{
+    ClientId, Commit, Condition, Item, Key, LogEntry, LogFragment, Outcome, Value, Write,
+};
 
-use crate::{Attempt, Commit, Key};
 use key_table::KeyTable;
 use legacy_outcomes::LegacyOutcomes;
 use outcomes::{Outcomes, RequestKey};
@@ -44,7 +54,7 @@ const OUTCOME_BYTES: usize = 30;
 /// Where a commit is stored.
 #[pavane::data]
 #[derive(Copy)]
-pub(crate) enum Location {
+pub enum Location {
     /// A commit on this shard alone, by its index in the shard's own log.
     Index(u64),
     /// A transaction, by its position in the global log.
@@ -52,7 +62,7 @@ pub(crate) enum Location {
 }
 
 /// A commit that is about to be stored.
-pub(crate) enum Append<'a> {
+pub enum Append<'a> {
     /// A commit on this shard alone.
     Single {
         commit: &'a Commit,
@@ -101,12 +111,12 @@ pub struct Store {
 
 impl Store {
     /// Returns the entry of `key`, which may be an absent one.
-    pub(crate) fn get_entry<'a>(&'a self, key: &'a [u8]) -> Entry<'a> {
+    pub fn get_entry<'a>(&'a self, key: &'a [u8]) -> Entry<'a> {
         self.contents.table.get_entry(key)
     }
 
     /// Overlaps the cache misses of coming lookups of `keys`, and of running `commits`.
-    pub(crate) fn prefetch_batch(&self, keys: &[Key], commits: &[Commit]) {
+    pub fn prefetch_batch(&self, keys: &[Key], commits: &[Commit]) {
         let Outcomes { queue, clients, .. } = &self.contents.outcomes;
         let requests =
             (commits.iter()).map(|commit| RequestKey::new(&commit.client_id, commit.request_id));
@@ -129,29 +139,22 @@ impl Store {
     }
 
     /// Calls `visit` with each entry from the key `start` on, in order, until it returns false.
-    pub(crate) fn visit_entries<'a>(
-        &'a self,
-        start: &[u8],
-        mut visit: impl FnMut(Entry<'a>) -> bool,
-    ) {
+    pub fn visit_entries<'a>(&'a self, start: &[u8], mut visit: impl FnMut(Entry<'a>) -> bool) {
         self.contents
             .table
             .visit_entries(start, |entry, _| visit(entry));
     }
 
-    pub(crate) fn iter_singles(&self, first_index: u64) -> impl Iterator<Item = (u64, &[u8])> {
+    pub fn iter_singles(&self, first_index: u64) -> impl Iterator<Item = (u64, &[u8])> {
         self.contents.singles.iter_from(first_index)
     }
 
-    pub(crate) fn iter_transactions(
-        &self,
-        first_position: u64,
-    ) -> impl Iterator<Item = (u64, &[u8])> {
+    pub fn iter_transactions(&self, first_position: u64) -> impl Iterator<Item = (u64, &[u8])> {
         self.contents.transactions.iter_from(first_position)
     }
 
     /// Stores a commit, and passes each entry that it replaces to `observe`.
-    pub(crate) fn append_commit(
+    pub fn append_commit(
         &mut self,
         append: Append,
         limits: RetryLimits,
@@ -192,19 +195,19 @@ impl Store {
     }
 
     /// Stores `attempt`, which must be a prepare, until its decision or its abort.
-    pub(crate) fn prepare_part(&mut self, attempt: Attempt) {
+    pub fn prepare_part(&mut self, attempt: Attempt) {
         let part = attempt.get_part().expect("only parts are prepared");
         encode_into(&Record::Prepare, &mut self.changes);
         parts::write_part(&attempt, &mut self.changes);
         self.contents.parts.insert(part.header.id, attempt);
     }
 
-    pub(crate) fn abort_part(&mut self, id: TransactionId) {
+    pub fn abort_part(&mut self, id: TransactionId) {
         self.log_record(Record::Abort(id));
     }
 
     /// Drops the single-shard commits below `index` and the transactions below `position`.
-    pub(crate) fn trim_history(&mut self, index: u64, position: u64) {
+    pub fn trim_history(&mut self, index: u64, position: u64) {
         self.log_record(Record::TrimHistory { index, position });
     }
 

@@ -17,7 +17,7 @@ fn hash_pairs(pairs: &[Pair], seed: u64) -> u64 {
 }
 
 /// Hashes the last write to each key, in the order of the keys' hashes.
-pub(crate) fn hash_writes(writes: &[Write]) -> u64 {
+pub fn hash_writes(writes: &[Write]) -> u64 {
     let hash_write = |write: &Write| (xxh3_64(&write.key), write.value.as_deref().map(xxh3_64));
     let mut pairs: Pairs = writes.iter().rev().map(hash_write).collect();
     pairs.sort_by_key(|pair| pair.0);
@@ -39,7 +39,7 @@ impl Commit {
 }
 
 /// Returns the content hash of a commit whose parts have these hashes, in any order.
-pub(crate) fn combine_hashes(hashes: impl IntoIterator<Item = u64>) -> u64 {
+pub fn combine_hashes(hashes: impl IntoIterator<Item = u64>) -> u64 {
     shorten_hash(hashes.into_iter().fold(0, u64::wrapping_add))
 }
 

@@ -1,16 +1,16 @@
 //! How a change alters a store's contents, on the leader and on a follower.
 
-use super::key_table::PREFETCH_KEY_COUNT;
-use super::legacy_outcomes::LegacyOutcome;
-use super::outcomes::{Link, RecordedOutcome};
-use super::record::{Change, Payload, Record, read_change, write_payload};
-use super::{Contents, Entry, Location};
+use crate::key_table::PREFETCH_KEY_COUNT;
+use crate::legacy_outcomes::LegacyOutcome;
+use crate::outcomes::{Link, RecordedOutcome};
+use crate::record::{Change, Payload, Record, read_change, write_payload};
+use crate::{Contents, Entry, Location};
 use sequencer::Decision;
 use std::io;
 
 impl Contents {
     /// Applies encoded changes in groups, and overlaps the cache misses of each group.
-    pub(super) fn apply_changes(&mut self, mut input: &[u8]) -> io::Result<()> {
+    pub(crate) fn apply_changes(&mut self, mut input: &[u8]) -> io::Result<()> {
         let mut group = Vec::with_capacity(PREFETCH_KEY_COUNT);
         while !input.is_empty() {
             while !input.is_empty() && group.len() < PREFETCH_KEY_COUNT {
@@ -65,7 +65,7 @@ impl Contents {
 
     /// Applies a change, and passes each entry that it replaces to `observe`.
     #[inline]
-    pub(super) fn apply_change(
+    pub(crate) fn apply_change(
         &mut self,
         change: Change,
         observe: impl FnMut(Entry),
@@ -154,7 +154,7 @@ impl Contents {
         )
     }
 
-    pub(super) fn apply_record(&mut self, record: Record) {
+    pub(crate) fn apply_record(&mut self, record: Record) {
         let legacy = &mut self.legacy_outcomes;
         match record {
             Record::LegacyConflict { link, request_id } => {

@@ -3,7 +3,7 @@
 //! A general allocator misses the cache several times to free and reuse a cold block, and adds its
 //! own header. See journal/store-memory-layout.md.
 
-use super::Entry;
+use crate::Entry;
 use pavane::prefetch_range;
 
 /// The version, the length of the key, and a byte that is the phase times `SLOT_STEP_BYTES` plus the

@@ -1,13 +1,13 @@
-//! The changes of a [`Store`](super::Store), and their encoding.
+//! The changes of a [`Store`](crate::Store), and their encoding.
 //!
 //! Every replica receives, writes and keeps each commit, so its integers have a variable length (LEB128).
 
-use super::entry::check_key;
-use super::legacy_outcomes::{LegacyEviction, LegacyLink};
-use super::outcomes::{Link, RequestKey, read_content_hash, write_content_hash};
-use super::parts::{read_id, read_part, write_id};
-use super::{Entry, Location};
+use crate::entry::check_key;
+use crate::legacy_outcomes::{LegacyEviction, LegacyLink};
+use crate::outcomes::{Link, RequestKey, read_content_hash, write_content_hash};
+use crate::parts::{read_id, read_part, write_id};
 use crate::{Attempt, ClientId, Commit, LogEntry, LogFragment, Write};
+use crate::{Entry, Location};
 use borsh::BorshDeserialize;
 use pavane::{decode, encode_into, read_slice, write_slice};
 use sequencer::{Decision, TransactionId};
@@ -48,7 +48,7 @@ pub enum Record {
     LegacyEviction(Box<LegacyEviction>),
     /// The rest of what [`write_commit`] writes follows.
     Commit,
-    /// What [`write_part`](super::parts::write_part) writes follows.
+    /// What [`write_part`](crate::parts::write_part) writes follows.
     Prepare,
     /// The rest of what [`write_decision`] writes follows.
     Decision,
@@ -326,7 +326,7 @@ impl<'a> Payload<'a> {
         Self::read_payload(bytes).expect("the store encoded the payload")
     }
 
-    pub(super) fn get_request_key(&self) -> RequestKey {
+    pub(crate) fn get_request_key(&self) -> RequestKey {
         RequestKey::new(self.client_id, self.request_id)
     }
 

@@ -3,11 +3,11 @@
 //! They name their clients by number, and a checkpoint gives the ids only afterwards. They are
 //! therefore collected here until the first leader of a later version logs the migration.
 
-use super::Location;
-use super::clients::ClientRecord;
-use super::forgotten::{LegacyFloors, MIN_LEGACY_TIMESTAMP};
-use super::outcomes::{CLASS_BOUNDS, Outcomes, RecordedOutcome, RequestKey, UNKNOWN_CONTENT_HASH};
 use crate::ClientId;
+use crate::Location;
+use crate::clients::ClientRecord;
+use crate::forgotten::{LegacyFloors, MIN_LEGACY_TIMESTAMP};
+use crate::outcomes::{CLASS_BOUNDS, Outcomes, RecordedOutcome, RequestKey, UNKNOWN_CONTENT_HASH};
 use borsh::BorshDeserialize;
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -4,7 +4,7 @@
 //! trimming the queue does not touch the index. The index is resized incrementally: a new table
 //! takes over the elements from the oldest on, a few with each append.
 
-use super::outcomes::{RecordedOutcome, RequestKey};
+use crate::outcomes::{RecordedOutcome, RequestKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use pavane::{prefetch_range, prefetch_value};
 use std::collections::VecDeque;

@@ -1,10 +1,10 @@
 //! How the leader of a [`Store`] finds, records and expires outcomes.
 
-use super::outcomes::{Link, RecordedOutcome, RequestKey, RequestStatus, UNKNOWN_CONTENT_HASH};
-use super::record::Record;
-use super::{Location, Payload, Store};
 use crate::Commit;
 use crate::content_hash::hash_writes;
+use crate::outcomes::{Link, RecordedOutcome, RequestKey, RequestStatus, UNKNOWN_CONTENT_HASH};
+use crate::record::Record;
+use crate::{Location, Payload, Store};
 use std::ops::Range;
 
 /// Outcomes are trimmed after so many new ones, and at most twice as many at once.
@@ -12,7 +12,7 @@ const TRIM_INTERVAL: u64 = 256;
 
 /// How much a shard keeps for retries.
 #[derive(Clone, Copy)]
-pub(crate) struct RetryLimits {
+pub struct RetryLimits {
     pub outcome_window: u32,
     pub min_outcome_count: u32,
     /// The outcomes below this index are older than `outcome_retention`.
@@ -22,7 +22,7 @@ pub(crate) struct RetryLimits {
 
 impl Store {
     /// `commit` is this shard's part of a request with this `content_hash`.
-    pub(crate) fn get_request_status(&self, commit: &Commit, content_hash: u64) -> RequestStatus {
+    pub fn get_request_status(&self, commit: &Commit, content_hash: u64) -> RequestStatus {
         let outcomes = &self.contents.outcomes;
         let outcome = match outcomes.find_outcome(&commit.client_id, commit.request_id) {
             Ok(outcome) => outcome,
@@ -52,16 +52,16 @@ impl Store {
     }
 
     /// Returns the indices of the outcomes in the queue.
-    pub(crate) fn get_outcome_range(&self) -> Range<u64> {
+    pub fn get_outcome_range(&self) -> Range<u64> {
         self.contents.outcomes.queue.get_range()
     }
 
-    pub(crate) fn count_outcomes(&self) -> usize {
+    pub fn count_outcomes(&self) -> usize {
         self.contents.outcomes.queue.get_length()
     }
 
     /// Returns the index from which retries need the positions of a log of `entry_count` entries.
-    pub(crate) fn find_first_recorded_index(&self, entry_count: u64) -> u64 {
+    pub fn find_first_recorded_index(&self, entry_count: u64) -> u64 {
         let queue = &self.contents.outcomes.queue;
         let mut oldest = queue.get_range().take(TRIM_INTERVAL as usize);
         let first_index =
@@ -72,7 +72,7 @@ impl Store {
         first_index.unwrap_or(entry_count.saturating_sub(queue.get_length() as u64))
     }
 
-    pub(super) fn create_link(&self, content_hash: u64) -> Link {
+    pub(crate) fn create_link(&self, content_hash: u64) -> Link {
         let index = self.get_outcome_range().end;
         Link::Queue {
             index,
@@ -80,12 +80,7 @@ impl Store {
         }
     }
 
-    pub(crate) fn record_conflict(
-        &mut self,
-        commit: &Commit,
-        content_hash: u64,
-        limits: RetryLimits,
-    ) {
+    pub fn record_conflict(&mut self, commit: &Commit, content_hash: u64, limits: RetryLimits) {
         self.log_record(Record::AddConflict {
             index: self.get_outcome_range().end,
             key: RequestKey::new(&commit.client_id, commit.request_id),
@@ -95,7 +90,7 @@ impl Store {
     }
 
     /// Follows each new outcome. It spreads the work evenly, also after many have expired at once.
-    pub(super) fn trim_outcomes(&mut self, limits: RetryLimits) {
+    pub(crate) fn trim_outcomes(&mut self, limits: RetryLimits) {
         let (range, window) = (self.get_outcome_range(), u64::from(limits.outcome_window));
         let interval = (window / 8).next_power_of_two().min(TRIM_INTERVAL);
         if range.end & (interval - 1) != 0 {
@@ -121,7 +116,7 @@ impl Store {
     }
 
     /// Converts the outcomes that a version before 0.3.0 stored. It must precede every other change.
-    pub(crate) fn migrate_outcomes(&mut self) {
+    pub fn migrate_outcomes(&mut self) {
         if !self.contents.legacy_outcomes.clients.is_empty() {
             self.log_record(Record::MigrateOutcomes);
         }

@@ -3,7 +3,7 @@
 //!
 //! The contents do not depend on the order of insertions, so a rebuild may get them in any order.
 
-use super::outcomes::{CLASS_COUNT, ClientKey, RequestKey, hash_client_id};
+use crate::outcomes::{CLASS_COUNT, ClientKey, RequestKey, hash_client_id};
 use std::{collections::BTreeMap, io};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 

@@ -1,10 +1,10 @@
 //! The newest entry of each key.
 
-use super::Entry;
-use super::arena::{Arena, Handle};
-use super::key_index::KeyIndex;
-use super::partition::Partition;
+use crate::Entry;
 use crate::Key;
+use crate::arena::{Arena, Handle};
+use crate::key_index::KeyIndex;
+use crate::partition::Partition;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 

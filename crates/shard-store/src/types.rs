@@ -77,12 +77,12 @@ impl Commit {
     }
 
     /// Hashes the client id and the request id.
-    pub(crate) fn hash_ids(&self) -> u64 {
+    pub fn hash_ids(&self) -> u64 {
         xxh3_64_with_seed(&self.client_id, self.request_id ^ 0x9E37_79B9_7F4A_7C15)
     }
 
     /// Returns the size that the commit counts for in the global log.
-    pub(crate) fn count_log_bytes(&self) -> u64 {
+    pub fn count_log_bytes(&self) -> u64 {
         self.writes
             .iter()
             .map(Write::count_bytes)

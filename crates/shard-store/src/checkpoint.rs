@@ -2,14 +2,14 @@
 //!
 //! Passes are phased. Each writes the parts and the entries of one phase, and that of phase 0 also everything else.
 
-use super::clients::{ClientRecord, PARTITION_COUNT};
-use super::forgotten::{Block, LegacyFloors};
-use super::history::{History, iter_pairs};
-use super::outcomes::{ClientKey, RecordedOutcome, RequestKey};
-use super::parts::{read_part, write_part};
-use super::record::convert_legacy_payload;
-use super::{Contents, Entry, Payload, Store};
 use crate::Key;
+use crate::clients::{ClientRecord, PARTITION_COUNT};
+use crate::forgotten::{Block, LegacyFloors};
+use crate::history::{History, iter_pairs};
+use crate::outcomes::{ClientKey, RecordedOutcome, RequestKey};
+use crate::parts::{read_part, write_part};
+use crate::record::convert_legacy_payload;
+use crate::{Contents, Entry, Payload, Store};
 use borsh::{BorshDeserialize, BorshSerialize};
 use pavane::{PHASE_COUNT, decode, encode, encode_into, read_slice, write_slice};
 use sequencer::TransactionId;
@@ -127,7 +127,7 @@ fn read_segment<'a>(input: &mut &'a [u8]) -> io::Result<&'a [u8]> {
 }
 
 impl Contents {
-    pub(super) fn write_chunk(
+    pub(crate) fn write_chunk(
         &self,
         cursor: &mut Vec<u8>,
         byte_limit: usize,
@@ -325,7 +325,7 @@ impl Contents {
         })
     }
 
-    pub(super) fn apply_chunk(&mut self, mut chunk: &[u8]) -> io::Result<()> {
+    pub(crate) fn apply_chunk(&mut self, mut chunk: &[u8]) -> io::Result<()> {
         let input = &mut chunk;
         while !input.is_empty() {
             let element = Element::deserialize(input)?;

@@ -2,8 +2,8 @@
 //!
 //! They belong to the store so that a part's values are logged once: its commit only names it.
 
-use super::outcomes::{UNKNOWN_CONTENT_HASH, read_content_hash, write_content_hash};
-use super::record::{Payload, read_bytes, read_integer, write_integer, write_payload};
+use crate::outcomes::{UNKNOWN_CONTENT_HASH, read_content_hash, write_content_hash};
+use crate::record::{Payload, read_bytes, read_integer, write_integer, write_payload};
 use crate::{Action, Attempt, Commit, Condition, Header, LogEntry, LogFragment, Part};
 use borsh::BorshDeserialize;
 use pavane::{encode_into, read_slice, write_slice};

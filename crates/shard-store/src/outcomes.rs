@@ -3,11 +3,11 @@
 //! An outcome moves from the queue to the floor of its client, and from there to the forgotten
 //! clients. Each of the three has a bounded size.
 
-use super::Location;
-use super::clients::Clients;
-use super::forgotten::ForgottenClients;
-use super::outcome_queue::{OutcomeQueue, pack_integer, unpack_integer};
-use super::record::{read_integer, write_integer};
+use crate::Location;
+use crate::clients::Clients;
+use crate::forgotten::ForgottenClients;
+use crate::outcome_queue::{OutcomeQueue, pack_integer, unpack_integer};
+use crate::record::{read_integer, write_integer};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 use xxhash_rust::xxh3::xxh3_64_with_seed;

@@ -1,6 +1,6 @@
 //! For each recent client, the outcome with the highest request id of those that have left the queue.
 
-use super::outcomes::{ClientKey, RecordedOutcome, RequestKey};
+use crate::outcomes::{ClientKey, RecordedOutcome, RequestKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::HashTable;
 use pavane::prefetch_value;

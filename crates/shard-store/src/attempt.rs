@@ -1,6 +1,6 @@
-//! What a coordinator asks of one participant, and its answer.
+//! What a coordinator asks of one participant. A shard stores the attempts that it has prepared.
 
-use crate::{Commit, Outcome};
+use crate::Commit;
 use pavane::prelude::*;
 use sequencer::TransactionId;
 use std::cmp::Reverse;
@@ -49,10 +49,10 @@ pub struct Header {
 /// One attempt of a commit at one participant.
 #[pavane::data]
 pub struct Attempt {
-    pub(crate) commit: Commit,
-    pub(crate) action: Action,
+    pub commit: Commit,
+    pub action: Action,
     /// The coordinator may have missed the cut, so the participant must find the position itself.
-    pub(crate) is_retry: bool,
+    pub is_retry: bool,
 }
 
 impl Attempt {
@@ -73,14 +73,14 @@ impl Attempt {
         }
     }
 
-    pub(crate) fn get_part(&self) -> Option<&Part> {
+    pub fn get_part(&self) -> Option<&Part> {
         match &self.action {
             Action::Prepare(part) => Some(part),
             Action::Apply | Action::RecordConflict { .. } => None,
         }
     }
 
-    pub(crate) fn get_content_hash(&self) -> u64 {
+    pub fn get_content_hash(&self) -> u64 {
         match self.action {
             Action::Apply => self.commit.hash_content(),
             Action::RecordConflict { content_hash }
@@ -88,18 +88,18 @@ impl Attempt {
         }
     }
 
-    pub(crate) fn is_home(&self) -> bool {
+    pub fn is_home(&self) -> bool {
         self.get_part().is_none_or(|part| part.is_home)
     }
 
     /// Returns [`Header::start_cut`], or 0 for an attempt that takes no locks.
-    pub(crate) fn get_start_cut(&self) -> u64 {
+    pub fn get_start_cut(&self) -> u64 {
         self.get_part().map_or(0, |part| part.header.start_cut)
     }
 
     /// Orders attempts from old to young, equally at every shard. A retry keeps its rank among other
     /// requests, and precedes its own earlier attempts. An attempt that takes no locks is the oldest.
-    pub(crate) fn get_age_key(&self) -> impl Ord {
+    pub fn get_age_key(&self) -> impl Ord {
         let header = self.get_part().map(|part| part.header);
         (
             header.map(|header| header.start_cut),
@@ -108,25 +108,4 @@ impl Attempt {
             Reverse(header.map(|header| header.id)),
         )
     }
-}
-
-/// A participant's answer to an [`Attempt`].
-#[pavane::data]
-#[derive(Copy)]
-pub enum Reply {
-    /// The request has this outcome. A conflict from a shard other than its home is not yet recorded.
-    Finished(Outcome),
-    /// The commit is in the shard's log, and a cut will give it a position.
-    Appended {
-        /// Its index there.
-        index: u64,
-        /// The version of its keys.
-        version: u64,
-    },
-    /// The part is prepared.
-    Prepared,
-    /// An older transaction holds a lock, so waiting could deadlock; or the base cut is too low.
-    Busy,
-    /// The participant has stopped waiting for a lock or a cut.
-    TimedOut,
 }

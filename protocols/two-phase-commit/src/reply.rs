@@ -1,0 +1,24 @@
+//! What a participant answers to a coordinator.
+
+use crate::Outcome;
+
+/// A participant's answer to an [`Attempt`](crate::Attempt).
+#[pavane::data]
+#[derive(Copy)]
+pub enum Reply {
+    /// The request has this outcome. A conflict from a shard other than its home is not yet recorded.
+    Finished(Outcome),
+    /// The commit is in the shard's log, and a cut will give it a position.
+    Appended {
+        /// Its index there.
+        index: u64,
+        /// The version of its keys.
+        version: u64,
+    },
+    /// The part is prepared.
+    Prepared,
+    /// An older transaction holds a lock, so waiting could deadlock; or the base cut is too low.
+    Busy,
+    /// The participant has stopped waiting for a lock or a cut.
+    TimedOut,
+}

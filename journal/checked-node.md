@@ -57,7 +57,7 @@ Single runs on a 32-core machine under heavy other load, so only the state count
 | metastore `scan` | 6,258 | 2,096,311 | No failover |
 | metastore `delayed-attempt` | 1,648 | 3,967,190 | No failover |
 | metastore `storage-handoff` | 12,980 | 3,581,450 | No failover |
-| metastore `whole-store` | 108,071 | Not finished in 15 s with a timeout at the failover | No timeout: 135,405 |
+| metastore `whole-store` | 108,071 | Not run to the end | No timeout: 135,405 |
 | lease `race-6` | 551,865 | 4,756,796 | The defaults |
 | two-phase-commit `retried-put` | | Over 16 million with lost responses | No losses |
 | log `step-down-3` | 120 | Not finished in 65 CPU seconds: up to 10 timeouts before a step-down | 2 timeouts: 120 |

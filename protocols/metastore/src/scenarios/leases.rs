@@ -145,6 +145,8 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .limit_timeouts(1)
             .add_monitor("a token is given up once", count_token_uses),
         create_plain_store("renewal-at-old-shard", 1, 1)
+            // Only a disk that holds the position of the first token could renew it.
+            .limit_starts("expire_inbox", 1)
             .allow_unexercised("linearizability")
             .set_parameter("trusts_disks", false)
             .add_setup(Setup::request("gateway", create_acquisition(NAME.into())))

@@ -80,6 +80,15 @@ impl Member {
     }
 }
 
+/// Appends the `Debug` text of `value` to `text`, which no protocol code reads. It exposes no member.
+pub(crate) fn format_privately(value: &dyn fmt::Debug, mut text: String) -> String {
+    let exposed_ids = EXPOSED_IDS.get();
+    fmt::write(&mut text, format_args!("{value:?}"))
+        .expect("a `Debug` implementation does not fail");
+    EXPOSED_IDS.set(exposed_ids);
+    text
+}
+
 impl fmt::Debug for Member {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         self.record_exposure();

@@ -3,6 +3,7 @@
 use super::entry::Entry;
 use crate::PartInfo;
 use crate::codec::is_same_text;
+use crate::member::format_privately;
 use std::{fmt::Debug, io};
 
 impl Entry {
@@ -34,7 +35,7 @@ pub(crate) fn verify_decoded(
     let decoded = decoded.unwrap_or_else(|error| {
         panic!("{subject} of `{name}` in `{procedure}` does not decode its own encoding: {error}")
     });
-    let (text, decoded_text) = (format!("{value:?}"), format!("{decoded:?}"));
+    let [text, decoded_text] = [value, decoded].map(|value| format_privately(value, String::new()));
     assert!(
         is_same_text(&text, &decoded_text),
         "{subject} of `{name}` in `{procedure}` has state outside its encoding: it is {text}, but decodes as {decoded_text}; encode all of it, without `#[borsh(skip)]`"

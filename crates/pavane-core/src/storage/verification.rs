@@ -7,9 +7,9 @@
 
 use crate::codec::is_same_text;
 use crate::durable::Binding;
+use crate::member::format_privately;
 use crate::{Durable, PHASE_COUNT, Value};
-use std::fmt::{self, Write};
-use std::io;
+use std::{fmt, io};
 use xxhash_rust::xxh3::Xxh3Default;
 
 /// The slots of a field's cache of passed tests.
@@ -93,13 +93,13 @@ impl Verifier {
         self.current.clear();
         field.encode_value(&mut self.current);
         self.text.clear();
-        write!(self.text, "{field:?}").expect("a `Debug` implementation does not fail");
+        self.text = format_privately(field, std::mem::take(&mut self.text));
         let hash = hash_inputs(&[&self.current, self.text.as_bytes()]);
         self.run_once(hash, |Self { name, text, current, .. }| {
             if let Err(error) = field.decode_value(&mut current.as_slice()) {
                 panic!("field `{name}` does not decode its own encoding: {error}");
             }
-            let decoded_text = format!("{field:?}");
+            let decoded_text = format_privately(field, String::new());
             assert!(
                 is_same_text(text, &decoded_text),
                 "field `{name}` has state outside its encoding: it is {text}, but decodes as {decoded_text}; encode all of it, without `#[borsh(skip)]`"

@@ -8,11 +8,35 @@ mod source;
 mod extension;
 
 use source::{FAULTY_SEEDS, PlantedBug, REGRESSION_SEEDS};
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf};
 
 const PROGRAM_COUNT: usize = 60;
 
-const EXTENDED_PROGRAM_COUNT: usize = 30;
+const EXTENDED_PROGRAM_COUNT: usize = 15;
+
+/// The planted differences need small programs with these texts: a pipeline, and round trips.
+const REQUIRED_TEXTS: [[&str; 2]; 3] = [
+    ["durable on", "consumer"],
+    ["durable on", "echo"],
+    ["\non request", "echo"],
+];
+
+/// The number of programs for each element of [`REQUIRED_TEXTS`].
+const SMALL_PROGRAM_COUNT: usize = 5;
+
+fn list_extended_programs() -> Vec<(u64, String)> {
+    let mut seeds = BTreeSet::from_iter(source::list_seeds(0).take(EXTENDED_PROGRAM_COUNT));
+    for texts in REQUIRED_TEXTS {
+        let is_selected = |&seed: &u64| {
+            let source = extension::print_extended_program(seed);
+            source.lines().count() <= extension::SMALL_LINE_COUNT
+                && texts.iter().all(|text| source.contains(text))
+        };
+        seeds.extend((0..).filter(is_selected).take(SMALL_PROGRAM_COUNT));
+    }
+    let emit_program = |seed| Some((seed, extension::emit_extended_choreography(seed)?));
+    seeds.into_iter().filter_map(emit_program).collect()
+}
 
 fn main() -> std::io::Result<()> {
     println!("cargo::rerun-if-changed=src/source");
@@ -31,9 +55,6 @@ fn main() -> std::io::Result<()> {
         let batch = source::emit_batch(&Vec::from_iter(programs));
         std::fs::write(directory.join(format!("{bug:?}.rs")), batch)?;
     }
-    let programs = source::list_seeds(0)
-        .filter_map(|seed| Some((seed, extension::emit_extended_choreography(seed)?)));
-    let batch =
-        extension::emit_extended_batch(&Vec::from_iter(programs.take(EXTENDED_PROGRAM_COUNT)));
+    let batch = extension::emit_extended_batch(&list_extended_programs());
     std::fs::write(directory.join("Extended.rs"), batch)
 }

@@ -20,7 +20,9 @@ pub struct Package {
 
 impl Package {
     pub fn create(directory: &Path, job_count: usize) -> Result<Self> {
-        let own_directory = Path::new(env!("CARGO_MANIFEST_DIR"));
+        let own_directory = std::env::var_os("CARGO_MANIFEST_DIR");
+        let own_directory =
+            PathBuf::from(own_directory.unwrap_or(env!("CARGO_MANIFEST_DIR").into()));
         let manifest = format!(
             r#"
 [package]

@@ -26,13 +26,23 @@ pub fn compare_programs(package: &Package, arguments: &Arguments) -> Result<bool
         .plant
         .and_then(|planted| planted.to_possible_value());
     let mut reports = Vec::<Report>::new();
-    while reports.len() < arguments.count {
-        let size = package
-            .get_round_size()
-            .min(arguments.count - reports.len());
-        let round = Vec::from_iter(programs.by_ref().take(size));
-        let argument = planted.as_ref().map(|value| value.get_name());
-        for report in package.run_programs::<Report>(&round, emit_executable, argument)? {
+    let mut programs = programs.by_ref().take(arguments.count);
+    let mut generate_round = || Vec::from_iter(programs.by_ref().take(package.get_round_size()));
+    let (mut round, argument) = (
+        generate_round(),
+        planted.as_ref().map(|value| value.get_name()),
+    );
+    while !round.is_empty() {
+        let result;
+        (round, result) = std::thread::scope(|scope| {
+            let runner =
+                scope.spawn(|| package.run_programs::<Report>(&round, emit_executable, argument));
+            (
+                generate_round(),
+                runner.join().expect("the runner does not panic"),
+            )
+        });
+        for report in result? {
             report
                 .list_failures()
                 .for_each(|failure| println!("{failure}"));

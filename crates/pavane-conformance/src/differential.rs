@@ -3,11 +3,13 @@
 //! Each run on production nodes is followed by searches whose budgets are the faults of that run.
 //! See `docs/assumptions.md`.
 
-use crate::extension::print_extended_program;
-use crate::peer::{DELAY, FORBIDDEN_HASH_MESSAGE, Peer};
+use crate::extension::{SMALL_LINE_COUNT, print_extended_program};
+use crate::peer::{DELAY, FORBIDDEN_HASH_MESSAGE, Peer, hash_entries};
 use crate::production::{Cluster, Counts, MEMBER_COUNT, Mechanism, Plan};
+use crate::pruning::{PREFIX_INVARIANT, PrunedMachine};
 use crate::services::report;
 use pavane::{Call, NodeKind, System};
+use pavane_checker::machine::Machine;
 use pavane_checker::prelude::*;
 use pavane_checker::run::check_machine;
 use pavane_checker::search::{Progress, SearchOptions};
@@ -24,10 +26,10 @@ use std::sync::Arc;
 pub const RUN_COUNT: u64 = 8;
 
 /// The number of states after which a search is undecided.
-const STATE_LIMIT: u64 = 20_000;
+const STATE_LIMIT: u64 = 2_000;
 
-/// A program with at most this many lines gets two concurrent requests in some runs.
-const SMALL_LINE_COUNT: usize = 30;
+/// The same for the search without pruning, which the first run of each program also gets.
+const UNPRUNED_STATE_LIMIT: u64 = 200;
 
 /// A deliberate difference between the cluster and the checker, which the test must detect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -61,6 +63,8 @@ impl PlantedDifference {
 pub enum OutcomeKind {
     /// The durable state of all members, including what the clients got.
     FinalState,
+    /// The same, in a search that is not pruned.
+    UnprunedState,
     /// A request that never ends.
     PendingRequest,
     /// The records of a deposed leader.
@@ -150,6 +154,11 @@ impl Subject {
         }
     }
 
+    /// Returns whether the program has at most [`SMALL_LINE_COUNT`] lines.
+    pub fn is_small(&self) -> bool {
+        self.source.lines().count() <= SMALL_LINE_COUNT
+    }
+
     /// Compares the runs at `run_indices` with the checker. It skips those that `planted` cannot affect.
     pub fn compare_runs(
         &self,
@@ -195,10 +204,10 @@ impl Subject {
                     .then_some(("Node.unacknowledged_limit", 1)),
             );
         }
-        let is_small = self.source.lines().count() <= SMALL_LINE_COUNT;
+
         Plan {
             seed,
-            client_count: 1 + usize::from(is_small && random.random_bool(0.25)),
+            client_count: 1 + usize::from(self.is_small() && random.random_bool(0.25)),
             has_reports: true,
             is_replicated,
             restart_count: usize::from(is_replicated || random.random())
@@ -226,12 +235,22 @@ impl Subject {
         let is_replicated =
             plan.is_replicated && planted != Some(PlantedDifference::NoDeposedLeader);
         let kind = &self.kinds[usize::from(is_replicated)];
+        let losses = [
+            Mechanism::VolatileLoss,
+            Mechanism::LossInCrash,
+            Mechanism::InterruptedRequest,
+        ];
         let mut scenario = Scenario::new("differential")
             .add_groups(kind.clone(), MEMBER_COUNT, 1)
             .limit_starts("expire", UNLIMITED)
+            .allow_losses(losses.map(|loss| counts.get(loss)).iter().sum())
             .limit_timeouts(counts.get(Mechanism::Timeout))
             .limit_abandonments(counts.get(Mechanism::Abandonment))
-            .allow_restarts(kind.name, plan.restart_count, &[Disk::Intact]);
+            .allow_restarts(
+                kind.name,
+                counts.get(Mechanism::Crash) + counts.get(Mechanism::Failover),
+                &[Disk::Intact],
+            );
         if planted == Some(PlantedDifference::NoAbandonment) {
             scenario = scenario.limit_abandonments(0);
         }
@@ -240,13 +259,6 @@ impl Subject {
         }
         if self.source.contains("on timer close") {
             scenario = scenario.limit_starts("close", counts.get(Mechanism::ScopeFailure));
-        }
-        for &(name, limit) in plan
-            .limits
-            .iter()
-            .filter(|_| planted != Some(PlantedDifference::NoFlowControl))
-        {
-            scenario = scenario.set_parameter(name, limit);
         }
         for _ in 0..plan.client_count {
             scenario = scenario.add_client((self.create_client)(Target::node(kind.name, 0)));
@@ -264,54 +276,102 @@ impl Subject {
     ) {
         let views =
             Vec::from_iter((0..MEMBER_COUNT).map(|member| get_view(cluster.get_peer(member))));
-        let description = format!("{plan:?} with {:?} ends in {views:?}", cluster.counts);
-        let base = self.create_scenario(plan, &cluster.counts, planted);
-        // A view that changes only in the final state leaves the other steps to the reductions.
-        let is_final = move |node: &NodeView| {
-            let (peer, expected) = (
-                node.get_role::<Peer>()?,
-                &views[node.get_member().get_node_index()?],
-            );
-            (peer.records.len() == expected.0.len() && get_view(peer) == *expected).then_some(())
-        };
-        let holds = |views: &[()]| views.len() < MEMBER_COUNT;
+        let counts = &cluster.counts;
+        let base = self.create_scenario(plan, counts, planted);
         let safety = base.clone().allow_deadlock();
+        let final_entries = Vec::from_iter(views.iter().map(|view| view.0.clone()));
+        let unpruned = forbid_views(safety.clone(), views.clone());
         let mut scenarios = vec![(
             OutcomeKind::FinalState,
-            safety
-                .clone()
-                .add_global_invariant("some state is not final", is_final, holds),
+            require_prefixes(unpruned.clone(), final_entries.clone()),
         )];
-        for &hash in &cluster.deposed_hashes {
+        if report.verdicts.is_empty() {
+            scenarios.push((OutcomeKind::UnprunedState, unpruned));
+        }
+        for entries in &cluster.deposed_entries {
+            let scenario = safety
+                .clone()
+                .set_parameter("forbidden_hash", hash_entries(entries));
+            let expected = [&final_entries[..], &cluster.deposed_entries].concat();
             scenarios.push((
                 OutcomeKind::DeposedState,
-                safety.clone().set_parameter("forbidden_hash", hash),
+                require_prefixes(scenario, expected),
             ));
         }
+        let collection_count = counts
+            .get(Mechanism::Collection)
+            .max(counts.get(Mechanism::DurableAbandonment));
+        let limits = plan
+            .limits
+            .iter()
+            .filter(|_| planted != Some(PlantedDifference::NoFlowControl));
+        let limits = Vec::from_iter(limits);
+        // The collector and flow control multiply the states, and few outcomes need them.
+        let mut stages = vec![
+            (0, 0),
+            (0, collection_count.min(1)),
+            (0, collection_count),
+            (limits.len(), 0),
+            (limits.len(), collection_count),
+        ];
+        stages.sort();
+        stages.dedup();
+        let decide_outcome = |kind, scenario: &Scenario, report: &mut Report| {
+            let mut verdict = Verdict::Undecided;
+            for &(limit_count, collection_count) in &stages {
+                let scenario = scenario.clone().limit_collections(collection_count);
+                let scenario = limits[..limit_count]
+                    .iter()
+                    .fold(scenario, |scenario, limit| {
+                        scenario.set_parameter(limit.0, limit.1)
+                    });
+                verdict = self.search_outcome(kind, &scenario, report);
+                let needs_flow_control = kind == OutcomeKind::PendingRequest && limit_count == 0;
+                if verdict == Verdict::Reached
+                    || verdict == Verdict::Undecided && !needs_flow_control
+                {
+                    break;
+                }
+            }
+            verdict
+        };
+        let mut verdicts = Vec::from_iter(
+            scenarios
+                .iter()
+                .map(|(kind, scenario)| (*kind, decide_outcome(*kind, scenario, report))),
+        );
         if cluster.has_pending_request() {
-            let procedures = self
-                .source
-                .lines()
-                .filter_map(|line| Some(line.split_once("procedure ")?.1.split_once('(')?.0));
-            let scenario = procedures
-                .chain(["run", "compute"])
-                .fold(base, Scenario::allow_waiting_frames);
-            let loss_count = cluster.counts.get(Mechanism::VolatileLoss);
-            scenarios.push((
-                OutcomeKind::PendingRequest,
-                scenario.allow_losses(loss_count),
-            ));
+            // This search is not pruned, so it first runs without faults.
+            let fault_free = self.create_scenario(plan, &Counts::default(), planted);
+            let kind = OutcomeKind::PendingRequest;
+            let mut verdict = decide_outcome(kind, &self.allow_leaks(fault_free), report);
+            if verdict != Verdict::Reached {
+                verdict = decide_outcome(kind, &self.allow_leaks(base), report);
+            }
+            verdicts.push((kind, verdict));
         }
-        for (kind, scenario) in scenarios {
-            let verdict = match self.search_outcome(kind, &scenario, report) {
-                Verdict::Failed(cause) => Verdict::Failed(format!("{cause}; {description}")),
-                verdict => verdict,
-            };
+        for (kind, mut verdict) in verdicts {
+            if let Verdict::Failed(cause) = &mut verdict {
+                *cause += &format!(
+                    "; {plan:?} with {counts:?} ends in {views:?} and {:?}",
+                    cluster.deposed_entries
+                );
+            }
             if kind == OutcomeKind::FinalState && verdict != Verdict::Undecided {
-                report.counts.add_all(&cluster.counts);
+                report.counts.add_all(counts);
             }
             report.verdicts.push((kind, verdict));
         }
+    }
+
+    fn allow_leaks(&self, scenario: Scenario) -> Scenario {
+        let procedures = self
+            .source
+            .lines()
+            .filter_map(|line| Some(line.split_once("procedure ")?.1.split_once('(')?.0));
+        procedures
+            .chain(["run", "compute"])
+            .fold(scenario, Scenario::allow_waiting_frames)
     }
 
     fn search_outcome(
@@ -321,15 +381,24 @@ impl Subject {
         report: &mut Report,
     ) -> Verdict {
         let machine = match SystemMachine::new(&self.system, scenario, &[]) {
-            Ok(machine) => Arc::new(machine),
+            Ok(machine) => machine,
             Err(cause) => return Verdict::Failed(format!("the scenario is invalid: {cause}")),
         };
+        let (machine, state_limit): (Arc<dyn Machine>, _) = match kind {
+            OutcomeKind::FinalState | OutcomeKind::DeposedState => {
+                (Arc::new(PrunedMachine(machine)), STATE_LIMIT)
+            }
+            OutcomeKind::UnprunedState => (Arc::new(machine), UNPRUNED_STATE_LIMIT),
+            // A halted node would cause deadlocks of its own.
+            OutcomeKind::PendingRequest => (Arc::new(machine), STATE_LIMIT),
+        };
         let options = SearchOptions {
-            progress: Arc::new(Progress::with_state_limit(STATE_LIMIT)),
+            progress: Arc::new(Progress::with_state_limit(state_limit)),
             ..SearchOptions::default()
         };
         // The programs are deterministic, so no step is repeated.
         let transitions = Transitions::with_watchdog(machine, Arc::default(), 0);
+
         let exploration = check_machine(&transitions, Engine::Stateful, &options);
         report.state_count += exploration.state_count;
         match exploration.counterexample.map(|found| found.violation) {
@@ -341,9 +410,40 @@ impl Subject {
     }
 }
 
+/// Adds the invariant that the members never have `views`.
+fn forbid_views(scenario: Scenario, views: Vec<View>) -> Scenario {
+    // A view that changes only in the final state leaves the other steps to the reductions.
+    let is_final = move |node: &NodeView| {
+        let (peer, expected) = (
+            node.get_role::<Peer>()?,
+            &views[node.get_member().get_node_index()?],
+        );
+        Some(peer.records.len() == expected.0.len() && get_view(peer) == *expected)
+    };
+    scenario.add_global_invariant("some state is not final", is_final, |flags: &[bool]| {
+        flags.contains(&false)
+    })
+}
+
+/// Adds the invariant that the entries of each node are a prefix of one of `expected`. A value
+/// hashes the index of its node, so only that node's elements can match.
+fn require_prefixes(scenario: Scenario, expected: Vec<Vec<(u32, u32)>>) -> Scenario {
+    scenario.add_node_invariant(PREFIX_INVARIANT, move |node| {
+        let entries = node
+            .get_role::<Peer>()
+            .expect("every node is a peer")
+            .list_entries();
+        expected
+            .iter()
+            .any(|expected| expected.starts_with(&entries))
+    })
+}
+
 fn is_expected(kind: OutcomeKind, violation: &Violation) -> bool {
     match kind {
-        OutcomeKind::FinalState => violation.kind == ViolationKind::Invariant,
+        OutcomeKind::FinalState | OutcomeKind::UnprunedState => {
+            violation.kind == ViolationKind::Invariant
+        }
         OutcomeKind::PendingRequest => matches!(
             violation.kind,
             ViolationKind::Deadlock | ViolationKind::Livelock

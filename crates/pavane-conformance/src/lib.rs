@@ -10,6 +10,7 @@ mod explore;
 pub mod extension;
 pub mod peer;
 pub mod production;
+mod pruning;
 pub mod replication;
 pub mod services;
 

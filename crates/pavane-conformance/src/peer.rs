@@ -2,6 +2,7 @@
 
 pub use pavane::prelude::*;
 use pavane_semantics::program::{NODE_COUNT, compute_digest, summarize_replies};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Every duration. The checker fires timeouts in every order.
 pub const DELAY: Duration = Duration::from_secs(1);
@@ -9,8 +10,8 @@ pub const DELAY: Duration = Duration::from_secs(1);
 /// One evaluation of [`Peer::log`].
 #[pavane::data]
 pub struct Record {
-    /// The encoded id of the frame.
-    pub frame: Vec<u8>,
+    /// A hash of the id of the frame.
+    pub frame: u64,
     /// The tag of the expression.
     pub tag: u32,
     /// Its value.
@@ -36,7 +37,7 @@ choreography! {
         pending_flags: Vec<u32>,
         /// The number of `sleep` statements of an extended program that ended since the start.
         sleep_count: usize,
-        /// The value of [`Peer::hash_records`] at which the node panics, or 0 for none.
+        /// The value of [`hash_entries`] at which the node panics, or 0 for none.
         parameter forbidden_hash: u64 = 0,
     }
 }
@@ -53,10 +54,10 @@ impl Peer {
         let inputs = Vec::from_iter(inputs.iter().map(|input| input.to_number(context)));
         let digest = compute_digest(tag, get_node(context.get_member(), context), &inputs);
         let value = digest + context.choose(option_count) as u32;
-        let frame = pavane::encode(&context.get_name().frame);
+        let frame = xxh3_64(&pavane::encode(&context.get_name().frame));
         self.records.push(Record { frame, tag, value });
         assert!(
-            self.forbidden_hash == 0 || self.hash_records() != self.forbidden_hash,
+            self.forbidden_hash == 0 || hash_entries(&self.list_entries()) != self.forbidden_hash,
             "{FORBIDDEN_HASH_MESSAGE}"
         );
         value
@@ -67,11 +68,11 @@ impl Peer {
         let records = self.records.iter_from(0);
         records.map(|record| (record.tag, record.value)).collect()
     }
+}
 
-    /// Hashes [`Self::list_entries`].
-    pub fn hash_records(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(&pavane::encode(&self.list_entries()))
-    }
+/// Hashes a result of [`Peer::list_entries`].
+pub fn hash_entries(entries: &[(u32, u32)]) -> u64 {
+    xxh3_64(&pavane::encode(entries))
 }
 
 /// The message of the panic at `forbidden_hash`.

@@ -162,8 +162,10 @@ impl Cluster {
                 let ends = [Some(*sender), leader.or(header.receiver.get_node_index())];
                 let end_count = ends.iter().filter(|&&end| end == Some(node_index)).count();
                 let is_lost = self.random.random_ratio(end_count as u32, 2);
-                self.counts
-                    .add(Mechanism::LossInCrash, (is_lost && end_count == 1).into());
+                self.counts.add(
+                    Mechanism::LossInCrash,
+                    (is_lost && end_count == 1 && header.delivery == Delivery::Once).into(),
+                );
                 !is_lost
             });
     }

@@ -33,7 +33,7 @@ pub enum Mechanism {
     Batching,
     /// A node that is not replicated crashes.
     Crash,
-    /// A crash loses a message between two nodes.
+    /// A crash loses a message between two nodes that is not retransmitted.
     LossInCrash,
     /// A crash loses a record that was not synced.
     UnsyncedRecordLoss,
@@ -94,8 +94,8 @@ pub(super) struct Observer {
     record_count: usize,
     /// The number of the record that was being synced.
     unsynced_write: Option<usize>,
-    /// The index of this deposed leader in `Cluster::deposed_hashes`.
-    hash_index: Option<usize>,
+    /// The index of this deposed leader in `Cluster::deposed_entries`.
+    deposed_index: Option<usize>,
 }
 
 impl Cluster {
@@ -139,13 +139,9 @@ impl Cluster {
             Mechanism::ScopeFailure,
             (peer.is_closed && !observer.is_closed).into(),
         );
-        // A periodic timer performs actions for ever.
+
         let has_new_record = peer.records.len() > observer.record_count;
-        if has_new_record
-            || activities
-                .iter()
-                .any(|activity| !matches!(activity.kind, ActivityKind::Action(_)))
-        {
+        if has_new_record || !activities.is_empty() {
             let is_batched = unsynced_write.is_some() && unsynced_write == observer.unsynced_write;
             self.counts.add(Mechanism::Batching, is_batched.into());
             self.active_tick_count += 1;
@@ -154,11 +150,11 @@ impl Cluster {
         }
         if has_new_record && is_serving && !self.leaders.contains(&node_index) {
             self.counts.add(Mechanism::DeposedLeaderStep, 1);
-            let index = *observer.hash_index.get_or_insert_with(|| {
-                self.deposed_hashes.push(0);
-                self.deposed_hashes.len() - 1
+            let index = *observer.deposed_index.get_or_insert_with(|| {
+                self.deposed_entries.push(Vec::new());
+                self.deposed_entries.len() - 1
             });
-            self.deposed_hashes[index] = peer.hash_records();
+            self.deposed_entries[index] = peer.list_entries();
         }
         (observer.sleep_count, observer.is_closed) = (peer.sleep_count, peer.is_closed);
         (observer.record_count, observer.unsynced_write) = (peer.records.len(), unsynced_write);

@@ -63,8 +63,8 @@ struct Client {
 pub struct Cluster {
     /// How often each mechanism of the runtime acted.
     pub counts: Counts,
-    /// [`Peer::hash_records`] of each deposed leader that added a record.
-    pub deposed_hashes: Vec<u64>,
+    /// [`Peer::list_entries`] of each deposed leader that added a record.
+    pub deposed_entries: Vec<Vec<(u32, u32)>>,
     plan: Plan,
     simulation: Simulation,
     /// Each message with the index of the node that sent it.
@@ -156,7 +156,7 @@ impl Cluster {
         };
         let mut cluster = Self {
             counts: Counts::default(),
-            deposed_hashes: Vec::new(),
+            deposed_entries: Vec::new(),
             plan: plan.clone(),
             network: Network::default(),
             random,

@@ -181,9 +181,10 @@ pub(crate) fn project_procedure(
             );
             return None;
         }
-    }
-    if diagnostics.get_error_count() > error_count {
-        return None;
+        // After an error, a block may need a loop index of its own at its entry, which no `par` has.
+        if diagnostics.get_error_count() > error_count {
+            return None;
+        }
     }
     projection.parts.sort_by_key(|part| (part.body, part.name));
     projection.layout_hash = fingerprint::hash_layout(&projection);

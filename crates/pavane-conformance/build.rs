@@ -24,6 +24,8 @@ const REQUIRED_TEXTS: [[&str; 2]; 3] = [
 /// The number of programs for each element of [`REQUIRED_TEXTS`].
 const SMALL_PROGRAM_COUNT: usize = 5;
 
+const SEED_LIMIT: u64 = 1_000;
+
 fn list_extended_programs() -> Vec<(u64, String)> {
     let mut seeds = BTreeSet::from_iter(source::list_seeds(0).take(EXTENDED_PROGRAM_COUNT));
     for texts in REQUIRED_TEXTS {
@@ -32,7 +34,11 @@ fn list_extended_programs() -> Vec<(u64, String)> {
             source.lines().count() <= extension::SMALL_LINE_COUNT
                 && texts.iter().all(|text| source.contains(text))
         };
-        seeds.extend((0..).filter(is_selected).take(SMALL_PROGRAM_COUNT));
+        seeds.extend(
+            (0..SEED_LIMIT)
+                .filter(is_selected)
+                .take(SMALL_PROGRAM_COUNT),
+        );
     }
     let emit_program = |seed| Some((seed, extension::emit_extended_choreography(seed)?));
     seeds.into_iter().filter_map(emit_program).collect()

@@ -7,14 +7,23 @@ use clap::ValueEnum;
 use pavane_conformance::differential::{OutcomeKind, Report, Verdict};
 use pavane_conformance::extension::{emit_extended_batch, emit_extended_choreography};
 use pavane_conformance::production::{Counts, Mechanism};
-use pavane_conformance::source::list_seeds;
+use pavane_conformance::source::{PATH_LIMIT, generate_program};
+use pavane_semantics::list_behaviours;
 use std::collections::BTreeMap;
 
 /// Returns whether the checker missed no outcome, and every mechanism acted.
 pub fn compare_programs(package: &Package, arguments: &Arguments) -> Result<bool> {
-    let mut refused_count = 0;
-    let mut programs = list_seeds(arguments.first_seed).filter_map(|seed| {
-        let items = emit_extended_choreography(seed);
+    let (mut refused_count, mut panic_count) = (0, 0);
+    let mut programs = (arguments.first_seed..).filter_map(|seed| {
+        let result = std::panic::catch_unwind(|| {
+            list_behaviours(&generate_program(seed), PATH_LIMIT).ok()?;
+            Some(emit_extended_choreography(seed))
+        });
+        let items = result.unwrap_or_else(|_| {
+            println!("seed {seed}: the compiler panics");
+            panic_count += 1;
+            None
+        })?;
         refused_count += usize::from(items.is_none());
         Some((seed, items?))
     });
@@ -97,5 +106,5 @@ pub fn compare_programs(package: &Package, arguments: &Arguments) -> Result<bool
     if !missing.is_empty() {
         println!("mechanisms that never acted: {missing:?}");
     }
-    Ok(failure_count == 0 && missing.is_empty())
+    Ok(failure_count + panic_count == 0 && missing.is_empty())
 }

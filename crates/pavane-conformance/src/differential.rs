@@ -335,11 +335,22 @@ impl Subject {
             }
             verdict
         };
-        let mut verdicts = Vec::from_iter(
-            scenarios
-                .iter()
-                .map(|(kind, scenario)| (*kind, decide_outcome(*kind, scenario, report))),
-        );
+        let mut verdicts = Vec::new();
+        for (kind, scenario) in scenarios {
+            let mut verdict = decide_outcome(kind, &scenario, report);
+            // Without a duplicate, a durable message reaches a deposed leader only before its successor.
+            for copy_count in 1..=counts.get(Mechanism::DeposedLeaderCopy) {
+                let scenario = scenario.clone().allow_duplicates(copy_count);
+                if matches!(
+                    (kind, &verdict),
+                    (OutcomeKind::DeposedState, Verdict::Failed(_))
+                ) && decide_outcome(kind, &scenario, report) == Verdict::Reached
+                {
+                    verdict = Verdict::Reached;
+                }
+            }
+            verdicts.push((kind, verdict));
+        }
         if cluster.has_pending_request() {
             // This search is not pruned, so it first runs without faults.
             let fault_free = self.create_scenario(plan, &Counts::default(), planted);

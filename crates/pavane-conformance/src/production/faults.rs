@@ -68,7 +68,13 @@ impl Cluster {
             None => receiver
                 .get_node_index()
                 .expect("a member is a group or a node"),
-            Some(leader) if self.is_serving(leader ^ 1) && self.random.random() => leader ^ 1,
+            Some(leader) if self.is_serving(leader ^ 1) && self.random.random() => {
+                let is_sequenced =
+                    matches!(message.header.delivery, Delivery::SequencedWithLineage(_));
+                self.counts
+                    .add(Mechanism::DeposedLeaderCopy, is_sequenced.into());
+                leader ^ 1
+            }
             Some(leader) if self.is_serving(leader) => leader,
             Some(_) => {
                 return self

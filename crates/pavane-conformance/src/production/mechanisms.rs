@@ -45,6 +45,8 @@ pub enum Mechanism {
     InterruptedRequest,
     /// A group gets a new leader.
     Failover,
+    /// A deposed leader gets a durable message, so its successor gets another copy.
+    DeposedLeaderCopy,
     /// A deposed leader adds a record.
     DeposedLeaderStep,
 }

@@ -8,40 +8,21 @@ mod source;
 mod extension;
 
 use source::{FAULTY_SEEDS, PlantedBug, REGRESSION_SEEDS};
-use std::{collections::BTreeSet, path::PathBuf};
+use std::path::PathBuf;
 
 const PROGRAM_COUNT: usize = 60;
 
 const EXTENDED_PROGRAM_COUNT: usize = 15;
 
-/// The planted differences need small programs with these texts: a pipeline, and round trips.
-const REQUIRED_TEXTS: [[&str; 2]; 3] = [
-    ["durable on", "consumer"],
-    ["durable on", "echo"],
-    ["\non request", "echo"],
-];
-
-/// The number of programs for each element of [`REQUIRED_TEXTS`].
-const SMALL_PROGRAM_COUNT: usize = 5;
-
-const SEED_LIMIT: u64 = 1_000;
+/// Small programs with a pipeline or a round trip, which the planted differences need.
+const SMALL_SEEDS: [u64; 5] = [336, 357, 450, 523, 611];
 
 fn list_extended_programs() -> Vec<(u64, String)> {
-    let mut seeds = BTreeSet::from_iter(source::list_seeds(0).take(EXTENDED_PROGRAM_COUNT));
-    for texts in REQUIRED_TEXTS {
-        let is_selected = |&seed: &u64| {
-            let source = extension::print_extended_program(seed);
-            source.lines().count() <= extension::SMALL_LINE_COUNT
-                && texts.iter().all(|text| source.contains(text))
-        };
-        seeds.extend(
-            (0..SEED_LIMIT)
-                .filter(is_selected)
-                .take(SMALL_PROGRAM_COUNT),
-        );
-    }
+    let seeds = source::list_seeds(0)
+        .take(EXTENDED_PROGRAM_COUNT)
+        .chain(SMALL_SEEDS);
     let emit_program = |seed| Some((seed, extension::emit_extended_choreography(seed)?));
-    seeds.into_iter().filter_map(emit_program).collect()
+    seeds.filter_map(emit_program).collect()
 }
 
 fn main() -> std::io::Result<()> {

@@ -3,7 +3,7 @@
 //! Each run on production nodes is followed by searches whose budgets are the faults of that run.
 //! See `docs/assumptions.md`.
 
-use crate::extension::{SMALL_LINE_COUNT, print_extended_program};
+use crate::extension::print_extended_program;
 use crate::peer::{DELAY, FORBIDDEN_HASH_MESSAGE, Peer, hash_entries};
 use crate::production::{Cluster, Counts, MEMBER_COUNT, Mechanism, Plan};
 use crate::pruning::{PREFIX_INVARIANT, PrunedMachine};
@@ -30,6 +30,9 @@ const STATE_LIMIT: u64 = 2_000;
 
 /// The same for the search without pruning, which the first run of each program also gets.
 const UNPRUNED_STATE_LIMIT: u64 = 200;
+
+/// A program with at most this many lines gets two concurrent requests in some runs.
+const SMALL_LINE_COUNT: usize = 40;
 
 /// A deliberate difference between the cluster and the checker, which the test must detect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -154,7 +157,7 @@ impl Subject {
         }
     }
 
-    /// Returns whether the program has at most [`SMALL_LINE_COUNT`] lines.
+    /// Returns whether the program is small enough for concurrent requests.
     pub fn is_small(&self) -> bool {
         self.source.lines().count() <= SMALL_LINE_COUNT
     }

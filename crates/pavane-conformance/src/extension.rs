@@ -9,9 +9,6 @@ use pavane_semantics::program::NODE_COUNT;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-/// A program with at most this many lines gets two concurrent requests in some runs.
-pub const SMALL_LINE_COUNT: usize = 40;
-
 /// The number of operations of `Storage::apply_operation`.
 const OPERATION_COUNT: u32 = 16;
 

@@ -1,0 +1,56 @@
+# Comparing production nodes with the checker
+
+## Problem
+
+Fifteen small programs passed the checker and failed on a cluster. The existing tests compared the
+checker's engines with each other, and the projection with the reference semantics. None compared
+the node's two modes, so a behaviour that only `Mode::Production` had was invisible.
+
+## Design
+
+A run on simulated production nodes gives an outcome. The checker gets the faults of that run as budgets
+and the property "this outcome never occurs", and must report a violation.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How does a view see a client's result? | The client sends it back in a second request | A monitor makes every response visible, and cannot be combined with views |
+| How is a hang compared? | The checker must report a deadlock | Reachability: every stalled state is a reachable prefix |
+| How is a deposed leader observed? | A parameter makes the role panic at its records | Its outputs never leave, and views do not see it |
+| Which log? | A 60-line choreography whose majority is one node, on the real `Port` | The shipped log elects when it likes, so a run has no exact budget |
+| Where do `wait` on fields, keys and swaps come from? | Lines inserted into the printed program | The syntax tree: the reference semantics would need values for them |
+| Compile time | 25 programs in an unoptimized executable: 0.36 s each, half of it type and borrow checking | An interpreter would not run the generated code |
+
+## Results on the earlier checker
+
+On 71c4934, 65 of 400 programs had a failure, in 81 outcomes. The generator has been widened since.
+
+| Outcomes | Cause |
+|---|---|
+| 54 | The node crashed before the request's first sync, so the client got `Unknown` and nothing happened. No known report had this cause |
+| 11 | Runs without a restart in which the collector ended an instance |
+| 6 | Other runs with a restart. Such runs in an earlier sample showed lost responses and replaced durable fields; these six were not examined |
+| 6 | A request that never ends. All four in an earlier sample were deadlocks of flow control |
+| 4 | The records of a deposed leader |
+
+The base generator alone was too weak. Flow control needed an inserted pipeline whose consumer waits
+for a later action of the producer. The collector and deposed leaders needed a round trip that starts a
+new frame on the first member, and failovers before the request starts: without the round trip, 200
+programs gave no failure for the collector and one for a deposed leader.
+
+## Cost of the searches
+
+On the earlier checker the 8 runs of a program and their searches took 0.3 s. The stricter checker runs real
+channels, verifies every step's encoding, and keeps a deposed leader in the state: 25 programs had not finished
+after 100 s, and took up to 2.7 GB. These changes together gave 0.22 s of search for a program. They were not timed separately.
+
+- A node halts once its records are no prefix of the expected ones. Halting is a silent step, so deferral rarely builds its state.
+  Returning no outcome instead would break the contract of `Machine`.
+- The collector and flow control are added only if the outcome is not reached without them.
+- The limit fell from 20,000 states to 2,000, with a similar share undecided (0.8%, from 0.9%).
+- A record holds a hash of its frame's id. Printing the id's bytes for the check of encodings took over a tenth of the time.
+
+## Findings on the stricter checker
+
+- The compiler panicked on 4 of 18,000 seeds, after it had reported an error inside a `par` block.
+- In seed 3009 a deposed leader took a durable message after its successor had. The checker needs a
+  budget of duplicates for that, and has none by default. The test now counts those copies as the run's duplicates.

@@ -1,7 +1,9 @@
 //! What every scenario requires of the log.
 
+use crate::messages::Generations;
 use crate::register::{read, write};
 use crate::{Elected, Leader, Position, Replica, Term};
+use pavane::Member;
 use pavane::checker::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -61,6 +63,22 @@ fn is_commit_inherited(earlier: &Leadership, later: &Leadership) -> bool {
         return true;
     };
     *log_term <= commit_term || entry.index < log[0].index || log.contains(&entry)
+}
+
+pub fn get_voter_generations(node: &NodeView) -> Option<(Member, Generations)> {
+    let replica = node
+        .get_role::<Replica>()
+        .filter(|replica| replica.is_voting())?;
+    Some((node.get_member(), (*replica.generations).clone()))
+}
+
+/// In a group of three, one voter that does not know the successor would give the old process a majority.
+pub fn are_replaced_processes_excluded(voters: &[(Member, Generations)]) -> bool {
+    voters.iter().all(|(member, own)| {
+        voters
+            .iter()
+            .all(|(_, other)| other.get_generation(*member) >= own.get_generation(*member))
+    })
 }
 
 fn record_election(terms: &mut BTreeSet<Term>, event: &Elected) -> Result<(), String> {

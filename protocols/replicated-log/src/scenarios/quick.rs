@@ -3,6 +3,7 @@
 use super::bounds::{
     Bounds, KIND, NONE, create_compacted_scenario, create_scenario, enable_timers,
 };
+use super::properties::{are_replaced_processes_excluded, get_voter_generations};
 use crate::replica::VotingStatus;
 use crate::{Elected, Replica};
 use pavane::checker::prelude::*;
@@ -32,7 +33,7 @@ fn create_emptied_group(name: &str, size: usize) -> Scenario {
 }
 
 /// A replica moves to another machine, and its old process keeps running.
-pub fn create_replacement(name: &str, bounds: Bounds) -> Scenario {
+fn create_replacement(name: &str, bounds: Bounds) -> Scenario {
     create_scenario(
         name,
         3,
@@ -43,6 +44,11 @@ pub fn create_replacement(name: &str, bounds: Bounds) -> Scenario {
     )
     .limit_abandonments(0)
     .limit_timeouts(0)
+    .add_global_invariant(
+        "a replaced process has no majority once its successor votes",
+        get_voter_generations,
+        are_replaced_processes_excluded,
+    )
     .expect_node("a new process votes", |node| {
         node.get_role::<Replica>().is_some_and(|replica| {
             replica.is_voting() && replica.generations.get_generation(node.get_member()) > 0
@@ -54,7 +60,7 @@ pub fn create_replacement(name: &str, bounds: Bounds) -> Scenario {
     })
 }
 
-pub const REPLACED: Bounds = Bounds {
+const REPLACED: Bounds = Bounds {
     restarts: 1,
     disks: &[Disk::Replaced],
     ..NONE
@@ -90,11 +96,18 @@ pub fn list_scenarios() -> Vec<Scenario> {
         scenarios.push(create_scenario("bootstrap", size, Bounds { has_leader: false, recoveries: 2, ..cold }));
         scenarios.push(create_scenario("cold-restart", size, Bounds { recoveries: 1, reads: 1, ..cold }));
     }
+    let rejoined = Bounds { rejoins: 1, catch_ups: 1, heartbeats: 1, ..REPLACED };
+    let old_disk = Bounds { restarts: 2, disks: &[Disk::Replaced, Disk::Old], ..rejoined };
     scenarios.extend([
         create_emptied_group("emptied-group", 3).allow_restarts_per_node(KIND, 1, &[Disk::Empty]),
         create_emptied_group("emptied-twice", 1).allow_restarts_per_node(KIND, 2, &[Disk::Intact, Disk::Empty]),
-        create_replacement("replacement", Bounds { elections: 1, rejoins: 1, catch_ups: 1, heartbeats: 1, ..REPLACED }),
-        create_replacement("replacement-in-recovery", Bounds { has_leader: false, recoveries: 1, elections: 1, ..REPLACED }),
+        create_replacement("replacement", Bounds { rejoins: 1, catch_ups: 2, heartbeats: 2, ..REPLACED }),
+        create_replacement("replacement-and-election", Bounds { elections: 1, ..rejoined }),
+        create_replacement("replacement-in-recovery", Bounds { has_leader: false, recoveries: 2, ..REPLACED }),
+        create_replacement("replacement-and-old-disk", old_disk),
+        create_replacement("replacement-and-two-rejoins", Bounds { rejoins: 2, ..old_disk }).set_suite(Suite::Nightly),
+        create_replacement("replacement-and-recovery", Bounds { recoveries: 1, heartbeats: 0, ..old_disk })
+            .set_suite(Suite::Nightly),
     ]);
     scenarios
 }

@@ -54,3 +54,4 @@ after 100 s, and took up to 2.7 GB. These changes together gave 0.22 s of search
 - The compiler panicked on 4 of 18,000 seeds, after it had reported an error inside a `par` block.
 - In seed 3009 a deposed leader took a durable message after its successor had. The checker needs a
   budget of duplicates for that, and has none by default. The test now counts those copies as the run's duplicates.
+  With one, the search reaches the outcome after 5,317 states, so these searches have a limit of 20,000.

@@ -28,6 +28,9 @@ pub const RUN_COUNT: u64 = 8;
 /// The number of states after which a search is undecided.
 const STATE_LIMIT: u64 = 2_000;
 
+/// The same for the records of a deposed leader, which can need duplicates.
+const DEPOSED_STATE_LIMIT: u64 = 20_000;
+
 /// The same for the search without pruning, which the first run of each program also gets.
 const UNPRUNED_STATE_LIMIT: u64 = 200;
 
@@ -399,9 +402,8 @@ impl Subject {
             Err(cause) => return Verdict::Failed(format!("the scenario is invalid: {cause}")),
         };
         let (machine, state_limit): (Arc<dyn Machine>, _) = match kind {
-            OutcomeKind::FinalState | OutcomeKind::DeposedState => {
-                (Arc::new(PrunedMachine(machine)), STATE_LIMIT)
-            }
+            OutcomeKind::DeposedState => (Arc::new(PrunedMachine(machine)), DEPOSED_STATE_LIMIT),
+            OutcomeKind::FinalState => (Arc::new(PrunedMachine(machine)), STATE_LIMIT),
             OutcomeKind::UnprunedState => (Arc::new(machine), UNPRUNED_STATE_LIMIT),
             // A halted node would cause deadlocks of its own.
             OutcomeKind::PendingRequest => (Arc::new(machine), STATE_LIMIT),

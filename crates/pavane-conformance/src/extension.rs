@@ -114,7 +114,11 @@ impl Extender {
         let record = format!("{name}.{{ self.log(context, {tag}, &[&v{tag}], 1); }}");
         match self.random.random_range(0..16) {
             0 => format!("let v{tag}: u32 = choose {name}.(vec![1, 2]); {record}"),
-            1 => format!("emit {name}.({tag}u32); assert {name}.(!self.has_flag(0));"),
+            1 => format!(
+                "let mut v{tag}: Option<u32> = {name}.(Some(0)); \
+                 while let Some(flag{tag}) = {name}.(v{tag}.take()) {{ assert {name}.(!self.has_flag(flag{tag})); }} \
+                 if let None = {name}.(v{tag}) {{ emit {name}.({tag}u32); }}"
+            ),
             2 => format!(
                 "let v{tag}: u32 = call pavane_conformance::services::compute({tag}) at {name} key (0u32); {record}"
             ),

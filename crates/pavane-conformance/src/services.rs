@@ -62,9 +62,10 @@ impl Peer {
         FLAG.with(&flag).until(self.has_flag(flag))
     }
 
-    /// Records `tag`, and applies the storage operations at `indices`.
+    /// Records `tag` and a stored payload, and applies the storage operations at `indices`.
     pub fn change_storage(&mut self, context: &mut Context, tag: u32, indices: &[u32]) {
-        let value = self.log(context, tag, &[], 1);
+        let payload = self.storage.read_first_payload(context);
+        let value = self.log(context, tag, &[&payload], 1);
         for (&index, offset) in indices.iter().zip(0..) {
             self.storage.apply_operation(index, value + offset);
         }

@@ -33,6 +33,8 @@ choreography! {
         durable sequence: Sequence<u32>,
         /// The other operand of a swap.
         durable other_sequence: Sequence<u32>,
+        /// A sequence whose payloads are read from the disk.
+        durable payloads: SpillSequence<()>,
         /// A value with logical changes.
         durable sum: Logged<Sum>,
     }
@@ -48,6 +50,7 @@ impl Storage {
                 self.table.insert(key, value);
                 self.sequence.push(value);
                 self.sum.apply_change(value);
+                self.payloads.push((), pavane::encode(&value).into());
             }
             1 => *self.cell ^= value,
             2 => _ = take(&mut self.cell),
@@ -60,15 +63,28 @@ impl Storage {
             9 => self.other_table = replace(&mut self.table, self.other_table.clone()),
             10 => self.sequence.truncate(range.start.midpoint(range.end)),
             11 => self.sequence.drop_prefix(range.end.min(range.start + 1)),
-            12 => self.sequence.reset(range.end + 1),
+            12 => {
+                self.sequence.reset(range.end + 1);
+                self.payloads.drop_prefix(self.payloads.get_range().end);
+            }
             13 => _ = take(&mut self.sequence),
             14 => swap(&mut self.sequence, &mut self.other_sequence),
-            15 => _ = take(&mut self.sum),
+            15 => _ = (take(&mut self.sum), take(&mut self.payloads)),
             _ => panic!("there is no operation at index {index}"),
         }
     }
 
-    /// Returns the contents of every field as text.
+    /// Returns the first payload, or 0.
+    pub fn read_first_payload(&self, context: &Context) -> u32 {
+        let payload = self
+            .payloads
+            .read_payload(self.payloads.get_range().start, context);
+        payload.map_or(0, |bytes| {
+            pavane::decode(&bytes).expect("a payload is a u32")
+        })
+    }
+
+    /// Returns the contents of every field as text, without the payloads.
     pub fn describe_contents(&self) -> String {
         let cells = [*self.cell, *self.other_cell, self.sum.0];
         let tables = [&self.table, &self.other_table].map(|table| Vec::from_iter(table.iter()));
@@ -76,6 +92,9 @@ impl Storage {
             let start = sequence.get_range().start;
             (start, Vec::from_iter(sequence.iter_from(start)))
         });
-        format!("{cells:?} {tables:?} {sequences:?}")
+        format!(
+            "{cells:?} {tables:?} {sequences:?} {:?}",
+            self.payloads.get_range()
+        )
     }
 }

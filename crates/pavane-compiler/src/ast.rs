@@ -298,6 +298,8 @@ pub enum StatementKind {
     Return(Option<Located>),
     /// `refuse refusal;`.
     Refuse(Located),
+    /// `defer name.(|responder| code);`.
+    Defer(Located),
 }
 
 /// `a.(value)? -> receiver.variable: T when (guard) timeout (duration) else { ... }`.

@@ -393,6 +393,8 @@ pub(crate) enum Effect {
     Emit,
     Return,
     Refuse,
+    /// The value is a closure, which takes the responder of the request.
+    Defer,
 }
 
 pub(crate) struct Threshold {

@@ -18,9 +18,15 @@ pub struct BootNonce {
 }
 
 impl BootNonce {
+    #[inline]
     pub(crate) fn new(member: Member, nonce: u64) -> Self {
         let bits = nonce.wrapping_mul(SCRAMBLING_FACTOR);
         Self { member, bits }
+    }
+
+    #[inline]
+    pub(crate) fn get_member(self) -> Member {
+        self.member
     }
 
     /// Returns a number that differs between the starts of one member, for stored formats that have

@@ -29,6 +29,7 @@ mod prefetch;
 mod program;
 mod recovery;
 mod request;
+mod responder;
 mod role;
 mod schema;
 mod settings;
@@ -68,6 +69,7 @@ pub use program::{
 };
 pub use recovery::Recovery;
 pub use request::{Call, Refusal, RefusalKind, RequestInfo};
+pub use responder::Responder;
 pub use role::{Family, Field, Ordered, Protocol, ProtocolInfo, Role, RoleInfo, RoleState};
 pub use schema::{
     OpaqueType, RoleSchema, Schema, SchemaHash, SchemaHasher, StorageConflict, StorageDescription,

@@ -26,14 +26,14 @@ pub use scenarios::list_scenarios;
 pub use two_phase_commit::{ByteString, ClientId, Condition, Item, Key, LogEntry, Value, Write};
 
 use backlog::Backlog;
-use batch::{BatchId, Batches, Ticket};
+use batch::{Batches, Requests, Retry};
 use lease::{Terms, Transfer};
 use limits::{refuse_as_invalid, validate_key, validate_transfer};
 use pavane::prelude::*;
 use query::{Answer, Answers, Query, ShardQuery, clamp_length};
 use responses::{convert_lease_outcome, convert_outcome, refuse_as_unavailable};
 use routing::{ReadRoute, Route, find_shard, plan_commit};
-use sequencer::{SessionId, Snapshot};
+use sequencer::Snapshot;
 use std::collections::BTreeMap;
 use storage_node::{Instruction, Policy, Rotation, get_successor};
 use transactions::{RequestIds, Transactions};
@@ -103,33 +103,21 @@ choreography! {
         writes: Vec<Write>,
     ) -> CommitResponse at gateway: Gateway limit (self.request_limit) {
         let commit: Commit = gateway.(Commit { client_id, request_id, conditions, writes });
-        let mut outcome: Outcome = gateway.(Outcome::Unknown);
         match gateway.(self.admit_commit(commit, context)) {
             Err(refusal) => { refuse gateway.(refusal); }
             Ok(Route::OneShard(shard_index, commit)) => {
-                let ticket: Ticket = gateway.(self.batches.queue_commit(shard_index, commit));
-                if gateway.(ticket.is_first) { spawn run_batch(ticket.id) at gateway; }
-                wait gateway.(self.batches.is_commit_done(ticket));
-                let shard: Member = gateway.(ticket.id.get_shard(context));
-                match gateway.(self.batches.take_outcome(ticket, shard, &self.coordinator)) {
-                    Ok(result) => { gateway.{ outcome = result; } }
-                    // A key was locked, or a message was lost.
-                    Err(attempt) => {
-                        let result: Outcome = call two_phase_commit::commit_on_shard(shard, *attempt) at gateway;
-                        gateway.{ outcome = result; }
-                    }
-                }
-                gateway.{ self.commit_backlog.remove_request(&[ticket.id.shard_index]); }
+                if gateway.(self.batches.open_batch(shard_index)) { spawn run_batch(shard_index) at gateway; }
+                defer gateway.(|responder| self.batches.queue_commit(shard_index, commit, responder));
             }
             Ok(Route::SeveralShards(indices, commit)) => {
                 let shard_indices: Vec<usize> = gateway.(indices);
-                let result: Outcome = call run_transaction(commit) at gateway;
-                gateway.{ outcome = result; self.commit_backlog.remove_request(&shard_indices); }
+                let outcome: Outcome = call run_transaction(commit) at gateway;
+                gateway.{ self.commit_backlog.remove_request(&shard_indices); }
+                match gateway.(convert_outcome(outcome)) {
+                    Ok(response) => { return gateway.(response); }
+                    Err(refusal) => { refuse gateway.(refusal); }
+                }
             }
-        }
-        match gateway.(convert_outcome(outcome)) {
-            Ok(response) => { return gateway.(response); }
-            Err(refusal) => { refuse gateway.(refusal); }
         }
     }
 
@@ -150,25 +138,8 @@ choreography! {
         match gateway.(self.admit_read(keys, context)) {
             Err(refusal) => { refuse gateway.(refusal); }
             Ok(ReadRoute::OneKey(shard_index, key)) => {
-                let ticket: Ticket = gateway.(self.batches.queue_read(shard_index, key));
-                if gateway.(ticket.is_first) { spawn run_batch(ticket.id) at gateway; }
-                wait gateway.(self.batches.is_read_done(ticket));
-                let shard: Member = gateway.(ticket.id.get_shard(context));
-                match gateway.(self.batches.take_item(ticket, shard, &self.coordinator)) {
-                    Ok(item) => {
-                        gateway.{ self.read_backlog.remove_request(&[ticket.id.shard_index]); }
-                        return gateway.(ReadResponse { items: vec![item] });
-                    }
-                    // The key was locked, or a message was lost.
-                    Err(unread_key) => {
-                        let result: Option<Item> = call two_phase_commit::read_key(shard, unread_key) at gateway;
-                        gateway.{ self.read_backlog.remove_request(&[ticket.id.shard_index]); }
-                        match gateway.(result) {
-                            Some(item) => { return gateway.(ReadResponse { items: vec![item] }); }
-                            None => { refuse gateway.(refuse_as_unavailable()); }
-                        }
-                    }
-                }
+                if gateway.(self.batches.open_batch(shard_index)) { spawn run_batch(shard_index) at gateway; }
+                defer gateway.(|responder| self.batches.queue_read(shard_index, key, responder));
             }
             Ok(ReadRoute::SeveralKeys(indices, routed_keys)) => {
                 let shard_indices: Vec<usize> = gateway.(indices);
@@ -183,25 +154,57 @@ choreography! {
         }
     }
 
-    /// Collects requests until their shard is about to start a round, runs them there, and waits for
-    /// the cut that covers the answers.
-    procedure run_batch(id: BatchId) at gateway: Gateway {
+    /// Collects requests until their shard is about to start a round, runs them there, and answers
+    /// each once a cut covers its result.
+    procedure run_batch(shard_index: usize) at gateway: Gateway {
         yield gateway;
-        wait gateway.(context.is_batch_due(id.get_shard(context)));
-        gateway.{ self.batches.close_batch(id); }
-        let shard: Shard = gateway.(id.get_shard(context));
-        gateway.(self.batches[id]) -> shard.batch: Batch;
-        shard.(self.grantor.participant.run_batch(batch, context)) -> gateway.reply: BatchReply
+        wait gateway.(context.is_batch_due(context.get_member_at::<Shard>(shard_index)));
+        let mut requests: Requests = gateway.(self.batches.take_batch(shard_index));
+        let shard: Shard = gateway.(context.get_member_at::<Shard>(shard_index));
+        gateway.(requests.batch) -> shard.batch: Batch;
+        shard.(self.grantor.participant.run_batch(batch, context)) -> gateway.mut reply: BatchReply
             timeout (self.coordinator.reply_timeout) else {
-                gateway.{ self.batches.end_batch(id, context); }
+                gateway.{ self.answer_requests((shard_index, shard), &mut requests, &mut BatchReply::default(), context); }
+                spawn retry_requests(shard_index, requests.retries) at gateway;
                 return;
             }
-        let session: SessionId = gateway.(reply.session);
-        let required_count: u64 = gateway.(reply.get_required_count());
-        gateway.{ self.batches.set_reply(id, reply, context); }
-        wait gateway.(self.coordinator.subscriber.is_covered(shard, session, required_count))
-            timeout (self.coordinator.subscriber.cut_timeout) else {}
-        gateway.{ self.batches.end_batch(id, context); }
+        loop {
+            let awaited: Option<u64> =
+                gateway.(self.answer_requests((shard_index, shard), &mut requests, &mut reply, context));
+            if gateway.(!requests.retries.is_empty()) {
+                spawn retry_requests(shard_index, std::mem::take(&mut requests.retries)) at gateway;
+            }
+            if gateway.(awaited.is_none()) { return; }
+            wait gateway.(self.coordinator.subscriber.is_covered(shard, reply.session, awaited.unwrap_or(0)))
+                timeout (self.coordinator.subscriber.cut_timeout) else {
+                    gateway.{ reply = BatchReply::default(); }
+                }
+        }
+    }
+
+    /// Runs each request by itself, because its key was locked or a message was lost.
+    procedure retry_requests(shard_index: usize, retries: Vec<Retry>) at gateway: Gateway {
+        let mut retries = gateway.(retries.into_iter());
+        while let Some(retry) = gateway.(retries.next()) {
+            match gateway.(retry) {
+                Retry::Read(key, responder) => { spawn retry_read(shard_index, key, responder) at gateway; }
+                Retry::Commit(attempt, responder) => { spawn retry_commit(shard_index, *attempt, responder) at gateway; }
+            }
+        }
+    }
+
+    procedure retry_read(shard_index: usize, key: Key, responder: Responder<ReadResponse>) at gateway: Gateway {
+        let item: Option<Item> =
+            call two_phase_commit::read_key(context.get_member_at::<Shard>(shard_index), key) at gateway;
+        gateway.{ self.answer_read(shard_index, item, responder, context); }
+    }
+
+    procedure retry_commit(shard_index: usize, attempt: Attempt, responder: Responder<CommitResponse>)
+        at gateway: Gateway
+    {
+        let outcome: Outcome =
+            call two_phase_commit::commit_on_shard(context.get_member_at::<Shard>(shard_index), attempt) at gateway;
+        gateway.{ self.answer_commit(shard_index, outcome, responder, context); }
     }
 
     // Reads at a cut, which may involve every shard.

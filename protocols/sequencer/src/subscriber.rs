@@ -30,11 +30,16 @@ impl Subscriber {
         if count == 0 {
             return Condition::Ready;
         }
-        let covered_count = self
-            .find_runs(source, session)
+        COVERED
+            .with(&source)
+            .until_level(self.get_covered_count(source, session), count)
+    }
+
+    /// Returns how many of the entries that `source` had in `session` are known to have positions.
+    pub fn get_covered_count(&self, source: Member, session: SessionId) -> u64 {
+        self.find_runs(source, session)
             .and_then(|runs| runs.back())
-            .map_or(0, Run::get_end_index);
-        COVERED.with(&source).until_level(covered_count, count)
+            .map_or(0, Run::get_end_index)
     }
 
     /// Returns the position of the entry that `source` had at `index` in `session`, if a recent cut

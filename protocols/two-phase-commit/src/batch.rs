@@ -25,7 +25,7 @@ pub struct Batch {
 pub struct Receipt {
     reply: Reply,
     /// It may be revealed once this many entries of the shard's log have positions.
-    required_count: u64,
+    pub required_count: u64,
 }
 
 /// The answers to a [`Batch`], in its order. An operation without one had no effect.
@@ -38,18 +38,6 @@ pub struct BatchReply {
     pub readings: Vec<Option<Reading>>,
     /// One for each commit.
     pub receipts: Vec<Option<Receipt>>,
-}
-
-impl BatchReply {
-    /// Returns the number of the shard's entries that need positions before all answers are final.
-    pub fn get_required_count(&self) -> u64 {
-        let readings = self.readings.iter().flatten();
-        let receipts = self.receipts.iter().flatten();
-        readings
-            .map(|reading| reading.required_count)
-            .chain(receipts.map(|receipt| receipt.required_count))
-            .fold(0, u64::max)
-    }
 }
 
 impl Participant {

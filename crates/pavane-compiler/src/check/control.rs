@@ -95,6 +95,16 @@ impl Checker<'_> {
             }
             StatementKind::Return(Some(value)) => self.check_return(value, Effect::Return, output),
             StatementKind::Refuse(refusal) => self.check_return(refusal, Effect::Refuse, output),
+            StatementKind::Defer(closure) => {
+                if !matches!(&closure.expression, syn::Expr::Closure(closure) if closure.inputs.len() == 1)
+                {
+                    let hint = format!("write `defer {}.(|responder| ...);`", closure.name);
+                    self.diagnostics
+                        .add_error(span, "`defer` takes a closure with one parameter")
+                        .set_hint(&hint);
+                }
+                self.check_return(closure, Effect::Defer, output);
+            }
             StatementKind::Wait { condition, timeout } => {
                 let (name, condition) = self.check_located(condition);
                 let site = self.site;
@@ -373,7 +383,11 @@ impl Checker<'_> {
     fn check_return(&mut self, value: &ast::Located, effect: Effect, output: &mut Output) {
         let (name, code) = self.check_located(value);
         let header = &self.procedure.header;
-        let is_refusal = matches!(effect, Effect::Refuse);
+        let keyword = match effect {
+            Effect::Refuse => Some("refuse"),
+            Effect::Defer => Some("defer"),
+            _ => None,
+        };
         let message = if self.open.is_in_par {
             Some("a `par` block cannot end the procedure; `return;` ends the block".into())
         } else if name != Procedure::INITIATOR && !self.unknown_names.contains(&name) {
@@ -382,9 +396,11 @@ impl Checker<'_> {
                 self.procedure.describe_name(name),
                 self.procedure.describe_name(Procedure::INITIATOR),
             ))
-        } else if is_refusal && !matches!(header.trigger, Trigger::Request) {
-            Some("only an `on request` procedure can `refuse`".into())
-        } else if !is_refusal && header.result.is_none() {
+        } else if let Some(keyword) = keyword
+            && !matches!(header.trigger, Trigger::Request)
+        {
+            Some(format!("only an `on request` procedure can `{keyword}`"))
+        } else if keyword.is_none() && header.result.is_none() {
             Some(format!(
                 "`{}` declares no result; add `-> Type` to its header",
                 header.name

@@ -94,6 +94,7 @@ pub(crate) fn format_statement(statement: &StatementKind) -> String {
         StatementKind::Assert { condition, .. } => format!("assert {}", format_located(condition)),
         StatementKind::Return(None) => "return".into(),
         StatementKind::Return(Some(value)) => format!("return {}", format_located(value)),
+        StatementKind::Defer(closure) => format!("defer {}", format_located(closure)),
         StatementKind::Refuse(refusal) => format!("refuse {}", format_located(refusal)),
     }
 }

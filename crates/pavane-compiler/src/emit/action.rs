@@ -166,6 +166,11 @@ impl PartEmitter<'_> {
                     self.emit_reference(code, Some(self.procedure.header.result.to_token_stream()));
                 code!({ #value #context.verify_value(value); #context.set_result(value); })
             }
+            Effect::Defer => {
+                let result = self.procedure.header.result.as_ref();
+                let result = result.map_or(code!(()), ToTokens::to_token_stream);
+                code!({ #members #context.defer_response::<#result>().pass_to(#expression); })
+            }
             Effect::Refuse => {
                 code!({ #members let refusal: pavane_core::Refusal = #expression; #context.refuse(refusal); })
             }

@@ -111,6 +111,7 @@ impl Parser<'_> {
                 StatementKind::Return(has_value.then(|| parse_located(input)).transpose()?)
             }
             "refuse" => StatementKind::Refuse(parse_located(input)?),
+            "defer" => StatementKind::Defer(parse_located(input)?),
             _ => return Err(expected_statement),
         })
     }
@@ -216,7 +217,7 @@ impl Parser<'_> {
         input.parse::<Token![=>]>()?;
         let body = if input.peek(syn::token::Brace) {
             self.parse_block(input)?
-        } else if ["break", "continue", "return", "refuse"]
+        } else if ["break", "continue", "return", "refuse", "defer"]
             .iter()
             .any(|keyword| peek_keyword(input, keyword))
         {

@@ -206,7 +206,7 @@ impl Merger<'_> {
             // These belong to the name or the region exit of one arm.
             ActionKind::Bind { .. } | ActionKind::Leave(_) | ActionKind::Arm { .. } => false,
             // A result must be set in the last step of its frame.
-            ActionKind::Local(Effect::Return | Effect::Refuse, _) => {
+            ActionKind::Local(Effect::Return | Effect::Refuse | Effect::Defer, _) => {
                 matches!(arm.get(index + 1), Some(Statement::Jump(_)))
             }
             ActionKind::Local(..) | ActionKind::Send { .. } | ActionKind::Spawn { .. } => true,

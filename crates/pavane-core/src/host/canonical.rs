@@ -2,6 +2,7 @@
 
 use super::state::SavedEntry;
 use super::{Host, Surroundings};
+use crate::responder::DeferredRequests;
 use crate::storage::DurableFields;
 use crate::{Field, encode_into};
 use borsh::BorshDeserialize;
@@ -67,6 +68,7 @@ impl Host {
             ),
             output,
         );
+        services.deferred.encode_state(output);
         let slots = self.entries.list_sorted_slots();
         encode_into(
             &Vec::from_iter(
@@ -110,6 +112,7 @@ impl Host {
             services.outputs,
             self.held,
         ) = BorshDeserialize::deserialize(input)?;
+        services.deferred = DeferredRequests::decode_state(input)?;
         let saved_entries = Vec::<SavedEntry>::deserialize(input)?.into_iter();
         let mut restored: Vec<_> = saved_entries
             .map(|saved| self.restore_entry(surroundings, saved))

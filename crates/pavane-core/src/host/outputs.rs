@@ -194,7 +194,9 @@ impl Host {
                 Output::Response { token, .. } => Some(*token),
                 _ => None,
             });
+        let deferred_requests = self.services.deferred.list_requests();
         let mut tokens: Vec<_> = held_tokens
+            .chain(deferred_requests.iter().map(|request| request.2))
             .chain(self.entries.slots.iter().filter_map(|pair| pair.1.token))
             .collect();
         tokens.sort_unstable();

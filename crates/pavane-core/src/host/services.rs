@@ -2,6 +2,7 @@
 
 use super::{channels::Channels, waiters::Waiters};
 use crate::environment::Environment;
+use crate::responder::DeferredRequests;
 use crate::{Frame, FrameId, Lineage, Member, Message, Output, PartId, PartInfo, Refusal, RoleId};
 use bytes::Bytes;
 use std::time::Duration;
@@ -82,6 +83,9 @@ pub(crate) struct Services {
     pub outputs: Vec<Output>,
     pub effects: Vec<Effect>,
     pub result: Option<Result<Bytes, Refusal>>,
+    /// The client request of the running frame, until the frame defers it.
+    pub token: Option<u64>,
+    pub deferred: DeferredRequests,
     pub waiters: Waiters,
     /// `None` unless a durable frame runs on a node with channels.
     pub step_lineage: Option<StepLineage>,
@@ -103,6 +107,8 @@ impl Services {
             outputs: Vec::new(),
             effects: Vec::new(),
             result: None,
+            token: None,
+            deferred: DeferredRequests::default(),
             waiters: Waiters::default(),
             step_lineage: None,
             role,

@@ -115,6 +115,7 @@ impl Host {
             frame: entry.get_lineage().clone(),
             calls: Lineage::EMPTY,
         });
+        self.services.token = entry.token;
         let wait = match &mut entry.frame {
             Some(frame) => {
                 let mut context =
@@ -127,7 +128,7 @@ impl Host {
         if wait != Wait::Message || self.services.awaited_groups != AwaitedGroups::None {
             entry.awaited_groups = self.services.awaited_groups;
         }
-        entry.wait = wait;
+        (entry.wait, entry.token) = (wait, self.services.token);
         if !self.services.effects.is_empty() {
             let mut effects = std::mem::take(&mut self.services.effects);
             for effect in effects.drain(..) {

@@ -69,7 +69,8 @@ impl Host {
     }
 
     fn is_below_limit(&mut self, surroundings: &mut Surroundings, index: usize) -> bool {
-        self.triggers[index].running_count
+        let trigger = &self.triggers[index];
+        trigger.running_count + self.services.deferred.count_requests(trigger.part.id)
             < self.evaluate_header(surroundings, index, self.triggers[index].info.limit)
     }
 

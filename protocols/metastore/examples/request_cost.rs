@@ -1,0 +1,186 @@
+//! Runs one gateway of the fleet, 64 unreplicated shards and the sequencer without I/O, so that
+//! Callgrind can count the instructions of a request (journal/request-cost.md).
+//!
+//! ```text
+//! cargo build --release -p metastore --example request_cost
+//! valgrind --tool=callgrind --toggle-collect='*run_gateway' target/release/examples/request_cost mixed
+//! ```
+
+use metastore::{Condition, Key, Write, commit, describe_system, nodes, read};
+use pavane::borsh::BorshDeserialize;
+use pavane::bytes::Bytes;
+use pavane::{Call, encode, encode_into, read_slice};
+use pavane_core::{Header, Membership, Message, Mode, Node, NodeConfig, Output};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::{sync::Arc, time::Duration};
+
+#[global_allocator]
+static ALLOCATOR: pavane::runtime::Allocator = pavane::runtime::Allocator;
+
+const SHARD_COUNT: usize = 64;
+const SEQUENCER: usize = SHARD_COUNT;
+const GATEWAY: usize = SHARD_COUNT + 1;
+const ROUND_COUNT: usize = 60;
+const TURNS_PER_ROUND: usize = 3;
+const TURN_INTERVAL: Duration = Duration::from_micros(3333);
+
+/// The name of a procedure, and its encoded parameters.
+type Request = (&'static str, Vec<u8>);
+
+#[derive(Default)]
+struct Cluster {
+    now: Duration,
+    nodes: Vec<Node>,
+    /// The encoded messages to each node.
+    inputs: Vec<Vec<u8>>,
+    client_output: Vec<u8>,
+    response_count: usize,
+}
+
+impl Cluster {
+    fn start() -> Self {
+        let mut kinds = vec![nodes::shard(); SHARD_COUNT];
+        kinds.extend([nodes::sequencer(), nodes::gateway()]);
+        let groups = Vec::from_iter(kinds.iter().map(|kind| (kind.name, 1)));
+        let membership = Membership::without_replication(&describe_system(), &groups);
+        let (membership, mut cluster) = (Arc::new(membership.unwrap()), Self::default());
+        for (node_index, kind) in kinds.iter().enumerate() {
+            let config = NodeConfig {
+                membership: membership.clone(),
+                node_index,
+                parameters: Arc::default(),
+                seed: 0,
+                mode: Mode::Production,
+                volatile_fields: Vec::new(),
+            };
+            let mut node = Node::new(kind, config);
+            node.start(node_index as u64 + 1).unwrap();
+            cluster.nodes.push(node);
+            cluster.inputs.push(Vec::new());
+        }
+        for _ in 0..300 {
+            cluster.now += TURN_INTERVAL;
+            (0..=GATEWAY).for_each(|node_index| cluster.run_turn(node_index, &[]));
+        }
+        cluster
+    }
+
+    fn run_turn(&mut self, node_index: usize, requests: &[Request]) {
+        let node = &mut self.nodes[node_index];
+        node.set_time(self.now);
+        let buffer = Bytes::from(std::mem::take(&mut self.inputs[node_index]));
+        let mut input = &buffer[..];
+        while !input.is_empty() {
+            let header = Header::deserialize(&mut input).unwrap();
+            let payload = buffer.slice_ref(read_slice(&mut input).unwrap());
+            node.handle_message(Message { header, payload }).unwrap();
+        }
+        self.inputs[node_index] = buffer.into();
+        self.inputs[node_index].clear();
+        for (name, payload) in requests {
+            let mut infos = node.list_requests().iter();
+            let index = infos.position(|info| info.name == *name).unwrap();
+            node.handle_request(0, index, payload);
+        }
+        node.run_ready();
+        if let Some(write) = node.take_write() {
+            node.handle_synced(write.offset + write.bytes.len() as u64);
+        }
+        self.client_output.clear();
+        while let Some(output) = node.poll_output() {
+            match output {
+                Output::Message(message) => {
+                    let receiver = message.header.receiver.get_node_index().unwrap();
+                    encode_into(&message, &mut self.inputs[receiver]);
+                }
+                Output::Response { result, .. } => {
+                    self.client_output.extend_from_slice(&result.unwrap());
+                    self.response_count += 1;
+                }
+                Output::Event(_) => {}
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn run_gateway(&mut self, requests: &[Request]) {
+        self.run_turn(GATEWAY, requests);
+        std::hint::black_box(());
+    }
+
+    #[inline(never)]
+    fn run_shards(&mut self) {
+        (0..SHARD_COUNT).for_each(|node_index| self.run_turn(node_index, &[]));
+    }
+
+    #[inline(never)]
+    fn run_sequencer(&mut self) {
+        self.run_turn(SEQUENCER, &[]);
+        std::hint::black_box(());
+    }
+}
+
+fn format_key(index: u64) -> Key {
+    format!("reference/{index:08}").into()
+}
+
+/// Writes `keys`. Several keys must be absent.
+fn create_commit(request_id: u64, keys: &[Key], random: &mut ChaCha8Rng) -> Request {
+    let create_condition = |key| Condition { key, version: None };
+    let create_write = |key| Write {
+        key,
+        value: Some(vec![b'v'; random.random_range(64..=448)].into()),
+    };
+    let checked_keys = keys.iter().filter(|_| keys.len() > 1);
+    let request = commit::Request {
+        client_id: format!("client-{}", request_id % 1000).into(),
+        request_id,
+        conditions: checked_keys.cloned().map(create_condition).collect(),
+        writes: keys.iter().cloned().map(create_write).collect(),
+    };
+    (commit::Request::NAME, encode(&request))
+}
+
+fn main() {
+    const KEY_COUNT: u64 = 4096;
+    let workload = std::env::args().nth(1).unwrap_or_default();
+    let (read_count, put_count, transaction_count) = match workload.as_str() {
+        "reads" => (768, 0, 0),
+        "puts" => (0, 768, 0),
+        "mixed" => (576, 192, 0),
+        "transactions" => (0, 0, 20),
+        _ => panic!("workload is {workload:?}, expected reads, puts, mixed or transactions"),
+    };
+    let (mut cluster, random) = (Cluster::start(), &mut ChaCha8Rng::seed_from_u64(1));
+    let preload = (0..KEY_COUNT).map(|index| create_commit(index, &[format_key(index)], random));
+    cluster.run_turn(GATEWAY, &Vec::from_iter(preload));
+    while cluster.response_count < KEY_COUNT as usize {
+        cluster.now += TURN_INTERVAL;
+        (0..=GATEWAY).for_each(|node_index| cluster.run_turn(node_index, &[]));
+    }
+    cluster.response_count = 0;
+
+    let (round_length, mut id) = (read_count + put_count + transaction_count, KEY_COUNT);
+    for turn in 0..(ROUND_COUNT + 3) * TURNS_PER_ROUND {
+        let has_requests = turn % TURNS_PER_ROUND == 0 && turn < ROUND_COUNT * TURNS_PER_ROUND;
+        let requests = (0..if has_requests { round_length } else { 0 }).map(|_| {
+            id += 1;
+            let keys = vec![format_key(random.random_range(0..KEY_COUNT))];
+            match random.random_range(0..round_length) {
+                index if index < read_count => {
+                    (read::Request::NAME, encode(&read::Request { keys }))
+                }
+                index if index < read_count + put_count => create_commit(id, &keys, random),
+                _ => create_commit(id, &[2 * id, 2 * id + 1].map(format_key), random),
+            }
+        });
+        let requests = Vec::from_iter(requests);
+        cluster.now += TURN_INTERVAL;
+        cluster.run_gateway(&requests);
+        cluster.run_shards();
+        cluster.run_sequencer();
+    }
+    assert_eq!(cluster.response_count, ROUND_COUNT * round_length);
+    println!("{}", cluster.response_count);
+}

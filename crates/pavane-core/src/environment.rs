@@ -1,10 +1,11 @@
 //! What all roles of a node share: configuration, time, randomness and observation.
 
+use crate::context::EntryReads;
 use crate::pacing::Pacing;
 use crate::settings::Settings;
 use crate::{Membership, Parameters, ProcedureInfo, TimingSample};
 use bytes::{Bytes, BytesMut};
-use std::{cell::Cell, io, sync::Arc, time::Duration};
+use std::{cell::Cell, io, sync::Arc, task::Poll, time::Duration};
 
 /// The driver of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +24,16 @@ pub enum Mode {
 pub trait Disk {
     /// Reads `length` bytes at the logical `offset`. The range lies within one record.
     fn read(&self, offset: u64, length: usize) -> io::Result<Bytes>;
+
+    /// Like [`Self::read`], without blocking. After `Pending`, the read continues in the background.
+    fn poll_read(&self, offset: u64, length: usize) -> Poll<io::Result<Bytes>> {
+        Poll::Ready(self.read(offset, length))
+    }
+
+    /// Returns this node's share of the free space, if it is known.
+    fn get_free_bytes(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// Everything that a node needs besides its code.
@@ -67,6 +78,7 @@ pub(crate) struct Environment {
     pub pacing: Pacing,
     pub sync_delay: Duration,
     pub disk: Option<Box<dyn Disk>>,
+    pub entry_reads: EntryReads,
     pub is_voting: Option<bool>,
     /// The options to take in checked mode; choices past its end take option 0.
     pub choices: Vec<usize>,
@@ -88,6 +100,7 @@ impl Environment {
             pacing: Pacing::default(),
             sync_delay: Duration::ZERO,
             disk: None,
+            entry_reads: EntryReads::default(),
             is_voting: None,
             choices: Vec::new(),
             observations: Observations::default(),

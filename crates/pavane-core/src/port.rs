@@ -11,6 +11,8 @@ use bytes::Bytes;
 pub struct Port {
     pub(crate) host: Host,
     pub(crate) applied_index: u64,
+    pub(crate) first_index: u64,
+    last_batch_bytes: usize,
     pub(crate) is_start_pending: bool,
     pub(crate) batch_counts: BatchCounts,
 }
@@ -20,6 +22,8 @@ impl Port {
         Self {
             host,
             applied_index: 0,
+            first_index: 1,
+            last_batch_bytes: 0,
             is_start_pending: false,
             batch_counts: BatchCounts::default(),
         }
@@ -60,6 +64,17 @@ impl Port {
     /// so the log may drop those before it.
     pub fn get_checkpoint_index(&self) -> u64 {
         self.host.storage.get_checkpoint_position().unwrap_or(1)
+    }
+
+    /// Returns the index of the first entry that the log should keep: the checkpoint, or an earlier
+    /// entry that the role may read again.
+    pub fn get_retained_index(&self) -> u64 {
+        (self.host.storage.retention).get_retained_index(self.get_checkpoint_index())
+    }
+
+    /// Tells the role that the log of this node begins at `index`.
+    pub fn set_first_index(&mut self, index: u64) {
+        self.first_index = index;
     }
 
     /// Whether the role runs on this node.
@@ -141,7 +156,9 @@ impl Port {
         self.batch_counts.output_count += self.host.services.outputs.len() as u64;
         let mut payload = Vec::new();
         if self.host.has_changes {
+            payload.reserve(self.last_batch_bytes + self.last_batch_bytes / 2);
             self.host.write_record(&mut payload, None, 0);
+            self.last_batch_bytes = payload.len();
         } else {
             self.host.seal_outputs();
         }

@@ -22,6 +22,7 @@ pub mod config;
 pub mod control;
 mod embedded;
 mod error;
+mod log_disk;
 mod memory;
 mod network;
 mod placement;

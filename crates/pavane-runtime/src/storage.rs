@@ -6,12 +6,12 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use pavane_core::{Disk, Node, Write};
-use pavane_wal::{Directory, Identity, Options, Reader, Writer};
+use pavane_core::{Node, Write};
+use pavane_wal::{Directory, Identity, Options, Writer};
 
 use crate::NodeError;
 use crate::config::DiskHistory;
+use crate::log_disk::LogDisk;
 use crate::network::Waker;
 
 /// After a longer sync the next one is never inline, so that a slow disk does not block the node.
@@ -19,14 +19,6 @@ const SLOW_SYNC_DURATION: Duration = Duration::from_millis(20);
 
 /// The replayed bytes between two checks of the size of the process.
 const MEMORY_CHECK_BYTES: u64 = 4 << 20;
-
-struct LogDisk(Reader);
-
-impl Disk for LogDisk {
-    fn read(&self, offset: u64, length: usize) -> io::Result<Bytes> {
-        self.0.read_range(offset, length).map_err(io::Error::other)
-    }
-}
 
 /// Locks the data directory at `path`, replays it into a node from `create_node`, and starts that
 /// node. If the data is corrupt and `is_replica`, the files are set aside and the node starts empty.
@@ -36,6 +28,7 @@ pub(crate) fn recover_node(
     identity: Identity,
     is_replica: bool,
     allow_lost_disk: bool,
+    sharing_count: usize,
     history: &mut DiskHistory,
     create_node: impl Fn() -> Node,
 ) -> Result<(Node, Writer), NodeError> {
@@ -54,7 +47,8 @@ pub(crate) fn recover_node(
             }
         }
         let writer = recovery.finish()?;
-        node.set_disk(Box::new(LogDisk(writer.create_reader())));
+        let disk = LogDisk::new(writer.create_reader(), path.to_owned(), sharing_count);
+        node.set_disk(Box::new(disk));
         let is_log_empty = writer.get_end_offset() == 0;
         let recovery = history.describe_recovery(is_log_empty);
         if !is_log_empty {

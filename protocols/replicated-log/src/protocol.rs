@@ -24,6 +24,8 @@ choreography! {
         durable term: Cell<Term>,
         /// The term and payload of each entry.
         durable log: SpillSequence<Term>,
+        /// The index before the role's checkpoint, if `log` was kept from an earlier one. A rebuild starts after it.
+        durable rebuild_base: Cell<u64>,
         /// Whether `log` is empty because the node lost its disk, and not because the group is new.
         durable has_lost_log: Cell<bool>,
         /// The latest process of each member. The own entry is that of this process.
@@ -203,10 +205,17 @@ choreography! {
     }
 
     /// Applies the committed entries that did not fit into the step that learned of them.
-    on condition apply_entries at replica: Replica when (self.has_unapplied_entries(context))
+    on condition apply_entries at replica: Replica when (self.has_overdue_entries(context))
         interval (self.get_apply_interval(context))
     {
         replica.{ self.apply_entries(context); }
+    }
+
+    /// Passes old entries to the replicated role, as the disk delivers them.
+    on condition supply_entries at replica: Replica when (self.can_supply_entries(context))
+        interval (Duration::from_micros(500))
+    {
+        replica.{ self.supply_entries(context); }
     }
 
     // Catch-up (5.3, 7). The leader keeps no state about followers: a follower pulls what it lacks.

@@ -1,6 +1,9 @@
 //! The node's services to local code.
 
+mod entries;
 mod generated;
+
+pub(crate) use entries::EntryReads;
 
 use crate::environment::Environment;
 use crate::host::Services;

@@ -65,7 +65,8 @@ pub trait Durable: Value {
 
     /// Appends the next chunk of the current contents, of about `byte_limit` bytes or empty,
     /// and returns whether it is the last. `cursor` is empty for the first chunk and keeps
-    /// what this function stores in it. The value has no pending changes.
+    /// what this function stores in it. The value has no pending changes. The cursor is logged, and
+    /// another replica or a restarted node continues from it.
     fn write_chunk(&self, cursor: &mut Vec<u8>, byte_limit: usize, output: &mut Vec<u8>) -> bool;
 
     /// Applies what one `write_chunk` call wrote. It is called only during a rebuild.
@@ -90,6 +91,12 @@ pub trait Durable: Value {
 
     /// Returns the least offset in the write-ahead log that the value may still read.
     fn get_retained_offset(&self) -> Option<u64> {
+        None
+    }
+
+    /// In a replicated role, returns the first entry of the group's log that the value would like to
+    /// [read again](crate::Context::request_entries). A replica keeps it while its disk has room.
+    fn get_retained_index(&self) -> Option<u64> {
         None
     }
 

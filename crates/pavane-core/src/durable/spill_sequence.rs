@@ -2,10 +2,10 @@
 
 use super::{Binding, Conversion};
 use crate::codec::read_slice;
-use crate::{Context, Data, Durable, Sequence, encode_into};
+use crate::{Context, Data, Disk, Durable, Sequence, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use std::{fmt, io, ops::Range};
+use std::{fmt, io, ops::Range, task::Poll};
 
 /// The synced payloads that stay in memory, for the readers that follow the end closely.
 const CACHE_BYTES: usize = 1 << 20;
@@ -63,20 +63,40 @@ impl<M> SpillSequence<M> {
     /// # Panics
     /// If the disk fails to return it intact, which stops the node.
     pub fn read_payload(&self, index: u64, context: &Context) -> Option<Bytes> {
-        let element = self.elements.get(index)?;
+        let read = |disk: &dyn Disk, offset, length| Poll::Ready(disk.read(offset, length));
+        match self.load_payload(index, context, read) {
+            Poll::Ready(payload) => payload,
+            Poll::Pending => unreachable!("the read blocks"),
+        }
+    }
+
+    /// Like [`Self::read_payload`], without blocking. After `Pending`, call it again in a later step.
+    pub fn poll_payload(&self, index: u64, context: &Context) -> Poll<Option<Bytes>> {
+        self.load_payload(index, context, |disk, offset, length| {
+            disk.poll_read(offset, length)
+        })
+    }
+
+    fn load_payload(
+        &self,
+        index: u64,
+        context: &Context,
+        read: impl FnOnce(&dyn Disk, u64, usize) -> Poll<io::Result<Bytes>>,
+    ) -> Poll<Option<Bytes>> {
+        let Some(element) = self.elements.get(index) else {
+            return Poll::Ready(None);
+        };
         if element.payload.is_some() || element.length == 0 {
-            return Some(element.payload.clone().unwrap_or_default());
+            return Poll::Ready(Some(element.payload.clone().unwrap_or_default()));
         }
         let offset = element.offset.expect("an evicted payload has an offset");
-        let disk = context
-            .environment
-            .disk
-            .as_ref()
-            .expect("a node that evicts payloads has a disk");
-        let payload = disk.read(offset, element.length as usize);
-        Some(payload.unwrap_or_else(|error| {
-            panic!("cannot read element {index} at offset {offset}: {error}")
-        }))
+        let disk = context.environment.disk.as_deref();
+        let disk = disk.expect("a node that evicts payloads has a disk");
+        read(disk, offset, element.length as usize).map(|payload| {
+            Some(payload.unwrap_or_else(|error| {
+                panic!("cannot read element {index} at offset {offset}: {error}")
+            }))
+        })
     }
 
     /// Appends an element and returns its index.

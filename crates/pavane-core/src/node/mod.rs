@@ -147,13 +147,13 @@ impl Node {
                 }
                 (host, Surroundings { environment, port })
             }
-            (None, port) => (
-                &mut port.expect("the last host is replicated").host,
-                Surroundings {
-                    environment,
-                    port: None,
-                },
-            ),
+            (None, port) => {
+                let port = port.expect("the last host is replicated");
+                environment.entry_reads.range =
+                    (!environment.is_checked()).then_some(port.first_index..port.applied_index + 1);
+                let (host, port) = (&mut port.host, None);
+                (host, Surroundings { environment, port })
+            }
         }
     }
 

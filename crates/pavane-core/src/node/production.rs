@@ -144,6 +144,9 @@ impl Node {
         self.hosts
             .iter_mut()
             .for_each(|host| host.handle_synced(end_offset));
+        if let (Some(port), Some(disk)) = (&mut self.port, &self.environment.disk) {
+            port.host.storage.retention.free_bytes = disk.get_free_bytes();
+        }
     }
 
     /// Returns the offset before which the write-ahead log may be deleted. It never decreases, and

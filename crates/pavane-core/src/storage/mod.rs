@@ -4,6 +4,7 @@
 //! or an entry of the group's log if the role is replicated. Its *position* is its offset or index.
 
 mod instance;
+mod retention;
 mod routes;
 #[cfg(test)]
 mod tests;
@@ -16,7 +17,9 @@ use crate::schema::{Conversion, Mismatch, RoleSchema};
 use crate::settings::Settings;
 use crate::{Durable, PHASE_COUNT, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use std::{collections::VecDeque, io, rc::Rc};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Version 2 adds [`Section::PhaseBegin`], and version 3 the sections after it.
 const FORMAT_VERSION: u8 = 3;
@@ -43,6 +46,8 @@ enum Section {
     /// Followed by the types of the fields. It precedes each pass, and the first changes of a build
     /// with other types.
     Schemas,
+    /// Followed by a hash of the order of the fields, and by the [`Pass`] that the next record continues.
+    Progress,
 }
 
 /// The durable fields of a role.
@@ -125,6 +130,8 @@ pub(crate) struct Storage {
     /// Sections that were taken from the fields and belong to the next record.
     staged_sections: Vec<u8>,
     #[borsh(skip)]
+    pub retention: retention::Retention,
+    #[borsh(skip)]
     routes: routes::Routes,
     /// Why records were last skipped.
     #[borsh(skip)]
@@ -197,9 +204,8 @@ impl Storage {
     pub fn is_pass_due(&self, fields: &mut dyn DurableFields, settings: &Settings) -> bool {
         let interval_bytes = match fields.get_phased_bytes() {
             None => settings.checkpoint_bytes,
-            Some(byte_count) => {
-                let cycle_bytes = byte_count.saturating_mul(settings.checkpoint_growth);
-                (cycle_bytes.max(settings.checkpoint_bytes)).div_ceil(PHASE_COUNT.into())
+            Some(_) => {
+                (self.retention).get_interval_bytes(self.checkpoint_position.unwrap_or(0), settings)
             }
         };
         self.pass.is_some() || self.logged_bytes >= interval_bytes.max(self.pass_bytes)
@@ -223,6 +229,7 @@ impl Storage {
         }
         let is_outdated = self.routes.is_outdated(fields);
         if is_outdated {
+            self.pass = None;
             fields.visit_durable(&mut |_, field| field.log_default());
             self.routes.write_section(fields, settings, output);
         }
@@ -231,9 +238,10 @@ impl Storage {
         write_changes(fields, output, offset);
         let change_bytes = output.len() - start_length;
         self.count_logged_bytes(change_bytes, settings);
+        self.retention.inspect_fields(fields);
         if is_outdated && !is_genesis {
             // After this pass, no build needs to open the earlier types.
-            return self.advance_pass(fields, MAXIMUM_CHUNK_BYTES, output);
+            return self.advance_pass(fields, settings, MAXIMUM_CHUNK_BYTES, output);
         }
         if is_genesis || !self.is_pass_due(fields, settings) || self.is_prefix_pinned(fields) {
             return Markers {
@@ -248,6 +256,7 @@ impl Storage {
         let byte_limit = (change_bytes + foreign_bytes).saturating_mul(settings.checkpoint_ratio);
         self.advance_pass(
             fields,
+            settings,
             byte_limit
                 .min(MAXIMUM_CHUNK_BYTES)
                 .max(settings.checkpoint_chunk_bytes),
@@ -264,12 +273,14 @@ impl Storage {
     fn advance_pass(
         &mut self,
         fields: &mut dyn DurableFields,
+        settings: &Settings,
         byte_limit: usize,
         output: &mut Vec<u8>,
     ) -> Markers {
         let has_begin = self.pass.is_none();
         let is_phased = fields.get_phased_bytes().is_some();
-        let byte_limit = byte_limit / if is_phased { PHASED_CHUNK_DIVISOR } else { 1 };
+        let is_slowed = is_phased && !self.retention.is_pass_urgent(settings);
+        let byte_limit = byte_limit / if is_slowed { PHASED_CHUNK_DIVISOR } else { 1 };
         if has_begin {
             let mut names = Vec::new();
             fields.visit_durable(&mut |name, _| names.push(name));
@@ -279,6 +290,7 @@ impl Storage {
                 encode_into(&(Section::PassBegin, names), output);
             }
             (self.logged_bytes, self.pass_bytes) = (0, 0);
+            self.retention.begin_pass();
         }
         let mut pass = self.pass.take().unwrap_or_default();
         let (mut field_count, mut chunk_bytes) = (0, 0);
@@ -303,6 +315,10 @@ impl Storage {
         });
         self.count_chunk_bytes(chunk_bytes);
         if is_paused {
+            encode_into(
+                &(Section::Progress, hash_field_order(fields), &pass),
+                output,
+            );
             self.pass = Some(pass);
         } else {
             encode_into(&Section::PassEnd, output);
@@ -364,6 +380,7 @@ impl Storage {
             )));
         }
         self.routes.initialize_routes(fields, settings);
+        self.pass = None;
         if self.coverage == Coverage::Empty {
             self.coverage = Coverage::Skipping;
         }
@@ -435,6 +452,12 @@ impl Storage {
                         })?;
                     }
                 }
+                Section::Progress => {
+                    let (order_hash, pass): (u64, _) = BorshDeserialize::deserialize(&mut input)?;
+                    let is_resumable = self.coverage != Coverage::Skipping
+                        && order_hash == hash_field_order(fields);
+                    self.pass = is_resumable.then_some(pass);
+                }
                 Section::PassEnd if self.coverage == Coverage::Skipping => {}
                 Section::PassEnd => {
                     self.set_phase(fields, self.phase + u8::from(self.is_pass_phased));
@@ -444,6 +467,7 @@ impl Storage {
                 }
             }
         }
+        self.retention.inspect_fields(fields);
         Ok(())
     }
 
@@ -478,6 +502,7 @@ impl Storage {
     ) {
         (self.logged_bytes, self.pass_bytes) = (0, 0);
         (self.begin_position, self.is_pass_phased) = (position, is_phased);
+        self.retention.begin_pass();
         if !is_phased {
             self.phased_positions.clear();
         }
@@ -513,6 +538,32 @@ pub(crate) fn get_retained_offset(fields: &mut dyn DurableFields) -> Option<u64>
             .min()
     });
     least_offset
+}
+
+fn hash_field_order(fields: &mut dyn DurableFields) -> u64 {
+    let mut hash = 0;
+    fields.visit_durable(&mut |name, _| hash = xxh3_64_with_seed(name.as_bytes(), hash));
+    hash
+}
+
+/// Returns the changes of the field `name` in `record`, which may be empty.
+pub(crate) fn list_field_changes(record: &Bytes, name: &str) -> io::Result<Vec<Bytes>> {
+    let (input, mut changes) = (&mut record.get(1..).unwrap_or_default(), Vec::new());
+    while !input.is_empty() {
+        match Section::deserialize(input)? {
+            Section::Genesis => {}
+            Section::Schemas => _ = routes::SchemaSection::deserialize(input)?,
+            section @ (Section::Changes | Section::Replacement) => {
+                let (stored_name, bytes) = (read_slice(input)?, read_slice(input)?);
+                if matches!(section, Section::Changes) && stored_name == name.as_bytes() {
+                    changes.push(record.slice_ref(bytes));
+                }
+            }
+            // A pass follows all changes.
+            _ => break,
+        }
+    }
+    Ok(changes)
 }
 
 fn write_changes(fields: &mut dyn DurableFields, output: &mut Vec<u8>, offset: Option<u64>) {

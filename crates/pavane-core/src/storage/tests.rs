@@ -330,3 +330,24 @@ fn record_of_a_later_format_is_refused() {
         "stored record has format version 4, expected 1 to 3"
     );
 }
+
+#[test]
+fn log_is_compacted_although_each_record_has_a_new_writer() {
+    for is_phased in [false, true] {
+        let mut fields = Fields::new();
+        fields.phased = is_phased.then(PhasedMap::default);
+        let mut writer = Writer::default();
+        writer.write_record(&mut fields);
+        for argument in (0..=u8::MAX).cycle().take(500) {
+            let expected = fields.encode_fields();
+            fields = fields.create_empty();
+            let position = writer.get_checkpoint_position();
+            writer.storage = writer.replay_records(position, &mut fields).unwrap();
+            assert_eq!(fields.encode_fields(), expected);
+            fields.apply_operation((1, argument));
+            fields.apply_operation((17, argument));
+            writer.write_record(&mut fields);
+        }
+        assert!(writer.get_checkpoint_position() > 100);
+    }
+}

@@ -57,6 +57,9 @@ impl Server {
         let path = directory.get_node_directory(name);
         let mut history = DiskHistory::load(directory, &entry, manifest.cluster_id)?;
         let suspension_file = SuspensionFile::load(&path)?;
+        let sharing_count = (manifest.nodes.iter())
+            .filter(|other| other.group.is_some() && other.get_host() == entry.get_host())
+            .count();
         let create_node = || {
             let mut node = Node::new(kind, config.clone());
             node.set_suspensions(&suspension_file.suspensions);
@@ -68,6 +71,7 @@ impl Server {
                 identity,
                 is_replica,
                 settings.allow_lost_disk,
+                sharing_count,
                 &mut history,
                 create_node,
             )

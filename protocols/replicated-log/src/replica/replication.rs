@@ -3,9 +3,18 @@
 use crate::Replica;
 use crate::messages::{Append, Generations, get_entry_bytes};
 use pavane::prelude::*;
+use std::task::Poll;
 
 /// With more unapplied entries, a replica that won an election could not serve at once.
 const MAX_CANDIDATE_UNAPPLIED_COUNT: u64 = 256;
+
+/// A busy follower applies entries once it has so many, or so many bytes. It runs on cold caches, so
+/// each application has a fixed cost (journal/shard-cost.md).
+const APPLY_BATCH_COUNT: u64 = 16;
+const APPLY_BATCH_BYTES: usize = 128 << 10;
+
+/// The old entries that one step passes to the replicated role.
+const SUPPLY_BYTES: usize = 256 << 10;
 
 impl Replica {
     /// Handles a message of a leader, and replies if this replica counts toward its majority.
@@ -30,8 +39,11 @@ impl Replica {
             self.defer_append(append);
             return None;
         }
+        let is_idle = append.entries.is_empty();
         self.store_append(append, context);
-        self.apply_entries(context);
+        if is_idle || !self.can_defer_entries(context) || self.has_full_batch(context) {
+            self.apply_entries(context);
+        }
         self.is_voting().then_some(())
     }
 
@@ -47,14 +59,28 @@ impl Replica {
     }
 
     fn get_next_unapplied_index(&self, context: &Context) -> u64 {
-        context
-            .get_port()
-            .get_applied_index()
-            .max(self.get_base().index)
-            + 1
+        let base_index = self.log.get_range().start.max(*self.rebuild_base);
+        context.get_port().get_applied_index().max(base_index) + 1
     }
 
-    pub(crate) fn has_unapplied_entries(&self, context: &Context) -> bool {
+    fn can_defer_entries(&self, context: &Context) -> bool {
+        self.has_leader()
+            && !self.is_elected
+            && !context.get_port().is_running()
+            && self.get_next_unapplied_index(context) + APPLY_BATCH_COUNT > self.commit_index
+    }
+
+    fn has_full_batch(&self, context: &Context) -> bool {
+        let indices = self.get_next_unapplied_index(context)..=self.commit_index;
+        let lengths = indices.filter_map(|index| self.log.get_payload_length(index));
+        lengths.sum::<usize>() >= APPLY_BATCH_BYTES
+    }
+
+    pub(crate) fn has_overdue_entries(&self, context: &Context) -> bool {
+        self.has_unapplied_entries(context) && !self.can_defer_entries(context)
+    }
+
+    fn has_unapplied_entries(&self, context: &Context) -> bool {
         self.get_next_unapplied_index(context) <= self.commit_index
     }
 
@@ -90,8 +116,40 @@ impl Replica {
         // On the leader's node the role can be ahead of the log, which then lacks the checkpoint's end.
         let port = context.get_port();
         let base_index = port.get_checkpoint_index().saturating_sub(1);
-        if port.get_applied_index() <= self.commit_index && base_index > self.get_base().index {
-            self.log.drop_prefix(base_index);
+        if port.get_applied_index() <= self.commit_index && base_index > self.log.get_range().start
+        {
+            let retained_count = port.get_checkpoint_index() - port.get_retained_index();
+            if retained_count > 0 {
+                self.rebuild_base.set(base_index);
+            }
+            self.log
+                .drop_prefix(base_index.saturating_sub(retained_count));
+        }
+        (context.get_port_mut()).set_first_index(self.log.get_range().start + 1);
+    }
+
+    pub(crate) fn can_supply_entries(&self, context: &Context) -> bool {
+        (context.get_requested_index()).is_some_and(|index| index <= self.commit_index)
+    }
+
+    pub(crate) fn supply_entries(&mut self, context: &mut Context) {
+        let start = (context.get_requested_index()).expect("the guard requires a request");
+        if start <= self.get_base().index {
+            return context.supply_entries(Vec::new());
+        }
+        let (mut payloads, mut byte_count) = (Vec::new(), 0);
+        for index in start..=self.commit_index {
+            if byte_count < SUPPLY_BYTES
+                && let Poll::Ready(Some(payload)) = self.log.poll_payload(index, context)
+            {
+                byte_count += get_entry_bytes(&payload);
+                payloads.push(payload);
+            } else {
+                break;
+            }
+        }
+        if !payloads.is_empty() {
+            context.supply_entries(payloads);
         }
     }
 }

@@ -1,0 +1,113 @@
+//! When a phased pass is due, and how much of a group's log is kept before its checkpoint.
+//!
+//! A pass frees nothing while a field retains the entries before it, so passes are then rare. Both
+//! the retention and the interval shrink with the free disk space. See journal/log-from-disk.md.
+
+use super::DurableFields;
+use crate::PHASE_COUNT;
+use crate::settings::Settings;
+
+/// The factor by which retained entries lengthen the interval between two passes.
+const RETAINED_INTERVAL_FACTOR: u64 = 4;
+/// One interval takes at most this fraction of the free space, so that a whole cycle fits.
+const FREE_SPACE_DIVISOR: u64 = 6;
+/// A pass is due once the phased fields have grown by this fraction. No phase then holds most of
+/// the elements, so the log can be freed gradually.
+const GROWTH_DIVISOR: u64 = 3;
+/// With less free space than this, or than the phased fields take, no entry is retained.
+const MIN_RESERVED_BYTES: u64 = 64 << 20;
+
+/// The inputs of these decisions. They have no effect in the checker, where no field retains entries.
+#[derive(Debug, Default)]
+pub(crate) struct Retention {
+    /// This node's share of the free disk space, if it is known.
+    pub free_bytes: Option<u64>,
+    /// The least result of `Durable::get_retained_index`.
+    requested_index: Option<u64>,
+    phased_bytes: u64,
+    /// `phased_bytes` at the start of the latest pass.
+    pass_phased_bytes: u64,
+}
+
+impl Retention {
+    pub(super) fn inspect_fields(&mut self, fields: &mut dyn DurableFields) {
+        (self.requested_index, self.phased_bytes) = (None, 0);
+        fields.visit_durable(&mut |_, field| {
+            let indices = [self.requested_index, field.get_retained_index()];
+            self.requested_index = indices.into_iter().flatten().min();
+            self.phased_bytes += field.get_phased_bytes().unwrap_or(0);
+        });
+    }
+
+    pub(super) fn begin_pass(&mut self) {
+        self.pass_phased_bytes = self.phased_bytes;
+    }
+
+    /// Returns the first entry to keep. Between once and twice the reserved space, it moves from the
+    /// checkpoint to the requested index.
+    pub fn get_retained_index(&self, checkpoint_index: u64) -> u64 {
+        let count = checkpoint_index.saturating_sub(self.requested_index.unwrap_or(u64::MAX));
+        let reserved_bytes = self.phased_bytes.max(MIN_RESERVED_BYTES);
+        let spare_bytes = (self.free_bytes.unwrap_or(u64::MAX)).saturating_sub(reserved_bytes);
+        let sixteenths = 16 * spare_bytes.min(reserved_bytes) / reserved_bytes;
+        checkpoint_index - count * sixteenths / 16
+    }
+
+    fn get_interval_limit(&self) -> u64 {
+        let free_bytes = self.requested_index.and(self.free_bytes);
+        free_bytes.map_or(u64::MAX, |bytes| bytes / FREE_SPACE_DIVISOR)
+    }
+
+    fn get_usual_interval(&self, settings: &Settings) -> u64 {
+        (self.phased_bytes.saturating_mul(settings.checkpoint_growth)).div_ceil(PHASE_COUNT.into())
+    }
+
+    /// Returns the bytes of changes between the starts of two phased passes.
+    pub(super) fn get_interval_bytes(&self, checkpoint_index: u64, settings: &Settings) -> u64 {
+        let is_retained = (self.requested_index).is_some_and(|index| index <= checkpoint_index);
+        let grown_bytes = self.phased_bytes.saturating_sub(self.pass_phased_bytes);
+        let factor = match is_retained && grown_bytes < self.pass_phased_bytes / GROWTH_DIVISOR {
+            true => RETAINED_INTERVAL_FACTOR,
+            false => 1,
+        };
+        (self.get_usual_interval(settings).saturating_mul(factor))
+            .min(self.get_interval_limit())
+            .max(settings.checkpoint_bytes.div_ceil(PHASE_COUNT.into()))
+    }
+
+    /// Whether so little space is free that a pass must outrun the changes.
+    pub(super) fn is_pass_urgent(&self, settings: &Settings) -> bool {
+        self.get_interval_limit() < self.get_usual_interval(settings) / 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Mode, Parameters};
+
+    #[test]
+    fn retention_and_interval_shrink_with_the_free_space() {
+        let settings = Settings::new(&Parameters::default(), Mode::Production);
+        // The free MiB, then the retained index, the interval in MiB, and the urgency.
+        for (free_mib, expected) in [
+            (1000, (200, 48, false)),
+            (96, (600, 16, false)),
+            (60, (1000, 10, false)),
+            (0, (1000, 1, true)),
+        ] {
+            let retention = Retention {
+                free_bytes: Some(free_mib << 20),
+                requested_index: Some(200),
+                phased_bytes: 48 << 20,
+                pass_phased_bytes: 47 << 20,
+            };
+            let actual = (
+                retention.get_retained_index(1000),
+                retention.get_interval_bytes(1000, &settings) >> 20,
+                retention.is_pass_urgent(&settings),
+            );
+            assert_eq!(actual, expected);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! The node's reads of its write-ahead log, and the free space beside it.
+
+use std::cell::{Cell, RefCell};
+use std::path::PathBuf;
+use std::task::Poll;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use bytes::Bytes;
+use pavane_core::Disk;
+use pavane_wal::{Error, Reader};
+
+/// The least size of a background read.
+const READ_AHEAD_BYTES: usize = 512 << 10;
+/// The free space that counts for no node. It covers the writes between two measurements.
+const RESERVED_BYTES: u64 = 1 << 30;
+const FREE_SPACE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Bytes of the log, after their offset.
+type Extent = (u64, Bytes);
+
+pub(crate) struct LogDisk {
+    reader: Reader,
+    path: PathBuf,
+    /// The nodes with a log on this host, which are presumed to share the file system.
+    sharing_count: u64,
+    free_space: Cell<Option<(Instant, Option<u64>)>>,
+    /// The result of the last background read.
+    extent: RefCell<Extent>,
+    background_read: RefCell<Option<JoinHandle<Result<Extent, Error>>>>,
+}
+
+impl LogDisk {
+    pub fn new(reader: Reader, path: PathBuf, sharing_count: usize) -> Self {
+        Self {
+            reader,
+            path,
+            sharing_count: sharing_count.max(1) as u64,
+            free_space: Cell::default(),
+            extent: RefCell::default(),
+            background_read: RefCell::default(),
+        }
+    }
+}
+
+fn read_extent(reader: &Reader, offset: u64, length: usize) -> Result<Extent, Error> {
+    let bytes = match reader.read_range(offset, length.max(READ_AHEAD_BYTES)) {
+        Err(Error::OutOfRange { end_offset, .. }) => {
+            let stored_bytes = (end_offset.saturating_sub(offset) as usize).min(READ_AHEAD_BYTES);
+            reader.read_range(offset, length.max(stored_bytes))
+        }
+        result => result,
+    };
+    Ok((offset, bytes?))
+}
+
+impl Disk for LogDisk {
+    fn read(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        (self.reader.read_range(offset, length)).map_err(io::Error::other)
+    }
+
+    fn poll_read(&self, offset: u64, length: usize) -> Poll<io::Result<Bytes>> {
+        let (mut extent, mut handle) =
+            (self.extent.borrow_mut(), self.background_read.borrow_mut());
+        if let Some(finished) = handle.take_if(|handle| handle.is_finished()) {
+            match finished.join() {
+                Ok(Ok(result)) => *extent = result,
+                // The failed range may be another one, which has been deleted since.
+                _ => return Poll::Ready(self.read(offset, length)),
+            }
+        }
+        if let Some(start) = offset.checked_sub(extent.0).map(|start| start as usize)
+            && start + length <= extent.1.len()
+        {
+            return Poll::Ready(Ok(extent.1.slice(start..start + length)));
+        }
+        if handle.is_none() {
+            let (reader, builder) = (self.reader.clone(), thread::Builder::new());
+            let read = move || read_extent(&reader, offset, length);
+            match builder.name("wal-reader".to_owned()).spawn(read) {
+                Ok(spawned) => *handle = Some(spawned),
+                Err(_) => return Poll::Ready(self.read(offset, length)),
+            }
+        }
+        Poll::Pending
+    }
+
+    fn get_free_bytes(&self) -> Option<u64> {
+        if let Some((time, byte_count)) = self.free_space.get()
+            && time.elapsed() < FREE_SPACE_INTERVAL
+        {
+            return byte_count;
+        }
+        let byte_count = rustix::fs::statvfs(&self.path).ok().map(|status| {
+            (status.f_bavail * status.f_frsize).saturating_sub(RESERVED_BYTES) / self.sharing_count
+        });
+        self.free_space.set(Some((Instant::now(), byte_count)));
+        byte_count
+    }
+}

@@ -109,6 +109,11 @@ pub enum Command {
     Lease(LeaseCommand),
     /// Preload a workload's keys, offer its open-loop load, and verify every answer.
     Bench(BenchArguments),
+    /// Combine the JSON reports of the `bench` processes of one measurement.
+    Pool {
+        #[arg(required = true, value_name = "FILE")]
+        reports: Vec<PathBuf>,
+    },
 }
 
 #[derive(Args)]

@@ -1,23 +1,34 @@
-//! A client that survives the loss of gateways by repeating a request at the next one.
+//! A client that avoids slow and failed gateways, and retries and hedges its requests.
 
+use std::any::Any;
+use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::ensure;
-use metastore::{ClientId, CommitResponse, Condition, Item, Key, Write, commit, read, read_log};
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use metastore::{
+    ClientId, CommitResponse, Condition, Item, Key, Write, assign_leases, commit, get_lease, read,
+    read_log, release_assigned_leases, renew_lease,
+};
 use pavane::runtime::client::{Client, ClientConfig, ClientError};
 use pavane::runtime::config::ClusterDirectory;
 use pavane::{Call, RefusalKind};
-use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::balancer::{Balancer, Decision, Duplication};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
-/// The wait for one gateway's answer. It doubles with each expiry, so that slow requests finish.
-const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
-const MIN_BACKOFF: Duration = Duration::from_millis(5);
-const MAX_BACKOFF: Duration = Duration::from_millis(250);
+/// A gateway whose name takes longer to resolve does not count as local.
+const LOOKUP_TIMEOUT: Duration = Duration::from_millis(200);
+/// A connection is replaced if it has answered nothing for this long after a request.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The gateways of one cluster, and how to connect to them.
 #[derive(Clone, Debug)]
@@ -52,6 +63,24 @@ impl Gateways {
     pub fn get_address(&self, index: usize) -> &str {
         &self.addresses[index % self.addresses.len()]
     }
+
+    /// Returns the indices of the gateways on this machine.
+    pub(crate) async fn list_local_gateways(&self) -> Vec<usize> {
+        let lookups = self
+            .addresses
+            .iter()
+            .enumerate()
+            .map(|(index, address)| async move {
+                let resolved = timeout(LOOKUP_TIMEOUT, tokio::net::lookup_host(address)).await;
+                resolved.ok()?.ok()?.any(is_local_address).then_some(index)
+            });
+        join_all(lookups).await.into_iter().flatten().collect()
+    }
+}
+
+/// Only an address of this machine can be bound.
+fn is_local_address(address: SocketAddr) -> bool {
+    UdpSocket::bind((address.ip(), 0)).is_ok()
 }
 
 /// The reason for which a request has no result.
@@ -70,7 +99,8 @@ pub enum StoreError {
     },
 }
 
-/// A client with one id, which uses one gateway at a time. Concurrent calls are pipelined.
+/// A client with one id. Concurrent calls are pipelined to one gateway, on this machine if there
+/// is one, for as long as it answers as fast as the others.
 ///
 /// Every request of the store is idempotent under its ids, so all are retried.
 pub struct StoreClient {
@@ -79,17 +109,99 @@ pub struct StoreClient {
     next_request_id: AtomicU64,
     uses_timestamps: bool,
     timeout: Duration,
-    connection: Mutex<Connection>,
+    /// `None` gives each call another gateway.
+    affinity: Option<u32>,
+    /// `None` stands for the gateways on this machine.
+    near_gateways: Option<Vec<usize>>,
+    call_count: AtomicU64,
+    pool: OnceCell<Arc<Pool>>,
 }
 
+/// The state that attempts share. An attempt may outlast its call.
+struct Pool {
+    gateways: Gateways,
+    origin: Instant,
+    balancer: Mutex<Balancer>,
+    connections: Vec<Mutex<Connection>>,
+}
+
+#[derive(Default)]
 struct Connection {
-    /// Only increases, so that concurrent failures at one gateway advance it once.
-    gateway_index: usize,
-    client: Option<Client>,
+    /// Concurrent attempts share the result of connecting.
+    client: Arc<OnceCell<Result<Client, String>>>,
+    /// The time of the first request after the last response.
+    silence_start: Option<Instant>,
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the lock panics")
+}
+
+impl Pool {
+    fn get_time_us(&self) -> u64 {
+        self.origin.elapsed().as_micros() as u64
+    }
+
+    async fn get_client(&self, gateway: usize) -> Result<Client, ClientError> {
+        let cell = {
+            let mut connection = lock_mutex(&self.connections[gateway]);
+            let is_closed = (connection.client.get())
+                .is_some_and(|result| result.as_ref().map_or(true, Client::is_closed));
+            if is_closed
+                || connection
+                    .silence_start
+                    .is_some_and(|start| start.elapsed() > SILENCE_TIMEOUT)
+            {
+                *connection = Connection::default();
+            }
+            connection.silence_start.get_or_insert_with(Instant::now);
+            connection.client.clone()
+        };
+        let address = self.gateways.get_address(gateway);
+        let connect = || async {
+            Client::connect(&self.gateways.config, address)
+                .await
+                .map_err(|error| match error {
+                    ClientError::Connect { error, .. } => error.to_string(),
+                    error => error.to_string(),
+                })
+        };
+        cell.get_or_init(connect)
+            .await
+            .clone()
+            .map_err(|cause| ClientError::Connect {
+                address: address.to_owned(),
+                error: std::io::Error::other(cause),
+            })
+    }
+
+    /// Sends the call `id` to `gateway`, and reports the result to the balancer.
+    async fn run_attempt<C: Call>(
+        self: Arc<Self>,
+        id: u64,
+        gateway: usize,
+        request: Arc<[u8]>,
+    ) -> (usize, Result<C::Response, ClientError>) {
+        let result = match self.get_client(gateway).await {
+            Ok(client) => client.call_encoded::<C>(&request).await,
+            Err(error) => Err(error),
+        };
+        let (mut balancer, now_us) = (lock_mutex(&self.balancer), self.get_time_us());
+        match &result {
+            Err(ClientError::Connect { .. } | ClientError::Disconnected(_)) => {
+                balancer.record_failure(gateway, now_us);
+                return (gateway, result);
+            }
+            Err(error) if !is_permanent(error) => balancer.record_refusal(id, gateway, now_us),
+            _ => balancer.record_answer(id, gateway, now_us),
+        }
+        lock_mutex(&self.connections[gateway]).silence_start = None;
+        (gateway, result)
+    }
 }
 
 impl StoreClient {
-    /// Creates a client with a random id and a random first gateway. It connects on demand.
+    /// Creates a client with a random id. It connects on demand.
     pub fn new(gateways: Gateways) -> Self {
         Self {
             gateways,
@@ -97,10 +209,19 @@ impl StoreClient {
             next_request_id: AtomicU64::new(1),
             uses_timestamps: true,
             timeout: DEFAULT_TIMEOUT,
-            connection: Mutex::new(Connection {
-                gateway_index: rand::random::<u16>().into(),
-                client: None,
-            }),
+            affinity: Some(rand::random()),
+            near_gateways: None,
+            call_count: AtomicU64::new(rand::random::<u32>().into()),
+            pool: OnceCell::new(),
+        }
+    }
+
+    /// Spreads the calls over the healthy `preferred_gateways`, or over all gateways if it is empty.
+    pub(crate) fn with_round_robin(self, preferred_gateways: Vec<usize>) -> Self {
+        Self {
+            affinity: None,
+            near_gateways: Some(preferred_gateways),
+            ..self
         }
     }
 
@@ -171,55 +292,96 @@ impl StoreClient {
     /// Sends `request` until it has a result, fails permanently, or the timeout expires.
     pub async fn call<C: Call>(&self, request: &C) -> Result<C::Response, StoreError> {
         let deadline = Instant::now() + self.timeout;
-        let (mut attempt_timeout, mut backoff) = (FIRST_ATTEMPT_TIMEOUT, MIN_BACKOFF);
-        loop {
-            let mut gateway_index = None;
-            let attempt = async {
-                let client = self.get_client(&mut gateway_index).await?;
-                client.call(request).await
-            };
-            let remaining = deadline.saturating_duration_since(Instant::now());
-            let last_error = match timeout(attempt_timeout.min(remaining), attempt).await {
-                Ok(Ok(response)) => return Ok(response),
-                Ok(Err(error)) if is_permanent(&error) => return Err(StoreError::Permanent(error)),
-                Ok(Err(error)) => error.to_string(),
-                Err(_) => {
-                    attempt_timeout *= 2;
-                    "the gateway did not answer".to_owned()
+        let pool = self.pool.get_or_init(|| self.create_pool()).await;
+        let id = self.call_count.fetch_add(1, Ordering::Relaxed);
+        let encoded: Arc<[u8]> = pavane::encode(request).into();
+        let start_attempt = |gateway| pool.clone().run_attempt::<C>(id, gateway, encoded.clone());
+        let mut running = FuturesUnordered::new();
+        let (mut attempts, probed_gateway) = {
+            let mut balancer = lock_mutex(&pool.balancer);
+            let affinity = self.affinity.unwrap_or(id as u32);
+            let attempts =
+                balancer.start_request(affinity, classify_request(request), pool.get_time_us());
+            (attempts, balancer.start_probe(id, &attempts))
+        };
+        running.push(start_attempt(attempts.get_gateway()));
+        running.extend(probed_gateway.map(start_attempt));
+        let mut last_error = None;
+        while Instant::now() < deadline {
+            let decision =
+                lock_mutex(&pool.balancer).decide_attempt(&mut attempts, pool.get_time_us());
+            let wake_time = match decision {
+                Decision::Retry(gateway) | Decision::Hedge(gateway) => {
+                    running.push(start_attempt(gateway));
+                    continue;
                 }
+                Decision::Wait(time_us) => pool.origin + Duration::from_micros(time_us),
             };
-            if Instant::now() + backoff >= deadline {
-                return Err(StoreError::Timeout {
-                    timeout: self.timeout,
-                    last_error,
-                });
+            let (gateway, result) = tokio::select! {
+                biased;
+                Some(attempt) = running.next() => attempt,
+                () = sleep_until(wake_time.min(deadline)) => continue,
+            };
+            match result {
+                Ok(response) => {
+                    lock_mutex(&pool.balancer).finish_request(
+                        &attempts,
+                        gateway,
+                        pool.get_time_us(),
+                    );
+                    if !running.is_empty() {
+                        // The balancer compares this gateway with the slower ones.
+                        tokio::spawn(timeout(SILENCE_TIMEOUT, running.count()));
+                    }
+                    return Ok(response);
+                }
+                Err(error) if is_permanent(&error) => return Err(StoreError::Permanent(error)),
+                Err(error) => {
+                    attempts.mark_refused(gateway, pool.get_time_us());
+                    last_error = Some(error.to_string());
+                }
             }
-            let mut connection = self.connection.lock().await;
-            if Some(connection.gateway_index) == gateway_index {
-                *connection = Connection {
-                    gateway_index: connection.gateway_index + 1,
-                    client: None,
-                };
-            }
-            drop(connection);
-            sleep(backoff).await;
-            backoff = MAX_BACKOFF.min(backoff * 2);
         }
+        Err(StoreError::Timeout {
+            timeout: self.timeout,
+            last_error: last_error.unwrap_or_else(|| "the gateway did not answer".to_owned()),
+        })
     }
 
-    /// Sets `gateway_index` before connecting, so that the caller has it after a timeout as well.
-    async fn get_client(&self, gateway_index: &mut Option<usize>) -> Result<Client, ClientError> {
-        let connection = &mut *self.connection.lock().await;
-        let address = self
-            .gateways
-            .get_address(*gateway_index.insert(connection.gateway_index));
-        Ok(match &connection.client {
-            Some(client) => client.clone(),
-            None => connection
-                .client
-                .insert(Client::connect(&self.gateways.config, address).await?)
-                .clone(),
+    async fn create_pool(&self) -> Arc<Pool> {
+        let near_gateways = match &self.near_gateways {
+            Some(indices) => indices.clone(),
+            None => self.gateways.list_local_gateways().await,
+        };
+        let gateway_count = self.gateways.addresses.len();
+        Arc::new(Pool {
+            gateways: self.gateways.clone(),
+            origin: Instant::now(),
+            balancer: Mutex::new(Balancer::new(gateway_count, &near_gateways, rand::random())),
+            connections: (0..gateway_count).map(|_| Mutex::default()).collect(),
         })
+    }
+}
+
+fn classify_request<C: Call>(request: &C) -> Duplication {
+    let request: &dyn Any = request;
+    if request.is::<assign_leases::Request>() || request.is::<release_assigned_leases::Request>() {
+        return Duplication::Harmful;
+    }
+    let has_one_key = if let Some(commit::Request {
+        conditions, writes, ..
+    }) = request.downcast_ref()
+    {
+        matches!(&writes[..], [write] if conditions.iter().all(|condition| condition.key == write.key))
+    } else if let Some(read::Request { keys }) = request.downcast_ref() {
+        keys.len() == 1
+    } else {
+        request.is::<renew_lease::Request>() || request.is::<get_lease::Request>()
+    };
+    if has_one_key {
+        Duplication::Cheap
+    } else {
+        Duplication::Costly
     }
 }
 

@@ -8,7 +8,7 @@ use metastore::{
     CommitResponse, Condition, Key, LeaseResponse, Write, acquire_lease, get_lease, get_lease_key,
     hand_off_lease, read, read_log, release_lease, renew_lease, scan,
 };
-use metastore_cli::bench::run_bench;
+use metastore_cli::bench::{Report, pool_reports, run_bench};
 use metastore_cli::workload::Workload;
 use metastore_cli::{Gateways, StoreClient};
 use serde::Serialize;
@@ -30,6 +30,9 @@ pub async fn run_command(
         json,
     }: Arguments,
 ) -> Result<ExitCode> {
+    if let Command::Pool { reports } = &command {
+        return print_report(&pool_reports(reports)?, json);
+    }
     let gateways = find_gateways(&connection)?;
     let mut client = StoreClient::new(gateways.clone())
         .with_timeout(Duration::from_secs(connection.timeout.into()));
@@ -81,17 +84,27 @@ pub async fn run_command(
                 arguments.options,
             )
             .await?;
-            session.print_result(&report, || report.to_string().trim_end().to_owned())?;
-            if report.violation_count == 0 && report.verification.log_error.is_some() {
-                return Ok(INCOMPLETE_EXIT_CODE.into());
-            }
-            report.violation_count == 0
+            return print_report(&report, json);
         }
+        Command::Pool { .. } => unreachable!("it needs no cluster, and has returned above"),
     };
     Ok(if is_success {
         ExitCode::SUCCESS
     } else {
         ExitCode::FAILURE
+    })
+}
+
+fn print_report(report: &Report, is_json: bool) -> Result<ExitCode> {
+    print_line(if is_json {
+        serde_json::to_vec(report)?
+    } else {
+        report.to_string().trim_end().into()
+    })?;
+    Ok(match report.violation_count {
+        0 if report.verification.log_error.is_some() => INCOMPLETE_EXIT_CODE.into(),
+        0 => ExitCode::SUCCESS,
+        _ => ExitCode::FAILURE,
     })
 }
 

@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 #![warn(missing_docs)]
 
+mod balancer;
 // The load generator and its workload file are public only for the `metastore` command and `bench/peers`.
 #[doc(hidden)]
 pub mod bench;

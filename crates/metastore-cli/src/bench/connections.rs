@@ -1,10 +1,10 @@
-//! One thread's connections: polling, write coalescing, and moving to another gateway on failure.
+//! One thread's connections: polling, write coalescing, and reopening.
 
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsFd;
-use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -14,12 +14,13 @@ use pavane::runtime::client::{Channel, ClientError, ReadState};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
 use crate::Gateways;
+use crate::balancer::Balancer;
 use crate::workload::Clients;
 
 /// A connection with more unsent bytes takes no further request.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-const RECONNECT_INTERVAL: Duration = Duration::from_millis(20);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 /// While writes are coalesced, the thread wakes this often within the longest delay, instead of for
 /// each event. A wakeup costs as much as a socket write, and finds the caches cold.
 const TICKS_PER_DELAY: u64 = 4;
@@ -49,7 +50,12 @@ type Reconnection = (usize, usize);
 
 pub struct Connections {
     connections: Vec<Connection>,
-    gateway_count: usize,
+    /// The numbers, among all threads, of the connections that have clients. They come first, and are
+    /// followed by one standby connection to each gateway that none of them leads to.
+    numbers: Range<u32>,
+    indices_by_gateway: Vec<Vec<usize>>,
+    /// The gateways of the connections that ended with requests on them.
+    pub failed_gateways: Vec<usize>,
     poll: Poll,
     events: Events,
     readable: Vec<usize>,
@@ -71,15 +77,33 @@ pub struct Connections {
 
 impl Connections {
     /// Opens the connections that have the numbers in `range` among all threads.
-    pub fn open(gateways: &Gateways, clients: &Clients, range: Range<u32>) -> Result<Self> {
+    pub fn open(
+        gateways: &Gateways,
+        clients: &Clients,
+        range: Range<u32>,
+        balancer: &Balancer,
+    ) -> Result<Self> {
         let (reconnect_requests, requests) = channel();
         let (results, reconnect_results) = channel();
         let fraction = range.len() as f64 / f64::from(clients.connection_count);
+        let mut targets: Vec<_> = range
+            .clone()
+            .map(|number| balancer.get_home_gateway(number))
+            .collect();
+        let mut indices_by_gateway = vec![Vec::new(); gateways.addresses.len()];
+        for (gateway, indices) in indices_by_gateway.iter_mut().enumerate() {
+            if !targets.contains(&gateway) {
+                targets.push(gateway);
+            }
+            indices.extend((0..targets.len()).filter(|&index| targets[index] == gateway));
+        }
         let mut this = Self {
-            connections: range.clone().map(|_| Connection::default()).collect(),
-            gateway_count: gateways.addresses.len(),
+            connections: targets.iter().map(|_| Connection::default()).collect(),
+            numbers: range,
+            indices_by_gateway,
+            failed_gateways: Vec::new(),
             poll: Poll::new()?,
-            events: Events::with_capacity(range.len()),
+            events: Events::with_capacity(targets.len()),
             readable: Vec::new(),
             read_buffer: Vec::new(),
             flush_queue: VecDeque::new(),
@@ -94,19 +118,42 @@ impl Connections {
             write_count: 0,
             reconnect_count: 0,
         };
-        for (index, number) in range.enumerate() {
-            let (gateway_index, channel) = connect_to_any(gateways, number as usize)?;
-            this.install_channel((index, gateway_index), channel)?;
+        let mut closed: Vec<_> = targets.into_iter().enumerate().collect();
+        let mut opened = Vec::new();
+        let error = connect_all(gateways, &mut closed, |result| opened.push(result));
+        if let Some(error) = error.filter(|_| opened.is_empty()) {
+            return Err(error.into());
+        }
+        for (reconnection, channel) in opened {
+            this.install_channel(reconnection, channel)?;
         }
         let mut gateways = gateways.clone();
         gateways.config.connect_timeout = RECONNECT_TIMEOUT;
         // Connecting blocks, so it has its own thread, which ends when `this` is dropped.
-        std::thread::spawn(move || reopen_connections(&gateways, &requests, &results));
+        std::thread::spawn(move || reopen_connections(&gateways, closed, &requests, &results));
         Ok(this)
     }
 
-    pub fn get_count(&self) -> usize {
-        self.connections.len()
+    /// Returns the number of the client's own connection. Its clients change gateways together, so
+    /// that they still share socket writes.
+    pub fn get_affinity(&self, client_offset: u32) -> u32 {
+        self.numbers.start + client_offset % self.numbers.len() as u32
+    }
+
+    /// Returns an open connection to `gateway` that takes requests, if there is one.
+    pub fn find_connection(&self, affinity: u32, gateway: usize) -> Option<usize> {
+        let is_usable = |&index: &usize| {
+            let connection = &self.connections[index];
+            connection.gateway_index == gateway
+                && (connection.channel.as_ref())
+                    .is_some_and(|channel| channel.get_queued_bytes() <= MAX_QUEUED_BYTES)
+        };
+        let own_index = (affinity - self.numbers.start) as usize;
+        Some(own_index).filter(is_usable).or_else(|| {
+            let indices = &self.indices_by_gateway[gateway];
+            let (head, tail) = indices.split_at(own_index % indices.len());
+            tail.iter().chain(head).copied().find(is_usable)
+        })
     }
 
     fn install_channel(
@@ -131,17 +178,18 @@ impl Connections {
         let connection = &mut self.connections[index];
         if connection.channel.take().is_some() {
             self.reconnect_count += 1;
-            // A random offset spreads the connections of a failed gateway over the others.
-            let offset = rand::random_range(1..self.gateway_count.max(2));
-            let request = (index, connection.gateway_index + offset);
+            if connection.unanswered_count > 0 {
+                self.failed_gateways.push(connection.gateway_index);
+            }
+            let request = (index, connection.gateway_index);
             self.reconnect_requests
                 .send(request)
                 .expect("the thread runs until the sender is dropped");
         }
     }
 
-    /// Closes silent connections. Returns the reopened ones, whose requests must be sent again.
-    pub fn repair_connections(&mut self, now_us: u64) -> io::Result<Vec<usize>> {
+    /// Closes silent connections, and installs the reopened ones.
+    pub fn repair_connections(&mut self, now_us: u64) -> io::Result<()> {
         for index in 0..self.connections.len() {
             let connection = &self.connections[index];
             if connection.unanswered_count > 0
@@ -150,19 +198,10 @@ impl Connections {
                 self.close_connection(index);
             }
         }
-        let mut indices = Vec::new();
         while let Ok((reconnection, channel)) = self.reconnect_results.try_recv() {
             self.install_channel(reconnection, channel)?;
-            indices.push(reconnection.0);
         }
-        Ok(indices)
-    }
-
-    pub fn is_full(&self, index: usize) -> bool {
-        self.connections[index]
-            .channel
-            .as_ref()
-            .is_some_and(|channel| channel.get_queued_bytes() > MAX_QUEUED_BYTES)
+        Ok(())
     }
 
     /// Queues the request that `encode` appends, unless the connection is being reopened.
@@ -197,7 +236,7 @@ impl Connections {
         }
     }
 
-    fn flush_connection(&mut self, index: usize) {
+    pub fn flush_connection(&mut self, index: usize) {
         let connection = &mut self.connections[index];
         connection.queued_time_us = None;
         if let Some(channel) = connection
@@ -246,11 +285,11 @@ impl Connections {
     }
 
     /// Reads once from each ready connection. `get_time_us` is called after each read, and
-    /// `handle_responses` gets that time.
+    /// `handle_responses` gets the gateway and that time.
     pub fn read_responses(
         &mut self,
         get_time_us: impl Fn() -> u64,
-        mut handle_responses: impl FnMut(Vec<Response>, u64),
+        mut handle_responses: impl FnMut(Vec<Response>, usize, u64),
     ) {
         let mut readable = std::mem::take(&mut self.readable);
         readable.sort_unstable();
@@ -279,7 +318,7 @@ impl Connections {
         &mut self,
         index: usize,
         get_time_us: impl Fn() -> u64,
-        mut handle_responses: impl FnMut(Vec<Response>, u64),
+        mut handle_responses: impl FnMut(Vec<Response>, usize, u64),
     ) -> Result<ReadState> {
         let connection = &mut self.connections[index];
         let Some(channel) = &mut connection.channel else {
@@ -295,7 +334,7 @@ impl Connections {
             connection.progress_time_us = now_us;
             responses.push(response);
         }
-        handle_responses(responses, now_us);
+        handle_responses(responses, connection.gateway_index, now_us);
         let consumed_bytes = self.read_buffer.len() - input.len();
         channel.keep_input(&mut self.read_buffer, consumed_bytes);
         Ok(
@@ -308,42 +347,48 @@ impl Connections {
     }
 }
 
-/// Tries each gateway once, starting at `first_index`.
-fn connect_to_any(
+/// Opens and removes the `closed` connections, except those to a gateway that has failed once.
+/// Returns the last failure.
+fn connect_all(
     gateways: &Gateways,
-    first_index: usize,
-) -> Result<(usize, Channel), ClientError> {
-    let connect = |index| {
-        Ok((
-            index,
-            gateways
+    closed: &mut Vec<Reconnection>,
+    mut handle_channel: impl FnMut((Reconnection, Channel)),
+) -> Option<ClientError> {
+    let (mut failed_gateways, mut last_error) = (Vec::new(), None);
+    closed.retain(|&(index, gateway)| {
+        if !failed_gateways.contains(&gateway) {
+            match gateways
                 .config
-                .connect_channel(gateways.get_address(index))?,
-        ))
-    };
-    (first_index + 1..first_index + gateways.addresses.len())
-        .fold(connect(first_index), |result, index| {
-            result.or_else(|_| connect(index))
-        })
+                .connect_channel(gateways.get_address(gateway))
+            {
+                Ok(channel) => {
+                    handle_channel(((index, gateway), channel));
+                    return false;
+                }
+                Err(error) => last_error = Some(error),
+            }
+            failed_gateways.push(gateway);
+        }
+        true
+    });
+    last_error
 }
 
 fn reopen_connections(
     gateways: &Gateways,
+    mut closed: Vec<Reconnection>,
     requests: &Receiver<Reconnection>,
     results: &Sender<(Reconnection, Channel)>,
 ) {
-    let mut queue = VecDeque::new();
-    while let Some((index, first_index)) = queue.pop_front().or_else(|| requests.recv().ok()) {
-        if let Ok((gateway_index, channel)) = connect_to_any(gateways, first_index) {
-            _ = results.send(((index, gateway_index), channel));
-            continue;
+    loop {
+        match requests.recv_timeout(if closed.is_empty() {
+            Duration::MAX
+        } else {
+            RECONNECT_INTERVAL
+        }) {
+            Err(RecvTimeoutError::Disconnected) => return,
+            request => closed.extend(request.into_iter().chain(requests.try_iter())),
         }
-        std::thread::sleep(RECONNECT_INTERVAL);
-        queue.push_back((index, first_index));
-        match requests.try_recv() {
-            Ok(request) => queue.push_back(request),
-            Err(TryRecvError::Empty) => {}
-            Err(TryRecvError::Disconnected) => return,
-        }
+        connect_all(gateways, &mut closed, |result| _ = results.send(result));
     }
 }

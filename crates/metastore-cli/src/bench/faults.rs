@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use pavane::runtime::client::{Client, ClientConfig, Partition, query_status};
 use pavane::runtime::config::{ClusterDirectory, NodeEntry};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use wildmatch::WildMatch;
 
@@ -21,12 +21,11 @@ use crate::workload::{Fault, FaultAction};
 const REJOIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A fault as it happened.
-#[derive(Serialize)]
+#[derive(Deserialize, Serialize)]
 pub struct FaultRecord {
     /// When the command started, since the start of the load.
     pub at_seconds: f64,
     /// When it was due. Faults that are due together share their recovery.
-    #[serde(skip)]
     pub scheduled_seconds: f64,
     pub action: FaultAction,
     pub nodes: Vec<String>,

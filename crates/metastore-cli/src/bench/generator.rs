@@ -11,6 +11,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::run::Run;
 use super::verifier::{Condition, RequestIdentity, Write};
+use crate::balancer::Duplication;
 use crate::workload::{Operation, OperationKind, Placement, Ranking, ZipfSampler, mix_bits};
 
 /// After this many samples on shards that a request already has, it takes a second key on one.
@@ -29,6 +30,25 @@ pub enum Body {
     Scan {
         keys: Range<u32>,
     },
+}
+
+impl Body {
+    pub fn classify_duplication(&self) -> Duplication {
+        let has_one_key = match self {
+            Self::Commit {
+                conditions, writes, ..
+            } => {
+                matches!(&writes[..], [write] if conditions.iter().all(|condition| condition.key == write.key))
+            }
+            Self::Read { keys } => keys.len() == 1,
+            Self::Scan { .. } => false,
+        };
+        if has_one_key {
+            Duplication::Cheap
+        } else {
+            Duplication::Costly
+        }
+    }
 }
 
 /// A generated request.

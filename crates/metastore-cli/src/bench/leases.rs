@@ -1,5 +1,6 @@
 //! Has the cluster's storage nodes hold, renew and hand off the workload's leases.
 
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -9,6 +10,7 @@ use metastore::{
     release_assigned_leases,
 };
 
+use super::report::Environment;
 use super::run::Run;
 use crate::StoreClient;
 use crate::workload::Leases;
@@ -16,12 +18,14 @@ use crate::workload::Leases;
 const ACQUISITION_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Assigns the leases and waits until all are acquired. Returns the storage nodes' totals by then.
-pub async fn start_leases(
-    run: &Run,
-    leases: &Leases,
-    client: &StoreClient,
-) -> Result<HolderStatistics> {
+/// The counts at the start of the load.
+pub struct LeaseTotals {
+    holders: HolderStatistics,
+    freed_count: u64,
+}
+
+/// Assigns the leases and waits until all are acquired.
+pub async fn start_leases(run: &Run, leases: &Leases, client: &StoreClient) -> Result<LeaseTotals> {
     // An interrupted run leaves its leases assigned, and they would add to this run's load.
     client.call(&release_assigned_leases::Request {}).await?;
     let names: Vec<Key> = (0..leases.count.get())
@@ -44,7 +48,10 @@ pub async fn start_leases(
             .filter(|&key| run.get_version(key).is_none())
             .count();
         if free_count == 0 {
-            return Ok(client.call(&get_holder_statistics::Request {}).await?);
+            return Ok(LeaseTotals {
+                holders: client.call(&get_holder_statistics::Request {}).await?,
+                freed_count: run.freed_lease_count.load(Ordering::Relaxed),
+            });
         }
         ensure!(
             Instant::now() < deadline,
@@ -54,21 +61,39 @@ pub async fn start_leases(
     }
 }
 
-/// Releases the leases, and returns the activity since `initial`.
+/// Records the activity since `initial` in `environment`, and releases the leases. The log shows the
+/// expired leases even if a storage node does not answer, or has restarted.
 pub async fn stop_leases(
-    initial: HolderStatistics,
+    run: &Run,
+    initial: LeaseTotals,
     client: &StoreClient,
-) -> Result<HolderStatistics> {
-    let last = client.call(&get_holder_statistics::Request {}).await?;
-    client.call(&release_assigned_leases::Request {}).await?;
-    // A storage node that restarted counts from 0 again.
-    Ok(HolderStatistics {
-        acquisition_count: last
-            .acquisition_count
-            .saturating_sub(initial.acquisition_count),
-        renewal_count: last.renewal_count.saturating_sub(initial.renewal_count),
-        handoff_count: last.handoff_count.saturating_sub(initial.handoff_count),
-        loss_count: last.loss_count.saturating_sub(initial.loss_count),
-        ..last
-    })
+    environment: &mut Environment,
+) {
+    let freed_count = run.freed_lease_count.load(Ordering::Relaxed);
+    environment.expired_lease_count = Some(freed_count - initial.freed_count);
+    match client.call(&get_holder_statistics::Request {}).await {
+        Ok(mut last) => {
+            for (count, initial_count) in [
+                (
+                    &mut last.acquisition_count,
+                    initial.holders.acquisition_count,
+                ),
+                (&mut last.renewal_count, initial.holders.renewal_count),
+                (&mut last.handoff_count, initial.holders.handoff_count),
+                (&mut last.loss_count, initial.holders.loss_count),
+            ] {
+                if *count < initial_count {
+                    environment.lease_error =
+                        Some("a storage node restarted, and counts from 0".to_owned());
+                }
+                *count = count.saturating_sub(initial_count);
+            }
+            environment.leases = Some(last);
+        }
+        Err(error) => environment.lease_error = Some(error.to_string()),
+    }
+    if let Err(error) = client.call(&release_assigned_leases::Request {}).await {
+        (environment.lease_error)
+            .get_or_insert(format!("the leases were not all released: {error}"));
+    }
 }

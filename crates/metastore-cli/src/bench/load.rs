@@ -12,6 +12,7 @@ use super::Options;
 use super::connections::Connections;
 use super::faults::FaultSchedule;
 use super::generator::{Generator, Samplers};
+use super::group::Group;
 use super::history::History;
 use super::recorder::Recorder;
 use super::report::Environment;
@@ -20,6 +21,7 @@ use super::statistics::Statistics;
 use super::verification::Input;
 use super::worker::Worker;
 use crate::Gateways;
+use crate::balancer::Balancer;
 use crate::workload::Workload;
 
 /// The threads run for this long before the load starts, so that their handshakes are complete.
@@ -54,6 +56,7 @@ pub fn compute_thread_count(workload: &Workload, options: &Options) -> u32 {
 pub struct Load<'a> {
     pub run: &'a Run,
     pub gateways: &'a Gateways,
+    pub near_gateways: &'a [usize],
     pub options: &'a Options,
     pub history: Option<&'a History>,
     pub faults: &'a FaultSchedule,
@@ -62,7 +65,11 @@ pub struct Load<'a> {
 
 impl Load<'_> {
     /// Runs the load threads and the fault schedule to their end.
-    pub fn run_threads(&self, environment: &mut Environment) -> Result<Statistics> {
+    pub fn run_threads(
+        &self,
+        environment: &mut Environment,
+        group: &mut Group,
+    ) -> Result<Statistics> {
         let (run, clients, thread_count) = (
             self.run,
             &self.run.workload.clients,
@@ -70,13 +77,26 @@ impl Load<'_> {
         );
         let samplers = Samplers::new(run);
         let connections = (0..thread_count).map(|index| {
-            Connections::open(
-                self.gateways,
-                clients,
-                split_range(clients.connection_count, index, thread_count),
-            )
+            let balancer = Balancer::new(
+                self.gateways.addresses.len(),
+                self.near_gateways,
+                rand::random(),
+            );
+            let numbers = split_range(clients.connection_count, index, thread_count);
+            // Each process continues the numbers of the one before, so that gateways get equal shares.
+            let offset =
+                self.options.process_index % self.options.process_count * clients.connection_count;
+            let numbers = numbers.start + offset..numbers.end + offset;
+            Ok((
+                Connections::open(self.gateways, clients, numbers, &balancer)?,
+                balancer,
+            ))
         });
+        let runtime = tokio::runtime::Handle::current();
+        // A gateway closes a connection whose handshake is late, so none is opened until all can start.
+        runtime.block_on(group.wait_for_all())?;
         let connections = connections.collect::<Result<Vec<_>>>()?;
+        runtime.block_on(group.wait_for_all())?;
         let start_us = run.get_time_us() + self.compute_start_delay()?.as_micros() as u64;
         let start_cpu_seconds = get_cpu_seconds();
         let mut statistics =
@@ -107,8 +127,7 @@ impl Load<'_> {
                 );
                 threads.push(scope.spawn(move || worker.run_load(start_us)));
             }
-            environment.faults = tokio::runtime::Handle::current()
-                .block_on(self.faults.apply_faults(run, start_us))?;
+            environment.faults = runtime.block_on(self.faults.apply_faults(run, start_us))?;
             for thread in threads {
                 statistics.merge(thread.join().expect("a load thread does not panic")?);
             }
@@ -134,7 +153,7 @@ impl Load<'_> {
 }
 
 /// Returns part `index` of `0..count`, split into `part_count` nearly equal parts.
-fn split_range(count: u32, index: u32, part_count: u32) -> Range<u32> {
+pub fn split_range(count: u32, index: u32, part_count: u32) -> Range<u32> {
     let get_boundary =
         |index: u32| (u64::from(count) * u64::from(index) / u64::from(part_count)) as u32;
     get_boundary(index)..get_boundary(index + 1)

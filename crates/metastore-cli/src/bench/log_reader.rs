@@ -202,6 +202,9 @@ impl LogFeed {
         for (write, version) in segment.iter_writes() {
             self.run
                 .record_write(write.key, version, write.nonce.is_some());
+            if write.nonce.is_none() && write.key >= self.run.keys.get_total_count() {
+                self.run.freed_lease_count.fetch_add(1, Ordering::Relaxed);
+            }
         }
         self.next_position = segment.get_next_position();
         self.run.record_position(self.next_position - 1);

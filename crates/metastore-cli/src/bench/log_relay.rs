@@ -5,36 +5,36 @@
 //! with the first position, or 0 if the keys differ, and then with length-prefixed frames of entries.
 
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use metastore::LogEntry;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::{Sender, channel};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::STORE_TIMEOUT;
+use super::group::connect_to_process;
 use super::run::{Run, RunId};
 use super::verifier::{LogSegment, RequestIdentity, Write};
-use crate::workload::{Nonce, mix_bits};
+use crate::workload::{KeySpace, Nonce, Workload, mix_bits};
 
 const FORMAT_VERSION: u64 = 1;
 /// A subscriber with more unsent frames is disconnected. A frame is one page or one poll of the log.
 const MAX_QUEUED_FRAME_COUNT: usize = 4096;
 /// Exceeds the digest of the largest page.
 const MAX_FRAME_BYTES: u32 = 64 << 20;
-const CONNECT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Processes with equal fingerprints give each key the same index.
-fn compute_key_fingerprint(run: &Run) -> u64 {
-    let last_key = run.keys.format_key(run.keys.get_total_count() - 1);
-    let numbers = [run.workload.keys.group_size.into(), FORMAT_VERSION];
+pub fn compute_key_fingerprint(workload: &Workload) -> u64 {
+    let keys = KeySpace::new(&workload.keys);
+    let last_key = keys.format_key(keys.get_total_count() - 1);
+    let numbers = [workload.keys.group_size.into(), FORMAT_VERSION];
     (last_key.into_iter().map(u64::from).chain(numbers))
         .fold(0, |hash, number| mix_bits(!hash ^ number))
 }
 
-fn append_varint(output: &mut Vec<u8>, mut number: u64) {
+pub fn append_varint(output: &mut Vec<u8>, mut number: u64) {
     while number >= 0x80 {
         output.push(number as u8 | 0x80);
         number >>= 7;
@@ -42,7 +42,7 @@ fn append_varint(output: &mut Vec<u8>, mut number: u64) {
     output.push(number as u8);
 }
 
-fn read_varint(input: &mut &[u8]) -> Option<u64> {
+pub fn read_varint(input: &mut &[u8]) -> Option<u64> {
     let mut number = 0;
     for shift in (0..u64::BITS).step_by(7) {
         let byte = *input.split_off_first()?;
@@ -54,7 +54,7 @@ fn read_varint(input: &mut &[u8]) -> Option<u64> {
     None
 }
 
-fn read_u32(input: &mut &[u8]) -> Option<u32> {
+pub fn read_u32(input: &mut &[u8]) -> Option<u32> {
     Some(u32::from_le_bytes(input.split_off(..4)?.try_into().ok()?))
 }
 
@@ -129,7 +129,10 @@ impl LogRelay {
             next_position: first_position,
             subscribers: Vec::new(),
         })));
-        let (weak_relay, fingerprint) = (Arc::downgrade(&relay), compute_key_fingerprint(run));
+        let (weak_relay, fingerprint) = (
+            Arc::downgrade(&relay),
+            compute_key_fingerprint(&run.workload),
+        );
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await
                 && let Some(relay) = weak_relay.upgrade()
@@ -199,17 +202,12 @@ pub struct LogSubscription {
 
 impl LogSubscription {
     /// Waits for the relay at `address` to start and to preload. Also returns the first position.
-    pub async fn connect(address: &str, run: &Run) -> Result<(Self, u64)> {
-        let deadline = Instant::now() + STORE_TIMEOUT;
-        let mut stream = loop {
-            match TcpStream::connect(address).await {
-                Ok(stream) => break stream,
-                Err(_) if Instant::now() < deadline => sleep(CONNECT_INTERVAL).await,
-                Err(error) => bail!("no connection within {STORE_TIMEOUT:?}: {error}"),
-            }
-        };
+    pub async fn connect(address: &str, run: &Run, shares_leases: bool) -> Result<(Self, u64)> {
+        let mut stream = connect_to_process(address).await?;
         stream.write_all(&run.id.0).await?;
-        stream.write_u64_le(compute_key_fingerprint(run)).await?;
+        stream
+            .write_u64_le(compute_key_fingerprint(&run.workload))
+            .await?;
         let first_position = stream.read_u64_le().await?;
         ensure!(
             first_position > 0,
@@ -217,7 +215,11 @@ impl LogSubscription {
         );
         let subscription = Self {
             stream: BufReader::new(stream),
-            key_count: run.keys.get_total_count(),
+            key_count: if shares_leases {
+                run.get_index_count() as u32
+            } else {
+                run.keys.get_total_count()
+            },
             frame: Vec::new(),
         };
         Ok((subscription, first_position))

@@ -6,11 +6,13 @@
 mod connections;
 mod faults;
 mod generator;
+mod group;
 mod history;
 mod leases;
 mod load;
 mod log_reader;
 mod log_relay;
+mod pool;
 mod preload;
 mod recorder;
 mod recovery;
@@ -24,28 +26,32 @@ mod wire;
 mod worker;
 
 use std::num::NonZeroU32;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::TryStreamExt;
 use metastore::describe_store;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 
-use crate::workload::Workload;
+use crate::workload::{Workload, mix_bits};
 use crate::{Gateways, StoreClient};
 use faults::FaultSchedule;
+use group::Group;
 use history::History;
-use load::{Load, compute_thread_count};
+use load::{Load, compute_thread_count, split_range};
 use log_reader::{LogFeed, follow_log};
-use log_relay::{LogRelay, LogSubscription};
+use log_relay::{LogRelay, LogSubscription, compute_key_fingerprint};
+use pool::Share;
+pub use pool::pool_reports;
 use report::Environment;
 pub use report::Report;
-use run::Run;
+use run::{Run, RunId};
 use verification::{Input, verify_inputs};
 use verifier::{KeyState, Verifier};
 
@@ -53,8 +59,14 @@ use verifier::{KeyState, Verifier};
 const RESERVED_BYTES_PER_RATE: usize = 2048;
 const MAX_RESERVING_RATE: usize = 500_000;
 
+/// Each has a connection to every gateway.
+const PRELOAD_CLIENT_COUNT: usize = 4;
+
 /// How long setup and the log reader retry a request. It covers a cold restart.
 const STORE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// How long the storage nodes may take to report after the load. A fault may have stopped some.
+const LEASE_REPORT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The settings of a run that are not part of its workload.
 #[derive(Clone, Debug, clap::Args)]
@@ -77,13 +89,17 @@ pub struct Options {
     /// Offer this process's share of the rate, clients and connections.
     #[arg(long, default_value = "1")]
     pub process_count: NonZeroU32,
+    /// The address at which process 0 listens. The processes share the preload, the leases and the
+    /// log reader, and start together.
+    #[arg(long, value_name = "HOST:PORT", conflicts_with_all = ["serve_log", "log_source"])]
+    pub coordinator: Option<String>,
     /// Listen here, and forward a digest of the log to the processes that name it as --log-source.
     #[arg(long, value_name = "HOST:PORT")]
     pub serve_log: Option<String>,
     /// Take the log from the process with this --serve-log. Implies --reuse-keys and --without-leases.
     #[arg(long, value_name = "HOST:PORT", conflicts_with = "serve_log")]
     pub log_source: Option<String>,
-    /// Follow the log at this gateway, so that its pages do not delay a gateway that serves the load.
+    /// Follow the log at this gateway while it is healthy, and send it no load.
     #[arg(long, value_name = "HOST:PORT")]
     pub log_endpoint: Option<String>,
     /// The count of load threads [default: from the rate and the connection count].
@@ -101,7 +117,7 @@ pub struct Options {
 /// `data_directory`. This must run on a multi-threaded tokio runtime.
 pub async fn run_bench(
     mut workload: Workload,
-    gateways: Gateways,
+    mut gateways: Gateways,
     data_directory: Option<PathBuf>,
     options: Options,
 ) -> Result<Report> {
@@ -112,13 +128,22 @@ pub async fn run_bench(
         data_directory.as_deref(),
         &gateways.config,
     )?;
-    let listener = match &options.serve_log {
+    let (process_index, process_count) = (options.process_index, options.process_count.get());
+    let (listen_address, log_source) = match &options.coordinator {
+        Some(address) if process_index == 0 => (Some(address), None),
+        Some(address) => (None, Some(address)),
+        None => (options.serve_log.as_ref(), options.log_source.as_ref()),
+    };
+    let listener = match listen_address {
         Some(address) => Some(
             (TcpListener::bind(address).await)
-                .with_context(|| format!("cannot listen on --serve-log {address}"))?,
+                .with_context(|| format!("cannot listen on {address}"))?,
         ),
         None => None,
     };
+    let mut group = (form_group(&workload, &options, listener.as_ref()).await)
+        .context("cannot use --coordinator")?;
+    let lease_ids = group.exchange_messages(RunId::generate().0.into()).await?;
     let history = options
         .history
         .as_deref()
@@ -128,41 +153,64 @@ pub async fn run_bench(
     let store = StoreClient::new(gateways.clone())
         .call(&describe_store::Request {})
         .await?;
-    let run = Arc::new(Run::new(workload, store.shard_count as usize));
-    let create_client = || Arc::new(StoreClient::new(gateways.clone()).with_timeout(STORE_TIMEOUT));
-    let mut log_gateways = gateways.clone();
+    let lease_id = RunId(lease_ids[0][..].try_into()?);
+    let run = Arc::new(Run::with_lease_id(
+        workload,
+        store.shard_count as usize,
+        lease_id,
+    ));
+    let own_keys = match options.coordinator {
+        Some(_) => split_range(run.keys.get_total_count(), process_index, process_count),
+        None => 0..run.keys.get_total_count(),
+    };
+    let (mut log_gateways, mut log_indices) = (gateways.clone(), Vec::new());
     if let Some(address) = &options.log_endpoint {
-        log_gateways.addresses = vec![address.clone()];
+        log_gateways.addresses.retain(|other| other != address);
+        if !log_gateways.addresses.is_empty() {
+            gateways = log_gateways.clone();
+        }
+        log_indices.push(log_gateways.addresses.len());
+        log_gateways.addresses.push(address.clone());
     }
-    let create_log_client =
-        || Arc::new(StoreClient::new(log_gateways.clone()).with_timeout(STORE_TIMEOUT));
-    let clients: Vec<_> = (0..gateways.addresses.len() * 4)
-        .map(|_| create_client())
-        .collect();
+    let create_client = || {
+        Arc::new(
+            StoreClient::new(gateways.clone())
+                .with_timeout(STORE_TIMEOUT)
+                .with_round_robin(Vec::new()),
+        )
+    };
+    let create_log_client = || {
+        let client = StoreClient::new(log_gateways.clone()).with_timeout(STORE_TIMEOUT);
+        Arc::new(client.with_round_robin(log_indices.clone()))
+    };
+    let clients: Vec<_> = (0..PRELOAD_CLIENT_COUNT).map(|_| create_client()).collect();
     let mut environment = Environment {
         thread_count: compute_thread_count(&run.workload, &options),
         ..Environment::default()
     };
 
     let preload_start = Instant::now();
-    let (subscription, written_states, first_position) = match &options.log_source {
-        Some(address) => {
-            let (subscription, first_position) = (LogSubscription::connect(address, &run).await)
-                .with_context(|| format!("cannot use --log-source {address}"))?;
-            (Some(subscription), None, first_position)
-        }
-        None => {
-            let (states, first_position) = write_keys(&run, &clients, &options).await?;
-            (None, states, first_position)
-        }
+    let (written_states, mut first_position) = match options.log_source {
+        Some(_) => (None, 0),
+        None => write_keys(&run, &clients, &options, &mut group, own_keys.clone()).await?,
     };
+    let relay = listener.map(|listener| LogRelay::start(listener, &run, first_position));
+    let mut subscription = None;
+    if let Some(address) = log_source {
+        let (source, position) =
+            (LogSubscription::connect(address, &run, options.coordinator.is_some()).await)
+                .with_context(|| format!("cannot take the log from {address}"))?;
+        (subscription, first_position) = (Some(source), position);
+    }
+    // A process uses the states that others read, so its log must start before their reads.
+    group.wait_for_all().await?;
     let (inputs, receiver) = channel();
     let is_stopping = Arc::new(AtomicBool::new(false));
     let log_feed = LogFeed {
         run: run.clone(),
         client: create_log_client(),
         next_position: first_position,
-        relay: listener.map(|listener| LogRelay::start(listener, &run, first_position)),
+        relay,
         subscription,
         is_stopping: is_stopping.clone(),
     };
@@ -172,8 +220,9 @@ pub async fn run_bench(
         .map_or(0, |_| run.workload.settle_seconds);
     let states = match written_states {
         Some(states) => states,
-        None => preload::read_all_keys(&run, &clients).await?,
+        None => preload::read_keys(&run, &clients, own_keys.clone()).await?,
     };
+    let states = preload::exchange_states(&run, &mut group, states).await?;
     let preload_end_position = clients[0].get_log_bounds().await?.end - 1;
     run.record_states(&states);
     run.record_position(preload_end_position);
@@ -183,7 +232,7 @@ pub async fn run_bench(
 
     let mut other_readers = tokio::task::JoinSet::new();
     // Of several processes, the one that reads the log runs the other readers and the leases.
-    let is_subscriber = options.log_source.is_some();
+    let is_subscriber = log_source.is_some();
     for _ in (1..run.workload.log_reader_count.get()).filter(|_| !is_subscriber) {
         let (run, client, flag) = (run.clone(), create_log_client(), is_stopping.clone());
         other_readers.spawn(async move {
@@ -209,19 +258,22 @@ pub async fn run_bench(
     let load = Load {
         run: &run,
         gateways: &gateways,
+        near_gateways: &gateways.list_local_gateways().await,
         options: &options,
         history: history.as_ref(),
         faults: &faults,
         inputs: &inputs,
     };
-    let statistics = tokio::task::block_in_place(|| load.run_threads(&mut environment))?;
+    let statistics =
+        tokio::task::block_in_place(|| load.run_threads(&mut environment, &mut group))?;
 
     if let Some(totals) = lease_totals {
-        environment.leases = Some(leases::stop_leases(totals, &clients[0]).await?);
+        let client = StoreClient::new(gateways.clone()).with_timeout(LEASE_REPORT_TIMEOUT);
+        leases::stop_leases(&run, totals, &client, &mut environment).await;
     }
     if options.read_back {
         let min_floor = run.get_send_point().floor;
-        let mut batches = preload::read_back_keys(&run, &clients);
+        let mut batches = preload::read_back_keys(&run, &clients, own_keys);
         while let Some(answers) = batches
             .try_next()
             .await
@@ -244,12 +296,45 @@ pub async fn run_bench(
             .log_error
             .or(result.err().map(|error| format!("{error:#}")));
     }
-    Ok(Report::new(
-        &run.workload,
-        statistics,
-        verification,
-        environment,
-    ))
+    let share =
+        (process_count > 1).then(|| Share::new(process_index, process_count, statistics.clone()));
+    Ok(Report {
+        share,
+        ..Report::new(statistics, verification, environment)
+    })
+}
+
+/// Connects the processes that name one `--coordinator`. Process 0 has the `listener`.
+async fn form_group(
+    workload: &Workload,
+    options: &Options,
+    listener: Option<&TcpListener>,
+) -> Result<Group> {
+    let Some(address) = &options.coordinator else {
+        return Ok(Group::Coordinator(Vec::new()));
+    };
+    let (index, count) = (options.process_index, options.process_count.get());
+    ensure!(
+        index < count,
+        "--process-index {index} is not below --process-count {count}"
+    );
+    let settings = [
+        count.into(),
+        options.reuse_keys.into(),
+        workload.duration_seconds.to_bits(),
+        workload
+            .leases
+            .as_ref()
+            .map_or(0, |leases| leases.count.get().into()),
+    ];
+    let fingerprint = (settings.into_iter())
+        .fold(compute_key_fingerprint(workload), |hash, number: u64| {
+            mix_bits(!hash ^ number)
+        });
+    match listener {
+        Some(listener) => Group::accept_members(listener, count, fingerprint).await,
+        None => Group::join_coordinator(address, index, count, fingerprint).await,
+    }
 }
 
 /// Preloads, unless the keys are reused, and returns the position from which to follow the log.
@@ -258,13 +343,20 @@ async fn write_keys(
     run: &Arc<Run>,
     clients: &[Arc<StoreClient>],
     options: &Options,
+    group: &mut Group,
+    keys: Range<u32>,
 ) -> Result<(Option<Vec<KeyState>>, u64)> {
-    let start_position = clients[0].get_log_bounds().await?.end;
+    let start_position = group
+        .exchange_numbers(clients[0].get_log_bounds().await?.end)
+        .await?[0];
     if options.reuse_keys {
         return Ok((None, start_position));
     }
-    let (states, commit_count) = preload::write_all_keys(run, clients).await?;
-    let end_position = clients[0].get_log_bounds().await?.end;
+    let (states, commit_count) = preload::write_keys(run, clients, keys).await?;
+    let commit_count: u64 = group.exchange_numbers(commit_count).await?.iter().sum();
+    let end_position = group
+        .exchange_numbers(clients[0].get_log_bounds().await?.end)
+        .await?[0];
     Ok((
         (end_position == start_position + commit_count).then_some(states),
         end_position,

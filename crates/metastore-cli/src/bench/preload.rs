@@ -1,5 +1,6 @@
-//! Writes or reads all keys of a workload, in large batches.
+//! Writes or reads the keys of a workload, in large batches.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -8,6 +9,8 @@ use metastore::{CommitResponse, Item, Write};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::group::Group;
+use super::log_relay::{append_varint, read_u32, read_varint};
 use super::run::Run;
 use super::verifier::{Answers, KeyState, ReadItem, SendPoint};
 use crate::StoreClient;
@@ -30,6 +33,7 @@ fn process_batches<
 >(
     run: &Arc<Run>,
     clients: &[Arc<StoreClient>],
+    key_count: usize,
     batches: impl Iterator<Item = Batch>,
     process: impl Fn(Arc<Run>, Arc<StoreClient>, Batch) -> Task,
 ) -> impl Stream<Item = Result<Output>> {
@@ -39,17 +43,21 @@ fn process_batches<
             let task = tokio::spawn(process(run.clone(), client.clone(), batch));
             async { task.await? }
         });
-    stream::iter(tasks).buffer_unordered(run.shard_count * BATCHES_IN_FLIGHT_PER_SHARD)
+    // Processes that share the keys also share the batches in flight.
+    let limit = (run.shard_count * BATCHES_IN_FLIGHT_PER_SHARD * key_count)
+        .div_ceil(run.keys.get_total_count() as usize);
+    stream::iter(tasks).buffer_unordered(limit.max(1))
 }
 
-/// Writes every preloaded key and deletes every spare one. Returns their states and the commit count.
-pub async fn write_all_keys(
+/// Writes the preloaded `keys` and deletes the spare ones. Returns their states and the commit count.
+pub async fn write_keys(
     run: &Arc<Run>,
     clients: &[Arc<StoreClient>],
+    keys: Range<u32>,
 ) -> Result<(Vec<KeyState>, u64)> {
     let mut keys_by_shard = vec![Vec::new(); run.shard_count];
     let mut buffer = Vec::new();
-    (0..run.keys.get_total_count())
+    keys.clone()
         .for_each(|key| keys_by_shard[run.compute_shard(key, &mut buffer)].push(key));
     // Each commit lies on one shard, and consecutive commits on different ones.
     let batch_key_count = compute_batch_key_count(run);
@@ -64,12 +72,18 @@ pub async fn write_all_keys(
             .iter()
             .filter_map(move |keys| keys.chunks(batch_key_count).nth(round))
     });
-    let mut results = process_batches(run, clients, batches.map(<[u32]>::to_vec), write_batch);
-    let (mut states, mut commit_count) = (vec![KeyState::INITIAL; run.get_index_count()], 0);
+    let mut results = process_batches(
+        run,
+        clients,
+        keys.len(),
+        batches.map(<[u32]>::to_vec),
+        write_batch,
+    );
+    let (mut states, mut commit_count) = (vec![KeyState::INITIAL; keys.len()], 0);
     while let Some(batch) = results.try_next().await.context("the preload failed")? {
         batch
             .into_iter()
-            .for_each(|(key, state)| states[key as usize] = state);
+            .for_each(|(key, state)| states[(key - keys.start) as usize] = state);
         commit_count += 1;
     }
     Ok((states, commit_count))
@@ -110,19 +124,22 @@ async fn write_batch(
     Ok(keys.into_iter().zip(states).collect())
 }
 
-/// Reads all keys, and converts each batch with `convert`, which gets the batch's first key.
+/// Reads `keys`, and converts each batch with `convert`, which gets the batch's first key.
 fn read_batches<'a, Output: Send + 'static>(
     run: &'a Arc<Run>,
     clients: &'a [Arc<StoreClient>],
+    keys: Range<u32>,
     convert: fn(&Run, SendPoint, u32, Vec<Item>) -> Result<Output>,
 ) -> impl Stream<Item = Result<Output>> {
-    let (batch_key_count, total_count) = (compute_batch_key_count(run), run.keys.get_total_count());
-    let batches = (0..total_count)
+    let (batch_key_count, end) = (compute_batch_key_count(run), keys.end);
+    let batches = keys
+        .clone()
         .step_by(batch_key_count)
-        .map(move |start| start..total_count.min(start + batch_key_count as u32));
+        .map(move |start| start..end.min(start + batch_key_count as u32));
     process_batches(
         run,
         clients,
+        keys.len(),
         batches,
         move |run, client, batch| async move {
             let sent = run.get_send_point();
@@ -140,9 +157,13 @@ fn read_batches<'a, Output: Send + 'static>(
     )
 }
 
-/// Returns the current state of every key.
-pub async fn read_all_keys(run: &Arc<Run>, clients: &[Arc<StoreClient>]) -> Result<Vec<KeyState>> {
-    let mut results = read_batches(run, clients, |_, _, first_key, items| {
+/// Returns the current state of each of `keys`.
+pub async fn read_keys(
+    run: &Arc<Run>,
+    clients: &[Arc<StoreClient>],
+    keys: Range<u32>,
+) -> Result<Vec<KeyState>> {
+    let mut results = read_batches(run, clients, keys.clone(), |_, _, first_key, items| {
         let states = (first_key..).zip(items).map(|(key, item)| {
             let Some((version, value)) = item.version.zip(item.value) else {
                 return Ok(KeyState::INITIAL);
@@ -153,23 +174,24 @@ pub async fn read_all_keys(run: &Arc<Run>, clients: &[Arc<StoreClient>]) -> Resu
         });
         Ok((first_key as usize, states.collect::<Result<Vec<_>>>()?))
     });
-    let mut states = vec![KeyState::INITIAL; run.get_index_count()];
+    let mut states = vec![KeyState::INITIAL; keys.len()];
     while let Some((start, batch)) = results
         .try_next()
         .await
         .context("cannot read the preloaded keys")?
     {
-        states[start..][..batch.len()].copy_from_slice(&batch);
+        states[start - keys.start as usize..][..batch.len()].copy_from_slice(&batch);
     }
     Ok(states)
 }
 
-/// Reads every key once more, as claims for the verifier.
+/// Reads `keys` once more, as claims for the verifier.
 pub fn read_back_keys<'a>(
     run: &'a Arc<Run>,
     clients: &'a [Arc<StoreClient>],
+    keys: Range<u32>,
 ) -> impl Stream<Item = Result<Answers>> {
-    read_batches(run, clients, |run, sent, first_key, items| {
+    read_batches(run, clients, keys, |run, sent, first_key, items| {
         let mut answers = Answers::default();
         let items = (first_key..).zip(&items).filter_map(|(key, item)| {
             answers.verify_item(key, item.version.zip(item.value.as_deref()))
@@ -178,4 +200,37 @@ pub fn read_back_keys<'a>(
         answers.add_read(sent, &items, run.get_time_us());
         Ok(answers)
     })
+}
+
+/// Returns the states of all keys and leases, given this process's `share` of the keys.
+pub async fn exchange_states(
+    run: &Run,
+    group: &mut Group,
+    share: Vec<KeyState>,
+) -> Result<Vec<KeyState>> {
+    let mut message = Vec::new();
+    for state in share {
+        if let KeyState::Present { version, nonce, .. } = state {
+            message.extend(nonce.get().to_le_bytes());
+            append_varint(&mut message, version);
+        } else {
+            message.extend(0_u32.to_le_bytes());
+        }
+    }
+    let read_state = |input: &mut &[u8]| match Nonce::new(read_u32(input)?) {
+        Some(nonce) => Some(KeyState::from_value(read_varint(input)?, nonce)),
+        None => Some(KeyState::INITIAL),
+    };
+    let mut states = Vec::with_capacity(run.get_index_count());
+    for message in group.exchange_messages(message).await? {
+        let mut input = &message[..];
+        states.extend(std::iter::from_fn(|| read_state(&mut input)));
+    }
+    let (actual, expected) = (states.len(), run.keys.get_total_count() as usize);
+    ensure!(
+        actual == expected,
+        "the processes preloaded {actual} of {expected} keys"
+    );
+    states.resize(run.get_index_count(), KeyState::INITIAL);
+    Ok(states)
 }

@@ -3,7 +3,6 @@
 use std::io;
 
 use metastore::CommitResponse;
-use pavane::{Refusal, RefusalKind};
 
 use super::generator::{Arrival, Body, Generator};
 use super::history::{HistoryBuffer, HistoryResult};
@@ -11,16 +10,33 @@ use super::run::Run;
 use super::statistics::{Outcome, Statistics};
 use super::verifier::{Answers, ReadItem, SendPoint, SentCommit, ViolationKind, Write};
 use super::wire::ItemReader;
+use crate::balancer::Attempts;
 
 /// An outstanding request.
 pub struct Request {
     pub arrival: Arrival,
     pub sent: SendPoint,
-    /// An earlier attempt may take effect, whatever the answer to the last one.
-    pub is_resent: bool,
+    pub attempts: Attempts,
+    /// The attempts that may take effect: those that were sent, and not refused as without effect.
+    pub undecided_count: u32,
+    /// Whether a gateway refused the last attempt.
+    pub is_refused: bool,
+    /// When the balancer is next asked about it; 0 before the first time.
+    pub decision_time_us: u64,
 }
 
 impl Request {
+    pub fn new(arrival: Arrival, sent: SendPoint, attempts: Attempts) -> Self {
+        Self {
+            arrival,
+            sent,
+            attempts,
+            undecided_count: 0,
+            is_refused: false,
+            decision_time_us: 0,
+        }
+    }
+
     fn as_commit(&self) -> Option<SentCommit<'_>> {
         let Body::Commit {
             identity,
@@ -70,22 +86,7 @@ impl<'a> Recorder<'a> {
         }
     }
 
-    pub fn record_response(
-        &mut self,
-        request: &Request,
-        result: Result<&[u8], Refusal>,
-        now_us: u64,
-    ) {
-        let payload = match result {
-            Ok(payload) => payload,
-            Err(refusal) => {
-                // An expired request id may belong to an attempt that the gateway itself repeated.
-                let may_be_applied = request.is_resent
-                    || matches!(refusal.kind, RefusalKind::Unknown | RefusalKind::Expired);
-                self.statistics.record_refusal(refusal);
-                return self.record_failure(request, Outcome::Refused, may_be_applied, now_us);
-            }
-        };
+    pub fn record_response(&mut self, request: &Request, payload: &[u8], now_us: u64) {
         let recorded = match request.as_commit() {
             Some(commit) => self.record_commit(request, commit, payload, now_us),
             None => self.record_read(request, payload, now_us),
@@ -102,18 +103,13 @@ impl<'a> Recorder<'a> {
                         payload[..payload.len().min(200)].escape_ascii()
                     )
                 });
-            self.record_failure(request, Outcome::Refused, true, now_us);
+            self.record_failure(request, Outcome::Refused, now_us);
         }
     }
 
     /// Records a request that has no result.
-    pub fn record_failure(
-        &mut self,
-        request: &Request,
-        outcome: Outcome,
-        may_be_applied: bool,
-        now_us: u64,
-    ) {
+    pub fn record_failure(&mut self, request: &Request, outcome: Outcome, now_us: u64) {
+        let may_be_applied = request.undecided_count > 0;
         if let Some(commit) = request.as_commit().filter(|_| may_be_applied) {
             self.answers.add_unknown_outcome(commit);
         }
@@ -285,12 +281,8 @@ mod tests {
         };
         let mut recorder = Recorder::new(&run, 0, Statistics::new(&run, 1_000), None);
         recorder.record_response(
-            &Request {
-                arrival,
-                sent: run.get_send_point(),
-                is_resent: false,
-            },
-            Ok(&payload),
+            &Request::new(arrival, run.get_send_point(), Attempts::default()),
+            &payload,
             1,
         );
         let present = KeyState::from_value(1, Nonce::MIN);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::statistics::{LATENCY_TARGET_US, SHARD_INTERVAL_US, Statistics};
 
@@ -46,7 +46,7 @@ pub fn list_degraded_periods(statistics: &Statistics) -> Vec<DegradedPeriod> {
 }
 
 /// The ordinary commits from a fault until the next one, or until the end of the load.
-#[derive(Debug, Default, PartialEq, Serialize)]
+#[derive(Debug, Default, PartialEq, Deserialize, Serialize)]
 pub struct Recovery {
     /// The time until every shard is back at 90% of its offered commits. `None` if one is not.
     pub recovery_ms: Option<u64>,

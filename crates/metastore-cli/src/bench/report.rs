@@ -4,13 +4,13 @@ use std::fmt;
 
 use metastore::HolderStatistics;
 use pavane::Refusal;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::faults::FaultRecord;
+use super::pool::Share;
 use super::recovery::{DegradedPeriod, list_degraded_periods, measure_recovery};
-use super::statistics::{Counts, Latencies, Statistics};
+use super::statistics::{Counts, Latencies, RoutingCounts, Statistics};
 use super::verification::Verification;
-use crate::workload::Workload;
 
 /// The result of a run. A latency is `None` if it is infinite. `docs/metastore.md` describes the fields.
 #[derive(Serialize)]
@@ -19,7 +19,9 @@ pub struct Report {
     pub commit_p50_ms: Option<f64>,
     pub commit_p99_ms: Option<f64>,
     pub commit_p999_ms: Option<f64>,
-    /// Unlike percentiles, the histograms of several processes can be merged.
+    /// The highest finite latency.
+    pub commit_max_ms: f64,
+    pub failed_commit_count: u64,
     pub commit_histogram: Vec<(Option<u64>, u64)>,
     pub violation_count: u64,
     #[serde(flatten)]
@@ -29,18 +31,20 @@ pub struct Report {
     pub commits: Counts,
     pub operations: Vec<OperationReport>,
     pub refusal_examples: Vec<Refusal>,
-    pub retry_count: u64,
-    pub reconnect_count: u64,
+    #[serde(flatten)]
+    pub routing: RoutingCounts,
     #[serde(flatten)]
     pub environment: Environment,
     pub writes_per_second: f64,
     pub max_schedule_lag_ms: f64,
     pub degraded_periods: Vec<DegradedPeriod>,
     pub timeline: Vec<IntervalReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub share: Option<Share>,
 }
 
 /// What happened around the load.
-#[derive(Default, Serialize)]
+#[derive(Default, Deserialize, Serialize)]
 pub struct Environment {
     pub preload_seconds: f64,
     pub thread_count: u32,
@@ -48,7 +52,34 @@ pub struct Environment {
     pub bench_core_count: f64,
     /// The storage nodes' activity during the load.
     pub leases: Option<HolderStatistics>,
+    /// Why `leases` is missing or incomplete.
+    pub lease_error: Option<String>,
+    /// The leases that became free during the load, according to the log.
+    pub expired_lease_count: Option<u64>,
     pub faults: Vec<FaultRecord>,
+}
+
+impl Environment {
+    /// Adds another process of the same measurement. Only one process has the leases.
+    pub fn merge(&mut self, other: Self) {
+        self.preload_seconds = self.preload_seconds.max(other.preload_seconds);
+        self.thread_count += other.thread_count;
+        self.bench_core_count += other.bench_core_count;
+        self.leases = self.leases.or(other.leases);
+        self.lease_error = self.lease_error.take().or(other.lease_error);
+        self.expired_lease_count = self.expired_lease_count.or(other.expired_lease_count);
+        for fault in other.faults {
+            let is_same = |known: &FaultRecord| {
+                (known.scheduled_seconds, known.action, &known.nodes)
+                    == (fault.scheduled_seconds, fault.action, &fault.nodes)
+            };
+            if !self.faults.iter().any(is_same) {
+                self.faults.push(fault);
+            }
+        }
+        self.faults
+            .sort_by(|left, right| left.scheduled_seconds.total_cmp(&right.scheduled_seconds));
+    }
 }
 
 #[derive(Serialize)]
@@ -105,16 +136,12 @@ fn measure_recoveries(faults: &mut [FaultRecord], statistics: &Statistics, durat
 
 impl Report {
     pub(super) fn new(
-        workload: &Workload,
         statistics: Statistics,
         verification: Verification,
         mut environment: Environment,
     ) -> Self {
-        measure_recoveries(
-            &mut environment.faults,
-            &statistics,
-            workload.duration_seconds,
-        );
+        let duration_seconds = statistics.duration_us as f64 / 1e6;
+        measure_recoveries(&mut environment.faults, &statistics, duration_seconds);
         let (mut commits, mut commit_latencies) = (Counts::default(), Latencies::new(3));
         for operation in statistics
             .operations
@@ -127,16 +154,14 @@ impl Report {
             }
         }
         let percentiles = Percentiles::from(&commit_latencies);
-        let operations =
-            workload
-                .operations
-                .iter()
-                .zip(&statistics.operations)
-                .map(|(operation, measured)| OperationReport {
-                    name: operation.name.clone(),
-                    counts: measured.counts,
-                    percentiles: (&measured.latencies).into(),
-                });
+        let operations = statistics
+            .operations
+            .iter()
+            .map(|measured| OperationReport {
+                name: measured.name.clone(),
+                counts: measured.counts,
+                percentiles: (&measured.latencies).into(),
+            });
         let timeline = (0..)
             .zip(&statistics.timeline)
             .map(|(index, interval)| IntervalReport {
@@ -146,25 +171,29 @@ impl Report {
                 commit_latency: (&interval.commit_latencies).into(),
             });
         Self {
-            commits_per_second: statistics.timely_commit_count as f64 / workload.duration_seconds,
+            commits_per_second: statistics.timely_commit_count as f64 / duration_seconds,
             commit_p50_ms: percentiles.p50_ms,
             commit_p99_ms: percentiles.p99_ms,
             commit_p999_ms: percentiles.p999_ms,
+            commit_max_ms: (statistics.endings.iter())
+                .map(|ending| ending.max_latency_us as f64 / 1e3)
+                .fold(0.0, f64::max),
+            failed_commit_count: commits.refusal_count + commits.timeout_count + commits.drop_count,
             commit_histogram: commit_latencies.list_buckets(),
             violation_count: verification.violations.get_count(),
             verification,
-            rate: workload.rate,
-            duration_seconds: workload.duration_seconds,
+            rate: statistics.rate,
+            duration_seconds,
             commits,
             operations: operations.collect(),
-            retry_count: statistics.retry_count,
-            reconnect_count: statistics.reconnect_count,
             environment,
-            writes_per_second: statistics.write_count as f64 / workload.duration_seconds,
+            writes_per_second: statistics.write_count as f64 / duration_seconds,
             max_schedule_lag_ms: statistics.max_schedule_lag_us as f64 / 1e3,
             degraded_periods: list_degraded_periods(&statistics),
             timeline: timeline.collect(),
             refusal_examples: statistics.refusals,
+            routing: statistics.routing,
+            share: None,
         }
     }
 }
@@ -273,6 +302,8 @@ impl fmt::Display for Report {
             thread_count,
             bench_core_count,
             leases,
+            lease_error,
+            expired_lease_count,
             faults,
         } = &self.environment;
         for fault in faults {
@@ -312,14 +343,42 @@ impl fmt::Display for Report {
                 "leases: {held_count} held, {renewal_count} renewals, {handoff_count} handoffs, {loss_count} lost"
             )?;
         }
+        if let Some(error) = lease_error {
+            writeln!(
+                formatter,
+                "the holders' counts of leases are incomplete: {error}"
+            )?;
+        }
+        if let Some(count) = expired_lease_count {
+            writeln!(
+                formatter,
+                "leases that expired, according to the log: {count}"
+            )?;
+        }
+        let RoutingCounts {
+            retry_count,
+            retried_refusal_count,
+            hedge_count,
+            probe_count,
+            move_count,
+            reconnect_count,
+            gateway_answer_counts,
+        } = &self.routing;
+        writeln!(
+            formatter,
+            "gateways: {retried_refusal_count} retried refusals, {retry_count} other retries, {hedge_count} hedges, {probe_count} probes, \
+             {move_count} moves, {reconnect_count} reconnections, answers {gateway_answer_counts:?}"
+        )?;
+        writeln!(
+            formatter,
+            "commits: latency up to {:.1} ms, {} failed",
+            self.commit_max_ms, self.failed_commit_count
+        )?;
         writeln!(
             formatter,
             "bench: preload {preload_seconds:.1} s, {thread_count} load threads, {bench_core_count:.2} cores, {:.0} socket writes/s, \
-             schedule lag up to {:.1} ms, {} reconnections, {} retries",
-            self.writes_per_second,
-            self.max_schedule_lag_ms,
-            self.reconnect_count,
-            self.retry_count
+             schedule lag up to {:.1} ms",
+            self.writes_per_second, self.max_schedule_lag_ms,
         )?;
         for (kind, summary) in &self.verification.violations.0 {
             writeln!(
@@ -358,6 +417,7 @@ mod tests {
     use crate::bench::generator::{Arrival, Body};
     use crate::bench::run::Run;
     use crate::bench::statistics::Outcome;
+    use crate::workload::Workload;
 
     // Operations of the workload.
     const PUT: u32 = 0;
@@ -392,12 +452,7 @@ mod tests {
             });
             total.merge(statistics);
         }
-        Report::new(
-            &run.workload,
-            total,
-            Verification::default(),
-            Environment::default(),
-        )
+        Report::new(total, Verification::default(), Environment::default())
     }
 
     #[test]

@@ -18,6 +18,8 @@ pub struct RequestTable {
     slot_ids: Vec<u64>,
     /// The ids in the order of insertion, including some removed ones.
     queue: VecDeque<u64>,
+    /// The length of the prefix of `queue` that [`Self::take_late_request`] has passed.
+    late_count: usize,
     sequence_number: u32,
 }
 
@@ -30,8 +32,8 @@ impl RequestTable {
         self.requests.len()
     }
 
-    /// Returns the id of `request`, and the stored request.
-    pub fn insert_request(&mut self, request: Request) -> (u64, &Request) {
+    /// Returns the id of `request`.
+    pub fn insert_request(&mut self, request: Request) -> u64 {
         let slot = self.requests.insert(request);
         self.sequence_number = self.sequence_number.wrapping_add(1);
         let id = u64::from(self.sequence_number) << 32 | slot as u64;
@@ -39,7 +41,7 @@ impl RequestTable {
             .resize(self.slot_ids.len().max(slot + 1), VACANT_ID);
         self.slot_ids[slot] = id;
         self.queue.push_back(id);
-        (id, &self.requests[slot])
+        id
     }
 
     /// Loads the request into the cache. Consecutive calls overlap their cache misses.
@@ -47,7 +49,7 @@ impl RequestTable {
         std::hint::black_box(
             self.requests
                 .get(get_slot(id))
-                .map(|request| (request.sent.floor, request.is_resent)),
+                .map(|request| (request.sent.floor, request.undecided_count)),
         );
     }
 
@@ -64,17 +66,32 @@ impl RequestTable {
             .queue
             .pop_front_if(|id| self.slot_ids[get_slot(*id)] != *id)
             .is_some()
-        {}
+        {
+            self.late_count = self.late_count.saturating_sub(1);
+        }
         self.queue
             .front()
             .map(|&id| (id, &self.requests[get_slot(id)]))
     }
 
-    /// Visits the requests from the oldest to the newest.
-    pub fn visit_requests(&mut self, mut visit: impl FnMut(u64, &mut Request)) {
-        self.queue.retain(|&id| self.slot_ids[get_slot(id)] == id);
-        self.queue
-            .iter()
-            .for_each(|&id| visit(id, &mut self.requests[get_slot(id)]));
+    pub fn find_request(&mut self, id: u64) -> Option<&mut Request> {
+        (self.slot_ids.get(get_slot(id)) == Some(&id)).then(|| &mut self.requests[get_slot(id)])
+    }
+
+    /// Returns the id of the next request that was first sent at or before `time_us`, each once.
+    pub fn take_late_request(&mut self, time_us: u64) -> Option<u64> {
+        loop {
+            let id = *self.queue.get(self.late_count)?;
+            let is_late = self
+                .find_request(id)
+                .map(|request| request.sent.time_us <= time_us);
+            if is_late == Some(false) {
+                return None;
+            }
+            self.late_count += 1;
+            if is_late.is_some() {
+                return Some(id);
+            }
+        }
     }
 }

@@ -48,6 +48,8 @@ pub struct Run {
     pub lease_keys: KeySpace,
     pub lengths: LengthTable,
     pub id: RunId,
+    /// The deletions of leases that the log has shown.
+    pub freed_lease_count: AtomicU64,
     origin: Instant,
     /// The highest position in any response so far.
     observed_position: CachePadded<AtomicU64>,
@@ -56,14 +58,20 @@ pub struct Run {
 }
 
 impl Run {
+    #[cfg(test)]
     pub fn new(workload: Workload, shard_count: usize) -> Self {
+        Self::with_lease_id(workload, shard_count, RunId::generate())
+    }
+
+    /// Processes with the same `lease_id` have the same leases.
+    pub fn with_lease_id(workload: Workload, shard_count: usize, lease_id: RunId) -> Self {
         let id = RunId::generate();
         let keys = KeySpace::new(&workload.keys);
         let lease_count = workload
             .leases
             .as_ref()
             .map_or(0, |leases| leases.count.get());
-        let prefix = format!("{LEASE_PREFIX}{}", id.0.escape_ascii());
+        let prefix = format!("{LEASE_PREFIX}{}", lease_id.0.escape_ascii());
         Self {
             shard_count,
             lease_keys: KeySpace::new(&KeyShape {
@@ -78,6 +86,7 @@ impl Run {
             keys,
             workload,
             id,
+            freed_lease_count: AtomicU64::new(0),
             origin: Instant::now(),
             observed_position: CachePadded::default(),
         }

@@ -2,7 +2,7 @@
 
 use hdrhistogram::Histogram;
 use pavane::Refusal;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::generator::Arrival;
 use super::run::Run;
@@ -24,7 +24,7 @@ pub enum Outcome {
 }
 
 /// Requests by outcome.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub struct Counts {
     pub success_count: u64,
     pub conflict_count: u64,
@@ -54,10 +54,53 @@ impl Counts {
 }
 
 /// Latencies in microseconds, of which some may be infinite.
-#[derive(Clone)]
+#[derive(Clone, Deserialize, Serialize)]
+#[serde(into = "LatencyCounts", try_from = "LatencyCounts")]
 pub struct Latencies {
     finite: Histogram<u64>,
     infinite_count: u64,
+}
+
+/// The stored form of [`Latencies`].
+#[derive(Deserialize, Serialize)]
+struct LatencyCounts {
+    significant_digit_count: u8,
+    /// Pairs of microseconds and their count.
+    finite: Vec<(u64, u64)>,
+    infinite_count: u64,
+}
+
+impl From<Latencies> for LatencyCounts {
+    fn from(
+        Latencies {
+            finite,
+            infinite_count,
+        }: Latencies,
+    ) -> Self {
+        let samples = finite.iter_recorded();
+        Self {
+            significant_digit_count: finite.sigfig(),
+            finite: samples
+                .map(|sample| (sample.value_iterated_to(), sample.count_at_value()))
+                .collect(),
+            infinite_count,
+        }
+    }
+}
+
+impl TryFrom<LatencyCounts> for Latencies {
+    type Error = anyhow::Error;
+
+    fn try_from(counts: LatencyCounts) -> anyhow::Result<Self> {
+        let mut finite = Histogram::new(counts.significant_digit_count)?;
+        for (latency_us, count) in counts.finite {
+            finite.record_n(latency_us, count)?;
+        }
+        Ok(Self {
+            finite,
+            infinite_count: counts.infinite_count,
+        })
+    }
 }
 
 impl Latencies {
@@ -108,8 +151,9 @@ impl Latencies {
     }
 }
 
-#[derive(Clone)]
+#[derive(Clone, Deserialize, Serialize)]
 pub struct OperationStatistics {
+    pub name: String,
     pub is_commit: bool,
     /// Whether it is part of the overall commit percentiles.
     pub is_ordinary_commit: bool,
@@ -118,7 +162,7 @@ pub struct OperationStatistics {
 }
 
 /// One interval of the timeline.
-#[derive(Clone)]
+#[derive(Clone, Deserialize, Serialize)]
 pub struct Interval {
     /// Of the requests that ended in the interval.
     pub commits: Counts,
@@ -138,7 +182,8 @@ impl Default for Interval {
 }
 
 /// The ordinary commits of one shard in one interval.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Deserialize, Serialize)]
+#[serde(into = "[u32; 3]", from = "[u32; 3]")]
 pub struct ShardInterval {
     /// Those that were scheduled in it.
     pub commit_count: u32,
@@ -148,15 +193,71 @@ pub struct ShardInterval {
     pub answer_count: u32,
 }
 
+impl From<ShardInterval> for [u32; 3] {
+    fn from(interval: ShardInterval) -> Self {
+        [
+            interval.commit_count,
+            interval.slow_count,
+            interval.answer_count,
+        ]
+    }
+}
+
+impl From<[u32; 3]> for ShardInterval {
+    fn from([commit_count, slow_count, answer_count]: [u32; 3]) -> Self {
+        Self {
+            commit_count,
+            slow_count,
+            answer_count,
+        }
+    }
+}
+
+/// Where requests went, and how often they were repeated.
+#[derive(Clone, Default, Deserialize, Serialize)]
+pub struct RoutingCounts {
+    /// Attempts that followed a broken connection or a silent gateway.
+    pub retry_count: u64,
+    /// Attempts that followed a refusal.
+    pub retried_refusal_count: u64,
+    pub hedge_count: u64,
+    pub probe_count: u64,
+    /// How often a load thread moved traffic away from a gateway.
+    pub move_count: u64,
+    pub reconnect_count: u64,
+    /// For each gateway, the requests that it answered first.
+    pub gateway_answer_counts: Vec<u64>,
+}
+
+impl RoutingCounts {
+    pub fn count_answer(&mut self, gateway: usize) {
+        *get_or_extend(&mut self.gateway_answer_counts, gateway) += 1;
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.retry_count += other.retry_count;
+        self.retried_refusal_count += other.retried_refusal_count;
+        self.hedge_count += other.hedge_count;
+        self.probe_count += other.probe_count;
+        self.move_count += other.move_count;
+        self.reconnect_count += other.reconnect_count;
+        for (gateway, count) in other.gateway_answer_counts.iter().enumerate() {
+            *get_or_extend(&mut self.gateway_answer_counts, gateway) += count;
+        }
+    }
+}
+
 /// The ordinary commits that ended in one interval, on all shards.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Deserialize, Serialize)]
 pub struct Ending {
     pub max_latency_us: u64,
     pub failure_count: u64,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Deserialize, Serialize)]
 pub struct Statistics {
+    /// The offered commits per second.
+    pub rate: f64,
     pub duration_us: u64,
     pub interval_us: u64,
     pub shard_count: usize,
@@ -170,8 +271,7 @@ pub struct Statistics {
     pub endings: Vec<Ending>,
     /// The first refusal of each kind.
     pub refusals: Vec<Refusal>,
-    pub retry_count: u64,
-    pub reconnect_count: u64,
+    pub routing: RoutingCounts,
     pub write_count: u64,
     pub max_schedule_lag_us: u64,
 }
@@ -190,12 +290,14 @@ impl Statistics {
             .operations
             .iter()
             .map(|operation| OperationStatistics {
+                name: operation.name.clone(),
                 is_commit: operation.kind.is_commit(),
                 is_ordinary_commit: operation.kind.is_commit() && !operation.has_own_percentiles,
                 counts: Counts::default(),
                 latencies: Latencies::new(3),
             });
         Self {
+            rate: run.workload.rate,
             duration_us: (run.workload.duration_seconds * 1e6) as u64,
             interval_us,
             shard_count: run.shard_count,
@@ -205,8 +307,7 @@ impl Statistics {
             shard_intervals: Vec::new(),
             endings: Vec::new(),
             refusals: Vec::new(),
-            retry_count: 0,
-            reconnect_count: 0,
+            routing: RoutingCounts::default(),
             write_count: 0,
             max_schedule_lag_us: 0,
         }
@@ -258,6 +359,24 @@ impl Statistics {
         }
     }
 
+    /// Returns whether `other` can be merged into it.
+    pub fn has_settings_of(&self, other: &Self) -> bool {
+        let [left, right] = [self, other].map(|statistics| {
+            let names: Vec<_> = statistics
+                .operations
+                .iter()
+                .map(|operation| &operation.name)
+                .collect();
+            (
+                statistics.duration_us,
+                statistics.interval_us,
+                statistics.shard_count,
+                names,
+            )
+        });
+        left == right
+    }
+
     pub fn merge(&mut self, other: Self) {
         for (operation, other) in self.operations.iter_mut().zip(&other.operations) {
             operation.counts.merge(&other.counts);
@@ -285,8 +404,7 @@ impl Statistics {
             .into_iter()
             .for_each(|refusal| self.record_refusal(refusal));
         self.timely_commit_count += other.timely_commit_count;
-        self.retry_count += other.retry_count;
-        self.reconnect_count += other.reconnect_count;
+        self.routing.merge(&other.routing);
         self.write_count += other.write_count;
         self.max_schedule_lag_us = self.max_schedule_lag_us.max(other.max_schedule_lag_us);
     }

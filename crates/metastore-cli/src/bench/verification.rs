@@ -3,7 +3,7 @@
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::log_reader::LostEntry;
 use super::verifier::{Answers, LogSegment, Verifier, ViolationKind, Violations};
@@ -26,12 +26,20 @@ pub enum Input {
 }
 
 /// The verifier's verdict.
-#[derive(Default, Serialize)]
+#[derive(Default, Deserialize, Serialize)]
 pub struct Verification {
     pub violations: Violations,
     /// The answers that could not be checked against the log, because of `log_error`.
     pub unverified_count: u64,
     pub log_error: Option<String>,
+}
+
+impl Verification {
+    pub fn merge(&mut self, other: Self) {
+        self.violations.merge(other.violations);
+        self.unverified_count += other.unverified_count;
+        self.log_error = self.log_error.take().or(other.log_error);
+    }
 }
 
 /// Runs `verifier` until every sender of `inputs` is dropped.

@@ -1,9 +1,12 @@
 //! The event loop of one load thread.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use anyhow::Result;
+use pavane::{Refusal, RefusalKind};
 
 use super::connections::Connections;
 use super::generator::Generator;
@@ -14,12 +17,16 @@ use super::statistics::{Outcome, Statistics};
 use super::verification::Input;
 use super::verifier::SendPoint;
 use super::wire::encode_request;
+use crate::balancer::{Balancer, Decision};
 
 /// Bounds the memory of an overloaded run. Further arrivals are dropped.
 const MAX_OUTSTANDING_COUNT: usize = 1_000_000;
+/// While this many requests wait for a retry or a hedge, a refusal is final. Under lasting overload
+/// they would otherwise take the room of new requests.
+const MAX_WAITING_COUNT: usize = MAX_OUTSTANDING_COUNT / 4;
 /// Bounds the time for which a thread that is behind its schedule reads no response.
 const MAX_ARRIVALS_PER_ITERATION: usize = 4096;
-/// The interval of timeouts, reconnections and handovers to the verifier.
+/// The interval of timeouts, retries, hedges, reconnections and handovers to the verifier.
 const MAINTENANCE_INTERVAL_US: u64 = 5_000;
 
 pub struct Worker<'a> {
@@ -30,6 +37,9 @@ pub struct Worker<'a> {
     recorder: Recorder<'a>,
     verifier: Sender<Input>,
     requests: RequestTable,
+    balancer: Balancer,
+    /// The times and ids of the next decisions. One is stale unless it has its request's `decision_time_us`.
+    decisions: BinaryHeap<Reverse<(u64, u64)>>,
 }
 
 impl<'a> Worker<'a> {
@@ -37,7 +47,7 @@ impl<'a> Worker<'a> {
         run: &'a Run,
         index: usize,
         generator: Generator<'a>,
-        connections: Connections,
+        (connections, balancer): (Connections, Balancer),
         recorder: Recorder<'a>,
         verifier: Sender<Input>,
     ) -> Self {
@@ -49,6 +59,8 @@ impl<'a> Worker<'a> {
             recorder,
             verifier,
             requests: RequestTable::default(),
+            balancer,
+            decisions: BinaryHeap::new(),
         }
     }
 
@@ -88,33 +100,59 @@ impl<'a> Worker<'a> {
         self.hand_over_answers()?;
         let mut statistics = self.recorder.statistics;
         statistics.write_count = self.connections.write_count;
-        statistics.reconnect_count = self.connections.reconnect_count;
+        statistics.routing.reconnect_count = self.connections.reconnect_count;
+        statistics.routing.move_count = self.balancer.move_count;
         Ok(statistics)
     }
 
     fn send_arrival(&mut self, sent: SendPoint, lag_us: u64) {
         let arrival = self.generator.generate_arrival();
-        let connection_index = arrival.client_offset as usize % self.connections.get_count();
+        let affinity = self.connections.get_affinity(arrival.client_offset);
         let statistics = &mut self.recorder.statistics;
         statistics.max_schedule_lag_us = statistics.max_schedule_lag_us.max(lag_us);
-        let request = Request {
-            arrival,
-            sent,
-            is_resent: false,
-        };
-        if lag_us > self.get_timeout_us()
-            || self.requests.get_count() >= MAX_OUTSTANDING_COUNT
-            || self.connections.is_full(connection_index)
-        {
+        let (duplication, now_us) = (arrival.body.classify_duplication(), sent.time_us);
+        let attempts = self.balancer.start_request(affinity, duplication, now_us);
+        let request = Request::new(arrival, sent, attempts);
+        if lag_us > self.get_timeout_us() || self.requests.get_count() >= MAX_OUTSTANDING_COUNT {
             return self
                 .recorder
-                .record_failure(&request, Outcome::Dropped, false, sent.time_us);
+                .record_failure(&request, Outcome::Dropped, now_us);
         }
-        let (id, request) = self.requests.insert_request(request);
-        self.connections
-            .queue_request(connection_index, sent.time_us, |output| {
-                encode_request(output, self.run, id, &request.arrival.body)
-            });
+        let id = self.requests.insert_request(request);
+        if let Some(first_index) = self.send_attempt(id, attempts.get_gateway(), now_us)
+            && let Some(gateway) = self.balancer.start_probe(id, &attempts)
+            && let Some(second_index) = self.send_attempt(id, gateway, now_us)
+        {
+            self.recorder.statistics.routing.probe_count += 1;
+            // Unequal coalescing delays would count as a lag of one gateway.
+            self.connections.flush_connection(first_index);
+            self.connections.flush_connection(second_index);
+        }
+    }
+
+    /// Queues the request `id` for `gateway`. Returns the connection, unless none is usable.
+    fn send_attempt(&mut self, id: u64, gateway: usize, now_us: u64) -> Option<usize> {
+        let request = self.requests.find_request(id)?;
+        let affinity = self.connections.get_affinity(request.arrival.client_offset);
+        let Some(index) = self.connections.find_connection(affinity, gateway) else {
+            self.balancer.record_failure(gateway, now_us);
+            if request.attempts.mark_refused(gateway, now_us) {
+                self.schedule_decision(id, now_us + 1);
+            }
+            return None;
+        };
+        request.undecided_count += 1;
+        self.connections.queue_request(index, now_us, |output| {
+            encode_request(output, self.run, id, &request.arrival.body)
+        });
+        Some(index)
+    }
+
+    fn schedule_decision(&mut self, id: u64, time_us: u64) {
+        if let Some(request) = self.requests.find_request(id) {
+            request.decision_time_us = time_us;
+            self.decisions.push(Reverse((time_us, id)));
+        }
     }
 
     fn get_timeout_us(&self) -> u64 {
@@ -123,44 +161,100 @@ impl<'a> Worker<'a> {
 
     fn read_responses(&mut self) {
         let get_time_us = || self.run.get_time_us();
+        let mut refusals = Vec::new();
         self.connections
-            .read_responses(get_time_us, |responses, now_us| {
+            .read_responses(get_time_us, |responses, gateway, now_us| {
                 responses
                     .iter()
                     .for_each(|response| self.requests.prefetch_request(response.id));
                 for response in responses {
-                    // A request that has timed out is no longer in the table.
+                    let payload = match response.result {
+                        Ok(payload) => payload,
+                        Err(refusal) => {
+                            refusals.push((response.id, gateway, refusal, now_us));
+                            continue;
+                        }
+                    };
+                    self.balancer.record_answer(response.id, gateway, now_us);
+                    // A request that has timed out, or has another gateway's answer, is not in the table.
                     if let Some(request) = self.requests.remove_request(response.id) {
-                        self.recorder
-                            .record_response(&request, response.result, now_us);
+                        self.balancer
+                            .finish_request(&request.attempts, gateway, now_us);
+                        self.recorder.statistics.routing.count_answer(gateway);
+                        self.recorder.record_response(&request, payload, now_us);
                     }
                 }
             });
+        for (id, gateway, refusal, now_us) in refusals {
+            self.handle_refusal(id, gateway, refusal, now_us);
+        }
         self.recorder.publish_observations(&mut self.generator);
     }
 
-    /// Repeats the requests of the connections that have moved to another gateway.
-    fn resend_requests(&mut self, now_us: u64) -> Result<()> {
-        let indices = self.connections.repair_connections(now_us)?;
-        if indices.is_empty() {
-            return Ok(());
+    fn handle_refusal(&mut self, id: u64, gateway: usize, refusal: Refusal, now_us: u64) {
+        let is_permanent = matches!(refusal.kind, RefusalKind::Invalid | RefusalKind::Expired);
+        if !is_permanent {
+            self.balancer.record_refusal(id, gateway, now_us);
         }
-        let mut is_reopened = vec![false; self.connections.get_count()];
-        indices
-            .into_iter()
-            .for_each(|index| is_reopened[index] = true);
-        self.requests.visit_requests(|id, request| {
-            let connection_index = request.arrival.client_offset as usize % is_reopened.len();
-            if is_reopened[connection_index] {
-                request.is_resent = true;
-                self.recorder.statistics.retry_count += 1;
-                self.connections
-                    .queue_request(connection_index, now_us, |output| {
-                        encode_request(output, self.run, id, &request.arrival.body)
-                    });
-            }
-        });
+        let Some(request) = self.requests.find_request(id) else {
+            return;
+        };
+        // An expired request id may belong to an attempt that the gateway itself repeated.
+        if !matches!(refusal.kind, RefusalKind::Unknown | RefusalKind::Expired) {
+            request.undecided_count = request.undecided_count.saturating_sub(1);
+        }
+        self.recorder.statistics.record_refusal(refusal);
+        let needs_retry = request.attempts.mark_refused(gateway, now_us);
+        request.is_refused |= needs_retry;
+        // A request that is already waiting takes no further room.
+        let is_full = self.decisions.len() >= MAX_WAITING_COUNT && request.decision_time_us == 0;
+        if is_permanent || (needs_retry && is_full) {
+            self.recorder
+                .record_failure(request, Outcome::Refused, now_us);
+            self.requests.remove_request(id);
+        } else if needs_retry {
+            self.schedule_decision(id, now_us);
+        }
+    }
+
+    /// Retries and hedges the requests that the balancer selects.
+    fn resend_requests(&mut self, now_us: u64) -> Result<()> {
+        self.connections.repair_connections(now_us)?;
+        for gateway in self.connections.failed_gateways.drain(..) {
+            self.balancer.record_failure(gateway, now_us);
+        }
+        let late_time_us = now_us.saturating_sub(self.balancer.get_hedge_delay_us());
+        while let Some(id) = self.requests.take_late_request(late_time_us) {
+            self.apply_decision(id, 0, now_us);
+        }
+        while let Some(&Reverse((time_us, id))) = self.decisions.peek()
+            && time_us <= now_us
+        {
+            self.decisions.pop();
+            self.apply_decision(id, time_us, now_us);
+        }
         Ok(())
+    }
+
+    fn apply_decision(&mut self, id: u64, decision_time_us: u64, now_us: u64) {
+        let request = self.requests.find_request(id);
+        let Some(request) = request.filter(|request| request.decision_time_us == decision_time_us)
+        else {
+            return;
+        };
+        let counts = &mut self.recorder.statistics.routing;
+        let (gateway, count) = match self.balancer.decide_attempt(&mut request.attempts, now_us) {
+            Decision::Wait(time_us) => return self.schedule_decision(id, time_us),
+            Decision::Retry(gateway) if request.is_refused => {
+                (gateway, &mut counts.retried_refusal_count)
+            }
+            Decision::Retry(gateway) => (gateway, &mut counts.retry_count),
+            Decision::Hedge(gateway) => (gateway, &mut counts.hedge_count),
+        };
+        *count += 1;
+        request.is_refused = false;
+        self.schedule_decision(id, now_us + self.balancer.get_hedge_delay_us());
+        self.send_attempt(id, gateway, now_us);
     }
 
     fn expire_requests(&mut self, now_us: u64, start_us: u64) {
@@ -168,8 +262,12 @@ impl<'a> Worker<'a> {
         while let Some((id, request)) = self.requests.find_oldest()
             && now_us >= start_us + request.arrival.scheduled_us + timeout_us
         {
-            self.recorder
-                .record_failure(request, Outcome::TimedOut, true, now_us);
+            let outcome = if request.is_refused {
+                Outcome::Refused
+            } else {
+                Outcome::TimedOut
+            };
+            self.recorder.record_failure(request, outcome, now_us);
             self.requests.remove_request(id);
         }
     }

@@ -94,6 +94,82 @@ fn several_processes_share_the_reference_mix_and_one_log_reader() {
 }
 
 #[test]
+fn coordinated_processes_share_the_preload_and_their_reports_are_pooled() {
+    let cluster = Cluster::start("small");
+    let workload_path = get_protocol_path("workloads/file-system.toml");
+    for option in ["--seed=1", "--reuse-keys"] {
+        let address = TcpListener::bind("127.0.0.1:0")
+            .unwrap()
+            .local_addr()
+            .unwrap();
+        let benches = [0, 1, 2].map(|index| {
+            let arguments = format!("--rate 450 --duration 1 --fault 0.5:mark {option} --process-count 3 --process-index {index} --coordinator {address}");
+            spawn_bench(&cluster, &workload_path, &arguments)
+        });
+        let reports = benches.map(wait_for_report);
+        let paths = [0, 1, 2].map(|index| {
+            let path = cluster.get_directory().join(format!("report-{index}.json"));
+            std::fs::write(&path, reports[index].to_string()).unwrap();
+            path
+        });
+        let pool_reports = |paths| {
+            cluster
+                .create_metastore_command(&["pool", "--json"])
+                .args(paths)
+                .output()
+                .unwrap()
+        };
+        let pooled: Value =
+            serde_json::from_str(&expect_success(pool_reports(&paths[..]))).unwrap();
+        let list_values = |pointer| {
+            reports
+                .iter()
+                .map(move |report| report.pointer(pointer).unwrap().as_f64().unwrap())
+        };
+        for pointer in [
+            "/rate",
+            "/commits/success_count",
+            "/timeline/0/reads/success_count",
+        ] {
+            assert_eq!(
+                pooled.pointer(pointer).unwrap().as_f64(),
+                Some(list_values(pointer).sum())
+            );
+        }
+        assert_eq!(
+            pooled["commit_max_ms"].as_f64(),
+            list_values("/commit_max_ms").reduce(f64::max)
+        );
+        for pointer in ["/commit_p50_ms", "/timeline/0/commit_latency/p99_ms"] {
+            let latency_ms = pooled.pointer(pointer).unwrap().as_f64().unwrap();
+            assert!(
+                list_values(pointer).any(|other| other <= latency_ms)
+                    && list_values(pointer).any(|other| other >= latency_ms)
+            );
+        }
+        assert_eq!(pooled["faults"].as_array().unwrap().len(), 1);
+        assert!(pooled["leases"].is_object());
+        assert_eq!(pool_reports(&paths[..2]).status.code(), Some(2));
+    }
+}
+
+#[test]
+fn failing_gateway_costs_no_commit() {
+    let workload_path = get_protocol_path("workloads/small.toml");
+    // The fault outlasts the timeout of the requests that it meets.
+    for action in ["partition", "pause", "kill"] {
+        let cluster = Cluster::start("small");
+        let arguments = format!("--rate 200 --duration 2 --fault 0.5:{action}:gateway-0");
+        let report = wait_for_report(spawn_bench(&cluster, &workload_path, &arguments));
+        assert_eq!(report["failed_commit_count"], 0, "{action}: {report:#}");
+        assert!(
+            report["move_count"].as_u64() > Some(0),
+            "{action}: {report:#}"
+        );
+    }
+}
+
+#[test]
 fn scans_of_large_groups_verify() {
     let cluster = Cluster::start("small");
     let original =

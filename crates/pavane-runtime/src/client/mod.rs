@@ -95,6 +95,14 @@ impl Client {
         async { pavane_core::decode(&response.await?).map_err(ClientError::MalformedResponse) }
     }
 
+    /// Like [`Self::call`], for the Borsh encoding of a `C`.
+    pub async fn call_encoded<C: Call>(&self, request: &[u8]) -> Result<C::Response, ClientError> {
+        let response = self.send_packet(|output, id| {
+            codec::encode_request_with::<C>(output, id, |output| output.extend_from_slice(request));
+        });
+        pavane_core::decode(&response.await?).map_err(ClientError::MalformedResponse)
+    }
+
     /// Returns whether the connection has ended. Later calls are refused as unavailable.
     pub fn is_closed(&self) -> bool {
         self.connection.shared.is_closed()

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::workload::{Nonce, verify_value};
 
 /// The count of violations of each kind that keep their description.
 const MAX_EXAMPLE_COUNT: usize = 5;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ViolationKind {
     /// A request takes effect before one that was answered before it was sent.
@@ -36,14 +36,14 @@ pub enum ViolationKind {
     MalformedResponse,
 }
 
-#[derive(Debug, Default, Serialize)]
+#[derive(Debug, Default, Deserialize, Serialize)]
 pub struct ViolationSummary {
     pub count: u64,
     pub examples: Vec<String>,
 }
 
 /// Counts of violations by kind, with the first descriptions.
-#[derive(Debug, Default, Serialize)]
+#[derive(Debug, Default, Deserialize, Serialize)]
 pub struct Violations(pub BTreeMap<ViolationKind, ViolationSummary>);
 
 impl Violations {

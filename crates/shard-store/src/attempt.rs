@@ -3,7 +3,6 @@
 use crate::Commit;
 use pavane::prelude::*;
 use sequencer::TransactionId;
-use std::cmp::Reverse;
 
 /// What a participant is asked to do with a commit.
 #[pavane::data]
@@ -90,22 +89,5 @@ impl Attempt {
 
     pub fn is_home(&self) -> bool {
         self.get_part().is_none_or(|part| part.is_home)
-    }
-
-    /// Returns [`Header::start_cut`], or 0 for an attempt that takes no locks.
-    pub fn get_start_cut(&self) -> u64 {
-        self.get_part().map_or(0, |part| part.header.start_cut)
-    }
-
-    /// Orders attempts from old to young, equally at every shard. A retry keeps its rank among other
-    /// requests, and precedes its own earlier attempts. An attempt that takes no locks is the oldest.
-    pub fn get_age_key(&self) -> impl Ord {
-        let header = self.get_part().map(|part| part.header);
-        (
-            header.map(|header| header.start_cut),
-            self.commit.request_id,
-            &self.commit.client_id,
-            Reverse(header.map(|header| header.id)),
-        )
     }
 }

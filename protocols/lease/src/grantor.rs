@@ -2,10 +2,19 @@
 
 use crate::{Grantor, LEASE_PREFIX, Terms, Transfer};
 use pavane::prelude::*;
-use two_phase_commit::{Key, Status};
+use two_phase_commit::{Action, Attempt, Blocker, Key, Waiter};
 
 /// The client id of expiries in the global log. Their request id is the expired token.
 const EXPIRY_CLIENT_ID: &str = "!expiry";
+
+/// The answer to a renewal.
+#[pavane::data]
+#[derive(Copy)]
+pub(crate) struct Renewal {
+    pub is_current: bool,
+    /// It may be revealed once this many entries of the shard's log have positions.
+    required_count: u64,
+}
 
 impl Grantor {
     /// Renewals are not stored, so after a start every lease gets its full time again.
@@ -32,10 +41,15 @@ impl Grantor {
         }
     }
 
-    /// Returns whether `token` is current. The answer waits until the key's version has a position.
-    pub(crate) fn renew_lease(&mut self, key: &Key, token: u64, context: &Context) -> Status<bool> {
+    /// Restarts the timer if `token` is current. Returns `None` unless the shard serves.
+    pub(crate) fn renew_lease(
+        &mut self,
+        key: &Key,
+        token: u64,
+        context: &Context,
+    ) -> Option<Renewal> {
         if !self.participant.source.is_serving() {
-            return Status::Unconfirmed;
+            return None;
         }
         let is_current = self
             .participant
@@ -44,37 +58,44 @@ impl Grantor {
         if is_current {
             self.restart_timer(key.clone(), context);
         }
-        self.participant.require_position_of(key, is_current)
+        Some(Renewal {
+            is_current,
+            required_count: self.participant.get_required_count_of(key),
+        })
     }
 
-    pub(crate) fn continue_renewal(
-        &mut self,
-        key: &Key,
-        token: u64,
-        status: Status<bool>,
-        context: &Context,
-    ) -> Status<bool> {
-        match status {
-            Status::Unconfirmed => self.renew_lease(key, token, context),
-            _ => status.confirm_coverage(),
+    /// Holds once `renewal` may be revealed or, without one, once the shard serves.
+    pub(crate) fn can_answer(&self, renewal: Option<Renewal>) -> Condition {
+        match renewal {
+            Some(renewal) => self.participant.source.is_covered(renewal.required_count),
+            None => self.participant.source.can_serve(),
         }
     }
 
-    /// Deletes the lease, unless it was renewed or transferred after its timer expired.
-    pub(crate) fn expire_lease(&mut self, key: &Key) -> Status<bool> {
-        let is_extended =
-            self.expiry_timers.is_set(key) || self.participant.changed_keys.contains(key);
-        let Some((_, token)) = self.participant.get_newest(key).filter(|_| !is_extended) else {
-            return Status::Done(false);
-        };
-        let (client_id, key) = (EXPIRY_CLIENT_ID.into(), key.clone());
+    /// Returns the deletion of the lease `key` under its current token, or under the invalid token 0.
+    pub(crate) fn create_expiry(&self, key: &Key) -> Attempt {
+        let token = self.participant.get_newest(key).map_or(0, |entry| entry.1);
         let expiry = Transfer {
-            client_id,
+            client_id: EXPIRY_CLIENT_ID.into(),
             request_id: token,
-            key,
+            key: key.clone(),
             token: Some(token),
             terms: None,
         };
-        self.participant.apply_local_commit(expiry.to_commit())
+        Attempt::new(expiry.to_commit(), Action::Apply)
+    }
+
+    /// Applies `expiry`, unless the lease was renewed or transferred after its timer expired, or
+    /// returns what it must wait for.
+    pub(crate) fn expire_lease(
+        &mut self,
+        key: &Key,
+        expiry: &Attempt,
+        waiter: Waiter,
+    ) -> Option<Blocker> {
+        if self.expiry_timers.is_set(key) || self.participant.changed_keys.contains(key) {
+            return None;
+        }
+        self.participant.apply_local_commit(expiry, waiter)
     }
 }

@@ -13,9 +13,10 @@ pub use holder::{Grant, HolderCounters};
 pub use record::{LEASE_PREFIX, Terms, Transfer, get_lease_key};
 pub use scenarios::{describe_system, list_scenarios, nodes};
 
+use grantor::Renewal;
 use pavane::prelude::*;
 use std::collections::BTreeMap;
-use two_phase_commit::{Action, Attempt, Commit, Failures, Key, Outcome, Status};
+use two_phase_commit::{Action, Attempt, Blocker, Commit, Failures, Key, Outcome, Waiter};
 
 choreography! {
     protocol Leasing;
@@ -68,14 +69,14 @@ choreography! {
 
     /// Deletes a lease that was not renewed. A prepared fenced write locks the key, and goes first.
     on timer expire(key: Key) at grantor: Grantor from self.expiry_timers {
-        let mut status: Status<bool> = grantor.(self.expire_lease(&key));
-        while grantor.(status.is_waiting()) {
-            wait grantor.(self.participant.can_continue(&status));
-            grantor.{
-                self.participant.cancel_wait(&status, context);
-                status = self.expire_lease(&key);
-            }
+        let expiry: Attempt = grantor.(self.create_expiry(&key));
+        let mut waiter: Waiter = grantor.(Waiter::default());
+        while let Some(blocker) = grantor.(self.expire_lease(&key, &expiry, waiter)) {
+            let blocker: Blocker = grantor.(blocker);
+            grantor.{ self.participant.locks.add_waiter(&expiry, &mut waiter); }
+            wait grantor.(self.participant.locks.is_released(blocker, waiter));
         }
+        grantor.{ self.participant.locks.remove_waiter(&expiry, waiter, context); }
     }
 
     /// Extends a lease. Returns whether `token` is current, or `None` if the retries run out.
@@ -85,13 +86,15 @@ choreography! {
             let grantor: Grantor = coordinator.(shard);
             coordinator.((key.clone(), token)) -> grantor.lease: (Key, u64);
 
-            let mut status: Status<bool> = grantor.(self.renew_lease(&lease.0, lease.1, context));
-            while grantor.(status.is_waiting()) {
-                wait grantor.(self.participant.can_continue(&status))
-                    timeout (self.participant.wait_timeout) else { break; }
-                grantor.{ status = self.continue_renewal(&lease.0, lease.1, status, context); }
+            let mut renewal: Option<Renewal> = grantor.(self.renew_lease(&lease.0, lease.1, context));
+            while grantor.(renewal.is_none() || !self.can_answer(renewal).is_ready()) {
+                wait grantor.(self.can_answer(renewal)) timeout (self.participant.wait_timeout) else {
+                    grantor.{ renewal = None; }
+                    break;
+                }
+                grantor.{ renewal = renewal.or_else(|| self.renew_lease(&lease.0, lease.1, context)); }
             }
-            grantor.(status.into_result())? -> coordinator.is_current: bool
+            grantor.(renewal.map(|renewal| renewal.is_current))? -> coordinator.is_current: bool
                 timeout (self.get_reply_timeout(failures)) else {
                     coordinator.{ failures.count_missing_reply(); }
                     continue;

@@ -20,9 +20,9 @@ pub struct Requests {
     pub batch: Batch,
     byte_count: usize,
     /// Each with its index in [`Batch::keys`].
-    reads: VecDeque<(usize, Responder<ReadResponse>)>,
+    pub reads: VecDeque<(usize, Responder<ReadResponse>)>,
     /// Each with its index in [`Batch::commits`].
-    commits: VecDeque<(usize, Responder<CommitResponse>)>,
+    pub commits: VecDeque<(usize, Responder<CommitResponse>)>,
     /// The requests that must run again.
     pub retries: Vec<Retry>,
 }

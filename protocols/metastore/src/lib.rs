@@ -6,6 +6,7 @@
 
 mod backlog;
 mod batch;
+mod contended;
 pub mod limits;
 mod log_page;
 mod query;
@@ -27,17 +28,18 @@ pub use two_phase_commit::{ByteString, ClientId, Condition, Item, Key, LogEntry,
 
 use backlog::Backlog;
 use batch::{Batches, Requests, Retry};
+use contended::{DelayedReads, PreparedCommits, create_query};
 use lease::{Terms, Transfer};
 use limits::{refuse_as_invalid, validate_key, validate_transfer};
 use pavane::prelude::*;
 use query::{Answer, Answers, Query, ShardQuery, clamp_length};
 use responses::{convert_lease_outcome, convert_outcome, refuse_as_unavailable};
 use routing::{ReadRoute, Route, find_shard, plan_commit};
-use sequencer::Snapshot;
+use sequencer::{Snapshot, Transaction, Verdict};
 use std::collections::BTreeMap;
 use storage_node::{Instruction, Policy, Rotation, get_successor};
 use transactions::{RequestIds, Transactions};
-use two_phase_commit::{Action, Attempt, Batch, BatchReply, Commit, Failures, Outcome};
+use two_phase_commit::{Action, Attempt, Batch, BatchReply, Commit, Failures, Mark, Outcome};
 
 choreography! {
     protocol Metastore;
@@ -168,6 +170,13 @@ choreography! {
                 spawn retry_requests(shard_index, requests.retries) at gateway;
                 return;
             }
+        if gateway.(!reply.prepared.is_empty()) {
+            let commits: PreparedCommits = gateway.(requests.take_prepared_commits(&reply));
+            spawn decide_commits(shard_index, commits, std::mem::take(&mut reply.prepared)) at gateway;
+        }
+        if let Some(mark) = gateway.(reply.read_mark.take()) {
+            spawn continue_reads(shard_index, requests.take_delayed_reads(&reply), mark) at gateway;
+        }
         loop {
             let awaited: Option<u64> =
                 gateway.(self.answer_requests((shard_index, shard), &mut requests, &mut reply, context));
@@ -180,6 +189,23 @@ choreography! {
                     gateway.{ reply = BatchReply::default(); }
                 }
         }
+    }
+
+    /// Has the cut order the `commits` of one batch among the transactions that write their keys.
+    procedure decide_commits(shard_index: usize, commits: PreparedCommits, transactions: Vec<Transaction>)
+        at gateway: Gateway
+    {
+        let verdicts: Vec<Verdict> = call sequencer::decide(transactions) at gateway;
+        spawn retry_requests(shard_index, self.answer_prepared_commits(shard_index, commits, verdicts, context))
+            at gateway;
+    }
+
+    /// Repeats the `reads` of one batch, which wait at the shard for the transactions before `mark`.
+    procedure continue_reads(shard_index: usize, reads: DelayedReads, mark: Mark) at gateway: Gateway {
+        let shard: Member = gateway.(context.get_member_at::<Shard>(shard_index));
+        let items: Option<Vec<Option<Item>>> =
+            call two_phase_commit::read_keys(shard, create_query(&reads, mark)) at gateway;
+        spawn retry_requests(shard_index, self.answer_delayed_reads(shard_index, reads, items, context)) at gateway;
     }
 
     /// Runs each request by itself, because its key was locked or a message was lost.

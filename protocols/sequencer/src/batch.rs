@@ -13,7 +13,7 @@ use pavane::prelude::*;
 struct Update {
     progress: Progress,
     abort_floor: u64,
-    /// Positions are relative to the first transaction of the cut.
+    /// Positions are relative to the first transaction of the cut, and versions are not yet set.
     decisions: Vec<Decision>,
 }
 
@@ -115,7 +115,6 @@ impl Batch {
             base_cut,
             ref sources,
             ref uncovered,
-            version,
             ..
         } = *transaction;
         let aborted =
@@ -138,7 +137,7 @@ impl Batch {
         let decision = Decision {
             id,
             position: self.accepted.len() as u64,
-            version,
+            version: 0,
         };
         self.updates
             .merge(&sources.map_members(|_| ()), |update, ()| {
@@ -148,7 +147,12 @@ impl Batch {
         self.transaction_bytes += transaction.byte_count;
     }
 
-    pub(crate) fn build_cut(&self, ledger: &Ledger, retained_bytes: u64) -> Cut {
+    pub(crate) fn build_cut(
+        &self,
+        ledger: &Ledger,
+        retained_bytes: u64,
+        version_offset: u64,
+    ) -> Cut {
         let (empty_record, empty_update) = (SourceRecord::default(), Update::default());
         let get_record = |source| ledger.sources.get(source).unwrap_or(&empty_record);
         let get_update = |source| self.updates.get(source).unwrap_or(&empty_update);
@@ -192,8 +196,9 @@ impl Batch {
                 byte_count: progress.byte_count,
                 decisions: decisions
                     .map(|decision| Decision {
+                        id: decision.id,
                         position: transaction_position + decision.position,
-                        ..*decision
+                        version: version_offset + transaction_position + decision.position,
                     })
                     .collect(),
                 abort_floor: record.abort_floor.max(update.abort_floor),
@@ -218,7 +223,11 @@ impl Batch {
         sequencer: &Sequencer,
     ) -> Notice {
         let positions = cut.end.position - self.accepted.len() as u64..;
-        let committed = self.accepted.iter().zip(positions.map(Verdict::Committed));
+        let create_verdict = |position| Verdict::Committed {
+            position,
+            version: sequencer.sessions.version_offset + position,
+        };
+        let committed = self.accepted.iter().zip(positions.map(create_verdict));
         let refused = self.refused.iter().map(|entry| (entry, Verdict::Refused));
         let verdicts = committed
             .chain(refused)

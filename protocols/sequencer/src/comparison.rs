@@ -1,7 +1,7 @@
 //! The sequencer's half of the comparison of histories.
 
 use crate::ledger::{Boundary, SourceRecord};
-use crate::session::{Claim, Grant, Session};
+use crate::session::{Claim, Grant, Session, compute_version_floor};
 use crate::{
     Batch, Cut, Decision, Health, Report, Run, Sequencer, SessionId, Slice, Source, Transaction,
     format_members,
@@ -17,6 +17,8 @@ pub struct Sessions {
     /// [`Recovery::id`] of the sequencer, once every source has confirmed its history.
     recovery_id: u64,
     restore_time_ms: u64,
+    /// A transaction's version exceeds its position by this much. No other entry's does by more.
+    pub(crate) version_offset: u64,
     records: MemberMap<SessionRecord>,
 }
 
@@ -136,6 +138,9 @@ impl Sequencer {
             self.sessions.recovery_id = self.recovery_id;
             self.sessions.restore_time_ms = last_restore_time_ms.max(self.restore_time_ms);
             self.open_claimed_sessions(accepts_loss);
+            let next_version = compute_version_floor(self.sessions.restore_time_ms) + 1;
+            let offset = next_version.saturating_sub(self.ledger.end.position);
+            self.sessions.version_offset = offset.max(self.sessions.version_offset);
         }
         context.set_problem(self.get_health(context).into_problem());
     }
@@ -313,7 +318,8 @@ impl Sequencer {
             applied_cuts: MemberMap::new(),
         });
         let batch = Batch::from_applied_cuts(differing.map_values(|_, _| u64::MAX));
-        self.ledger.apply_change(batch.build_cut(&self.ledger, 0));
+        self.ledger
+            .apply_change(batch.build_cut(&self.ledger, 0, 0));
     }
 
     pub(crate) fn get_health(&self, context: &Context) -> Health {

@@ -15,6 +15,7 @@ mod batch;
 mod comparison;
 mod health;
 mod ledger;
+mod proposals;
 mod scenarios;
 mod session;
 mod source;
@@ -122,6 +123,8 @@ choreography! {
         cut_number: u64,
         /// The recent runs of each source.
         runs: MemberMap<RecentRuns>,
+        /// The transactions that the sequencer has yet to be asked for. Each belongs to a frame.
+        proposals: Vec<Transaction>,
         /// The verdicts that frames wait for.
         verdicts: BTreeMap<TransactionId, Option<Verdict>>,
         /// The number in the last transaction id.
@@ -150,7 +153,7 @@ choreography! {
         when (self.batch.is_cut_needed()) interval (self.cut_interval)
     {
         let batch: Batch = sequencer.(std::mem::take(&mut self.batch));
-        let cut: Cut = sequencer.(batch.build_cut(&self.ledger, self.retained_bytes));
+        let cut: Cut = sequencer.(batch.build_cut(&self.ledger, self.retained_bytes, self.sessions.version_offset));
         sequencer.{ self.ledger.apply_change(cut.clone()); }
 
         let subscribers: [Subscriber] = sequencer.(context.list_members::<Subscriber>());
@@ -179,18 +182,24 @@ choreography! {
         }
     }
 
-    /// Asks for a prepared transaction to be committed. Call it at most once for each id.
-    procedure decide(transaction: Transaction) -> Verdict at subscriber: Subscriber {
-        let id: TransactionId = subscriber.(transaction.id);
-        subscriber.{ self.verdicts.insert(id, None); }
-        let sequencer: Sequencer = subscriber.(context.get_single_member::<Sequencer>());
-        subscriber.(transaction) -> sequencer.transaction: Transaction when (self.has_current_votes(&transaction));
-        sequencer.{ self.batch.add_transaction(&self.ledger, subscriber, &transaction, context); }
+    /// Asks for prepared transactions to be committed, and returns their verdicts. Pass each id at most once.
+    procedure decide(transactions: Vec<Transaction>) -> Vec<Verdict> at subscriber: Subscriber {
+        let ids: Vec<TransactionId> = subscriber.(self.add_proposals(transactions));
+        wait subscriber.(self.has_verdicts(&ids)) timeout (self.cut_timeout) else {}
+        return subscriber.(ids.iter().map(|&id| self.take_verdict(id)).collect());
+    }
 
-        wait subscriber.(self.has_verdict(id)) timeout (self.cut_timeout) else {
-            return subscriber.(self.take_verdict(id));
+    /// Sends the transactions of all recent calls of `decide` in one message.
+    on condition propose at subscriber: Subscriber when (!self.proposals.is_empty()) {
+        let sequencer: Sequencer = subscriber.(context.get_single_member::<Sequencer>());
+        subscriber.(std::mem::take(&mut self.proposals)) -> sequencer.transactions: Vec<Transaction>;
+        sequencer.{
+            for transaction in &transactions {
+                if self.has_current_votes(transaction) {
+                    self.batch.add_transaction(&self.ledger, subscriber, transaction, context);
+                }
+            }
         }
-        return subscriber.(self.take_verdict(id));
     }
 
     /// Returns the end of the global log at some time after the call, or `None` after a timeout.

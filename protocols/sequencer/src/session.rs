@@ -6,7 +6,7 @@
 use crate::{Health, Progress, Slice, Source, TransactionId};
 use pavane::prelude::*;
 
-/// The versions that one source may use in a millisecond, on average since the last restore. Floors
+/// The versions that the cluster may use in a millisecond, on average since the last restore. Floors
 /// stay below 2^53, the limit of JavaScript's integers, until the year 2109.
 const VERSIONS_PER_MILLISECOND: u64 = 2048;
 
@@ -54,6 +54,10 @@ pub struct Grant {
     pub(crate) slices: Vec<Slice>,
 }
 
+pub(crate) fn compute_version_floor(restore_time_ms: u64) -> u64 {
+    restore_time_ms.saturating_mul(VERSIONS_PER_MILLISECOND)
+}
+
 impl Source {
     /// Whether the including role may answer requests and append entries.
     pub fn is_serving(&self) -> bool {
@@ -79,9 +83,7 @@ impl Source {
     /// Returns a number above every version that was issued before the last restore, even in the
     /// part of the history that the restore discarded.
     pub fn get_version_floor(&self) -> u64 {
-        self.session
-            .restore_time_ms
-            .saturating_mul(VERSIONS_PER_MILLISECOND)
+        compute_version_floor(self.session.restore_time_ms)
     }
 
     /// Sets the undecided transactions, and the position of the last one that was applied. A role that

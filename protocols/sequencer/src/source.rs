@@ -80,10 +80,10 @@ impl Source {
         })
     }
 
-    /// Whether a received slice that is not yet taken commits the transaction `id`.
-    pub fn has_decision(&self, id: TransactionId) -> bool {
-        let mut decisions = self.inbox.iter().flat_map(|slice| &slice.decisions);
-        decisions.any(|decision| decision.id == id)
+    /// Returns a base cut that is recent, and not below any abort floor that this source has requested.
+    pub fn get_base_cut(&self) -> u64 {
+        let abort_floor = self.applied.abort_floor.max(self.requested_floor);
+        self.get_received_cut().max(abort_floor)
     }
 
     /// Takes the next slice. The caller must apply its decisions in the same step.

@@ -52,8 +52,6 @@ pub struct Transaction {
     pub sessions: MemberMap<SessionId>,
     /// The logs that had entries without a position when they voted. Those precede the transaction.
     pub uncovered: MemberMap<Progress>,
-    /// A number that is passed on to every source with the decision.
-    pub version: u64,
     /// The size of its entry in the global log.
     pub byte_count: u64,
 }
@@ -62,8 +60,13 @@ pub struct Transaction {
 #[pavane::data]
 #[derive(Copy)]
 pub enum Verdict {
-    /// It has this position.
-    Committed(u64),
+    /// It took effect.
+    Committed {
+        /// [`Decision::position`].
+        position: u64,
+        /// [`Decision::version`].
+        version: u64,
+    },
     /// It was below an abort floor, and will never commit.
     Refused,
     /// The request or the cut was lost. Only its sources will learn the decision.
@@ -108,7 +111,8 @@ pub struct Decision {
     pub id: TransactionId,
     /// The position of the transaction.
     pub position: u64,
-    /// [`Transaction::version`].
+    /// Exceeds the version of every earlier entry of the global log, provided that a source gives
+    /// each of its own entries one more than its highest version or its [version floor](crate::Source::get_version_floor).
     pub version: u64,
 }
 

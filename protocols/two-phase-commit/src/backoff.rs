@@ -1,6 +1,6 @@
 //! When an operation stops retrying, and how long each attempt waits.
 
-use crate::{Attempt, Coordinator};
+use crate::Coordinator;
 use pavane::prelude::*;
 
 /// An attempt that is busy at one shard locks its keys at all others until it is aborted. Transactions
@@ -21,10 +21,10 @@ pub struct Failures {
 }
 
 impl Failures {
-    /// Returns the failures that precede `attempt`: one if it is a retry.
-    pub(crate) fn count_before(attempt: &Attempt) -> Self {
+    /// Returns the failures that precede an attempt: one if it `is_retry`.
+    pub(crate) fn count_before(is_retry: bool) -> Self {
         Self {
-            weight: attempt.is_retry.into(),
+            weight: is_retry.into(),
         }
     }
 

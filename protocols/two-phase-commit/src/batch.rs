@@ -1,13 +1,14 @@
 //! Reads and single-shard commits that share one message to a participant.
 //!
-//! Nothing in a batch waits at the participant. An operation that meets a lock is left unanswered,
-//! and its coordinator runs it again by itself.
+//! Nothing in a batch waits at the participant. An operation that would have to is left unanswered,
+//! and its coordinator runs it again.
 
+use crate::participant::Obstacle;
 use crate::{
-    Action, Attempt, Commit, Coordinator, Key, Outcome, Participant, Reading, Reply, Status,
+    Action, Attempt, Commit, Coordinator, Key, Mark, Outcome, Participant, Reading, Reply, Waiter,
 };
 use pavane::prelude::*;
-use sequencer::SessionId;
+use sequencer::{SessionId, Transaction};
 
 /// Independent operations on one shard.
 #[pavane::data]
@@ -23,9 +24,32 @@ pub struct Batch {
 #[pavane::data]
 #[derive(Copy)]
 pub struct Receipt {
-    reply: Reply,
+    /// The answer.
+    pub reply: Reply,
     /// It may be revealed once this many entries of the shard's log have positions.
     pub required_count: u64,
+}
+
+impl Receipt {
+    pub(crate) fn create_conflict(required_count: u64) -> Self {
+        Self {
+            reply: Reply::Finished(Outcome::Conflict),
+            required_count,
+        }
+    }
+}
+
+impl From<Reply> for Receipt {
+    fn from(reply: Reply) -> Self {
+        let required_count = match reply {
+            Reply::Appended { index, .. } => index + 1,
+            _ => 0,
+        };
+        Self {
+            reply,
+            required_count,
+        }
+    }
 }
 
 /// The answers to a [`Batch`], in its order. An operation without one had no effect.
@@ -38,44 +62,50 @@ pub struct BatchReply {
     pub readings: Vec<Option<Reading>>,
     /// One for each commit.
     pub receipts: Vec<Option<Receipt>>,
+    /// One for each receipt with [`Reply::Prepared`], to be passed to `sequencer::decide`.
+    pub prepared: Vec<Transaction>,
+    /// If a key has no reading, the mark with which [`read_keys`](crate::read_keys) continues.
+    pub read_mark: Option<Mark>,
 }
 
 impl Participant {
     /// Runs the reads first, so that they need not wait for the positions of the batch's commits.
     pub fn run_batch(&mut self, batch: Batch, context: &mut Context) -> BatchReply {
         self.store.prefetch_batch(&batch.keys, &batch.commits);
-        let readings = if self.source.is_serving() {
-            self.read_unlocked_keys(&batch.keys)
-        } else {
-            vec![None; batch.keys.len()]
-        };
+        if self.source.has_urgent_slice() {
+            self.apply_slices(context);
+        }
+        let readings = self.read_current_keys(&batch.keys, Mark::LATEST);
+        let is_incomplete = readings.iter().any(Option::is_none);
+        let read_mark = is_incomplete.then(|| self.locks.mark_read(&batch.keys, Mark::LATEST));
+        let mut prepared = Vec::new();
         let commits = batch.commits.into_iter();
-        let receipts = commits.map(|commit| self.try_commit(commit, context));
+        let receipts = commits.map(|commit| self.try_commit(commit, &mut prepared, context));
         BatchReply {
             readings,
             receipts: receipts.collect(),
             session: self.source.get_session_id(),
+            prepared,
+            read_mark,
         }
     }
 
-    fn try_commit(&mut self, commit: Commit, context: &mut Context) -> Option<Receipt> {
-        let status = self.begin_attempt(&Attempt::new(commit, Action::Apply), context);
-        let (required_count, reply) = match status {
-            Status::Done(reply @ Reply::Appended { index, .. }) => (index + 1, reply),
-            Status::Done(reply) => (0, reply),
-            Status::Uncovered(count, reply) if count > self.source.get_covered_count() => {
-                (count, reply)
-            }
-            Status::Uncovered(_, reply) => (0, self.resolve_position(reply)),
-            Status::Locked(_) | Status::Queued(..) | Status::Unconfirmed => {
-                self.cancel_wait(&status, context);
-                return None;
-            }
-        };
-        Some(Receipt {
-            reply,
-            required_count,
-        })
+    fn try_commit(
+        &mut self,
+        commit: Commit,
+        prepared: &mut Vec<Transaction>,
+        context: &mut Context,
+    ) -> Option<Receipt> {
+        let attempt = Attempt::new(commit, Action::Apply);
+        let content_hash = attempt.get_content_hash();
+        match self.check_attempt(&attempt, content_hash, Waiter::default(), context) {
+            None => Some(
+                self.execute_commit(attempt.commit, content_hash, prepared, context)
+                    .into(),
+            ),
+            Some(Obstacle::Answered(receipt)) => Some(receipt),
+            Some(Obstacle::Blocked(_)) => None,
+        }
     }
 }
 

@@ -3,6 +3,9 @@
 //! A commit on one shard is appended to that shard's log, and a cut gives it a position. A commit on
 //! several shards is a two-phase commit whose decision is the cut, so no coordinator holds state
 //! that anyone waits for. Either way it takes one round at the shards and one at the sequencer.
+//!
+//! The cut also orders the transactions that write one key, and gives them their versions, so they
+//! are prepared concurrently (journal/hot-keys.md). Only a condition excludes other writers.
 
 mod backoff;
 mod batch;
@@ -16,10 +19,10 @@ mod undo;
 
 pub use backoff::Failures;
 pub use batch::{Batch, BatchReply, Receipt};
-pub use locks::Locks;
-pub use participant::{Counters, Status};
+pub use locks::{Blocker, Locks, Mark, Waiter};
+pub use participant::Counters;
 pub use reads::{KeyQuery, Page, PageLimit, Reading};
-pub use reply::Reply;
+pub use reply::{Reply, convert_verdict};
 pub use scenarios::{describe_system, list_scenarios, nodes};
 pub use shard_store::{
     Action, Attempt, ByteString, ClientId, Commit, Condition, Header, Item, Key, LogEntry,
@@ -28,9 +31,10 @@ pub use shard_store::{
 pub use transaction::Plan;
 pub use undo::UndoQueue;
 
-use participant::OUTCOME_MARK_COUNT;
+use participant::{OUTCOME_MARK_COUNT, Obstacle};
 use pavane::prelude::*;
-use sequencer::{SessionId, TransactionId, Verdict};
+use reads::get_required_count;
+use sequencer::{SessionId, Transaction, TransactionId, Verdict};
 use std::collections::{BTreeSet, VecDeque};
 use transaction::{Retries, Tally, Vote};
 
@@ -62,6 +66,8 @@ choreography! {
         durable counters: Cell<Counters>,
         /// The locks of the undecided parts.
         locks: Locks,
+        /// The commits on this shard alone that were prepared since the start.
+        own_part_count: u64,
         /// One timer for each undecided part.
         prepare_timers: Timers<TransactionId>,
         /// Recently replaced entries.
@@ -99,25 +105,71 @@ choreography! {
         participant.{ self.restore_state(context); }
     }
 
+    /// Waits until `attempt` may take effect, which it must do in the same step. Otherwise it returns
+    /// the reply that rejects it. The attempt is handed back, so that its values are not copied.
+    procedure admit_attempt(attempt: Attempt) -> (Attempt, Option<Reply>) at participant: Participant {
+        wait participant.(self.source.can_serve()) timeout (self.wait_timeout) else {
+            return participant.((attempt, Some(Reply::TimedOut)));
+        }
+        let mut waiter: Waiter = participant.(Waiter::default());
+        let mut rejection: Option<Receipt> = participant.(None);
+        while participant.(rejection.is_none()) {
+            match participant.(self.check_attempt(&attempt, attempt.get_content_hash(), waiter, context)) {
+                None => { break; }
+                // A condition has failed, or the request already has an outcome.
+                Some(Obstacle::Answered(receipt)) => { participant.{ rejection = Some(receipt); } }
+                // A transaction waits only for younger ones ("wait-die", Rosenkrantz et al., 1978), so
+                // waits form no cycle. A commit on one shard holds no lock, and counts as the oldest.
+                Some(Obstacle::Blocked(Blocker { is_older: true, .. })) => {
+                    participant.{ rejection = Some(Reply::Busy.into()); }
+                }
+                Some(Obstacle::Blocked(blocker)) => {
+                    let blocker: Blocker = participant.(blocker);
+                    participant.{ self.locks.add_waiter(&attempt, &mut waiter); }
+                    wait participant.(self.locks.is_released(blocker, waiter)) timeout (self.wait_timeout) else {
+                        participant.{ rejection = Some(Reply::TimedOut.into()); }
+                    }
+                }
+            }
+        }
+        participant.{ self.locks.remove_waiter(&attempt, waiter, context); }
+        if let Some(receipt) = participant.(rejection) {
+            let reply: Reply = call await_position(receipt) at participant;
+            return participant.((attempt, Some(reply)));
+        }
+        return participant.((attempt, None));
+    }
+
+    /// Returns the reply of `receipt` once the entries that it reveals have positions.
+    procedure await_position(receipt: Receipt) -> Reply at participant: Participant {
+        wait participant.(self.source.is_covered(receipt.required_count)) timeout (self.wait_timeout) else {
+            return participant.(Reply::TimedOut);
+        }
+        return participant.(self.resolve_position(receipt.reply));
+    }
+
     /// Runs an attempt whose keys are all on `shard`, until it has an outcome.
     procedure commit_on_shard(shard: Member, first_attempt: Attempt) -> Outcome at coordinator: Coordinator {
         let mut attempt: Attempt = coordinator.(first_attempt);
-        let mut failures: Failures = coordinator.(Failures::count_before(&attempt));
+        let mut failures: Failures = coordinator.(Failures::count_before(attempt.is_retry));
         while coordinator.(self.can_attempt(failures)) {
             coordinator.{ attempt.is_retry = failures.is_retry(); }
             let participant: Participant = coordinator.(shard);
             coordinator.(attempt) -> participant.attempt: Attempt;
 
-            let mut status: Status<Reply> = participant.(self.begin_attempt(&attempt, context));
-            while participant.(status.is_waiting()) {
-                wait participant.(self.can_continue(&status)) timeout (self.wait_timeout) else {
-                    participant.{ self.cancel_wait(&status, context); }
-                    break;
-                }
-                participant.{ status = self.continue_attempt(&attempt, status, context); }
+            let admission: (Attempt, Option<Reply>) = call admit_attempt(attempt) at participant;
+            let is_retry: bool = participant.(admission.0.is_retry);
+            let mut prepared: Vec<Transaction> = participant.(Vec::new());
+            let mut reply: Reply = participant.(admission.1.unwrap_or_else(|| {
+                let content_hash = admission.0.get_content_hash();
+                self.execute_commit(admission.0.commit, content_hash, &mut prepared, context)
+            }));
+            if participant.(is_retry) {
+                let resolved: Reply = call await_position(reply.into()) at participant;
+                participant.{ reply = resolved; }
             }
-            participant.((self.source.get_session_id(), status.into_result().unwrap_or(Reply::TimedOut)))
-                -> coordinator.answer: (SessionId, Reply)
+            participant.((self.source.get_session_id(), reply, prepared))
+                -> coordinator.answer: (SessionId, Reply, Vec<Transaction>)
                 timeout (self.get_reply_timeout(failures)) else {
                     coordinator.{ failures.count_missing_reply(); }
                     continue;
@@ -129,6 +181,13 @@ choreography! {
             let reply: Reply = coordinator.(answer.1);
             if let Reply::Finished(outcome) = coordinator.(reply) {
                 return coordinator.(outcome);
+            }
+            if coordinator.(reply == Reply::Prepared) {
+                // Undecided transactions write its keys, so the cut orders it among them.
+                let verdicts: Vec<Verdict> = call sequencer::decide(answer.2) at coordinator;
+                if let Some(outcome) = coordinator.(convert_verdict(verdicts[0])) {
+                    return coordinator.(outcome);
+                }
             }
             if let Reply::Appended { index, version } = coordinator.(reply) {
                 let entry: (u64, u64) = coordinator.((index, version));
@@ -155,12 +214,8 @@ choreography! {
             let participants: [Participant] = coordinator.(plan.list_shards());
             coordinator.(|shard| plan.create_prepare(shard, header)) -> participants.attempt: Attempt;
 
-            let mut status: Status<Reply> = participants.(self.begin_attempt(&attempt, context));
-            while participants.(status.is_waiting()) {
-                wait participants.(self.can_continue(&status)) timeout (self.wait_timeout) else { break; }
-                participants.{ status = self.continue_attempt(&attempt, status, context); }
-            }
-            participants.(self.create_vote(&attempt, status, context)) -> coordinator.votes: join Vote
+            let admission: (Attempt, Option<Reply>) = call admit_attempt(attempt) at participants;
+            participants.(self.prepare_part(admission.0, admission.1, context)) -> coordinator.votes: join Vote
                 until all or timeout (self.get_reply_timeout(retries.failures));
             let is_answered: bool = coordinator.(votes.is_met());
             let vote: Vote = coordinator.(votes.into_value().unwrap_or(Vote::new(Tally::TimedOut)));
@@ -169,13 +224,12 @@ choreography! {
 
             // Phase 2: the cut decides, and the shards learn it from their slices.
             if coordinator.(tally == Tally::Prepared) {
-                let version: u64 = coordinator.(vote.version);
-                let verdict: Verdict =
-                    call sequencer::decide(plan.create_transaction(header, vote)) at coordinator;
-                if let Verdict::Committed(position) = coordinator.(verdict) {
-                    return coordinator.(Outcome::Committed { position, version });
+                let verdicts: Vec<Verdict> =
+                    call sequencer::decide(vec![plan.create_transaction(header, vote)]) at coordinator;
+                if let Some(outcome) = coordinator.(convert_verdict(verdicts[0])) {
+                    return coordinator.(outcome);
                 }
-                if coordinator.(verdict == Verdict::Unknown) {
+                if coordinator.(verdicts[0] == Verdict::Unknown) {
                     // It may have committed, so it must not be aborted. The home shard will know.
                     coordinator.{ retries.failures.count_failure(); }
                     continue;
@@ -231,34 +285,42 @@ choreography! {
         participant.{ self.undo_queue.expire_elements(); }
     }
 
+    /// Makes one attempt to read each key of `query`. Returns `None` if `shard` does not answer.
+    procedure read_keys(shard: Member, query: KeyQuery) -> Option<Vec<Option<Item>>> at coordinator: Coordinator {
+        let participant: Participant = coordinator.(shard);
+        coordinator.(query) -> participant.query: KeyQuery;
+
+        // A prepared write may already be acknowledged. Those after the mark can follow the reads.
+        let mark: Mark = participant.(self.locks.mark_read(&query.keys, query.mark));
+        wait participant.(self.can_read(&query.keys, mark)) timeout (self.wait_timeout) else {}
+        let readings: Vec<Option<Reading>> = participant.(self.read_current_keys(&query.keys, mark));
+
+        // A value is revealed only once it has a position.
+        if participant.(query.is_retry) {
+            wait participant.(self.source.is_covered(get_required_count(&readings)))
+                timeout (self.wait_timeout) else {}
+        }
+        participant.((self.source.get_session_id(), self.confirm_coverage(readings)))
+            -> coordinator.answer: (SessionId, Vec<Option<Reading>>)
+            timeout (self.get_reply_timeout(Failures::count_before(query.is_retry))) else {
+                return coordinator.(None);
+            }
+        wait coordinator.(self.subscriber.is_covered(shard, answer.0, get_required_count(&answer.1)))
+            timeout (self.subscriber.cut_timeout) else {}
+        return coordinator.(Some(self.list_covered_items(shard, query.keys, answer)));
+    }
+
     /// Returns the newest item of `key` once it has a position, or `None` if the retries run out.
     procedure read_key(shard: Member, key: Key) -> Option<Item> at coordinator: Coordinator {
-        let mut query: KeyQuery = coordinator.(KeyQuery { key, is_retry: false });
         let mut failures: Failures = coordinator.(Failures::default());
         while coordinator.(self.can_attempt(failures)) {
-            coordinator.{ query.is_retry = failures.is_retry(); }
-            let participant: Participant = coordinator.(shard);
-            coordinator.(query) -> participant.query: KeyQuery;
-
-            let mut status: Status<Reading> = participant.(self.begin_read(&query));
-            while participant.(status.is_waiting()) {
-                wait participant.(self.can_continue(&status)) timeout (self.wait_timeout) else { break; }
-                participant.{ status = self.continue_read(&query, status); }
+            let query: KeyQuery =
+                coordinator.(KeyQuery { keys: vec![key.clone()], mark: Mark::LATEST, is_retry: failures.is_retry() });
+            let items: Option<Vec<Option<Item>>> = call read_keys(shard, query) at coordinator;
+            coordinator.{ if items.is_some() { failures.count_failure() } else { failures.count_missing_reply() } }
+            if let Some(item) = coordinator.(items.and_then(|mut items| items.remove(0))) {
+                return coordinator.(Some(item));
             }
-            participant.(status.into_result().map(|reading| (self.source.get_session_id(), reading)))?
-                -> coordinator.answer: (SessionId, Reading)
-                timeout (self.get_reply_timeout(failures)) else {
-                    coordinator.{ failures.count_missing_reply(); }
-                    continue;
-                }
-
-            // Counted in advance: the loop continues from here only if the attempt has failed.
-            coordinator.{ failures.count_failure(); }
-            let session: SessionId = coordinator.(answer.0);
-            let reading: Reading = coordinator.(answer.1);
-            wait coordinator.(self.subscriber.is_covered(shard, session, reading.required_count))
-                timeout (self.subscriber.cut_timeout) else { continue; }
-            return coordinator.(Some(reading.into_item(query.key)));
         }
         return coordinator.(None);
     }

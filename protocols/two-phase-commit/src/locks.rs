@@ -1,167 +1,309 @@
-//! The locks of prepared transactions.
+//! The locks of prepared transactions, and the commits that wait for them.
 //!
-//! Locks are on hashes of keys; a collision only causes a needless wait. A written key is locked
-//! exclusively, and a key that is only a condition is shared, so that writes fenced by one lease
-//! run concurrently.
+//! The cut orders writes, so any number of undecided transactions may write one key, and any number
+//! may have a condition on it. Only a write and a condition exclude each other. Locks are on hashes
+//! of keys; a collision only causes a needless wait.
 
-use crate::Commit;
+use crate::{Attempt, Commit, Key};
 use pavane::prelude::*;
 use sequencer::TransactionId;
 use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Its levels are `DECIDED` and `REMOVED`.
+/// With an id, that transaction has released its locks. Without, any lock or reservation has ended.
 const RELEASED: Signal = Signal::new("locks.released");
-const DECIDED: u64 = 1;
-const REMOVED: u64 = u64::MAX;
+
+/// A waiter keeps new writers from the keys of its conditions only after this many waits. On a hot
+/// key the first wait ends with the expected version applied, and the second with a conflict.
+const UNRESERVED_WAIT_COUNT: u32 = 2;
 
 #[pavane::data]
-struct Holder {
-    /// Pairs of a hash and whether it is locked exclusively.
-    locks: Vec<(u64, bool)>,
-    /// The single-shard commits that wait for this transaction. Until they have run, its locks keep
-    /// blocking other transactions, even after its decision.
-    waiter_count: u32,
-    is_decided: bool,
+#[derive(Copy, PartialOrd, Ord)]
+enum Mode {
+    Write,
+    Condition,
+    /// On the ids of a request, so that a shard prepares one of its attempts at a time.
+    Request,
+}
+
+type Lock = (u64, Mode);
+
+fn iter_key_locks(commit: &Commit) -> impl Iterator<Item = Lock> {
+    let writes = commit
+        .writes
+        .iter()
+        .map(|write| (xxh3_64(&write.key), Mode::Write));
+    let conditions = commit
+        .conditions
+        .iter()
+        .map(|condition| (xxh3_64(&condition.key), Mode::Condition));
+    writes.chain(conditions)
+}
+
+fn iter_locks(commit: &Commit) -> impl Iterator<Item = Lock> {
+    iter_key_locks(commit).chain([(commit.hash_ids(), Mode::Request)])
+}
+
+fn get_conflicting_lock((hash, mode): Lock) -> Lock {
+    match mode {
+        Mode::Write => (hash, Mode::Condition),
+        Mode::Condition => (hash, Mode::Write),
+        Mode::Request => (hash, Mode::Request),
+    }
+}
+
+/// Orders attempts from old to young, equally at every shard. A retry keeps its rank among other
+/// requests, and precedes its own earlier attempts. An attempt on one shard has the lowest.
+#[pavane::data]
+#[derive(Copy, Default, PartialOrd, Ord)]
+pub struct Rank([u64; 5]);
+
+impl From<&Attempt> for Rank {
+    fn from(attempt: &Attempt) -> Self {
+        attempt.get_part().map_or_else(Self::default, |part| {
+            let (id, request_id) = (part.header.id, attempt.commit.request_id);
+            Self([
+                part.header.start_cut,
+                request_id,
+                id.request_hash,
+                !id.boot_nonce,
+                !id.number,
+            ])
+        })
+    }
+}
+
+/// Separates the parts that a shard had prepared when a read arrived from those that it prepared later.
+///
+/// It stays valid at a later leader, which counts the parts that it restores as earlier than any mark.
+#[pavane::data]
+#[derive(Copy, Default, PartialOrd, Ord)]
+pub struct Mark(u64);
+
+impl Mark {
+    /// Follows all parts.
+    pub const LATEST: Self = Self(u64::MAX);
+}
+
+/// What an attempt must wait for.
+#[pavane::data]
+#[derive(Copy)]
+pub struct Blocker {
+    cause: Cause,
+    /// Whether an older attempt holds or has reserved one of the locks.
+    pub(crate) is_older: bool,
+}
+
+#[pavane::data]
+#[derive(Copy)]
+enum Cause {
+    /// An undecided transaction with a condition on a written key, or with the same request ids.
+    Holder(TransactionId),
+    /// The undecided writers of a condition's key, which has this hash.
+    Writers(u64),
+    /// The reservation of a lock by the waiter that arrived at this mark.
+    Reservation(Lock, Mark),
+}
+
+/// The waits of one attempt so far.
+#[pavane::data]
+#[derive(Copy)]
+pub struct Waiter {
+    wait_count: u32,
+    /// Taken before its first wait, and unique among waiters.
+    pub(crate) first_mark: Mark,
+    last_mark: Mark,
+}
+
+impl Default for Waiter {
+    fn default() -> Self {
+        Self {
+            wait_count: 0,
+            first_mark: Mark::LATEST,
+            last_mark: Mark::LATEST,
+        }
+    }
 }
 
 /// The locks of a shard. They are rebuilt from the prepared transactions at each start.
 #[pavane::data]
 #[derive(Default)]
 pub struct Locks {
-    /// A hash, a holder, and whether the lock is exclusive.
-    claims: BTreeSet<(u64, TransactionId, bool)>,
-    holders: BTreeMap<TransactionId, Holder>,
-}
-
-fn iter_key_locks(commit: &Commit) -> impl Iterator<Item = (u64, bool)> {
-    commit
-        .iter_keys()
-        .enumerate()
-        .map(|(index, key)| (xxh3_64(key), index < commit.writes.len()))
+    /// Each held lock, with `next_mark` at the prepare of its holder.
+    claims: BTreeSet<(Lock, Mark, TransactionId)>,
+    holders: BTreeMap<TransactionId, (Mark, Rank)>,
+    /// The locks that waiters need, by [`Waiter::first_mark`]. Later attempts do not take conflicting
+    /// ones, so overlapping holders cannot starve a waiter.
+    reservations: BTreeMap<(Lock, Mark), Rank>,
+    next_mark: Mark,
+    /// The highest mark of a holder that has committed.
+    committed_mark: Mark,
 }
 
 impl Locks {
-    /// Returns the first holder of `hash` that satisfies `is_blocking(holder, is_exclusive)`.
-    fn find_holder(
-        &self,
-        hash: u64,
-        is_blocking: impl Fn(&Holder, bool) -> bool,
-    ) -> Option<TransactionId> {
-        let mut claims = self
+    /// Iterates over the holders of `lock`, by their marks.
+    fn iter_holders(&self, lock: Lock) -> impl Iterator<Item = (Mark, TransactionId)> {
+        let claims = self
             .claims
-            .range((hash, TransactionId::default(), false)..)
-            .take_while(|claim| claim.0 == hash);
+            .range((lock, Mark::default(), TransactionId::default())..);
         claims
-            .find(|claim| is_blocking(&self.holders[&claim.1], claim.2))
-            .map(|claim| claim.1)
+            .take_while(move |claim| claim.0 == lock)
+            .map(|claim| (claim.1, claim.2))
     }
 
-    /// Returns an undecided attempt with the ids of `commit`.
-    pub(crate) fn find_earlier_attempt(&self, commit: &Commit) -> Option<TransactionId> {
+    pub(crate) fn acquire_locks(&mut self, id: TransactionId, attempt: &Attempt) {
+        let mark = self.next_mark;
+        self.claims
+            .extend(iter_locks(&attempt.commit).map(|lock| (lock, mark, id)));
+        self.holders.insert(id, (mark, attempt.into()));
+    }
+
+    pub(crate) fn release_locks(
+        &mut self,
+        id: TransactionId,
+        commit: &Commit,
+        is_committed: bool,
+        context: &mut Context,
+    ) {
+        let (mark, _) = self
+            .holders
+            .remove(&id)
+            .expect("the transaction holds locks");
+        for lock in iter_locks(commit) {
+            self.claims.remove(&(lock, mark, id));
+        }
+        if is_committed {
+            self.committed_mark = self.committed_mark.max(mark);
+        }
+        context.notify(RELEASED.with(&id));
+        context.notify(RELEASED);
+    }
+
+    /// Whether an undecided transaction writes a key that `commit` writes.
+    pub(crate) fn has_concurrent_writer(&self, commit: &Commit) -> bool {
+        let mut keys = commit.writes.iter().map(|write| &write.key);
+        keys.any(|key| !self.is_current(key, Mark::LATEST))
+    }
+
+    fn take_mark(&mut self) -> Mark {
+        let mark = self.next_mark;
+        self.next_mark.0 += 1;
+        mark
+    }
+
+    /// Returns the mark for a read of `keys`, which may already have `mark` from this or an earlier leader.
+    pub(crate) fn mark_read(&mut self, keys: &[Key], mark: Mark) -> Mark {
+        if mark < self.next_mark || self.are_current(keys, mark).is_ready() {
+            mark
+        } else {
+            self.take_mark()
+        }
+    }
+
+    /// Whether the shard has applied every write of `key` that had committed at `mark`.
+    pub(crate) fn is_current(&self, key: &[u8], mark: Mark) -> bool {
+        self.claims.is_empty() || self.is_hash_current(xxh3_64(key), mark)
+    }
+
+    /// A part that was prepared after `mark` committed after it, and slices apply in order. So on a
+    /// busy shard no read waits for a transaction whose coordinator is slow or lost.
+    fn is_hash_current(&self, hash: u64, mark: Mark) -> bool {
+        let first_writer = self.iter_holders((hash, Mode::Write)).next();
+        self.committed_mark > mark || first_writer.is_none_or(|writer| writer.0 > mark)
+    }
+
+    /// Holds once [`Self::is_current`] does for all `keys`.
+    pub(crate) fn are_current(&self, keys: &[Key], mark: Mark) -> Condition {
+        RELEASED.until(keys.iter().all(|key| self.is_current(key, mark)))
+    }
+
+    /// Returns an undecided attempt with the ids of `attempt`.
+    pub(crate) fn find_earlier_attempt(&self, attempt: &Attempt) -> Option<Blocker> {
         if self.claims.is_empty() {
             return None;
         }
-        self.find_holder(commit.hash_ids(), |holder, _| !holder.is_decided)
+        self.iter_blocking_holders((attempt.commit.hash_ids(), Mode::Request), attempt.into())
+            .next()
     }
 
-    /// Returns an undecided transaction that writes `key`.
-    pub(crate) fn find_writer(&self, key: &[u8]) -> Option<TransactionId> {
-        self.find_holder(xxh3_64(key), |holder, is_exclusive| {
-            is_exclusive && !holder.is_decided
-        })
-    }
-
-    /// Returns a transaction that blocks `commit`, which is either about to be applied or, if
-    /// `is_prepare`, about to take locks itself.
-    pub(crate) fn find_blocker(&self, commit: &Commit, is_prepare: bool) -> Option<TransactionId> {
-        iter_key_locks(commit).find_map(|(hash, is_write)| {
-            self.find_holder(hash, |holder, is_exclusive| {
-                let is_conflicting = (is_write || is_exclusive) && !holder.is_decided;
-                is_conflicting || (is_prepare && holder.waiter_count > 0)
-            })
-        })
-    }
-
-    /// It also locks the ids of `commit`, so that a shard prepares one of its attempts at a time.
-    pub(crate) fn acquire_locks(&mut self, id: TransactionId, commit: &Commit) {
-        let locks: Vec<_> = iter_key_locks(commit)
-            .chain([(commit.hash_ids(), true)])
-            .collect();
-        self.claims.extend(
-            locks
-                .iter()
-                .map(|&(hash, is_exclusive)| (hash, id, is_exclusive)),
-        );
-        self.holders.insert(
-            id,
-            Holder {
-                locks,
-                waiter_count: 0,
-                is_decided: false,
+    fn iter_blocking_holders(&self, lock: Lock, rank: Rank) -> impl Iterator<Item = Blocker> {
+        self.iter_holders(lock).map(move |(_, id)| Blocker {
+            cause: if lock.1 == Mode::Write {
+                Cause::Writers(lock.0)
+            } else {
+                Cause::Holder(id)
             },
-        );
+            is_older: self.holders[&id].1 < rank,
+        })
     }
 
-    pub(crate) fn release_locks(&mut self, id: TransactionId, context: &mut Context) {
-        self.update_holder(id, context, |holder| holder.is_decided = true);
-    }
-
-    /// Whether a commit waits for any lock.
-    pub fn has_waiter(&self) -> bool {
-        self.holders.values().any(|holder| holder.waiter_count > 0)
-    }
-
-    pub(crate) fn add_waiter(&mut self, id: TransactionId) {
-        self.holders
-            .get_mut(&id)
-            .expect("the blocker holds locks")
-            .waiter_count += 1;
-    }
-
-    pub(crate) fn remove_waiter(&mut self, id: TransactionId, context: &mut Context) {
-        self.update_holder(id, context, |holder| holder.waiter_count -= 1);
-    }
-
-    fn update_holder(
-        &mut self,
-        id: TransactionId,
-        context: &mut Context,
-        update: impl FnOnce(&mut Holder),
-    ) {
-        let holder = self
-            .holders
-            .get_mut(&id)
-            .expect("the transaction holds locks");
-        update(holder);
-        if holder.is_decided && holder.waiter_count == 0 {
-            for &(hash, is_exclusive) in &holder.locks {
-                self.claims.remove(&(hash, id, is_exclusive));
-            }
-            self.holders.remove(&id);
+    /// Returns what keeps `attempt` from its keys. For a transaction that is an older attempt, if any is.
+    pub(crate) fn find_blocker(&self, attempt: &Attempt, waiter: Waiter) -> Option<Blocker> {
+        if self.claims.is_empty() && self.reservations.is_empty() {
+            return None;
         }
-        context.notify_level(RELEASED.with(&id), self.get_level(id));
+        let (rank, is_part) = (Rank::from(attempt), attempt.get_part().is_some());
+        let iter_blocking_waiters = |lock: Lock| {
+            let reservations = self
+                .reservations
+                .range((lock, Mark::default())..(lock, Mark::LATEST));
+            let preceding = reservations.filter(move |&(&(_, mark), &other)| match is_part {
+                true => other < rank,
+                // A commit that is appended takes no lock, and so delays no waiter.
+                false => mark < waiter.first_mark && self.has_concurrent_writer(&attempt.commit),
+            });
+            preceding.map(|(&(lock, mark), _)| Blocker {
+                cause: Cause::Reservation(lock, mark),
+                is_older: true,
+            })
+        };
+        let mut blockers = iter_key_locks(&attempt.commit)
+            .map(get_conflicting_lock)
+            .flat_map(|lock| {
+                self.iter_blocking_holders(lock, rank)
+                    .chain(iter_blocking_waiters(lock))
+            });
+        let first = blockers.next()?;
+        if first.is_older || !is_part {
+            return Some(first);
+        }
+        blockers.find(|blocker| blocker.is_older).or(Some(first))
     }
 
-    fn get_level(&self, id: TransactionId) -> u64 {
-        self.holders.get(&id).map_or(
-            REMOVED,
-            |holder| if holder.is_decided { DECIDED } else { 0 },
-        )
+    /// Holds once `waiter` need no longer wait for `blocker`.
+    pub fn is_released(&self, blocker: Blocker, waiter: Waiter) -> Condition {
+        match blocker.cause {
+            Cause::Holder(id) => RELEASED.with(&id).until(!self.holders.contains_key(&id)),
+            Cause::Writers(hash) => RELEASED.until(self.is_hash_current(hash, waiter.last_mark)),
+            Cause::Reservation(lock, mark) => {
+                RELEASED.until(!self.reservations.contains_key(&(lock, mark)))
+            }
+        }
     }
 
-    /// Holds once the transaction is decided.
-    pub(crate) fn is_decided(&self, id: TransactionId) -> Condition {
-        RELEASED.with(&id).until_level(self.get_level(id), DECIDED)
+    /// Begins a wait of `attempt`. The reservations last until [`Self::remove_waiter`].
+    pub fn add_waiter(&mut self, attempt: &Attempt, waiter: &mut Waiter) {
+        waiter.wait_count += 1;
+        waiter.last_mark = self.take_mark();
+        waiter.first_mark = waiter.first_mark.min(waiter.last_mark);
+        let locks = iter_key_locks(&attempt.commit)
+            .filter(|lock| lock.1 == Mode::Write || waiter.wait_count > UNRESERVED_WAIT_COUNT);
+        self.reservations
+            .extend(locks.map(|lock| ((lock, waiter.first_mark), Rank::from(attempt))));
     }
 
-    /// Holds once the transaction is decided and the commits that waited for it have run.
-    ///
-    /// Only `REMOVED` reaches a level above `DECIDED`, and waits end in the order of their levels, so
-    /// the waiter with the lowest `start_cut` gets the locks. In the order of arrival, shards would
-    /// give them to different transactions.
-    pub(crate) fn is_removed(&self, id: TransactionId, start_cut: u64) -> Condition {
-        let level = start_cut.saturating_add(DECIDED + 1);
-        RELEASED.with(&id).until_level(self.get_level(id), level)
+    /// Ends the reservations of `attempt`, if it has waited.
+    pub fn remove_waiter(&mut self, attempt: &Attempt, waiter: Waiter, context: &mut Context) {
+        if waiter.wait_count > 0 {
+            for lock in iter_key_locks(&attempt.commit) {
+                self.reservations.remove(&(lock, waiter.first_mark));
+            }
+            context.notify(RELEASED);
+        }
+    }
+
+    /// Whether a waiting commit has reserved any lock.
+    pub fn has_waiter(&self) -> bool {
+        !self.reservations.is_empty()
     }
 }

@@ -1,9 +1,12 @@
 //! The local code of a [`Participant`] for commits.
 
 use crate::transaction::{Tally, Vote};
-use crate::{Action, Attempt, Commit, Header, Outcome, Participant, Reply, UndoQueue};
+use crate::{
+    Action, Attempt, Blocker, Commit, Header, Outcome, Part, Participant, Receipt, Reply,
+    UndoQueue, Waiter,
+};
 use pavane::prelude::*;
-use sequencer::{AppliedState, Decision, Progress, TransactionId};
+use sequencer::{AppliedState, Decision, Progress, Transaction, TransactionId};
 use shard_store::{Append, Entry, Location, RequestStatus, RetryLimits};
 
 pub(crate) const TRANSACTION_APPLIED: Signal = Signal::new("participant.transaction_applied");
@@ -29,45 +32,12 @@ pub struct Counters {
     pub transaction_position: u64,
 }
 
-/// The progress of an operation at a participant.
+/// Why an attempt cannot take effect now.
 #[pavane::data]
-pub enum Status<T> {
-    /// It has this result.
-    Done(T),
-    /// It waits for the decision on this transaction.
-    Locked(TransactionId),
-    /// Like `Locked`, but it also lets the commits that wait for that transaction go first.
-    /// Waiters continue in the order of the number, which is their [`Header::start_cut`].
-    Queued(TransactionId, u64),
-    /// It has this result once so many entries of the shard's log have positions.
-    Uncovered(u64, T),
-    /// It has not begun, because the sequencer has not confirmed the shard's history.
-    Unconfirmed,
-}
-
-impl<T> Status<T> {
-    /// Whether the operation waits.
-    pub fn is_waiting(&self) -> bool {
-        !matches!(self, Self::Done(_))
-    }
-
-    /// Ends the wait of an `Uncovered` status whose entries now have positions.
-    pub fn confirm_coverage(self) -> Self {
-        if let Self::Uncovered(_, result) = self {
-            Self::Done(result)
-        } else {
-            self
-        }
-    }
-
-    /// Returns the result, unless the operation still waits.
-    pub fn into_result(self) -> Option<T> {
-        if let Self::Done(result) = self {
-            Some(result)
-        } else {
-            None
-        }
-    }
+pub(crate) enum Obstacle {
+    /// It has this answer instead.
+    Answered(Receipt),
+    Blocked(Blocker),
 }
 
 impl Participant {
@@ -93,28 +63,8 @@ impl Participant {
             self.counters.transaction_position,
         );
         for (&id, attempt) in self.store.get_parts() {
-            self.locks.acquire_locks(id, &attempt.commit);
+            self.locks.acquire_locks(id, attempt);
             self.prepare_timers.set(id, self.prepare_timeout, context);
-        }
-    }
-
-    /// Holds once the operation with this `status` can continue.
-    pub fn can_continue<T>(&self, status: &Status<T>) -> Condition {
-        match *status {
-            Status::Done(_) => Condition::Ready,
-            Status::Locked(id) => self.locks.is_decided(id),
-            Status::Queued(id, start_cut) => self.locks.is_removed(id, start_cut),
-            Status::Uncovered(count, _) => self.source.is_covered(count),
-            Status::Unconfirmed => self.source.can_serve(),
-        }
-    }
-
-    /// Returns `result`, or makes it wait until `count` entries have positions.
-    pub(crate) fn require_coverage<T>(&self, count: u64, result: T) -> Status<T> {
-        if count > self.source.get_covered_count() {
-            Status::Uncovered(count, result)
-        } else {
-            Status::Done(result)
         }
     }
 
@@ -130,120 +80,117 @@ impl Participant {
         self.counters.progress.count - later_count as u64
     }
 
-    pub(crate) fn begin_attempt(
+    /// Returns why `attempt` cannot take effect now, if it cannot. The home records a conflict.
+    pub(crate) fn check_attempt(
         &mut self,
         attempt: &Attempt,
+        content_hash: u64,
+        waiter: Waiter,
         context: &mut Context,
-    ) -> Status<Reply> {
+    ) -> Option<Obstacle> {
         if !self.source.is_serving() {
-            return Status::Unconfirmed;
-        }
-        if let Some(id) = self.find_committed_blocker(attempt) {
-            // Applying the slice here would let this attempt overtake the older ones that wait.
-            return Status::Queued(id, attempt.get_start_cut());
+            return Some(Obstacle::Answered(Reply::TimedOut.into()));
         }
         self.apply_slices(context);
-        let commit = &attempt.commit;
-        if let Some(id) = self.locks.find_earlier_attempt(commit) {
+        if let Some(blocker) = self.locks.find_earlier_attempt(attempt) {
             // A client's retry can overlap its first request, so that coordinator may still be
             // running. If the two aborted each other, neither would commit.
-            return self.queue_behind(id, attempt);
+            return Some(Obstacle::Blocked(blocker));
         }
-        let content_hash = attempt.get_content_hash();
-        if let Some(status) = self.find_recorded_outcome(attempt, content_hash) {
-            return status;
+        if let Some(receipt) = self.find_recorded_outcome(attempt, content_hash) {
+            return Some(Obstacle::Answered(receipt));
         }
         if attempt
             .get_part()
             .is_some_and(|part| part.header.base_cut < self.source.applied.abort_floor)
         {
-            return Status::Done(Reply::Busy);
+            return Some(Obstacle::Answered(Reply::Busy.into()));
         }
-        if let Some(required_count) = self.find_conflict(attempt) {
+        if let Some(required_count) = self.find_conflict(attempt, waiter) {
             if attempt.is_home() {
                 self.store
-                    .record_conflict(commit, content_hash, self.get_retry_limits());
+                    .record_conflict(&attempt.commit, content_hash, self.get_retry_limits());
             }
-            return self.require_coverage(required_count, Reply::Finished(Outcome::Conflict));
+            return Some(Obstacle::Answered(Receipt::create_conflict(required_count)));
         }
-        if let Some(status) = self.check_locks(attempt) {
-            return status;
-        }
-        if let Some(part) = attempt.get_part() {
-            self.prepare_part(part.header.id, attempt, context);
-            return Status::Done(Reply::Prepared);
-        }
-        let (index, version) = self.append_commit(commit, Some(content_hash));
-        let reply = Reply::Appended { index, version };
-        if attempt.is_retry {
-            Status::Uncovered(index + 1, reply)
-        } else {
-            Status::Done(reply)
-        }
+        self.locks
+            .find_blocker(attempt, waiter)
+            .map(Obstacle::Blocked)
     }
 
-    pub(crate) fn continue_attempt(
+    /// Runs a commit on this shard alone, which has passed [`Self::check_attempt`] in this step.
+    ///
+    /// If an undecided transaction writes one of its keys, only the cut can tell which of them gets the
+    /// higher version. It is then prepared like a transaction, and added to `prepared`.
+    pub(crate) fn execute_commit(
         &mut self,
-        attempt: &Attempt,
-        status: Status<Reply>,
+        commit: Commit,
+        content_hash: u64,
+        prepared: &mut Vec<Transaction>,
         context: &mut Context,
-    ) -> Status<Reply> {
-        match status {
-            Status::Done(reply) | Status::Uncovered(_, reply) => {
-                Status::Done(self.resolve_position(reply))
-            }
-            Status::Locked(_) | Status::Queued(..) | Status::Unconfirmed => {
-                self.cancel_wait(&status, context);
-                self.begin_attempt(attempt, context)
-            }
+    ) -> Reply {
+        if !self.locks.has_concurrent_writer(&commit) {
+            let (index, version) = self.append_commit(&commit, Some(content_hash));
+            return Reply::Appended { index, version };
         }
+        self.own_part_count += 1;
+        let header = Header {
+            id: TransactionId {
+                boot_nonce: context.get_boot_nonce().to_bits(),
+                number: self.own_part_count,
+                request_hash: commit.hash_ids() ^ content_hash,
+            },
+            coordinator: context.get_member(),
+            base_cut: self.source.get_base_cut(),
+            // It waits at no other shard, so every transaction may wait for it.
+            start_cut: u64::MAX,
+        };
+        prepared.push(Transaction {
+            id: header.id,
+            base_cut: header.base_cut,
+            sources: [context.get_member()].into_iter().collect(),
+            sessions: self.source.list_vote_sessions(context),
+            uncovered: self.list_uncovered(context),
+            byte_count: commit.count_log_bytes(),
+        });
+        let part = Part {
+            write_indices: Vec::new(),
+            is_home: true,
+            header,
+            content_hash,
+        };
+        self.store_part(Attempt::new(commit, Action::Prepare(part)), context);
+        Reply::Prepared
     }
 
-    /// Ends the wait of a commit with this `status`.
-    pub fn cancel_wait<T>(&mut self, status: &Status<T>, context: &mut Context) {
-        if let Status::Locked(id) = *status {
-            self.locks.remove_waiter(id, context);
-        }
-    }
-
-    /// Applies a commit that this shard starts itself, and that therefore needs no recorded
-    /// outcome. The result tells whether its conditions held. Pass a waiting status to
-    /// [`Self::cancel_wait`] before the next call.
-    pub fn apply_local_commit(&mut self, commit: Commit) -> Status<bool> {
-        let attempt = Attempt::new(commit, Action::Apply);
-        if let Some(Status::Locked(id)) = self.check_locks(&attempt) {
-            return Status::Locked(id);
-        }
-        let is_valid = self.find_conflict(&attempt).is_none();
-        if is_valid {
+    /// Applies a commit that this shard starts itself, if its conditions hold, or returns what it must
+    /// wait for. It needs no recorded outcome. It must have a condition on each key that it writes.
+    pub fn apply_local_commit(&mut self, attempt: &Attempt, waiter: Waiter) -> Option<Blocker> {
+        let blocker = self.locks.find_blocker(attempt, waiter);
+        if blocker.is_none() && self.find_conflict(attempt, waiter).is_none() {
             self.append_commit(&attempt.commit, None);
         }
-        Status::Done(is_valid)
+        blocker
     }
 
     /// Every shard of a transaction looks, because before version 0.3.0 the home depended on the
     /// order of the writes.
-    fn find_recorded_outcome(&self, attempt: &Attempt, content_hash: u64) -> Option<Status<Reply>> {
+    fn find_recorded_outcome(&self, attempt: &Attempt, content_hash: u64) -> Option<Receipt> {
         let status = self.store.get_request_status(&attempt.commit, content_hash);
         Some(match status {
-            RequestStatus::Reused if attempt.is_home() => {
-                Status::Done(Reply::Finished(Outcome::Reused))
-            }
+            RequestStatus::Reused if attempt.is_home() => Reply::Finished(Outcome::Reused).into(),
             // Only the home can rule out that this content has committed as well.
             RequestStatus::New | RequestStatus::Reused => return None,
-            RequestStatus::Expired => Status::Done(Reply::Finished(Outcome::Expired)),
-            RequestStatus::Conflict => self.require_coverage(
-                self.counters.progress.count,
-                Reply::Finished(Outcome::Conflict),
-            ),
+            RequestStatus::Expired => Reply::Finished(Outcome::Expired).into(),
+            RequestStatus::Conflict => Receipt::create_conflict(self.counters.progress.count),
             RequestStatus::Committed {
                 location: Location::Index(index),
                 version,
-            } => Status::Uncovered(index + 1, Reply::Appended { index, version }),
+            } => Reply::Appended { index, version }.into(),
             RequestStatus::Committed {
                 location: Location::Position(position),
                 version,
-            } => Status::Done(Reply::Finished(Outcome::Committed { position, version })),
+            } => Reply::Finished(Outcome::Committed { position, version }).into(),
         })
     }
 
@@ -260,43 +207,11 @@ impl Participant {
         )
     }
 
-    /// A commit on one shard holds no locks, so it can always wait. A transaction waits only for
-    /// younger ones ("wait-die", Rosenkrantz et al., 1978), so waits form no cycle.
-    fn check_locks(&mut self, attempt: &Attempt) -> Option<Status<Reply>> {
-        let is_prepare = attempt.get_part().is_some();
-        let id = self.locks.find_blocker(&attempt.commit, is_prepare)?;
-        if !is_prepare {
-            self.locks.add_waiter(id);
-            return Some(Status::Locked(id));
-        }
-        Some(self.queue_behind(id, attempt))
-    }
-
-    /// Returns a transaction that blocks a prepare, if its decision has arrived but is not applied.
-    fn find_committed_blocker(&self, attempt: &Attempt) -> Option<TransactionId> {
-        attempt.get_part()?;
-        let id = self.locks.find_blocker(&attempt.commit, true)?;
-        self.source.has_decision(id).then_some(id)
-    }
-
-    fn queue_behind(&self, id: TransactionId, attempt: &Attempt) -> Status<Reply> {
-        let is_younger = self
-            .store
-            .get_parts()
-            .get(&id)
-            .is_some_and(|holder| holder.get_age_key() < attempt.get_age_key());
-        if is_younger {
-            Status::Done(Reply::Busy)
-        } else {
-            Status::Queued(id, attempt.get_start_cut())
-        }
-    }
-
     /// If a condition fails, returns the number of entries that must have positions to say so.
     ///
-    /// A prepared write may yet make a condition hold, unless the expected version is already past.
-    /// Such a condition is left to the lock check, which makes the attempt wait.
-    fn find_conflict(&self, attempt: &Attempt) -> Option<u64> {
+    /// A prepared write may have committed and made a condition hold, unless the expected version is
+    /// already past. Such a condition is left to the lock check, which makes the attempt wait.
+    fn find_conflict(&self, attempt: &Attempt, waiter: Waiter) -> Option<u64> {
         if matches!(attempt.action, Action::RecordConflict { .. }) {
             return Some(0);
         }
@@ -306,7 +221,7 @@ impl Participant {
                 .version
                 .is_some_and(|version| version < entry.version);
             let is_failed = entry.get_version() != condition.version
-                && (is_past || self.locks.find_writer(&condition.key).is_none());
+                && (is_past || self.locks.is_current(&condition.key, waiter.first_mark));
             is_failed.then(|| self.get_required_count(entry))
         })
     }
@@ -314,7 +229,7 @@ impl Participant {
     /// Applies `commit` as the next entry of the shard's log, and returns its index and version.
     /// With a `content_hash`, its outcome is recorded.
     fn append_commit(&mut self, commit: &Commit, content_hash: Option<u64>) -> (u64, u64) {
-        let version = self.get_next_version();
+        let version = self.counters.version.max(self.source.get_version_floor()) + 1;
         let counters = &mut *self.counters;
         let index = counters.progress.count;
         counters.version = version;
@@ -341,10 +256,6 @@ impl Participant {
             .push_front(self.store.get_outcome_range().end);
     }
 
-    fn get_next_version(&self) -> u64 {
-        self.counters.version.max(self.source.get_version_floor()) + 1
-    }
-
     fn get_retry_limits(&self) -> RetryLimits {
         let expired_mark = self.outcome_marks.get(OUTCOME_MARK_COUNT as usize);
         RetryLimits {
@@ -369,9 +280,14 @@ impl Participant {
         });
     }
 
-    fn prepare_part(&mut self, id: TransactionId, attempt: &Attempt, context: &mut Context) {
-        self.store.prepare_part(attempt.clone());
-        self.locks.acquire_locks(id, &attempt.commit);
+    fn store_part(&mut self, attempt: Attempt, context: &mut Context) {
+        let id = attempt
+            .get_part()
+            .expect("only parts are prepared")
+            .header
+            .id;
+        self.locks.acquire_locks(id, &attempt);
+        self.store.prepare_part(attempt);
         let timeout = (context.get_sync_delay() * PREPARE_SYNC_COUNT).clamp(
             self.prepare_timeout,
             self.prepare_timeout * MAX_PREPARE_TIMEOUT_FACTOR,
@@ -380,29 +296,33 @@ impl Participant {
         self.source.has_prepared = true;
     }
 
-    /// Returns the vote on a part whose attempt has just ended with `status`.
-    pub(crate) fn create_vote(
-        &self,
-        attempt: &Attempt,
-        status: Status<Reply>,
-        context: &Context,
+    fn list_uncovered(&self, context: &Context) -> MemberMap<Progress> {
+        let progress = self.source.get_uncovered_progress();
+        progress
+            .map(|progress| (context.get_member(), progress))
+            .into_iter()
+            .collect()
+    }
+
+    /// Prepares `attempt`, unless `admit_attempt` has returned a `rejection`, and returns the vote.
+    pub(crate) fn prepare_part(
+        &mut self,
+        attempt: Attempt,
+        rejection: Option<Reply>,
+        context: &mut Context,
     ) -> Vote {
-        match status.into_result() {
-            Some(Reply::Prepared) => {
-                let uncovered = self
-                    .source
-                    .get_uncovered_progress()
-                    .map(|progress| (context.get_member(), progress));
+        match rejection {
+            None => {
+                self.store_part(attempt, context);
                 Vote {
-                    version: self.get_next_version(),
                     sessions: self.source.list_vote_sessions(context),
-                    uncovered: uncovered.into_iter().collect(),
+                    uncovered: self.list_uncovered(context),
                     ..Vote::new(Tally::Prepared)
                 }
             }
             Some(Reply::Busy) => Vote {
                 abort_floor: self.source.applied.abort_floor,
-                ..Vote::new(match self.locks.find_earlier_attempt(&attempt.commit) {
+                ..Vote::new(match self.locks.find_earlier_attempt(&attempt) {
                     Some(_) => Tally::Undecided,
                     None => Tally::Busy,
                 })
@@ -412,7 +332,9 @@ impl Participant {
                 Outcome::Conflict | Outcome::Expired => Tally::Rejected(outcome),
                 _ => Tally::Finished(outcome),
             }),
-            Some(Reply::Appended { .. } | Reply::TimedOut) | None => Vote::new(Tally::TimedOut),
+            Some(Reply::Appended { .. } | Reply::Prepared | Reply::TimedOut) => {
+                Vote::new(Tally::TimedOut)
+            }
         }
     }
 
@@ -437,8 +359,7 @@ impl Participant {
             .find_header(id)
             .is_some_and(|header| header.coordinator == coordinator)
         {
-            self.store.abort_part(id);
-            self.release_part(id, context);
+            self.end_part(id, None, context);
         }
     }
 
@@ -452,14 +373,24 @@ impl Participant {
             .filter(|header| header.base_cut < abort_floor)
             .collect::<Vec<_>>()
         {
-            self.store.abort_part(header.id);
-            self.release_part(header.id, context);
+            self.end_part(header.id, None, context);
         }
     }
 
-    /// Ends the locks and the timer of a part that the store no longer holds.
-    fn release_part(&mut self, id: TransactionId, context: &mut Context) {
-        self.locks.release_locks(id, context);
+    /// Commits the part `id` with its `decision`, or aborts it, and ends its locks and its timer.
+    fn end_part(&mut self, id: TransactionId, decision: Option<Decision>, context: &mut Context) {
+        let commit = &self.store.get_parts()[&id].commit;
+        self.locks
+            .release_locks(id, commit, decision.is_some(), context);
+        match decision {
+            Some(decision) => {
+                self.counters.version = self.counters.version.max(decision.version);
+                self.counters.transaction_position = decision.position;
+                self.store_commit(Append::Part(decision));
+                context.notify_level(TRANSACTION_APPLIED, decision.position);
+            }
+            None => self.store.abort_part(id),
+        }
         self.prepare_timers.cancel(&id);
         self.source.has_prepared = !self.store.get_parts().is_empty();
     }
@@ -476,7 +407,7 @@ impl Participant {
             .take_slice(|id| self.store.get_parts().contains_key(&id))
         {
             for decision in slice.decisions {
-                self.commit_part(decision, context);
+                self.end_part(decision.id, Some(decision), context);
             }
             let uncovered_count =
                 (self.counters.progress.count - slice.run.get_end_index()) as usize;
@@ -501,18 +432,5 @@ impl Participant {
                 .find_first_recorded_index(self.counters.progress.count);
             self.source.forget_positions(first_index.min(window_start));
         }
-    }
-
-    fn commit_part(&mut self, decision: Decision, context: &mut Context) {
-        let Decision {
-            id,
-            position,
-            version,
-        } = decision;
-        self.counters.version = self.counters.version.max(version);
-        self.counters.transaction_position = position;
-        self.store_commit(Append::Part(decision));
-        self.release_part(id, context);
-        context.notify_level(TRANSACTION_APPLIED, position);
     }
 }

@@ -1,9 +1,9 @@
 //! The local code of a [`Participant`] for reads: of the newest value, at a cut, and of the log.
 
 use crate::participant::TRANSACTION_APPLIED;
-use crate::{Item, Key, LogFragment, Participant, Status, Value};
+use crate::{Coordinator, Item, Key, LogFragment, Mark, Participant, Value};
 use pavane::prelude::*;
-use sequencer::Frontier;
+use sequencer::{Frontier, SessionId};
 use shard_store::{Entry, Payload};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -11,12 +11,15 @@ use std::ops::Range;
 /// A batch of reads ends after this many bytes of values.
 const BATCH_BYTES: usize = 1 << 20;
 
-/// Asks for the newest value of a key.
+/// Asks for the newest values of keys on one shard, each by itself.
 #[pavane::data]
 pub struct KeyQuery {
-    pub(crate) key: Key,
+    /// The keys.
+    pub keys: Vec<Key>,
+    /// The shard's mark from an earlier attempt of the same reads, or [`Mark::LATEST`].
+    pub mark: Mark,
     /// The coordinator may have missed the cut, so the participant must wait for it itself.
-    pub(crate) is_retry: bool,
+    pub is_retry: bool,
 }
 
 /// The newest value of a key.
@@ -36,6 +39,35 @@ impl Reading {
             value: self.value,
             version: self.version,
         }
+    }
+}
+
+/// Returns the number of entries that need positions before all `readings` may be revealed.
+pub(crate) fn get_required_count(readings: &[Option<Reading>]) -> u64 {
+    let counts = readings
+        .iter()
+        .flatten()
+        .map(|reading| reading.required_count);
+    counts.max().unwrap_or(0)
+}
+
+impl Coordinator {
+    /// Returns the items of those `readings` of `keys` that are known to have positions.
+    pub(crate) fn list_covered_items(
+        &self,
+        shard: Member,
+        keys: Vec<Key>,
+        (session, readings): (SessionId, Vec<Option<Reading>>),
+    ) -> Vec<Option<Item>> {
+        let is_covered = |reading: &Reading| {
+            self.subscriber
+                .is_covered(shard, session, reading.required_count)
+                .is_ready()
+        };
+        let pairs = readings.into_iter().zip(keys);
+        pairs
+            .map(|(reading, key)| Some(reading.filter(is_covered)?.into_item(key)))
+            .collect()
     }
 }
 
@@ -109,42 +141,30 @@ impl Participant {
         keys
     }
 
-    /// Returns `result`, or makes it wait until the newest version of `key` has a position.
-    pub fn require_position_of<T>(&self, key: &[u8], result: T) -> Status<T> {
-        self.require_coverage(self.get_required_count(self.store.get_entry(key)), result)
+    /// Returns the number of entries that need positions before the newest version of `key` may be revealed.
+    pub fn get_required_count_of(&self, key: &[u8]) -> u64 {
+        self.get_required_count(self.store.get_entry(key))
     }
 
-    /// A prepared write may already be acknowledged, so the read waits for its decision.
-    pub(crate) fn begin_read(&self, query: &KeyQuery) -> Status<Reading> {
-        if !self.source.is_serving() {
-            return Status::Unconfirmed;
+    /// Holds once each of `keys` can be read.
+    pub(crate) fn can_read(&self, keys: &[Key], mark: Mark) -> Condition {
+        match self.source.can_serve() {
+            Condition::Ready => self.locks.are_current(keys, mark),
+            condition => condition,
         }
-        self.locks
-            .find_writer(&query.key)
-            .map_or_else(|| self.read_newest(query), Status::Locked)
     }
 
-    /// A transaction that was prepared after the read began is ordered after it, so the read does
-    /// not check the locks again and cannot starve.
-    pub(crate) fn continue_read(
+    /// Clears the required counts that this shard knows to be covered.
+    pub(crate) fn confirm_coverage(
         &self,
-        query: &KeyQuery,
-        status: Status<Reading>,
-    ) -> Status<Reading> {
-        match status {
-            Status::Done(_) | Status::Uncovered(..) => status.confirm_coverage(),
-            Status::Locked(_) | Status::Queued(..) => self.read_newest(query),
-            Status::Unconfirmed => self.begin_read(query),
+        mut readings: Vec<Option<Reading>>,
+    ) -> Vec<Option<Reading>> {
+        for reading in readings.iter_mut().flatten() {
+            if reading.required_count <= self.source.get_covered_count() {
+                reading.required_count = 0;
+            }
         }
-    }
-
-    fn read_newest(&self, query: &KeyQuery) -> Status<Reading> {
-        let mut reading = self.create_reading(&query.key);
-        if query.is_retry {
-            self.require_coverage(std::mem::take(&mut reading.required_count), reading)
-        } else {
-            Status::Done(reading)
-        }
+        readings
     }
 
     fn create_reading(&self, key: &[u8]) -> Reading {
@@ -161,12 +181,13 @@ impl Participant {
         }
     }
 
-    /// Reads the newest value of each key without waiting. A key has no reading if a prepared
-    /// transaction writes it, or if the values before it exceed 1 MiB.
-    pub(crate) fn read_unlocked_keys(&self, keys: &[Key]) -> Vec<Option<Reading>> {
-        let mut byte_count = 0;
+    /// Reads the newest value of each key without waiting. A key has no reading if a write that had
+    /// committed at `mark` may be missing, or if the values before it exceed 1 MiB.
+    pub(crate) fn read_current_keys(&self, keys: &[Key], mark: Mark) -> Vec<Option<Reading>> {
+        let (is_serving, mut byte_count) = (self.source.is_serving(), 0);
         let read_key = |key: &Key| {
-            let is_readable = byte_count <= BATCH_BYTES && self.locks.find_writer(key).is_none();
+            let is_readable =
+                is_serving && byte_count <= BATCH_BYTES && self.locks.is_current(key, mark);
             let reading = is_readable.then(|| self.create_reading(key))?;
             byte_count += reading.value.as_ref().map_or(0, |value| value.len());
             Some(reading)

@@ -1,6 +1,7 @@
 //! What a participant answers to a coordinator.
 
 use crate::Outcome;
+use sequencer::Verdict;
 
 /// A participant's answer to an [`Attempt`](crate::Attempt).
 #[pavane::data]
@@ -15,10 +16,18 @@ pub enum Reply {
         /// The version of its keys.
         version: u64,
     },
-    /// The part is prepared.
+    /// The commit is prepared, and the coordinator must ask for its decision.
     Prepared,
     /// An older transaction holds a lock, so waiting could deadlock; or the base cut is too low.
     Busy,
     /// The participant has stopped waiting for a lock or a cut.
     TimedOut,
+}
+
+/// Returns the outcome of a commit with this `verdict`, unless it needs another attempt.
+pub fn convert_verdict(verdict: Verdict) -> Option<Outcome> {
+    match verdict {
+        Verdict::Committed { position, version } => Some(Outcome::Committed { position, version }),
+        Verdict::Refused | Verdict::Unknown => None,
+    }
 }

@@ -32,8 +32,6 @@ pub(crate) enum Tally {
 #[pavane::data]
 pub(crate) struct Vote {
     pub tally: Tally,
-    /// Exceeds every version of the locked keys.
-    pub version: u64,
     pub uncovered: MemberMap<Progress>,
     pub sessions: MemberMap<SessionId>,
     /// The least base cut that the next attempt needs, or 0.
@@ -44,7 +42,6 @@ impl Vote {
     pub fn new(tally: Tally) -> Self {
         Self {
             tally,
-            version: 0,
             uncovered: MemberMap::new(),
             sessions: MemberMap::new(),
             abort_floor: 0,
@@ -71,7 +68,6 @@ impl Join for Vote {
             *progress = other.max(*progress)
         });
         Self {
-            version: self.version.max(other.version),
             abort_floor,
             ..self
         }
@@ -160,7 +156,6 @@ impl Plan {
 
     pub(crate) fn create_transaction(&self, header: Header, vote: Vote) -> Transaction {
         let Vote {
-            version,
             uncovered,
             sessions,
             ..
@@ -172,7 +167,6 @@ impl Plan {
             sources,
             sessions,
             uncovered,
-            version,
             byte_count,
         }
     }

@@ -1,6 +1,7 @@
 //! What the checker explores: the store's requests on plain crashing roles, and the whole store.
 
 mod fleet;
+mod hot_keys;
 mod leases;
 mod whole_store;
 
@@ -19,6 +20,7 @@ const INTACT: &[Disk] = &[Disk::Intact];
 pub fn list_scenarios() -> Vec<Scenario> {
     let groups = [
         list_plain_scenarios(),
+        hot_keys::list_scenarios(),
         leases::list_scenarios(),
         whole_store::list_scenarios(),
         vec![fleet::create_scenario()],

@@ -15,19 +15,20 @@ pub const SHARD_COUNT: usize = 4;
 pub const SEQUENCER: usize = SHARD_COUNT;
 pub const GATEWAYS: [usize; 2] = [SEQUENCER + 1, SEQUENCER + 2];
 pub const STORAGE_NODES: [usize; 3] = [SEQUENCER + 3, SEQUENCER + 4, SEQUENCER + 5];
-const NODE_COUNT: usize = SEQUENCER + 6;
 
-fn get_kind(node_index: usize) -> NodeKind {
-    match node_index {
-        ..SEQUENCER => nodes::shard(),
-        SEQUENCER => nodes::sequencer(),
-        _ if GATEWAYS.contains(&node_index) => nodes::gateway(),
-        _ => nodes::storage(),
+/// The constants above are the node indices with [`SHARD_COUNT`] shards.
+fn get_kind(node_index: usize, shard_count: usize) -> NodeKind {
+    match node_index.checked_sub(shard_count) {
+        None => nodes::shard(),
+        Some(0) => nodes::sequencer(),
+        Some(offset) if offset <= GATEWAYS.len() => nodes::gateway(),
+        Some(_) => nodes::storage(),
     }
 }
 
 pub struct Cluster {
     simulation: Simulation,
+    shard_count: usize,
     pub random: ChaCha8Rng,
     /// The probability that a message is lost.
     pub loss_probability: f64,
@@ -44,7 +45,12 @@ pub struct Cluster {
 impl Cluster {
     /// Returns once every node serves, as `pavane cluster up` does.
     pub fn start(seed: u64, parameters: &[(&str, u64)]) -> Self {
-        let groups: Vec<_> = (0..NODE_COUNT)
+        Self::start_with_shards(seed, parameters, SHARD_COUNT)
+    }
+
+    pub fn start_with_shards(seed: u64, parameters: &[(&str, u64)], shard_count: usize) -> Self {
+        let get_kind = move |node_index| get_kind(node_index, shard_count);
+        let groups: Vec<_> = (0..shard_count + 1 + GATEWAYS.len() + STORAGE_NODES.len())
             .map(|index| (get_kind(index).name, 1))
             .collect();
         let membership = Membership::without_replication(&describe_system(), &groups).unwrap();
@@ -53,6 +59,7 @@ impl Cluster {
             .map(|&(name, value)| (name, ParameterValue::Integer(value)));
         let mut cluster = Self {
             simulation: Simulation::start(membership, get_kind, parameters, seed),
+            shard_count,
             random: ChaCha8Rng::seed_from_u64(seed),
             loss_probability: 0.0,
             delay_probability: 0.0,
@@ -78,7 +85,7 @@ impl Cluster {
     /// Paces each shard like the leader of a log that takes one batch in each `interval`.
     pub fn set_shard_rounds(&mut self, interval: Duration, sync_latency: Duration) {
         self.round_tick_count = interval.div_duration_f64(TICK).round() as u32;
-        for machine in &mut self.machines[..SHARD_COUNT] {
+        for machine in &mut self.simulation.machines[..self.shard_count] {
             machine.sync_latency = sync_latency;
             let node = machine.node.as_mut().expect("the shard runs");
             node.set_sync_delay(sync_latency);
@@ -87,7 +94,9 @@ impl Cluster {
 
     /// Sends `request` to a random gateway, and returns the token of its response.
     pub fn send_request<C: Call>(&mut self, request: &C) -> u64 {
-        let mut gateways = GATEWAYS.to_vec();
+        let mut gateways = GATEWAYS
+            .map(|index| index + self.shard_count - SHARD_COUNT)
+            .to_vec();
         gateways.retain(|gateway| !self.isolated_nodes.contains(gateway));
         let gateway = gateways[self.random.random_range(0..gateways.len())];
         self.simulation.send_request(gateway, request)
@@ -141,8 +150,8 @@ impl Cluster {
         };
         let mut arrival = self.now + TICK * self.random.random_range(1..=tick_limit);
         let receiver = message.header.receiver.get_node_index().unwrap();
-        if receiver < SHARD_COUNT {
-            let phase = self.round_tick_count * receiver as u32 / SHARD_COUNT as u32;
+        if receiver < self.shard_count {
+            let phase = self.round_tick_count * receiver as u32 / self.shard_count as u32;
             let tick = arrival.div_duration_f64(TICK).round() as u32 + phase;
             arrival = TICK * (tick.next_multiple_of(self.round_tick_count) - phase);
         }

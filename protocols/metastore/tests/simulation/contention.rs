@@ -1,8 +1,8 @@
-//! Transactions that contend for keys, on shards with slow rounds.
+//! Transactions that contend for the keys of their conditions, on shards with slow rounds.
 
 use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT};
 use crate::{create_put, find_key};
-use metastore::{CommitResponse, commit, read};
+use metastore::{CommitResponse, Condition, commit, read};
 use pavane::Call;
 use pavane_core::Message;
 use std::time::Duration;
@@ -16,10 +16,28 @@ fn start_cluster(seed: u64, round: Duration, sync_latency: Duration) -> Cluster 
     cluster
 }
 
-/// Writes the hot key on the first shard, and a key of its own on the second.
+/// Deletes `keys` if they are absent. It excludes all other writers of them, and never has a conflict.
+fn create_exclusive_commit(request_id: u64, keys: &[String]) -> commit::Request {
+    let mut request = create_put(
+        request_id,
+        &Vec::from_iter(keys.iter().map(|key| (key.as_str(), ""))),
+    );
+    for write in &mut request.writes {
+        write.value = None;
+        request.conditions.push(Condition {
+            key: write.key.clone(),
+            version: None,
+        });
+    }
+    request
+}
+
+/// Locks the hot key on the first shard, and a key of its own on the second.
 fn create_transaction(request_id: u64) -> commit::Request {
-    let (hot_key, own_key) = (find_key("hot", 0), find_key(&format!("{request_id}/"), 1));
-    create_put(request_id, &[(&hot_key, "value"), (&own_key, "value")])
+    create_exclusive_commit(
+        request_id,
+        &[find_key("hot", 0), find_key(&format!("{request_id}/"), 1)],
+    )
 }
 
 /// Sends `request`, and removes the gateway's messages to the first shard from the network.
@@ -120,13 +138,12 @@ fn clients_that_time_out_in_every_round_all_commit() {
     // A transaction holds its keys for two rounds, so strict turns would take a fifth of this.
     let max_latency = SLOW_ROUND * 10 * CLIENT_COUNT;
     let keys = Vec::from_iter((0..SHARD_COUNT).map(|shard_index| find_key("hot", shard_index)));
-    let pairs = Vec::from_iter(keys.iter().map(|key| (key.as_str(), "value")));
     for seed in 0..3 {
         let mut cluster = start_cluster(seed, SLOW_ROUND, SLOW_ROUND);
         let mut clients = Vec::from_iter((0..CLIENT_COUNT).map(|index| Client {
             request: commit::Request {
                 client_id: index.to_string().into(),
-                ..create_put(1, &pairs)
+                ..create_exclusive_commit(1, &keys)
             },
             start_time: Duration::ZERO,
             token: 0,
@@ -167,8 +184,12 @@ fn puts_and_reads_overtake_a_backlog_of_transactions() {
     cluster.run_for(ROUND);
     for request_id in 101..=105 {
         let keys = vec![key.as_str().into()];
+        let deletion = commit::Request {
+            conditions: Vec::new(),
+            ..create_exclusive_commit(request_id, std::slice::from_ref(&key))
+        };
         let round_counts = [
-            count_rounds(&mut cluster, &create_put(request_id, &[(&key, "value")])),
+            count_rounds(&mut cluster, &deletion),
             count_rounds(&mut cluster, &read::Request { keys }),
         ];
         assert!(

@@ -9,7 +9,6 @@ use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-const KEY_COUNT: usize = 40;
 const CLIENT_COUNT: usize = 24;
 /// Shorter than a gateway's retries, so that attempts of one request overlap.
 const CLIENT_TIMEOUT: Duration = Duration::from_millis(700);
@@ -46,6 +45,9 @@ struct PendingRequest {
 
 #[derive(Default)]
 struct Workload {
+    key_count: usize,
+    /// The number of conditions of a commit is drawn from these.
+    condition_counts: &'static [usize],
     pending: BTreeMap<usize, PendingRequest>,
     operations: Vec<Operation>,
     /// The versions that reads returned, from which conditions are built.
@@ -55,10 +57,10 @@ struct Workload {
     log_request: Option<(u64, Duration)>,
 }
 
-fn draw_keys(cluster: &mut Cluster, counts: &[usize]) -> Vec<Key> {
+fn draw_keys(cluster: &mut Cluster, key_count: usize, counts: &[usize]) -> Vec<Key> {
     let count = counts[cluster.random.random_range(0..counts.len())];
     (0..count)
-        .map(|_| format!("key{:02}", cluster.random.random_range(0..KEY_COUNT)).into())
+        .map(|_| format!("key{:02}", cluster.random.random_range(0..key_count)).into())
         .collect()
 }
 
@@ -104,7 +106,7 @@ impl Workload {
                 limit: 1000,
             }),
             1..5 => Request::Read(read::Request {
-                keys: draw_keys(cluster, &[1, 1, 4]),
+                keys: draw_keys(cluster, self.key_count, &[1, 1, 4]),
             }),
             _ => {
                 self.request_count += 1;
@@ -112,12 +114,12 @@ impl Workload {
                     version: self.versions.get(&key).copied().flatten(),
                     key,
                 };
-                let conditions = draw_keys(cluster, &[0, 0, 1, 2])
+                let conditions = draw_keys(cluster, self.key_count, self.condition_counts)
                     .into_iter()
                     .map(create_condition)
                     .collect();
                 let value = self.request_count.to_string();
-                let keys = draw_keys(cluster, &[0, 1, 1, 1, 1, 2, 3]);
+                let keys = draw_keys(cluster, self.key_count, &[0, 1, 1, 1, 1, 2, 3]);
                 let create_write = |key| Write {
                     key,
                     value: cluster
@@ -295,14 +297,26 @@ fn check_history(operations: &[Operation], log: &[LogEntry]) {
     }
 }
 
-fn run_workload(seed: u64, has_faults: bool) {
+/// Returns a workload in which half of the commits have conditions, and one whose few keys always
+/// have several undecided writers.
+fn list_workloads() -> [Workload; 2] {
+    [(40, &[0, 0, 1, 2][..]), (6, &[0, 0, 0, 0, 0, 0, 0, 1])].map(
+        |(key_count, condition_counts)| Workload {
+            key_count,
+            condition_counts,
+            ..Workload::default()
+        },
+    )
+}
+
+fn run_workload(mut workload: Workload, seed: u64, has_faults: bool) {
     let parameters = [
         ("retained_bytes", 200_000),
         ("checkpoint_bytes", 20_000),
         ("checkpoint_chunk_bytes", 500),
         ("outcome_window", 300),
     ];
-    let (mut cluster, mut workload) = (Cluster::start(seed, &parameters), Workload::default());
+    let mut cluster = Cluster::start(seed, &parameters);
     if has_faults {
         (cluster.loss_probability, cluster.delay_probability) = (0.0005, 0.0005);
     }
@@ -343,7 +357,9 @@ fn run_workload(seed: u64, has_faults: bool) {
 
 #[test]
 fn contended_history_is_linearizable() {
-    run_workload(0, false);
+    for workload in list_workloads() {
+        run_workload(workload, 0, false);
+    }
 }
 
 /// `PAVANE_SEED_COUNT` raises the number of runs.
@@ -352,6 +368,8 @@ fn history_with_restarts_losses_and_delays_is_linearizable() {
     let seed_count = std::env::var("PAVANE_SEED_COUNT").map_or(2, |text| text.parse().unwrap());
     for seed in 1..=seed_count {
         println!("seed {seed}");
-        run_workload(seed, true);
+        for workload in list_workloads() {
+            run_workload(workload, seed, true);
+        }
     }
 }

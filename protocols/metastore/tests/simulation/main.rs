@@ -4,6 +4,7 @@ mod batching;
 mod cluster;
 mod contention;
 mod history;
+mod hot_keys;
 mod leases;
 mod requests;
 mod retries;

@@ -13,9 +13,19 @@ pub struct Update {
     pub number: u64,
     /// Whether it requires the key to be absent.
     pub is_conditional: bool,
+    /// Whether it deletes the key instead.
+    pub is_deletion: bool,
 }
 
 impl Update {
+    pub fn new(number: u64, is_conditional: bool) -> Self {
+        Self {
+            number,
+            is_conditional,
+            is_deletion: false,
+        }
+    }
+
     pub fn to_commit(self) -> Commit {
         let condition = self.is_conditional.then(|| Condition {
             key: KEY.into(),
@@ -27,7 +37,7 @@ impl Update {
             conditions: condition.into_iter().collect(),
             writes: vec![Write {
                 key: KEY.into(),
-                value: Some(self.number.to_string().into()),
+                value: (!self.is_deletion).then(|| self.number.to_string().into()),
             }],
         }
     }
@@ -65,7 +75,7 @@ choreography! {
     on timer contend at driver: Driver every (Duration::from_secs(1)) limit (8) {
         driver.{ *self.transaction_count += 1; }
         let number: u64 = driver.(*self.transaction_count);
-        let plan: Plan = driver.(self.plan_update(Update { number, is_conditional: false }, context));
+        let plan: Plan = driver.(self.plan_update(Update::new(number, false), context));
         let outcome: Outcome = call crate::commit_across_shards(plan) at driver;
         if let Outcome::Committed { position, .. } = driver.(outcome) {
             driver.{ self.acknowledged.insert((position, number)); }

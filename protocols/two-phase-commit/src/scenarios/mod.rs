@@ -15,6 +15,7 @@ const INTACT: &[Disk] = &[Disk::Intact];
 /// Returns the scenarios of this protocol.
 pub fn list_scenarios() -> Vec<Scenario> {
     let mut scenarios = list_quick_scenarios();
+    scenarios.extend(list_hot_key_scenarios());
     scenarios.extend(list_larger_scenarios());
     scenarios
 }
@@ -96,6 +97,57 @@ fn list_quick_scenarios() -> Vec<Scenario> {
             // Lost responses would make all four requests concurrent.
             .allow_losses(0)
             .limit_starts("pull", 1)
+            .limit_timeouts(1),
+    ]
+}
+
+/// Reads, puts and conditions on a key that undecided transactions write.
+fn list_hot_key_scenarios() -> Vec<Scenario> {
+    let write_and_read = |number| {
+        Client::new()
+            .send("driver", create_transaction(number, false))
+            .send("driver", get::Request {})
+    };
+    vec![
+        create_scenario("concurrent-writers", 2, 1, 1)
+            .add_client(write_and_read(1))
+            .add_client(write_and_read(2))
+            .expect_node("two writers are prepared", has_concurrent_writers),
+        create_scenario("puts-among-writers", 1, 1, 1)
+            .add_client(write_and_read(1))
+            .add_request("driver", create_put(2, false))
+            .add_request("driver", create_put(3, false))
+            .expect_node("a put is prepared", |node| {
+                node.get_role::<Participant>()
+                    .is_some_and(|shard| shard.own_part_count > 0)
+            }),
+        create_scenario("writer-and-condition", 2, 1, 1)
+            .add_client(write_and_read(1))
+            .add_request("driver", create_transaction(2, true)),
+        create_scenario("aborted-writer", 1, 1, 1)
+            .add_client(write_and_read(1))
+            .add_request("driver", create_transaction(2, false))
+            .limit_timeouts(1),
+        // The condition is false at the shard until it applies the acknowledged deletion.
+        create_scenario("condition-among-writers", 1, 1, 1)
+            .add_client(
+                Client::new()
+                    .send("driver", create_put(1, false))
+                    .send("driver", create_deletion(2))
+                    .send("driver", create_put(3, true)),
+            )
+            .add_request("driver", create_transaction(4, false))
+            .expect_response("a conflict", |_: &put::Request, outcome| {
+                *outcome == Outcome::Conflict
+            }),
+        create_scenario("retried-prepared-put", 1, 2, 1)
+            .add_request("driver", create_transaction(1, false))
+            .add_request("driver", create_put(2, false))
+            .limit_starts("expire_part", 1)
+            .limit_timeouts(1),
+        create_scenario("slow-session", 1, 1, 1)
+            .set_parameter("trusts_disks", false)
+            .add_client(write_and_read(1))
             .limit_timeouts(1),
     ]
 }
@@ -220,19 +272,28 @@ fn create_restart_scenario(name: &str, kind_name: &str) -> Scenario {
 
 fn create_transaction(number: u64, is_conditional: bool) -> transact::Request {
     transact::Request {
+        update: Update::new(number, is_conditional),
+    }
+}
+
+fn create_deletion(number: u64) -> transact::Request {
+    transact::Request {
         update: Update {
-            number,
-            is_conditional,
+            is_deletion: true,
+            ..Update::new(number, false)
         },
     }
 }
 
+/// Whether `node` is a shard that has prepared two writers of the key.
+fn has_concurrent_writers(node: &NodeView) -> bool {
+    node.get_role::<Participant>()
+        .is_some_and(|shard| shard.store.get_parts().len() > 1)
+}
+
 fn create_put(number: u64, is_conditional: bool) -> put::Request {
     put::Request {
-        update: Update {
-            number,
-            is_conditional,
-        },
+        update: Update::new(number, is_conditional),
     }
 }
 
@@ -313,9 +374,11 @@ fn create_scenario(
             get_view,
             is_atomic,
         )
-        .add_node_invariant("a shard prepares one writer of a key at a time", |node| {
-            node.get_role::<Participant>()
-                .is_none_or(|shard| shard.store.get_parts().len() <= 1)
+        .add_node_invariant("a prepared condition excludes other writers", |node| {
+            node.get_role::<Participant>().is_none_or(|shard| {
+                let parts = shard.store.get_parts();
+                parts.len() <= 1 || parts.values().all(|part| part.commit.conditions.is_empty())
+            })
         })
         .require_linearizability(
             SequentialModel::new(Model::default())

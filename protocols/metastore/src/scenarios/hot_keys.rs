@@ -1,0 +1,58 @@
+//! Batched reads and commits on a key whose newest write has no position yet.
+
+use super::{
+    INTACT, create_commit, create_deletion, create_log_read, create_plain_store, create_read,
+};
+use pavane::checker::prelude::*;
+use two_phase_commit::Participant;
+
+pub fn list_scenarios() -> Vec<Scenario> {
+    let create_transaction = |request_id| create_commit(request_id, &[], &[0, 1]);
+    vec![
+        create_plain_store("concurrent-transactions", 1, 1)
+            .add_client(
+                Client::new()
+                    .send("gateway", create_transaction(1))
+                    .send("gateway", create_read(&[1])),
+            )
+            .add_client(
+                Client::new()
+                    .send("gateway", create_transaction(2))
+                    .send("gateway", create_log_read()),
+            )
+            .expect_node("two writers are prepared", |node| {
+                node.get_role::<Participant>()
+                    .is_some_and(|shard| shard.store.get_parts().len() > 1)
+            }),
+        create_plain_store("slow-verdict", 1, 1)
+            .add_request("gateway", create_transaction(1))
+            .add_client(
+                Client::new()
+                    .send("gateway", create_commit(2, &[], &[1]))
+                    .send("gateway", create_read(&[1])),
+            )
+            .limit_timeouts(1)
+            .expect_node("a put is prepared", |node| {
+                node.get_role::<Participant>()
+                    .is_some_and(|shard| shard.own_part_count > 0)
+            }),
+        // A read continues at a new leader, with the mark of the old one.
+        create_plain_store("read-across-failover", 1, 1)
+            .add_client(
+                Client::new()
+                    .send("gateway", create_transaction(1))
+                    .send("gateway", create_read(&[1])),
+            )
+            .allow_restarts("shard", 1, INTACT)
+            .allow_losses(0)
+            .limit_timeouts(0),
+        create_plain_store("deletion-in-real-time", 1, 1)
+            .add_setup(Setup::request("gateway", create_commit(1, &[], &[0])))
+            .add_request("gateway", create_deletion(2, 0))
+            .add_client(
+                Client::new()
+                    .send("gateway", create_read(&[0]))
+                    .send("gateway", create_read(&[0, 1])),
+            ),
+    ]
+}

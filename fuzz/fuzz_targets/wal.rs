@@ -16,9 +16,9 @@ use pavane_wal::{Directory, Identity, Options};
 #[path = "../../crates/pavane-wal/src/block.rs"]
 mod block;
 
-use block::{BLOCK_BYTES, BODY, BatchHeader, Block, seal_block};
+use block::{BatchHeader, SECTOR_BYTES, get_body_range, seal_block};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const LOG_ID: u64 = 7;
 const SALT: u64 = 0x1122_3344_5566_7788;
 const MAX_BLOCK_COUNT: usize = 24;
@@ -30,12 +30,13 @@ fn create_identity() -> Identity {
     }
 }
 
-fn create_block(block_index: usize, header: BatchHeader, body: &[u8]) -> Block {
-    let mut block = [0; BLOCK_BYTES];
-    let length = body.len().min(BODY.len());
-    block[BODY][..length].copy_from_slice(&body[..length]);
-    seal_block(&mut block, SALT, block_index as u32, header);
-    block
+fn create_block(position: usize, sector_count: usize, header: BatchHeader, body: &[u8]) -> Vec<u8> {
+    let mut block = vec![[0; SECTOR_BYTES]; sector_count];
+    let range = get_body_range(sector_count);
+    let length = body.len().min(range.len());
+    block.as_flattened_mut()[range][..length].copy_from_slice(&body[..length]);
+    seal_block(&mut block, SALT, (position / SECTOR_BYTES) as u32, header);
+    block.into_flattened()
 }
 
 fn write_files(path: &Path, data: &[u8]) {
@@ -53,14 +54,15 @@ fn write_files(path: &Path, data: &[u8]) {
         if segments.is_empty() || tag & 1 != 0 {
             let sequence = get_sequence(segments.len());
             let body = pavane::encode(&(*b"PAVANWAL", FORMAT_VERSION, LOG_ID, sequence));
-            segments.push(create_block(0, BatchHeader::default(), &body).to_vec());
+            segments.push(create_block(0, 8, BatchHeader::default(), &body));
         }
         let segment = segments.last_mut().unwrap();
         let header = BatchHeader::deserialize(&mut element).unwrap_or_default();
-        let mut block = create_block(segment.len() / BLOCK_BYTES, header, element);
+        let sector_count = 8 - usize::from(tag >> 3 & 7);
+        let mut block = create_block(segment.len(), sector_count, header, element);
         match tag >> 1 & 3 {
-            1 => block[BLOCK_BYTES / 2..].fill(0),
-            2 => block[BODY.start] ^= 1,
+            1 => block[sector_count * SECTOR_BYTES / 2..].fill(0),
+            2 => block[get_body_range(1).start] ^= 1,
             _ => {}
         }
         segment.extend(block);

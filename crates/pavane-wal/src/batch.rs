@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 
-use crate::block::{BODY, BODY_BYTES, BatchHeader, Block, BlockBuffer, seal_block};
+use crate::block::{
+    BLOCK_BYTES, BLOCK_SECTOR_COUNT, BODY_BYTES, BatchHeader, Sector, get_body_range, seal_block,
+};
 
 /// The length of the longest record, 256 MiB.
 pub const MAX_RECORD_BYTES: usize = 256 << 20;
@@ -13,10 +15,6 @@ pub(crate) const MAX_BATCH_BYTES: usize = MAX_RECORD_BYTES + LENGTH_BYTES;
 impl BatchHeader {
     pub fn get_encoded_bytes(&self) -> usize {
         self.payload_bytes as usize + self.record_count as usize * LENGTH_BYTES
-    }
-
-    pub fn get_block_count(&self) -> u32 {
-        self.get_encoded_bytes().div_ceil(BODY_BYTES) as u32
     }
 }
 
@@ -37,21 +35,22 @@ pub(crate) fn plan_batch(offset: u64, records: &[impl AsRef<[u8]>]) -> BatchHead
     header
 }
 
-/// Encodes the records that `header` describes as sealed blocks.
-pub(crate) fn encode_batch<'a>(
-    buffer: &'a mut BlockBuffer,
+/// Encodes the records that `header` describes as sealed blocks that fill `sectors`.
+pub(crate) fn encode_batch(
+    sectors: &mut [Sector],
     salt: u64,
     header: BatchHeader,
     records: &[impl AsRef<[u8]>],
-) -> &'a [Block] {
-    let blocks = buffer.get_blocks(header.get_block_count() as usize);
-    blocks.last_mut().expect("a batch has a record").fill(0);
-    let mut position = 0;
+) {
+    let output = sectors.as_flattened_mut();
+    let body_start = get_body_range(1).start;
+    let (mut position, mut output_end) = (0, 0);
     let mut append_bytes = |mut bytes: &[u8]| {
         while !bytes.is_empty() {
-            let space = &mut blocks[position / BODY_BYTES][BODY][position % BODY_BYTES..];
-            let length = space.len().min(bytes.len());
-            space[..length].copy_from_slice(&bytes[..length]);
+            let start = position / BODY_BYTES * BLOCK_BYTES + body_start + position % BODY_BYTES;
+            let length = bytes.len().min(BODY_BYTES - position % BODY_BYTES);
+            output_end = start + length;
+            output[start..output_end].copy_from_slice(&bytes[..length]);
             bytes = &bytes[length..];
             position += length;
         }
@@ -62,10 +61,11 @@ pub(crate) fn encode_batch<'a>(
     for record in records {
         append_bytes(&(record.as_ref().len() as u32).to_le_bytes());
     }
-    for (block, block_index) in blocks.iter_mut().zip(header.first_block_index..) {
-        seal_block(block, salt, block_index, header);
+    output[output_end..].fill(0);
+    let indices = (header.first_sector_index..).step_by(BLOCK_SECTOR_COUNT as usize);
+    for (block, sector_index) in sectors.chunks_mut(BLOCK_SECTOR_COUNT as usize).zip(indices) {
+        seal_block(block, salt, sector_index, header);
     }
-    blocks
 }
 
 /// Iterates over the offsets and records of a batch.

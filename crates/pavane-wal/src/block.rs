@@ -1,25 +1,29 @@
-//! The 4 KiB block, the unit of I/O and of checksumming.
+//! The block, the unit of checksumming: one to eight sectors of 512 bytes.
 //!
-//! A block is a header, a body and a trailer. The last four bytes of each 512-byte sector are moved
-//! to the trailer and replaced by a stamp, as in the update sequence array of NTFS. A block with a
-//! bad checksum therefore shows whether all its sectors were written, which distinguishes a bit
-//! flip in the last batch from a torn write.
+//! A block is a header, a body and a trailer. The last four bytes of each sector are moved to the
+//! trailer and replaced by a stamp, as in the update sequence array of NTFS. A block with a bad
+//! checksum therefore shows whether all its sectors were written, which distinguishes a bit flip in
+//! the last batch from a torn write.
+//!
+//! Format version 1 is the special case in which every block has eight sectors.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-pub(crate) const BLOCK_BYTES: usize = 4096;
-const SECTOR_BYTES: usize = 512;
-const SECTOR_COUNT: usize = BLOCK_BYTES / SECTOR_BYTES;
+pub(crate) const SECTOR_BYTES: usize = 512;
+/// The sector count of a full block. Only the last block of a batch may be shorter.
+pub(crate) const BLOCK_SECTOR_COUNT: u32 = 8;
+pub(crate) const BLOCK_BYTES: usize = BLOCK_SECTOR_COUNT as usize * SECTOR_BYTES;
 const STAMP_BYTES: usize = 4;
+const STAMP_START: usize = SECTOR_BYTES - STAMP_BYTES;
 const CHECKSUM_BYTES: usize = 4;
 const HEADER_END: usize = 32;
-const TRAILER_START: usize = BLOCK_BYTES - SECTOR_COUNT * STAMP_BYTES;
-pub(crate) const BODY: Range<usize> = HEADER_END..TRAILER_START;
-pub(crate) const BODY_BYTES: usize = TRAILER_START - HEADER_END;
+/// The body length of a full block.
+pub(crate) const BODY_BYTES: usize = get_body_range(BLOCK_SECTOR_COUNT as usize).end - HEADER_END;
 
-pub(crate) type Block = [u8; BLOCK_BYTES];
+pub(crate) type Sector = [u8; SECTOR_BYTES];
+pub(crate) type FullBlock = [Sector; BLOCK_SECTOR_COUNT as usize];
 
 /// Describes the batch that a block belongs to.
 #[derive(BorshSerialize, BorshDeserialize, Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -29,91 +33,137 @@ pub(crate) struct BatchHeader {
     /// The total length of the records.
     pub payload_bytes: u32,
     pub record_count: u32,
-    /// The index, in the segment, of the first block of the batch.
-    pub first_block_index: u32,
+    /// The index, in the segment, of the first sector of the batch.
+    pub first_sector_index: u32,
 }
 
-/// What a block on disk turned out to be.
+/// What the sectors from one index on turned out to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum BlockState {
-    Valid(BatchHeader),
-    /// Not written, or only partly written, since the segment got its salt.
+    Valid {
+        header: BatchHeader,
+        sector_count: u32,
+    },
+    /// No block that starts here was completely written since the segment got its salt.
     Incomplete,
     /// Completely written, and changed afterwards.
     Damaged,
 }
 
-fn get_stamp_range(sector_index: usize) -> Range<usize> {
-    let end = (sector_index + 1) * SECTOR_BYTES;
-    end - STAMP_BYTES..end
+pub(crate) const fn get_body_range(sector_count: usize) -> Range<usize> {
+    HEADER_END..sector_count * STAMP_START
 }
 
-/// The stamp is never zero, so that it differs from prewritten space.
-fn compute_stamp(salt: u64) -> [u8; STAMP_BYTES] {
-    (salt as u32 | 1).to_le_bytes()
+/// Returns the sector count of the shortest sequence of blocks that holds `byte_count` bytes.
+pub(crate) fn compute_sector_count(byte_count: usize) -> u32 {
+    (byte_count + byte_count.div_ceil(BODY_BYTES) * HEADER_END).div_ceil(STAMP_START) as u32
 }
 
-/// The block index is the seed, so that a block is valid at only one position.
-fn compute_checksum(block: &Block, block_index: u32) -> [u8; CHECKSUM_BYTES] {
-    crc32c::crc32c_append(block_index, &block[CHECKSUM_BYTES..TRAILER_START]).to_le_bytes()
+/// A stored position is the index of a 4 KiB page, with the sector in that page as its top 3 bits.
+fn encode_position(sector_index: u32) -> u32 {
+    sector_index.rotate_right(BLOCK_SECTOR_COUNT.ilog2())
 }
 
-fn decode_header(block: &Block) -> (u64, BatchHeader) {
-    borsh::from_slice(&block[CHECKSUM_BYTES..HEADER_END]).expect("the header has a fixed size")
+/// The stamp identifies the start and the length of its block, so that the parts of two torn blocks
+/// never look like a complete one. It is never zero, so that it differs from prewritten space.
+fn compute_stamp(salt: u64, sector_index: u32, sector_count: usize) -> [u8; STAMP_BYTES] {
+    let missing_count = BLOCK_SECTOR_COUNT - sector_count as u32;
+    let shape = missing_count * BLOCK_SECTOR_COUNT + sector_index % BLOCK_SECTOR_COUNT;
+    ((salt as u32 | 1) ^ (shape * 0x0202_0202)).to_le_bytes()
 }
 
-/// Returns the salt that an unverified block claims.
-pub(crate) fn get_salt(block: &Block) -> u64 {
-    decode_header(block).0
+/// The position is the seed, so that a block is valid at only one.
+fn compute_checksum(block: &[u8], sector_index: u32) -> [u8; CHECKSUM_BYTES] {
+    let bytes = &block[CHECKSUM_BYTES..get_body_range(block.len() / SECTOR_BYTES).end];
+    crc32c::crc32c_append(encode_position(sector_index), bytes).to_le_bytes()
+}
+
+/// Returns the salt and the header that an unverified block claims in its first sector.
+pub(crate) fn decode_header(sector: &Sector) -> (u64, BatchHeader) {
+    let (salt, mut header): (u64, BatchHeader) =
+        borsh::from_slice(&sector[CHECKSUM_BYTES..HEADER_END])
+            .expect("the header has a fixed size");
+    header.first_sector_index = (header.first_sector_index).rotate_left(BLOCK_SECTOR_COUNT.ilog2());
+    (salt, header)
 }
 
 /// Converts a block whose body is filled to its form on disk.
-pub(crate) fn seal_block(block: &mut Block, salt: u64, block_index: u32, header: BatchHeader) {
+pub(crate) fn seal_block(
+    block: &mut [Sector],
+    salt: u64,
+    sector_index: u32,
+    mut header: BatchHeader,
+) {
+    let (sector_count, block) = (block.len(), block.as_flattened_mut());
+    header.first_sector_index = encode_position(header.first_sector_index);
     borsh::to_writer(&mut block[CHECKSUM_BYTES..HEADER_END], &(salt, header))
         .expect("the header has a fixed size");
-    let checksum = compute_checksum(block, block_index);
+    let checksum = compute_checksum(block, sector_index);
     block[..CHECKSUM_BYTES].copy_from_slice(&checksum);
-    for sector_index in 0..SECTOR_COUNT {
-        let range = get_stamp_range(sector_index);
-        block.copy_within(range.clone(), TRAILER_START + sector_index * STAMP_BYTES);
-        block[range].copy_from_slice(&compute_stamp(salt));
+    let stamp = compute_stamp(salt, sector_index, sector_count);
+    for (stamp_start, saved_start) in list_stamp_offsets(sector_count) {
+        block.copy_within(stamp_start..stamp_start + STAMP_BYTES, saved_start);
+        block[stamp_start..][..STAMP_BYTES].copy_from_slice(&stamp);
     }
 }
 
-/// Reverses [`seal_block`] in place and verifies the block.
-pub(crate) fn unseal_block(block: &mut Block, salt: u64, block_index: u32) -> BlockState {
-    let mut has_all_stamps = true;
-    for sector_index in 0..SECTOR_COUNT {
-        let range = get_stamp_range(sector_index);
-        has_all_stamps &= block[range.clone()] == compute_stamp(salt);
-        let saved_start = TRAILER_START + sector_index * STAMP_BYTES;
-        block.copy_within(saved_start..saved_start + STAMP_BYTES, range.start);
-    }
-    let (stored_salt, header) = decode_header(block);
-    if stored_salt == salt && block[..CHECKSUM_BYTES] == compute_checksum(block, block_index) {
-        BlockState::Valid(header)
-    } else if has_all_stamps {
-        BlockState::Damaged
-    } else {
-        BlockState::Incomplete
+/// Returns the offset of each stamp, and of the bytes that it replaced in the trailer.
+fn list_stamp_offsets(sector_count: usize) -> impl Iterator<Item = (usize, usize)> {
+    let saved_starts = (get_body_range(sector_count).end..).step_by(STAMP_BYTES);
+    let stamp_starts = (0..sector_count).map(|index| index * SECTOR_BYTES + STAMP_START);
+    stamp_starts.zip(saved_starts)
+}
+
+/// Verifies the block at the start of `sectors`. If it is valid, `output` starts with the block as
+/// it was before [`seal_block`].
+pub(crate) fn unseal_block(
+    sectors: &[Sector],
+    salt: u64,
+    sector_index: u32,
+    output: &mut FullBlock,
+) -> BlockState {
+    let max_count = sectors.len().min(output.len());
+    let stamped_count = (1..=max_count).rfind(|&count| {
+        let stamp = compute_stamp(salt, sector_index, count);
+        (sectors[..count].iter()).all(|sector| sector[STAMP_START..] == stamp)
+    });
+    let (stored_salt, header) = decode_header(&sectors[0]);
+    // A block whose only damage is in a stamp is still valid.
+    let mut counts: RangeInclusive<usize> =
+        stamped_count.map_or(1..=max_count, |count| count..=count);
+    let mut verify_checksum = |count: usize| {
+        let block = output[..count].as_flattened_mut();
+        block.copy_from_slice(sectors[..count].as_flattened());
+        for (stamp_start, saved_start) in list_stamp_offsets(count) {
+            block.copy_within(saved_start..saved_start + STAMP_BYTES, stamp_start);
+        }
+        block[..CHECKSUM_BYTES] == compute_checksum(block, sector_index)
+    };
+    match counts.find(|&count| stored_salt == salt && verify_checksum(count)) {
+        Some(count) => BlockState::Valid {
+            header,
+            sector_count: count as u32,
+        },
+        None if stamped_count.is_some() => BlockState::Damaged,
+        None => BlockState::Incomplete,
     }
 }
 
 /// A reusable buffer with the alignment that direct I/O requires.
 #[derive(Default)]
-pub(crate) struct BlockBuffer {
+pub(crate) struct SectorBuffer {
     bytes: Vec<u8>,
 }
 
-impl BlockBuffer {
-    /// Returns the first `block_count` blocks. Growing the buffer discards its contents.
-    pub fn get_blocks(&mut self, block_count: usize) -> &mut [Block] {
-        let required_bytes = (block_count + 1) * BLOCK_BYTES;
+impl SectorBuffer {
+    /// Returns the first `sector_count` sectors. Growing the buffer discards its contents.
+    pub fn get_sectors(&mut self, sector_count: u32) -> &mut [Sector] {
+        let required_bytes = sector_count as usize * SECTOR_BYTES + BLOCK_BYTES;
         if self.bytes.len() < required_bytes {
             self.bytes = vec![0; required_bytes];
         }
         let start = self.bytes.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
-        &mut self.bytes[start..].as_chunks_mut().0[..block_count]
+        &mut self.bytes[start..].as_chunks_mut().0[..sector_count as usize]
     }
 
     /// Frees the memory if it exceeds `max_bytes`.
@@ -130,52 +180,69 @@ mod tests {
 
     const SALT: u64 = 0x1122_3344_5566_7788;
 
-    fn create_block(salt: u64, seed: usize) -> Block {
-        let mut block = std::array::from_fn(|index| (index * seed % 251) as u8);
-        seal_block(&mut block, salt, 5, BatchHeader::default());
+    fn create_block(salt: u64, sector_index: u32, sector_count: usize) -> Vec<Sector> {
+        let sector = std::array::from_fn(|index| ((index + salt as u8 as usize) % 251) as u8 + 1);
+        let mut block = vec![sector; sector_count];
+        seal_block(&mut block, salt, sector_index, BatchHeader::default());
         block
+    }
+
+    fn decode_block(sectors: &[Sector], sector_index: u32) -> (BlockState, Vec<u8>) {
+        let mut output = [[0; SECTOR_BYTES]; 8];
+        let state = unseal_block(sectors, SALT, sector_index, &mut output);
+        let body = &output.as_flattened()[get_body_range(sectors.len().min(8))];
+        (state, body.to_vec())
     }
 
     #[test]
     fn every_bit_flip_is_damage_or_leaves_the_body_intact() {
-        let sealed = create_block(SALT, 7);
-        let mut expected = sealed;
-        unseal_block(&mut expected, SALT, 5);
-        for bit_index in 0..BLOCK_BYTES * 8 {
-            let mut block = sealed;
-            block[bit_index / 8] ^= 1 << (bit_index % 8);
-            let state = unseal_block(&mut block, SALT, 5);
-            if bit_index / 8 % SECTOR_BYTES >= SECTOR_BYTES - STAMP_BYTES {
-                assert_eq!(state, BlockState::Valid(BatchHeader::default()));
-                assert_eq!(block[BODY], expected[BODY]);
-            } else {
-                assert_eq!(state, BlockState::Damaged, "bit {bit_index}");
+        for sector_count in [1, 2, 8] {
+            let sealed = create_block(SALT, 5, sector_count);
+            let expected = decode_block(&sealed, 5);
+            assert!(matches!(expected.0, BlockState::Valid { .. }));
+            for bit_index in 0..sector_count * SECTOR_BYTES * 8 {
+                let mut block = sealed.clone();
+                block.as_flattened_mut()[bit_index / 8] ^= 1 << (bit_index % 8);
+                let result = decode_block(&block, 5);
+                if bit_index / 8 % SECTOR_BYTES >= STAMP_START {
+                    assert_eq!(result, expected);
+                } else {
+                    assert_eq!(result.0, BlockState::Damaged, "bit {bit_index}");
+                }
             }
         }
     }
 
     #[test]
-    fn every_proper_subset_of_sectors_is_incomplete() {
-        let sealed = create_block(SALT, 7);
-        for previous in [[0; BLOCK_BYTES], create_block(!SALT, 11)] {
-            for sector_mask in 0..u8::MAX {
-                let mut block = std::array::from_fn(|index| {
-                    let is_written = sector_mask >> (index / SECTOR_BYTES) & 1 == 1;
-                    if is_written {
-                        sealed[index]
-                    } else {
-                        previous[index]
-                    }
-                });
-                assert_eq!(unseal_block(&mut block, SALT, 5), BlockState::Incomplete);
+    fn no_subset_of_the_sectors_of_two_blocks_looks_damaged() {
+        for (first_index, last_count) in [(8, 8), (11, 3), (15, 1)] {
+            let create_blocks = |salt| {
+                let last = create_block(salt, first_index + 8, last_count);
+                [create_block(salt, first_index, 8), last].concat()
+            };
+            let (sealed, stale) = (create_blocks(SALT), create_blocks(!SALT));
+            for sector_mask in 0..1u32 << sealed.len().min(11) {
+                let select_sector = |index: usize| match sector_mask >> index & 1 {
+                    1 => sealed[index],
+                    _ if last_count == 1 => [0; SECTOR_BYTES],
+                    _ => stale[index],
+                };
+                let sectors: Vec<_> = (0..sealed.len()).map(select_sector).collect();
+                for index in 0..sectors.len() {
+                    let state = decode_block(&sectors[index..], first_index + index as u32).0;
+                    let is_complete = (index == 0 && sectors[..8] == sealed[..8])
+                        || (index == 8 && sectors[8..] == sealed[8..]);
+                    assert_ne!(state, BlockState::Damaged);
+                    assert_eq!(state != BlockState::Incomplete, is_complete);
+                }
             }
         }
     }
 
     #[test]
-    fn block_at_another_index_is_damaged() {
+    fn block_in_another_page_is_damaged() {
         assert_eq!(
-            unseal_block(&mut create_block(SALT, 7), SALT, 6),
+            decode_block(&create_block(SALT, 5, 8), 13).0,
             BlockState::Damaged
         );
     }

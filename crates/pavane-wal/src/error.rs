@@ -30,7 +30,7 @@ pub enum Error {
         expected: Identity,
     },
     /// The directory was written in a format that this build does not read.
-    #[error("{} has format version {version}; this build reads version {FORMAT_VERSION}", path.display())]
+    #[error("{} has format version {version}; this build reads versions 1 to {FORMAT_VERSION}", path.display())]
     UnsupportedVersion { path: PathBuf, version: u32 },
     /// Synced data is damaged or missing. See [`Directory::set_aside_files`](crate::Directory).
     #[error("{} is corrupt: {cause}", path.display())]

@@ -9,14 +9,14 @@ use crate::{Error, Result};
 
 struct BatchEntry {
     offset: u64,
-    first_block_index: u32,
+    first_sector_index: u32,
     payload_bytes: u32,
 }
 
 /// A segment with at least one synced batch.
 struct SegmentEntry {
     sequence: u64,
-    end_block_index: u32,
+    end_sector_index: u32,
     batches: Vec<BatchEntry>,
 }
 
@@ -30,8 +30,8 @@ impl SegmentEntry {
 pub(crate) struct BatchLocation {
     pub sequence: u64,
     /// The end of the synced blocks of the segment.
-    pub end_block_index: u32,
-    pub first_block_index: u32,
+    pub end_sector_index: u32,
+    pub first_sector_index: u32,
     pub offset: u64,
     pub end_offset: u64,
 }
@@ -55,27 +55,27 @@ impl Index {
         self.segments.back().map(|segment| segment.sequence)
     }
 
-    pub fn add_batch(&mut self, sequence: u64, header: BatchHeader) {
+    pub fn add_batch(&mut self, sequence: u64, header: BatchHeader, end_sector_index: u32) {
         let BatchHeader {
             offset,
             payload_bytes,
-            first_block_index,
+            first_sector_index,
             ..
         } = header;
         if self.get_last_sequence() != Some(sequence) {
             self.segments.push_back(SegmentEntry {
                 sequence,
-                end_block_index: 0,
+                end_sector_index: 0,
                 batches: Vec::new(),
             });
         }
         let segment = self.segments.back_mut().expect("a segment was just added");
         segment.batches.push(BatchEntry {
             offset,
-            first_block_index,
+            first_sector_index,
             payload_bytes,
         });
-        segment.end_block_index = first_block_index + header.get_block_count();
+        segment.end_sector_index = end_sector_index;
         self.end_offset = offset + u64::from(payload_bytes);
     }
 
@@ -121,8 +121,8 @@ impl Index {
         let batch = &batches[batches.partition_point(|batch| batch.offset <= offset) - 1];
         Ok(BatchLocation {
             sequence: segment.sequence,
-            end_block_index: segment.end_block_index,
-            first_block_index: batch.first_block_index,
+            end_sector_index: segment.end_sector_index,
+            first_sector_index: batch.first_sector_index,
             offset: batch.offset,
             end_offset: batch.offset + u64::from(batch.payload_bytes),
         })

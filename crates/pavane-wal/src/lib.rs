@@ -47,4 +47,6 @@ pub use recovery::Recovery;
 pub use writer::Writer;
 
 /// The version of the manifest, segment and block formats.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
+/// Each version is a special case of the next.
+const READABLE_VERSIONS: std::ops::RangeInclusive<u32> = 1..=FORMAT_VERSION;

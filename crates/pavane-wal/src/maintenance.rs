@@ -18,7 +18,7 @@ const EXTRA_FREE_SEGMENT_COUNT: u64 = 2;
 
 /// The queue is bounded by the segment count: each segment causes at most one of each command.
 pub(crate) enum Command {
-    PrepareSegment { block_count: u32, prewrite: bool },
+    PrepareSegment { sector_count: u32, prewrite: bool },
     MoveStart(LogStart),
 }
 
@@ -34,13 +34,14 @@ impl Worker {
         commands: Receiver<Command>,
         results: &Sender<Result<Segment>>,
     ) -> Result<()> {
+        self.delete_excess_files()?;
         for command in commands {
             match command {
                 Command::PrepareSegment {
-                    block_count,
+                    sector_count,
                     prewrite,
                 } => {
-                    let segment = self.prepare_segment(block_count, prewrite)?;
+                    let segment = self.prepare_segment(sector_count, prewrite)?;
                     results
                         .send(Ok(segment))
                         .expect("the receiver outlives the thread");
@@ -51,18 +52,20 @@ impl Worker {
         Ok(())
     }
 
-    fn prepare_segment(&mut self, block_count: u32, prewrite: bool) -> Result<Segment> {
+    fn prepare_segment(&mut self, sector_count: u32, prewrite: bool) -> Result<Segment> {
         let directory = &self.directory.path;
         let sequence = self.manifest.end_sequence;
-        if let Some(path) = self.free_paths.pop() {
-            fs::rename(&path, get_segment_path(directory, sequence))
-                .add_context("rename", &path)?;
+        let destination = get_segment_path(directory, sequence);
+        if self.free_paths.contains(&destination) {
+            self.free_paths.retain(|path| *path != destination);
+        } else if let Some(path) = self.free_paths.pop() {
+            fs::rename(&path, destination).add_context("rename", &path)?;
         }
         let segment = Segment::create(
             directory,
             self.manifest.log_id,
             sequence,
-            block_count,
+            sector_count,
             prewrite,
         )?;
         // The file must be durable before the manifest lists it.
@@ -79,7 +82,12 @@ impl Worker {
         self.free_paths.extend(
             freed_sequences.map(|sequence| get_segment_path(&self.directory.path, sequence)),
         );
-        let max_free_count = self.manifest.end_sequence - start.sequence + EXTRA_FREE_SEGMENT_COUNT;
+        self.delete_excess_files()
+    }
+
+    fn delete_excess_files(&mut self) -> Result<()> {
+        let max_free_count =
+            self.manifest.end_sequence - self.manifest.start.sequence + EXTRA_FREE_SEGMENT_COUNT;
         let excess_count = self
             .free_paths
             .len()
@@ -102,10 +110,13 @@ impl Maintenance {
     pub fn spawn(directory: Arc<LockedDirectory>, manifest: Manifest) -> Result<Self> {
         let (commands, command_receiver) = mpsc::channel();
         let (result_sender, results) = mpsc::channel();
+        // Deleting them would make the file system discard their blocks, which delays every sync.
+        let mut files = directory.list_segments()?;
+        files.retain(|(sequence, _)| !manifest.get_sequences().contains(sequence));
         let mut worker = Worker {
             directory: directory.clone(),
             manifest,
-            free_paths: Vec::new(),
+            free_paths: files.into_iter().map(|(_, path)| path).collect(),
         };
         let thread = thread::Builder::new()
             .name("wal-maintenance".into())

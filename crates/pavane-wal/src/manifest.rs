@@ -11,7 +11,7 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::directory::{FILE_MODE, LockedDirectory};
 use crate::error::IoContext;
-use crate::{Error, FORMAT_VERSION, Result};
+use crate::{Error, FORMAT_VERSION, READABLE_VERSIONS, Result};
 
 pub(crate) const MANIFEST_NAME: &str = "manifest";
 const TEMPORARY_NAME: &str = "manifest.new";
@@ -90,7 +90,7 @@ impl Manifest {
         let contents = contents.strip_prefix(&MAGIC).ok_or_else(create_error)?;
         let (version, body) = contents.split_first_chunk().ok_or_else(create_error)?;
         let version = u32::from_le_bytes(*version);
-        if version != FORMAT_VERSION {
+        if !READABLE_VERSIONS.contains(&version) {
             return Err(Error::UnsupportedVersion { path, version });
         }
         borsh::from_slice(body)

@@ -5,13 +5,13 @@ use std::sync::Mutex;
 
 use bytes::Bytes;
 
-use crate::block::{BODY_BYTES, BlockState};
+use crate::Result;
+use crate::block::{BLOCK_SECTOR_COUNT, BODY_BYTES, BlockState};
 use crate::index::SharedIndex;
 use crate::segment::{BlockReader, Segment};
-use crate::{Error, Result};
 
 /// Readers are mostly sequential: a follower that catches up, or a client that follows the log.
-const READ_AHEAD_BLOCK_COUNT: u32 = 32;
+const READ_AHEAD_SECTOR_COUNT: u32 = 256;
 
 /// Reads synced ranges of the log and verifies their checksums. Each clone has its own buffer.
 pub struct Reader {
@@ -70,17 +70,17 @@ impl Reader {
             Some(blocks) if blocks.segment.sequence == batch.sequence => blocks,
             _ => {
                 let segment = Segment::open(&self.directory, self.log_id, batch.sequence)?;
-                cached.insert(BlockReader::new(segment, READ_AHEAD_BLOCK_COUNT))
+                cached.insert(BlockReader::new(segment, READ_AHEAD_SECTOR_COUNT))
             }
         };
         let mut position = (offset - batch.offset) as usize;
         let end_position = (end_offset.min(batch.end_offset) - batch.offset) as usize;
         while position < end_position {
-            let block_index = batch.first_block_index + (position / BODY_BYTES) as u32;
-            let (state, body) = blocks.read_block(block_index, batch.end_block_index)?;
-            if !matches!(state, BlockState::Valid(header) if header.offset == batch.offset) {
-                let cause = format!("block {block_index} fails its checksum");
-                return Err(Error::new_corruption(&blocks.segment.path, cause));
+            let sector_index =
+                batch.first_sector_index + (position / BODY_BYTES) as u32 * BLOCK_SECTOR_COUNT;
+            let (state, body) = blocks.read_block(sector_index, batch.end_sector_index)?;
+            if !matches!(state, BlockState::Valid { header, .. } if header.offset == batch.offset) {
+                return Err(blocks.create_error(sector_index, "fails its checksum"));
             }
             let bytes = &body[position % BODY_BYTES..];
             let length = bytes.len().min(end_position - position);

@@ -4,81 +4,96 @@
 //! valid block from that point on must therefore belong to a batch at the offset where the log
 //! ends. Writing resumes in a new segment, so a torn batch is never overwritten or completed.
 
-use std::fs;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use crate::batch::{MAX_BATCH_BYTES, Records};
-use crate::block::{BatchHeader, BlockState};
+use crate::block::{BLOCK_SECTOR_COUNT, BatchHeader, BlockState};
 use crate::directory::LockedDirectory;
-use crate::error::IoContext;
 use crate::index::Index;
 use crate::manifest::{MANIFEST_NAME, Manifest};
-use crate::segment::{BlockReader, FIRST_DATA_BLOCK, Segment};
+use crate::segment::{BlockReader, FIRST_DATA_SECTOR, Segment};
 use crate::{Error, Options, Result, Writer};
 
 /// The syncs of other nodes on the disk queue behind one such read of each recovering node.
-const READ_AHEAD_BLOCK_COUNT: u32 = 64;
+const READ_AHEAD_SECTOR_COUNT: u32 = 512;
+/// Bounds an allocation for blocks that are not yet verified.
+const MAX_RESERVED_BYTES: usize = 1 << 20;
 
 /// Reads the batches of one segment in order.
 struct SegmentScan {
     blocks: BlockReader,
-    next_block_index: u32,
+    next_sector_index: u32,
 }
 
 impl SegmentScan {
     /// Returns the complete batch at `offset`, or `None` if the rest of the segment holds at most
     /// a torn one.
     fn read_batch(&mut self, offset: u64) -> Result<Option<(BatchHeader, Records)>> {
-        let first_block_index = self.next_block_index;
-        let end_block_index = self.blocks.segment.block_count;
+        let first_sector_index = self.next_sector_index;
+        let end_sector_index = self.blocks.segment.sector_count;
         let mut batch_header = None;
-        // Grows with verified blocks only, never by a stored length.
         let mut bodies = Vec::new();
         let mut is_torn = false;
-        for block_index in first_block_index..end_block_index {
-            let (header, body) = match self.blocks.read_block(block_index, end_block_index)? {
-                (BlockState::Valid(header), body) => (header, body),
+        let mut next_index = first_sector_index;
+        while next_index < end_sector_index {
+            let sector_index = next_index;
+            let (header, body) = match self.blocks.read_block(sector_index, end_sector_index)? {
+                (
+                    BlockState::Valid {
+                        header,
+                        sector_count,
+                    },
+                    body,
+                ) => {
+                    next_index += sector_count;
+                    (header, body)
+                }
                 (BlockState::Incomplete, _) => {
                     is_torn = true;
+                    next_index += 1;
                     continue;
                 }
                 (BlockState::Damaged, _) => {
-                    return Err(self.create_error(block_index, "fails its checksum"));
+                    return Err(self.blocks.create_error(sector_index, "fails its checksum"));
                 }
             };
-            if (header.offset, header.first_block_index) != (offset, first_block_index) {
+            if (header.offset, header.first_sector_index) != (offset, first_sector_index) {
                 let cause = format!(
                     "belongs to offset {}, but the records before it end at offset {offset}",
                     header.offset
                 );
-                return Err(self.create_error(block_index, &cause));
+                return Err(self.blocks.create_error(sector_index, &cause));
             }
             if *batch_header.get_or_insert(header) != header
                 || header.get_encoded_bytes() > MAX_BATCH_BYTES
             {
-                return Err(self.create_error(block_index, "has an invalid batch header"));
+                return Err(self
+                    .blocks
+                    .create_error(sector_index, "has an invalid batch header"));
             }
             if is_torn {
                 continue;
             }
-            bodies.extend_from_slice(body);
+            let missing_bytes = header.get_encoded_bytes() - bodies.len();
+            bodies.reserve(missing_bytes.min(MAX_RESERVED_BYTES));
+            bodies.extend_from_slice(&body[..missing_bytes.min(body.len())]);
             if bodies.len() >= header.get_encoded_bytes() {
-                let records = Records::decode_batch(header, bodies.into())
-                    .ok_or_else(|| self.create_error(block_index, "has invalid record lengths"))?;
-                self.next_block_index = block_index + 1;
+                let records = Records::decode_batch(header, bodies.into()).ok_or_else(|| {
+                    self.blocks
+                        .create_error(sector_index, "has invalid record lengths")
+                })?;
+                self.next_sector_index = next_index;
                 return Ok(Some((header, records)));
+            }
+            if next_index - sector_index < BLOCK_SECTOR_COUNT {
+                return Err(self
+                    .blocks
+                    .create_error(sector_index, "is short, but does not end its batch"));
             }
         }
         Ok(None)
-    }
-
-    fn create_error(&self, block_index: u32, cause: &str) -> Error {
-        Error::new_corruption(
-            &self.blocks.segment.path,
-            format!("block {block_index} {cause}"),
-        )
     }
 }
 
@@ -132,7 +147,8 @@ impl Recovery {
             if let Some(scan) = &mut self.scan
                 && let Some((header, records)) = scan.read_batch(self.index.end_offset)?
             {
-                self.index.add_batch(scan.blocks.segment.sequence, header);
+                self.index
+                    .add_batch(scan.blocks.segment.sequence, header, scan.next_sector_index);
                 self.records = records;
                 return Ok(true);
             }
@@ -150,10 +166,10 @@ impl Recovery {
             if self.manifest.end_sequence - self.next_sequence <= 2 {
                 segment.sync_data()?;
             }
-            let blocks = BlockReader::new(segment, READ_AHEAD_BLOCK_COUNT);
+            let blocks = BlockReader::new(segment, READ_AHEAD_SECTOR_COUNT);
             self.scan = Some(SegmentScan {
                 blocks,
-                next_block_index: FIRST_DATA_BLOCK,
+                next_sector_index: FIRST_DATA_SECTOR,
             });
             self.next_sequence += 1;
         }
@@ -184,11 +200,6 @@ impl Recovery {
             self.manifest.end_sequence = end_sequence;
             self.manifest.store(&self.directory)?;
         }
-        for (sequence, path) in self.directory.list_segments()? {
-            if !self.manifest.get_sequences().contains(&sequence) {
-                fs::remove_file(&path).add_context("delete", &path)?;
-            }
-        }
         Writer::new(self.directory, self.manifest, self.index, self.options)
     }
 }
@@ -198,7 +209,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::block::{BODY, BlockBuffer, seal_block};
+    use crate::block::{SectorBuffer, get_body_range, seal_block};
 
     fn generate_length() -> impl Strategy<Value = u32> {
         prop_oneof![4 => 0..4u32, 1 => 4000..9000u32, 1 => any::<u32>()]
@@ -209,23 +220,25 @@ mod tests {
         #[test]
         fn sealed_arbitrary_blocks_are_decoded_or_refused(
             inputs in prop::collection::vec(
-                (0..3u64, generate_length(), generate_length(), 1..3u32, prop::collection::vec(0..3u8, 0..12)),
+                (0..3u64, generate_length(), generate_length(), 8..10u32, prop_oneof![Just(8), 1..8u32], prop::collection::vec(0..3u8, 0..12)),
                 1..5,
             )
         ) {
             let temporary = tempfile::tempdir().unwrap();
-            let segment = Segment::create(temporary.path(), 0, 0, 1, true).unwrap();
-            let mut buffer = BlockBuffer::default();
-            let blocks = buffer.get_blocks(inputs.len());
-            for ((block, block_index), input) in blocks.iter_mut().zip(1..).zip(inputs) {
-                let (offset, payload_bytes, record_count, first_block_index, body) = input;
-                block[BODY][..body.len()].copy_from_slice(&body);
-                let header = BatchHeader { offset, payload_bytes, record_count, first_block_index };
-                seal_block(block, segment.salt, block_index, header);
+            let segment = Segment::create(temporary.path(), 0, 0, FIRST_DATA_SECTOR, true).unwrap();
+            let mut buffer = SectorBuffer::default();
+            let sectors = buffer.get_sectors(inputs.len() as u32 * BLOCK_SECTOR_COUNT);
+            let mut index = 0;
+            for (offset, payload_bytes, record_count, first_sector_index, sector_count, body) in inputs {
+                let block = &mut sectors[index as usize..][..sector_count as usize];
+                block[0][get_body_range(1)][..body.len()].copy_from_slice(&body);
+                let header = BatchHeader { offset, payload_bytes, record_count, first_sector_index };
+                seal_block(block, segment.salt, FIRST_DATA_SECTOR + index, header);
+                index += sector_count;
             }
-            segment.write_blocks(1, blocks).unwrap();
+            segment.write_sectors(FIRST_DATA_SECTOR, sectors).unwrap();
             let segment = Segment::open(temporary.path(), 0, 0).unwrap();
-            let mut scan = SegmentScan { blocks: BlockReader::new(segment, 2), next_block_index: 1 };
+            let mut scan = SegmentScan { blocks: BlockReader::new(segment, 16), next_sector_index: FIRST_DATA_SECTOR };
             match scan.read_batch(0) {
                 Ok(Some((header, records))) => {
                     let lengths: Vec<usize> = records.map(|(_, record)| record.len()).collect();

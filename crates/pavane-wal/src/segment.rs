@@ -2,22 +2,23 @@
 
 use std::fs::{File, OpenOptions};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use crate::block::{
-    BLOCK_BYTES, BODY, BatchHeader, Block, BlockBuffer, BlockState, get_salt, seal_block,
-    unseal_block,
+    BLOCK_BYTES, BLOCK_SECTOR_COUNT, BatchHeader, BlockState, FullBlock, SECTOR_BYTES, Sector,
+    SectorBuffer, decode_header, get_body_range, seal_block, unseal_block,
 };
 use crate::directory::FILE_MODE;
 use crate::error::IoContext;
-use crate::{Error, FORMAT_VERSION, Result};
+use crate::{Error, FORMAT_VERSION, READABLE_VERSIONS, Result};
 
-/// Block 0 is the segment header.
-pub(crate) const FIRST_DATA_BLOCK: u32 = 1;
+/// The first full block is the segment header.
+pub(crate) const FIRST_DATA_SECTOR: u32 = BLOCK_SECTOR_COUNT;
 /// Small enough that a sync does not queue long behind one prewrite.
-const PREWRITE_BLOCK_COUNT: u32 = 64;
+const PREWRITE_SECTOR_COUNT: u32 = 512;
 
 pub(crate) fn get_segment_path(directory: &Path, sequence: u64) -> PathBuf {
     directory.join(format!("{sequence:012}.wal"))
@@ -31,12 +32,12 @@ pub(crate) fn parse_segment_sequence(path: &Path) -> Option<u64> {
         .ok()
 }
 
-fn encode_segment_header(log_id: u64, sequence: u64) -> Vec<u8> {
-    borsh::to_vec(&(*b"PAVANWAL", FORMAT_VERSION, log_id, sequence)).expect("encoding to memory")
+fn encode_segment_header(version: u32, log_id: u64, sequence: u64) -> Vec<u8> {
+    borsh::to_vec(&(*b"PAVANWAL", version, log_id, sequence)).expect("encoding to memory")
 }
 
-fn get_position(block_index: u32) -> u64 {
-    u64::from(block_index) * BLOCK_BYTES as u64
+fn get_position(sector_index: u32) -> u64 {
+    u64::from(sector_index) * SECTOR_BYTES as u64
 }
 
 /// Opens with direct I/O, or through the page cache on a file system that refuses it.
@@ -60,16 +61,18 @@ pub(crate) struct Segment {
     /// Drawn anew for each use of the file, so that blocks of an earlier use never validate.
     pub salt: u64,
     /// The length of the file when it was opened.
-    pub block_count: u32,
+    pub sector_count: u32,
+    /// The sector count of each batch is a multiple of this.
+    pub alignment_sector_count: u32,
 }
 
 impl Segment {
-    /// Creates or reuses the file of `sequence`, extends it to `block_count` and syncs its header.
+    /// Creates or reuses the file of `sequence`, extends it to `sector_count` and syncs its header.
     pub fn create(
         directory: &Path,
         log_id: u64,
         sequence: u64,
-        block_count: u32,
+        sector_count: u32,
         prewrite: bool,
     ) -> Result<Self> {
         let path = get_segment_path(directory, sequence);
@@ -80,14 +83,23 @@ impl Segment {
         .add_context("create", &path)?;
         let mut segment = Self::from_file(file, path, sequence)?;
         segment.salt = rand::random();
-        segment.extend_file(block_count, prewrite)?;
+        segment.extend_file(sector_count, prewrite)?;
 
-        let mut buffer = BlockBuffer::default();
-        let blocks = buffer.get_blocks(1);
-        let header = encode_segment_header(log_id, sequence);
-        blocks[0][BODY][..header.len()].copy_from_slice(&header);
-        seal_block(&mut blocks[0], segment.salt, 0, BatchHeader::default());
-        segment.write_blocks(0, blocks)?;
+        let mut buffer = SectorBuffer::default();
+        let block = buffer.get_sectors(FIRST_DATA_SECTOR);
+        let header = encode_segment_header(FORMAT_VERSION, log_id, sequence);
+        block[0][get_body_range(1)][..header.len()].copy_from_slice(&header);
+        seal_block(block, segment.salt, 0, BatchHeader::default());
+        // Prewritten segments receive small batches, for which latency matters more than bytes, and
+        // a disk with 4 KiB sectors reads one before it writes a part of it.
+        if !prewrite {
+            match segment.file.write_all_at(&block[0], 0) {
+                Ok(()) => segment.alignment_sector_count = 1,
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+                result => result.add_context("write", &segment.path)?,
+            }
+        }
+        segment.write_sectors(0, block)?;
         segment.sync_data()?;
         Ok(segment)
     }
@@ -102,16 +114,17 @@ impl Segment {
             result => result.add_context("open", &path)?,
         };
         let mut segment = Self::from_file(file, path, sequence)?;
-        let mut buffer = BlockBuffer::default();
-        let blocks = buffer.get_blocks(1);
-        segment.read_blocks(0, blocks)?;
-        segment.salt = get_salt(&blocks[0]);
-        let cause = if !matches!(
-            unseal_block(&mut blocks[0], segment.salt, 0),
-            BlockState::Valid(_)
-        ) {
+        let mut buffer = SectorBuffer::default();
+        let sectors = buffer.get_sectors(FIRST_DATA_SECTOR);
+        segment.read_sectors(0, sectors)?;
+        segment.salt = decode_header(&sectors[0]).0;
+        let mut block = [[0; SECTOR_BYTES]; _];
+        let state = unseal_block(sectors, segment.salt, 0, &mut block);
+        let mut headers =
+            READABLE_VERSIONS.map(|version| encode_segment_header(version, log_id, sequence));
+        let cause = if !matches!(state, BlockState::Valid { .. }) {
             "the segment header fails its checksum"
-        } else if !blocks[0][BODY].starts_with(&encode_segment_header(log_id, sequence)) {
+        } else if !headers.any(|header| block[0][get_body_range(1)].starts_with(&header)) {
             "the segment header names another log or sequence number"
         } else {
             return Ok(segment);
@@ -121,27 +134,31 @@ impl Segment {
 
     fn from_file(file: File, path: PathBuf, sequence: u64) -> Result<Self> {
         let length = file.metadata().add_context("inspect", &path)?.len();
-        let block_count = u32::try_from(length.div_ceil(BLOCK_BYTES as u64))
-            .map_err(|_| Error::new_corruption(&path, format!("the file has {length} bytes")))?;
+        let sector_count =
+            u32::try_from(length.next_multiple_of(BLOCK_BYTES as u64) / SECTOR_BYTES as u64)
+                .map_err(|_| {
+                    Error::new_corruption(&path, format!("the file has {length} bytes"))
+                })?;
         Ok(Self {
             file,
             path,
             sequence,
             salt: 0,
-            block_count,
+            alignment_sector_count: BLOCK_SECTOR_COUNT,
+            sector_count,
         })
     }
 
-    fn extend_file(&mut self, block_count: u32, prewrite: bool) -> Result<()> {
+    fn extend_file(&mut self, sector_count: u32, prewrite: bool) -> Result<()> {
         if prewrite {
-            let mut buffer = BlockBuffer::default();
-            for start in (self.block_count..block_count).step_by(PREWRITE_BLOCK_COUNT as usize) {
-                let count = PREWRITE_BLOCK_COUNT.min(block_count - start);
-                self.write_blocks(start, buffer.get_blocks(count as usize))?;
+            let mut buffer = SectorBuffer::default();
+            for start in (self.sector_count..sector_count).step_by(PREWRITE_SECTOR_COUNT as usize) {
+                let count = PREWRITE_SECTOR_COUNT.min(sector_count - start);
+                self.write_sectors(start, buffer.get_sectors(count))?;
             }
-        } else if self.block_count < block_count {
+        } else if self.sector_count < sector_count {
             let flags = rustix::fs::FallocateFlags::empty();
-            match rustix::fs::fallocate(&self.file, flags, 0, get_position(block_count)) {
+            match rustix::fs::fallocate(&self.file, flags, 0, get_position(sector_count)) {
                 // The writes extend the file instead.
                 Err(rustix::io::Errno::OPNOTSUPP) => {}
                 result => result
@@ -149,14 +166,14 @@ impl Segment {
                     .add_context("allocate", &self.path)?,
             }
         }
-        self.block_count = self.block_count.max(block_count);
+        self.sector_count = self.sector_count.max(sector_count);
         Ok(())
     }
 
-    pub fn write_blocks(&self, block_index: u32, blocks: &[Block]) -> Result<()> {
+    pub fn write_sectors(&self, sector_index: u32, sectors: &[Sector]) -> Result<()> {
         let result = self
             .file
-            .write_all_at(blocks.as_flattened(), get_position(block_index));
+            .write_all_at(sectors.as_flattened(), get_position(sector_index));
         result.add_context("write", &self.path)
     }
 
@@ -164,13 +181,13 @@ impl Segment {
         self.file.sync_data().add_context("sync", &self.path)
     }
 
-    /// Fills `blocks`, with zeros past the end of the file.
-    fn read_blocks(&self, block_index: u32, blocks: &mut [Block]) -> Result<()> {
-        let bytes = blocks.as_flattened_mut();
+    /// Fills `sectors`, which are whole 4 KiB pages, with zeros past the end of the file.
+    fn read_sectors(&self, sector_index: u32, sectors: &mut [Sector]) -> Result<()> {
+        let bytes = sectors.as_flattened_mut();
         let mut filled_bytes = 0;
-        // A read that ends inside a block reached the end of the file.
+        // A read that ends inside a page reached the end of the file.
         while filled_bytes < bytes.len() && filled_bytes % BLOCK_BYTES == 0 {
-            let position = get_position(block_index) + filled_bytes as u64;
+            let position = get_position(sector_index) + filled_bytes as u64;
             match self.file.read_at(&mut bytes[filled_bytes..], position) {
                 Ok(0) => break,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -185,47 +202,74 @@ impl Segment {
 /// Reads the blocks of one segment through a read-ahead buffer.
 pub(crate) struct BlockReader {
     pub segment: Segment,
-    read_ahead_block_count: u32,
-    buffer: BlockBuffer,
-    first_block_index: u32,
-    states: Vec<BlockState>,
+    read_ahead_sector_count: u32,
+    buffer: SectorBuffer,
+    /// The sectors in `buffer` that can no longer change.
+    buffered_range: Range<u32>,
+    block: Box<FullBlock>,
+    /// The sector index and the state of `block`.
+    block_state: Option<(u32, BlockState)>,
 }
 
 impl BlockReader {
-    pub fn new(segment: Segment, read_ahead_block_count: u32) -> Self {
+    pub fn new(segment: Segment, read_ahead_sector_count: u32) -> Self {
         Self {
             segment,
-            read_ahead_block_count,
-            buffer: BlockBuffer::default(),
-            first_block_index: 0,
-            states: Vec::new(),
+            read_ahead_sector_count,
+            buffer: SectorBuffer::default(),
+            buffered_range: 0..0,
+            block: Box::new([[0; SECTOR_BYTES]; _]),
+            block_state: None,
         }
     }
 
-    /// Returns the state and body of a block. Blocks from `end_block_index` on may still change,
-    /// so they are not read ahead.
+    /// Returns the state and body of the block at `sector_index`. Sectors from `end_sector_index`
+    /// on may still change, so they are not read ahead.
     pub fn read_block(
         &mut self,
-        block_index: u32,
-        end_block_index: u32,
+        sector_index: u32,
+        end_sector_index: u32,
     ) -> Result<(BlockState, &[u8])> {
-        if block_index.wrapping_sub(self.first_block_index) as usize >= self.states.len() {
-            let count = self
-                .read_ahead_block_count
-                .min(end_block_index - block_index);
-            let blocks = self.buffer.get_blocks(count as usize);
-            self.states.clear();
-            self.segment.read_blocks(block_index, blocks)?;
-            self.first_block_index = block_index;
-            for (index, block) in (block_index..end_block_index).zip(blocks) {
-                self.states
-                    .push(unseal_block(block, self.segment.salt, index));
-            }
+        let state = match self.block_state {
+            Some((index, state)) if index == sector_index => state,
+            _ => self.load_block(sector_index, end_sector_index)?,
+        };
+        self.block_state = Some((sector_index, state));
+        let body_range = match state {
+            BlockState::Valid { sector_count, .. } => get_body_range(sector_count as usize),
+            _ => 0..0,
+        };
+        Ok((state, &self.block.as_flattened()[body_range]))
+    }
+
+    fn load_block(&mut self, sector_index: u32, end_sector_index: u32) -> Result<BlockState> {
+        let required_end = end_sector_index.min(sector_index.saturating_add(BLOCK_SECTOR_COUNT));
+        if sector_index < self.buffered_range.start || required_end > self.buffered_range.end {
+            let start = sector_index - sector_index % BLOCK_SECTOR_COUNT;
+            let end = (start.saturating_add(self.read_ahead_sector_count))
+                .clamp(required_end, end_sector_index);
+            let count = (end - start).next_multiple_of(BLOCK_SECTOR_COUNT);
+            self.buffered_range = 0..0;
+            self.segment
+                .read_sectors(start, self.buffer.get_sectors(count))?;
+            self.buffered_range = start..end;
         }
-        let index = (block_index - self.first_block_index) as usize;
-        Ok((
-            self.states[index],
-            &self.buffer.get_blocks(index + 1)[index][BODY],
+        let Range { start, end } = self.buffered_range;
+        let sectors = &self.buffer.get_sectors(end - start)[(sector_index - start) as usize..];
+        Ok(unseal_block(
+            sectors,
+            self.segment.salt,
+            sector_index,
+            &mut self.block,
         ))
+    }
+
+    pub fn create_error(&self, sector_index: u32, cause: &str) -> Error {
+        let (page_index, position) = (
+            sector_index / BLOCK_SECTOR_COUNT,
+            get_position(sector_index),
+        );
+        let cause = format!("at byte {position}, block {page_index} {cause}");
+        Error::new_corruption(&self.segment.path, cause)
     }
 }

@@ -3,32 +3,37 @@
 use std::sync::Arc;
 
 use crate::batch::{encode_batch, plan_batch};
-use crate::block::{BLOCK_BYTES, BlockBuffer};
+use crate::block::{
+    BLOCK_SECTOR_COUNT, BODY_BYTES, SECTOR_BYTES, SectorBuffer, compute_sector_count,
+};
 use crate::directory::LockedDirectory;
 use crate::index::{Index, SharedIndex};
 use crate::maintenance::{Command, Maintenance};
 use crate::manifest::Manifest;
-use crate::segment::{FIRST_DATA_BLOCK, Segment};
+use crate::segment::{FIRST_DATA_SECTOR, Segment};
 use crate::{Allocation, Error, MAX_RECORD_BYTES, Options, Reader, Result};
 
 const MAX_RETAINED_BUFFER_BYTES: usize = 4 << 20;
 /// Above this mean batch size, zeros cost more than the metadata update that they save
 /// (`journal/write-ahead-log.md`).
-const MAX_PREWRITE_BATCH_BLOCK_COUNT: u32 = 1;
+const MAX_PREWRITE_BATCH_BYTES: usize = BODY_BYTES;
 /// Logs that grow in step prewrite at the same time, and their zeros delay every sync on the disk.
-const MAX_PREWRITE_BLOCK_COUNT: u32 = 512;
+const MAX_PREWRITE_SECTOR_COUNT: u32 = 4096;
 /// Keeps block indices far from overflow.
 const MAX_SEGMENT_BYTES: u64 = 1 << 40;
 
-fn convert_to_block_count(segment_bytes: u64) -> u32 {
-    ((segment_bytes.min(MAX_SEGMENT_BYTES) / BLOCK_BYTES as u64) as u32).max(FIRST_DATA_BLOCK + 1)
+fn convert_to_sector_count(segment_bytes: u64) -> u32 {
+    ((segment_bytes.min(MAX_SEGMENT_BYTES) / SECTOR_BYTES as u64) as u32)
+        .max(FIRST_DATA_SECTOR + 1)
+        .next_multiple_of(BLOCK_SECTOR_COUNT)
 }
 
 /// The segment that receives appends.
 struct ActiveSegment {
     segment: Segment,
-    next_block_index: u32,
-    batch_count: u32,
+    next_sector_index: u32,
+    batch_count: usize,
+    encoded_bytes: usize,
     is_successor_requested: bool,
     successor: Option<Segment>,
 }
@@ -37,8 +42,9 @@ impl ActiveSegment {
     fn new(segment: Segment) -> Self {
         Self {
             segment,
-            next_block_index: FIRST_DATA_BLOCK,
+            next_sector_index: FIRST_DATA_SECTOR,
             batch_count: 0,
+            encoded_bytes: 0,
             is_successor_requested: false,
             successor: None,
         }
@@ -46,35 +52,35 @@ impl ActiveSegment {
 
     fn request_successor(&mut self, maintenance: &Maintenance, options: &Options) {
         if !std::mem::replace(&mut self.is_successor_requested, true) {
-            let max_block_count = convert_to_block_count(options.max_segment_bytes);
-            let block_count = self
+            let max_sector_count = convert_to_sector_count(options.max_segment_bytes);
+            let sector_count = self
                 .segment
-                .block_count
+                .sector_count
                 .saturating_mul(2)
-                .min(max_block_count);
-            let mean_batch_block_count = self.next_block_index / self.batch_count;
-            maintenance.send_command(create_request(options, block_count, mean_batch_block_count));
+                .min(max_sector_count);
+            let mean_batch_bytes = self.encoded_bytes / self.batch_count;
+            maintenance.send_command(create_request(options, sector_count, mean_batch_bytes));
         }
     }
 
-    /// Switches to the successor if a batch of `block_count` blocks does not fit. While the
+    /// Switches to the successor if a batch of `sector_count` sectors does not fit. While the
     /// successor is not ready the file grows instead, by a bounded amount: slower than a
     /// prewritten file, but faster than waiting.
-    fn reserve_blocks(
+    fn reserve_sectors(
         &mut self,
-        block_count: u32,
+        sector_count: u32,
         maintenance: &Maintenance,
         options: &Options,
     ) -> Result<()> {
-        let excess_block_count =
-            (self.next_block_index + block_count).saturating_sub(self.segment.block_count);
-        let is_full = excess_block_count > 0 && self.batch_count > 0;
+        let excess_sector_count =
+            (self.next_sector_index + sector_count).saturating_sub(self.segment.sector_count);
+        let is_full = excess_sector_count > 0 && self.batch_count > 0;
         if is_full {
             self.request_successor(maintenance, options);
         }
         let should_wait = is_full
             && self.successor.is_none()
-            && excess_block_count > convert_to_block_count(options.max_segment_bytes);
+            && excess_sector_count > convert_to_sector_count(options.max_segment_bytes);
         if let Some(successor) = maintenance.take_segment(should_wait)? {
             self.successor = Some(successor);
         }
@@ -85,19 +91,19 @@ impl ActiveSegment {
     }
 }
 
-fn create_request(options: &Options, block_count: u32, mean_batch_block_count: u32) -> Command {
+fn create_request(options: &Options, sector_count: u32, mean_batch_bytes: usize) -> Command {
     let prewrite = match options.allocation {
-        Allocation::Adaptive => mean_batch_block_count <= MAX_PREWRITE_BATCH_BLOCK_COUNT,
+        Allocation::Adaptive => mean_batch_bytes <= MAX_PREWRITE_BATCH_BYTES,
         Allocation::Prewrite => true,
         Allocation::Reserve => false,
     };
-    let max_block_count = if prewrite && options.allocation == Allocation::Adaptive {
-        MAX_PREWRITE_BLOCK_COUNT
+    let max_sector_count = if prewrite && options.allocation == Allocation::Adaptive {
+        MAX_PREWRITE_SECTOR_COUNT
     } else {
-        block_count
+        sector_count
     };
     Command::PrepareSegment {
-        block_count: block_count.min(max_block_count),
+        sector_count: sector_count.min(max_sector_count),
         prewrite,
     }
 }
@@ -107,7 +113,7 @@ pub struct Writer {
     options: Options,
     index: SharedIndex,
     reader: Reader,
-    buffer: BlockBuffer,
+    buffer: SectorBuffer,
     /// `None` until the first append, so that a node that never writes has no segment.
     active: Option<ActiveSegment>,
     maintenance: Maintenance,
@@ -128,7 +134,7 @@ impl Writer {
             options,
             reader: Reader::new(directory.path.clone(), manifest.log_id, index.clone()),
             index,
-            buffer: BlockBuffer::default(),
+            buffer: SectorBuffer::default(),
             active: None,
             maintenance: Maintenance::spawn(directory.clone(), manifest)?,
             failure: None,
@@ -177,16 +183,16 @@ impl Writer {
     fn append_batch(&mut self, records: &[impl AsRef<[u8]>]) -> Result<usize> {
         let mut header = plan_batch(self.get_end_offset(), records);
         let records = &records[..header.record_count as usize];
-        let block_count = header.get_block_count();
+        let sector_count = compute_sector_count(header.get_encoded_bytes());
         let active = match &mut self.active {
             Some(active) => active,
             None => {
-                let initial_block_count =
-                    convert_to_block_count(self.options.initial_segment_bytes);
+                let initial_sector_count =
+                    convert_to_sector_count(self.options.initial_segment_bytes);
                 self.maintenance.send_command(create_request(
                     &self.options,
-                    initial_block_count,
-                    block_count,
+                    initial_sector_count,
+                    header.get_encoded_bytes(),
                 ));
                 let segment = self
                     .maintenance
@@ -195,19 +201,21 @@ impl Writer {
                 self.active.insert(ActiveSegment::new(segment))
             }
         };
-        active.reserve_blocks(block_count, &self.maintenance, &self.options)?;
+        active.reserve_sectors(sector_count, &self.maintenance, &self.options)?;
 
-        header.first_block_index = active.next_block_index;
-        let blocks = encode_batch(&mut self.buffer, active.segment.salt, header, records);
-        active
-            .segment
-            .write_blocks(header.first_block_index, blocks)?;
-        active.segment.sync_data()?;
-        self.index.lock().add_batch(active.segment.sequence, header);
+        header.first_sector_index = active.next_sector_index;
+        let segment = &active.segment;
+        let sector_count = sector_count.next_multiple_of(segment.alignment_sector_count);
+        let sectors = self.buffer.get_sectors(sector_count);
+        encode_batch(sectors, segment.salt, header, records);
+        segment.write_sectors(header.first_sector_index, sectors)?;
+        segment.sync_data()?;
+        active.next_sector_index += sector_count;
+        (self.index.lock()).add_batch(segment.sequence, header, active.next_sector_index);
 
-        active.next_block_index += block_count;
+        active.encoded_bytes += header.get_encoded_bytes();
         active.batch_count += 1;
-        if active.next_block_index > active.segment.block_count / 2 {
+        if active.next_sector_index > active.segment.sector_count / 2 {
             active.request_successor(&self.maintenance, &self.options);
         }
         self.buffer.limit_capacity(MAX_RETAINED_BUFFER_BYTES);

@@ -17,7 +17,7 @@ fn create_three_segments() -> (TempDir, Vec<Record>) {
 }
 
 /// Reads the records and changes no file.
-fn count_records(path: &Path) -> Result<usize> {
+pub fn count_records(path: &Path) -> Result<usize> {
     let mut recovery = lock_directory(path)?.recover(Options::default())?;
     let mut record_count = 0;
     while let Some((offset, record)) = recovery.read_record()? {
@@ -36,7 +36,7 @@ fn assert_corruption(path: &Path, expected_cause: &str) {
 }
 
 /// Recovery syncs, so the exhaustive tests run in memory where that is possible.
-fn create_memory_directory() -> TempDir {
+pub fn create_memory_directory() -> TempDir {
     tempfile::tempdir_in("/dev/shm")
         .or_else(|_| tempdir())
         .unwrap()

@@ -102,6 +102,31 @@ fn segments_are_recycled_and_their_stale_records_never_return() {
 }
 
 #[test]
+fn free_files_are_recycled_after_a_restart() {
+    let directory = tempdir().unwrap();
+    for _ in 0..3 {
+        append_session(directory.path(), &[5000]);
+    }
+    open_log(directory.path()).unwrap().0.delete_prefix(10_000);
+    let paths = list_segments(directory.path());
+    let handles: Vec<_> = paths
+        .iter()
+        .map(|path| fs::File::open(path).unwrap())
+        .collect();
+    let mut expected = recover_records(directory.path()).unwrap();
+    for _ in 0..2 {
+        expected.extend(append_session(directory.path(), &[7]));
+    }
+    assert_eq!(list_segments(directory.path()).len(), 3);
+    assert!(
+        handles
+            .iter()
+            .all(|handle| handle.metadata().unwrap().nlink() == 1)
+    );
+    assert_eq!(recover_records(directory.path()).unwrap(), expected);
+}
+
+#[test]
 fn concurrent_reader_gets_correct_bytes_or_a_range_error() {
     let directory = tempdir().unwrap();
     let (mut writer, _) = open_log(directory.path()).unwrap();

@@ -3,6 +3,7 @@
 mod corruption;
 mod lifecycle;
 mod ownership;
+mod padding;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -58,12 +58,12 @@ fn newer_format_version_is_refused_and_is_not_corruption() {
     let directory = tempdir().unwrap();
     append_session(directory.path(), &[10]);
     edit_file(&directory.path().join("manifest"), |bytes| {
-        bytes[8] = 2;
+        bytes[8] = 3;
         bytes.truncate(bytes.len() - 4);
         bytes.extend(crc32c::crc32c(bytes).to_le_bytes());
     });
     assert!(matches!(
         recover_records(directory.path()),
-        Err(Error::UnsupportedVersion { version: 2, .. })
+        Err(Error::UnsupportedVersion { version: 3, .. })
     ));
 }

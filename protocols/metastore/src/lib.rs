@@ -68,7 +68,8 @@ choreography! {
         /// The same for reads.
         read_backlog: Backlog,
         /// The number of commits, and of reads, in progress at which further ones are refused.
-        parameter request_limit: usize = 16_384,
+        /// The default holds a stall of two seconds at 300,000 requests per second.
+        parameter request_limit: usize = 3 << 18,
         /// The same for scans and for log reads, whose responses can be large.
         parameter page_limit: usize = 1024,
     }

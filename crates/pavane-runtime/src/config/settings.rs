@@ -65,15 +65,15 @@ declare_settings! {
     /// client's requests are no longer read.
     max_queue_bytes: usize = 64 << 20,
     /// The client requests in progress at one node, past which requests are refused.
-    max_pending_requests: usize = 262_144,
-    /// The time for which a client's input may wait behind that of other connections, past which
-    /// its requests are refused.
+    max_pending_requests: usize = 1 << 21,
+    /// The delay that an overloaded node keeps in its request queues, and again behind them. It sheds
+    /// older requests once their queue has stood for 15 times as long.
     #[serde(with = "humantime_serde")]
     max_queue_delay: Duration = Duration::from_millis(200),
     /// The longest record that a follower syncs on its event loop, which saves two thread wakeups.
     /// Zero leaves every sync to the log's thread.
     max_inline_sync_bytes: usize = 256 << 10,
-    /// The accepted connections of one node, past which connections are closed.
+    /// The accepted connections of one node, past which a new one displaces the least useful client.
     max_connections: usize = 16_384,
     /// The time without an answer from a group's leader after which the group is probed.
     #[serde(with = "humantime_serde")]

@@ -1,6 +1,7 @@
 //! The sockets of a node: connections, when they are flushed, and how peers are reached.
 
 mod connections;
+pub(crate) mod http;
 mod pacer;
 mod peers;
 mod schedule;
@@ -9,6 +10,6 @@ mod waker;
 
 pub(crate) use connections::{Connection, ConnectionId, Connections, Protocol};
 pub(crate) use pacer::Share;
-pub(crate) use peers::{Peers, resolve_address};
+pub(crate) use peers::{Peers, resolve_addresses};
 pub(crate) use schedule::Announcement;
 pub(crate) use waker::Waker;

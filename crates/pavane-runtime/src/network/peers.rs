@@ -39,9 +39,11 @@ struct Peer {
     is_connecting: bool,
     has_connected: bool,
     retry_interval: Duration,
+    /// The addresses that the current attempt has yet to try, last first.
+    untried_addresses: Vec<SocketAddr>,
 }
 
-type Resolution = (usize, io::Result<SocketAddr>);
+type Resolution = (usize, io::Result<Vec<SocketAddr>>);
 
 pub(crate) struct Peers {
     cluster_id: ClusterId,
@@ -188,17 +190,28 @@ impl Peers {
             .collect();
         for (_, index) in due {
             let peer = self.peers.entry(index).or_default();
+            if let Some(address) = peer.untried_addresses.pop() {
+                self.open_connection(connections, index, address, now);
+                continue;
+            }
             peer.attempted_bytes = peer.backlog.len();
             if peer.backlog.is_empty() {
                 peer.is_connecting = false;
             } else if let Ok(address) = self.addresses[index].parse() {
-                self.open_connection(connections, index, Ok(address), now);
+                self.open_connection(connections, index, address, now);
             } else if let Err(error) = self.spawn_resolver(index) {
                 self.handle_failed_attempt(index, &error, now);
             }
         }
-        while let Ok((index, address)) = self.resolutions.1.try_recv() {
-            self.open_connection(connections, index, address, now);
+        while let Ok((index, result)) = self.resolutions.1.try_recv() {
+            match result {
+                Ok(mut addresses) => {
+                    addresses.reverse();
+                    self.peers.entry(index).or_default().untried_addresses = addresses;
+                    self.attempts.push((now, index));
+                }
+                Err(error) => self.handle_failed_attempt(index, &error, now),
+            }
         }
     }
 
@@ -210,7 +223,7 @@ impl Peers {
             self.waker.clone(),
         );
         let resolve = move || {
-            _ = sender.send((index, resolve_address(&address)));
+            _ = sender.send((index, resolve_addresses(&address)));
             waker.wake_loop();
         };
         std::thread::Builder::new()
@@ -223,10 +236,11 @@ impl Peers {
         &mut self,
         connections: &mut Connections,
         index: usize,
-        address: io::Result<SocketAddr>,
+        address: SocketAddr,
         now: Duration,
     ) {
-        let result = address.and_then(TcpStream::connect).and_then(|stream| {
+        connections.reserve_descriptor();
+        let result = TcpStream::connect(address).and_then(|stream| {
             let session = self
                 .tls
                 .as_ref()
@@ -269,6 +283,7 @@ impl Peers {
         );
         let peer = self.peers.entry(index).or_default();
         peer.is_connecting = false;
+        peer.untried_addresses.clear();
         peer.outgoing = Some(id);
         self.establish_connection(connections, id, index);
     }
@@ -334,6 +349,9 @@ impl Peers {
 
     fn handle_failed_attempt(&mut self, index: usize, error: &io::Error, now: Duration) {
         let peer = self.peers.entry(index).or_default();
+        if !peer.untried_addresses.is_empty() {
+            return self.attempts.push((now, index));
+        }
         if peer.has_connected || now > STARTUP_PERIOD {
             if peer.retry_interval.is_zero() {
                 tracing::warn!(peer = %self.addresses[index], %error, "cannot connect to peer");
@@ -348,8 +366,12 @@ impl Peers {
     }
 }
 
-/// Resolves `host:port`. It prefers IPv4, so that a listener and its peers choose one address.
-pub(crate) fn resolve_address(address: &str) -> io::Result<SocketAddr> {
-    let resolved = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
-    resolved.ok_or_else(|| io::Error::other(format!("`{address}` has no IP address")))
+/// Resolves `host:port` to at least one address. IPv4 comes first, since a listener takes the first.
+pub(crate) fn resolve_addresses(address: &str) -> io::Result<Vec<SocketAddr>> {
+    let mut addresses = Vec::from_iter(address.to_socket_addrs()?);
+    addresses.sort_by_key(SocketAddr::is_ipv6);
+    match addresses.is_empty() {
+        true => Err(io::Error::other(format!("`{address}` has no IP address"))),
+        false => Ok(addresses),
+    }
 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use super::Server;
 use crate::channel::ReadState;
+use crate::network::http::Session;
 use crate::network::{ConnectionId, Protocol};
 use crate::wire::{
     MAX_HANDSHAKE_BYTES, MAX_PAYLOAD_BYTES, PREAMBLE, Packet, PeerPair, WIRE_VERSION, WireError,
@@ -15,6 +16,8 @@ use crate::wire::{
 
 /// The time for which one turn reads. The rest waits, so that timers and flushes stay on time.
 const READ_BUDGET: Duration = Duration::from_millis(4);
+/// The time for which a turn that has spent `READ_BUDGET` still starts queued requests.
+const MIN_START_BUDGET: Duration = Duration::from_micros(500);
 /// The first byte of a TLS handshake record.
 const TLS_HANDSHAKE_BYTE: u8 = 22;
 
@@ -24,8 +27,9 @@ impl Server {
     pub(super) fn read_connections(&mut self) {
         let mut buffer = std::mem::take(&mut self.input_buffer);
         let mut is_over_budget = false;
+        self.clients.admission.update_limits(self.now);
         while let Some((id, queue_delay)) = self.connections.take_readable(is_over_budget) {
-            self.clients.is_shedding = queue_delay > self.settings.max_queue_delay;
+            self.clients.begin_read(self.now, queue_delay);
             if let Err(error) = self.read_connection(id, &mut buffer) {
                 self.connections.close_connection(id, Some(error));
             }
@@ -35,6 +39,11 @@ impl Server {
                 break;
             }
             is_over_budget = self.start_time.elapsed() > self.now + READ_BUDGET;
+        }
+        if self.clients.admission.get_queued_count() > 0 {
+            let deadline =
+                (self.now + READ_BUDGET).max(self.start_time.elapsed() + MIN_START_BUDGET);
+            self.start_queued_requests(deadline, &mut buffer);
         }
         self.input_buffer = buffer;
     }
@@ -57,12 +66,18 @@ impl Server {
             connection.is_paused = true;
             return Ok(());
         }
-        let state = connection.channel.read_input(buffer)?;
+        let state = if connection.http.as_deref().is_some_and(Session::has_request) {
+            buffer.clear();
+            ReadState::Pending
+        } else {
+            connection.channel.read_input(buffer)?
+        };
         let consumed_bytes = self.handle_input(id, buffer)?;
 
         let Some(connection) = self.connections.find_connection(id) else {
             return Ok(());
         };
+        let (has_input, unconsumed_bytes) = (!buffer.is_empty(), buffer.len() - consumed_bytes);
         connection.channel.keep_input(buffer, consumed_bytes);
         connection.is_input_closed |= state == ReadState::Closed;
         let has_output = connection.channel.has_output();
@@ -83,6 +98,8 @@ impl Server {
         if has_output {
             self.connections.prepare_output(id);
         }
+        self.connections
+            .record_input(id, has_input, unconsumed_bytes);
         Ok(())
     }
 
@@ -101,7 +118,10 @@ impl Server {
             Some(Protocol::Client) => self
                 .handle_client_input(id, &buffer[offset..])
                 .unwrap_or_else(|error| self.reject_connection(id, error.to_string())),
-            Some(Protocol::Http { .. }) => self.handle_http_input(id, &buffer[offset..]),
+            Some(Protocol::Http) => {
+                self.handle_http_input(id, buffer);
+                buffer.len()
+            }
             _ => 0,
         };
         Ok(if self.get_protocol(id) == Some(Protocol::Closing) {
@@ -132,9 +152,8 @@ impl Server {
                 return Err("the other side uses TLS, but this cluster does not".to_owned());
             }
             Some(&byte) if byte != PREAMBLE[0] => {
-                connection.protocol = Protocol::Http {
-                    has_sent_continue: false,
-                };
+                connection.protocol = Protocol::Http;
+                connection.http = Some(Box::new(Session::new()));
                 return Ok(0);
             }
             _ => {}
@@ -247,6 +266,9 @@ impl Server {
                 self.log_warning(format_args!(
                     "rejected a connection in the TLS handshake: {error}"
                 ));
+            }
+            if let Some(index) = closure.client_index {
+                self.clients.admission.close_client(index);
             }
             self.peers.handle_closure(closure, self.now);
         }

@@ -70,6 +70,7 @@ pub(super) struct Metrics {
     pub log_bytes: u64,
     pub sync_durations: Histogram,
     pub turn_durations: Histogram,
+    pub queue_durations: Histogram,
 }
 
 #[derive(Default)]
@@ -116,6 +117,7 @@ impl Exposition {
 impl Server {
     pub(super) fn format_metrics(&self) -> String {
         let (metrics, calls) = (&self.metrics, self.connections.call_counts);
+        let (admission, limits) = (&self.clients.admission, &self.connections.limits);
         let mut output = Exposition::default();
         for (name, help, value) in [
             (
@@ -142,6 +144,31 @@ impl Server {
                 "connections",
                 "Open connections",
                 self.connections.get_count() as f64,
+            ),
+            (
+                "queued_requests",
+                "Client requests that have not started",
+                admission.get_queued_count() as f64,
+            ),
+            (
+                "overloaded",
+                "Whether the node sheds requests",
+                f64::from(admission.is_overloaded()),
+            ),
+            (
+                "greedy_connections",
+                "Connections that are limited to protect the others",
+                admission.count_greedy_clients() as f64,
+            ),
+            (
+                "client_input_bytes",
+                "Bytes of incomplete requests",
+                limits.input_bytes as f64,
+            ),
+            (
+                "client_output_bytes",
+                "Bytes of responses that clients have not read",
+                limits.output_bytes as f64,
             ),
             (
                 "flush_interval_seconds",
@@ -179,6 +206,11 @@ impl Server {
                 metrics.rejected_connection_count,
             ),
             (
+                "connections_evicted_total",
+                "Client connections that were ended at a limit or a timeout",
+                limits.eviction_count,
+            ),
+            (
                 "leader_probes_total",
                 "Probes sent to find leaders",
                 metrics.probe_count,
@@ -205,6 +237,11 @@ impl Server {
                 "wal_sync_seconds",
                 "Time to write and sync one record",
                 &metrics.sync_durations,
+            ),
+            (
+                "queue_seconds",
+                "Time for which a queued request waited to start",
+                &metrics.queue_durations,
             ),
             (
                 "turn_seconds",
@@ -237,7 +274,7 @@ impl Server {
         output.add_family(
             "request_seconds",
             "histogram",
-            "Time from reading a request to its result",
+            "Time from the start of a request to its result",
         );
         for (label, metrics) in list_procedures() {
             output.add_histogram("request_seconds", &[label], &metrics.durations);

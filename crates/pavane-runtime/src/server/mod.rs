@@ -5,7 +5,6 @@
 
 mod clients;
 mod deployment;
-mod http;
 mod input;
 mod messages;
 mod metrics;
@@ -239,6 +238,7 @@ impl Server {
                 .then_some(Duration::ZERO),
             self.node.get_next_deadline(),
             self.router.get_next_deadline(),
+            self.clients.admission.get_next_deadline(),
             self.peers.get_next_deadline(),
             self.get_drain_deadline(),
         ];

@@ -13,7 +13,7 @@ use crate::NodeError;
 use crate::config::{
     ClusterDirectory, ConfigError, DiskHistory, Manifest, NodeEntry, is_loopback_host,
 };
-use crate::network::{Connections, Peers, Share, resolve_address};
+use crate::network::{Connections, Peers, Share, resolve_addresses};
 use crate::storage::{Storage, recover_node};
 use crate::suspensions::SuspensionFile;
 use crate::tls;
@@ -224,6 +224,6 @@ fn get_listen_address(address: &str) -> std::io::Result<SocketAddr> {
         Some(port) if !is_loopback_host(host) && address.parse::<SocketAddr>().is_err() => {
             Ok((Ipv4Addr::UNSPECIFIED, port).into())
         }
-        _ => resolve_address(address),
+        _ => Ok(resolve_addresses(address)?[0]),
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! This executable is also the node program: the tests start it with `--data-dir`.
 
+mod connections;
 mod fixture;
 mod guards;
 mod lifecycle;
@@ -32,6 +33,14 @@ fn main() {
     }
     // A test that is missing here is reported as dead code.
     let trials = list_trials![
+        connections::{
+            http_follows_the_standard,
+            incomplete_requests_time_out_but_running_ones_do_not,
+            idle_connections_leave_descriptors_for_clients_peers_and_the_log,
+            incomplete_requests_share_a_bound,
+            unread_responses_share_a_bound,
+            requests_of_disconnected_clients_are_counted,
+        },
         guards::{
             malformed_bytes_are_rejected_with_their_cause,
             invalid_requests_are_refused_and_the_connection_survives,

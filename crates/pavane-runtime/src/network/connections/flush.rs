@@ -37,6 +37,7 @@ impl Connections {
             false
         });
         self.unflushed = ids;
+        self.shed_output();
     }
 
     fn flush_urgent_connections(&mut self, ignore_pacing: bool) {
@@ -73,7 +74,10 @@ impl Connections {
         };
         connection.is_flush_queued = false;
         self.call_counts.writes += 1;
-        match connection.channel.flush_output() {
+        let result = connection.channel.flush_output();
+        self.record_output(id, true);
+        let connection = &mut self.slots[id.key as usize];
+        match result {
             Ok(false) => connection.is_write_blocked = true,
             Ok(true) if connection.is_finished => self.close_connection(id, None),
             Ok(true) if connection.protocol == Protocol::Closing => {

@@ -6,10 +6,11 @@
 
 mod flush;
 mod keepalive;
+mod limits;
 mod wait;
 
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
@@ -21,7 +22,9 @@ use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
+use self::limits::{Limits, Usage};
 use super::Waker;
+use super::http::Session;
 use super::pacer::{Pacer, Share};
 use super::schedule::Schedules;
 use super::surplus::SurplusReplicas;
@@ -31,10 +34,8 @@ use crate::config::Settings;
 const LISTENER_TOKEN: Token = Token(usize::MAX);
 const WAKER_TOKEN: Token = Token(usize::MAX - 1);
 const LISTEN_BACKLOG: i32 = 4096;
-/// The time that a connection gets for its handshake, and for reading its last output.
-const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 const KEEPALIVE_TIME: Duration = Duration::from_secs(120);
-const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
 /// Identifies a connection, also after its slot has been reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ConnectionId {
@@ -54,7 +55,7 @@ pub(crate) enum Protocol {
     /// Packets of a typed client.
     Client,
     /// HTTP/1.1.
-    Http { has_sent_continue: bool },
+    Http,
     /// Its last output is queued. Input is discarded until the other side closes, because closing
     /// with unread input resets the connection and can destroy that output.
     Closing,
@@ -63,6 +64,13 @@ pub(crate) enum Protocol {
 pub(crate) struct Connection {
     pub channel: Channel,
     pub protocol: Protocol,
+    /// Present while `protocol` is [`Protocol::Http`].
+    pub http: Option<Box<Session>>,
+    /// Whether the current read has completed a request.
+    pub has_new_request: bool,
+    usage: Usage,
+    /// Its index in the admission's table, from its first request on.
+    pub client_index: Option<usize>,
     /// The requests that await a response.
     pub pending_count: u32,
     /// Whether the poller has reported the end of the input.
@@ -82,6 +90,7 @@ pub(crate) struct Connection {
 pub(crate) struct Closure {
     pub id: ConnectionId,
     pub protocol: Protocol,
+    pub client_index: Option<usize>,
     pub error: Option<io::Error>,
 }
 
@@ -101,7 +110,7 @@ pub(crate) struct Connections {
     waker: Waker,
     listener: TcpListener,
     pub tls: Option<Arc<rustls::ServerConfig>>,
-    max_connections: usize,
+    pub limits: Limits,
     accept_time: Option<Duration>,
     slots: Slab<Connection>,
     next_generation: u32,
@@ -114,7 +123,6 @@ pub(crate) struct Connections {
     busy_time: Duration,
     unflushed: Vec<ConnectionId>,
     closures: Vec<Closure>,
-    timeouts: VecDeque<(Duration, ConnectionId)>,
     pub pacer: Pacer,
     /// A leader's output leaves once for each round, so it needs no further delay.
     pub is_leader: bool,
@@ -162,7 +170,7 @@ impl Connections {
             waker,
             listener,
             tls,
-            max_connections: settings.max_connections,
+            limits: Limits::new(settings),
             accept_time: None,
             slots: Slab::new(),
             next_generation: 0,
@@ -172,7 +180,6 @@ impl Connections {
             busy_time: Duration::ZERO,
             unflushed: Vec::new(),
             closures: Vec::new(),
-            timeouts: VecDeque::new(),
             pacer: Pacer::new(share, settings.max_flush_interval),
             is_leader: false,
             schedules: Schedules::default(),
@@ -204,6 +211,8 @@ impl Connections {
         if !connection.is_flush_queued && !connection.is_write_blocked {
             connection.is_flush_queued = true;
             self.unflushed.push(id);
+        } else if connection.is_write_blocked && !connection.is_peer() {
+            self.limits.blocked_clients.push(id);
         }
         Some(&mut connection.channel)
     }
@@ -281,6 +290,10 @@ impl Connections {
         self.slots.insert(Connection {
             channel,
             protocol,
+            http: None,
+            client_index: None,
+            has_new_request: false,
+            usage: Usage::default(),
             pending_count: 0,
             is_input_closed: false,
             is_paused: false,
@@ -291,7 +304,7 @@ impl Connections {
             is_flush_queued: false,
             is_write_blocked: matches!(protocol, Protocol::Connecting(_)),
         });
-        self.timeouts.push_back((self.now + CONNECTION_TIMEOUT, id));
+        self.start_timeout(id);
         Ok(id)
     }
 
@@ -309,12 +322,14 @@ impl Connections {
     pub fn close_connection(&mut self, id: ConnectionId, error: Option<io::Error>) {
         if self.find_connection(id).is_some() {
             let connection = self.slots.remove(id.key as usize);
+            self.limits.release_usage(&connection.usage);
             if connection.is_urgent {
                 self.urgent.retain(|&urgent| urgent != id);
             }
             self.closures.push(Closure {
                 id,
                 protocol: connection.protocol,
+                client_index: connection.client_index,
                 error,
             });
         }
@@ -325,51 +340,12 @@ impl Connections {
         let Some(connection) = find_slot(&mut self.slots, id) else {
             return;
         };
-        if std::mem::replace(&mut connection.protocol, Protocol::Closing) != Protocol::Closing {
-            self.timeouts.push_back((self.now + CONNECTION_TIMEOUT, id));
-        }
         connection.is_finished = has_input_ended;
+        connection.http = None;
+        if std::mem::replace(&mut connection.protocol, Protocol::Closing) != Protocol::Closing {
+            self.start_timeout(id);
+        }
         self.prepare_output(id);
-    }
-
-    fn accept_connections(&mut self) {
-        loop {
-            let result = self.listener.accept().and_then(|(stream, address)| {
-                if self.slots.len() >= self.max_connections {
-                    tracing::warn!(%address, max_connections = self.max_connections, "connection refused");
-                    return Ok(());
-                }
-                let session = self.tls.clone().map(rustls::ServerConnection::new).transpose().map_err(io::Error::other)?;
-                self.add_connection(stream, session.map(Into::into), Protocol::Undetermined).map(drop)
-            });
-            match result {
-                Ok(()) => {}
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
-                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection; if the file limit is the cause, raise it with `ulimit -n`");
-                    self.accept_time = Some(self.now + ACCEPT_RETRY_INTERVAL);
-                    return;
-                }
-            }
-        }
-    }
-
-    /// Closes the connections that have taken too long to start or to end.
-    pub fn expire_connections(&mut self) {
-        while let Some((_, id)) = self.timeouts.pop_front_if(|timeout| timeout.0 <= self.now) {
-            let protocol = self
-                .find_connection(id)
-                .map(|connection| connection.protocol);
-            let has_later_timeout = || self.timeouts.iter().any(|timeout| timeout.1 == id);
-            if matches!(
-                protocol,
-                Some(Protocol::Undetermined | Protocol::Connecting(_) | Protocol::Closing)
-            ) && !has_later_timeout()
-            {
-                self.close_connection(id, Some(ErrorKind::TimedOut.into()));
-            }
-        }
     }
 }
 

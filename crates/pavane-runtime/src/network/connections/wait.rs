@@ -37,7 +37,7 @@ impl Connections {
             self.schedules.get_next_deadline(),
             self.next_held_flush,
             self.accept_time,
-            self.timeouts.front().map(|timeout| timeout.0),
+            self.limits.expiry_time,
         ];
         let mut timeout = deadlines
             .into_iter()

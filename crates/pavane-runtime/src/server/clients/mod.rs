@@ -1,17 +1,20 @@
 //! Client requests, typed and HTTP: their admission, and the delivery of their responses.
 
+mod admission;
 mod routes;
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use hyper::StatusCode;
 use pavane_core::{Refusal, RefusalKind, RequestInfo, Slots, prefetch_value};
 
-use self::routes::send_http_result;
+use self::admission::{Admission, Decision};
+use self::routes::send_http_response;
 use super::Server;
-use super::http::{HttpError, JSON_CONTENT_TYPE};
 use super::metrics::ProcedureMetrics;
 use crate::config::Settings;
+use crate::network::http::{HttpError, JSON_CONTENT_TYPE, create_response};
 use crate::network::{Connection, ConnectionId, Connections, Protocol};
 use crate::wire::{
     MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, Packet, ProcedureId, WireError, decode_packet,
@@ -23,21 +26,25 @@ const MAX_PENDING_BYTES: usize = 256 << 20;
 /// The share of `max_queue_bytes` at which a client's requests are no longer read. The rest is for
 /// the responses to the requests in progress.
 const PAUSE_DIVISOR: usize = 16;
+/// While queued requests start, the clock is read after this many bytes of parameters, to which each
+/// request adds `REQUEST_OVERHEAD_BYTES`.
+const BYTES_PER_CLOCK_READ: usize = 32 << 10;
+const REQUEST_OVERHEAD_BYTES: usize = 1 << 10;
 
-/// Where and how a request is answered.
 #[derive(Clone, Copy)]
 enum ReplyFormat {
     Packet { id: u64 },
-    Http { keep_alive: bool },
+    Http,
 }
 
-struct PendingRequest {
+/// Where and how a request is answered.
+#[derive(Clone, Copy)]
+pub(super) struct Destination {
     connection: ConnectionId,
     format: ReplyFormat,
-    procedure_index: usize,
-    byte_count: usize,
-    start_time: Duration,
 }
+
+type Request = admission::Request<Destination>;
 
 pub(super) struct Procedure {
     pub info: RequestInfo,
@@ -48,12 +55,17 @@ pub(super) struct Procedure {
 pub(super) struct Clients {
     /// In the order of `Node::list_requests`.
     pub procedures: Vec<Procedure>,
-    /// Indexed by the token that the node returns with the response.
-    pending: Slots<PendingRequest>,
+    /// The running requests with their clients' indices, by the token that the node returns with the response.
+    pending: Slots<(usize, Request)>,
     pending_bytes: usize,
     responses: Vec<(u64, Result<Bytes, Refusal>)>,
-    /// Whether the connection that is being read has waited longer than `max_queue_delay`.
-    pub is_shedding: bool,
+    pub admission: Admission<Destination>,
+    /// When the input of the connection that is being read arrived.
+    arrival_time: Duration,
+    /// Whether the last turn ended before it had started all the queued requests that it could.
+    is_saturated: bool,
+    /// Reused, so that shedding a request allocates nothing.
+    shed_packet: Packet,
     max_queue_bytes: usize,
 }
 
@@ -69,23 +81,41 @@ impl Clients {
             pending: Slots::default(),
             pending_bytes: 0,
             responses: Vec::new(),
-            is_shedding: false,
+            admission: Admission::new(requests.len(), settings.max_queue_delay),
+            arrival_time: Duration::ZERO,
+            is_saturated: false,
+            shed_packet: Packet::Refusal {
+                id: 0,
+                refusal: create_shed_refusal(),
+            },
             max_queue_bytes: settings.max_queue_bytes,
         }
     }
 
     pub fn get_pending_count(&self) -> usize {
-        self.pending.len()
+        self.pending.len() + self.admission.get_queued_count()
+    }
+
+    /// Begins the requests of a connection that has been readable for `queue_delay`.
+    pub fn begin_read(&mut self, now: Duration, queue_delay: Duration) {
+        self.arrival_time = now.saturating_sub(queue_delay);
+        self.admission
+            .begin_read(!self.is_saturated && queue_delay.is_zero());
     }
 
     /// Returns whether the next request of `connection` must wait: the client does not read its
-    /// responses, or HTTP requires the earlier response to come first.
+    /// responses, its queue is full, or HTTP requires the earlier response to come first.
     pub fn should_pause(&self, connection: &Connection) -> bool {
         let is_backlogged =
             connection.channel.get_queued_bytes() > self.max_queue_bytes / PAUSE_DIVISOR;
         match connection.protocol {
-            Protocol::Client => is_backlogged,
-            Protocol::Http { .. } => is_backlogged || connection.pending_count > 0,
+            Protocol::Client => {
+                is_backlogged
+                    || connection
+                        .client_index
+                        .is_some_and(|index| self.admission.is_queue_full(index))
+            }
+            Protocol::Http => is_backlogged || connection.pending_count > 0,
             _ => false,
         }
     }
@@ -140,20 +170,20 @@ impl Clients {
         result: Result<Bytes, Refusal>,
         now: Duration,
     ) {
-        let request = self.pending.remove(token as usize);
+        let (client_index, request) = self.pending.remove(token as usize);
         self.pending_bytes -= request.byte_count;
+        let latency = now - request.arrival_time;
+        let success = result.as_ref().ok().map(|payload| (latency, payload.len()));
+        self.admission.complete_request(
+            client_index,
+            request.procedure_index,
+            request.byte_count,
+            success,
+        );
         let procedure = &mut self.procedures[request.procedure_index];
-        procedure
-            .metrics
-            .durations
-            .record_duration(now - request.start_time);
-        let Some(connection) = connections.find_connection(request.connection) else {
-            return;
-        };
-        connection.pending_count -= 1;
-        if connection.protocol == Protocol::Closing {
-            return;
-        }
+        procedure.metrics.durations.record_duration(latency);
+        let connection = connections.find_connection(request.destination.connection);
+        let queued_bytes = connection.map_or(0, |connection| connection.channel.get_queued_bytes());
         let create_refusal = |cause: &str| {
             Refusal::new(
                 RefusalKind::Unknown,
@@ -161,7 +191,7 @@ impl Clients {
             )
         };
         let result = match result {
-            Ok(_) if connection.channel.get_queued_bytes() > self.max_queue_bytes => {
+            Ok(_) if queued_bytes > self.max_queue_bytes => {
                 Err(create_refusal("earlier responses exceed `max_queue_bytes`"))
             }
             Ok(payload) if payload.len() > MAX_PAYLOAD_BYTES => {
@@ -169,7 +199,28 @@ impl Clients {
             }
             result => result,
         };
-        procedure.send_result(connections, request.connection, request.format, result);
+        procedure.send_result(connections, request.destination, result);
+    }
+
+    fn shed_request(&mut self, connections: &mut Connections, request: Request) {
+        let (procedure, destination) = (
+            &mut self.procedures[request.procedure_index],
+            request.destination,
+        );
+        let (ReplyFormat::Packet { id }, Packet::Refusal { id: packet_id, .. }) =
+            (destination.format, &mut self.shed_packet)
+        else {
+            return procedure.send_result(connections, destination, Err(create_shed_refusal()));
+        };
+        *packet_id = id;
+        if procedure.end_request(
+            connections,
+            destination.connection,
+            Some(RefusalKind::Overloaded),
+        ) && let Some(channel) = connections.prepare_output(destination.connection)
+        {
+            encode_packet(channel.get_output(), &self.shed_packet, &[]);
+        }
     }
 
     pub fn refuse_pending_requests(&mut self, connections: &mut Connections, now: Duration) {
@@ -188,36 +239,72 @@ impl Clients {
     }
 }
 
+fn create_shed_refusal() -> Refusal {
+    Refusal::new(
+        RefusalKind::Overloaded,
+        "the node's request queue is too long",
+    )
+}
+
 impl Procedure {
+    /// Counts the outcome of a request. Returns whether its connection takes the response.
+    fn end_request(
+        &mut self,
+        connections: &mut Connections,
+        id: ConnectionId,
+        refusal: Option<RefusalKind>,
+    ) -> bool {
+        self.metrics.record_outcome(refusal);
+        connections.find_connection(id).is_some_and(|connection| {
+            connection.pending_count -= 1;
+            connection.protocol != Protocol::Closing
+        })
+    }
+
     fn send_result(
         &mut self,
         connections: &mut Connections,
-        connection: ConnectionId,
-        format: ReplyFormat,
+        Destination { connection, format }: Destination,
         result: Result<Bytes, Refusal>,
     ) {
-        self.metrics
-            .record_outcome(result.as_ref().err().map(|refusal| refusal.kind));
+        if !self.end_request(
+            connections,
+            connection,
+            result.as_ref().err().map(|refusal| refusal.kind),
+        ) {
+            return;
+        }
         match format {
             ReplyFormat::Packet { id } => send_packet_result(connections, connection, id, result),
-            ReplyFormat::Http { keep_alive } => {
-                let json = result.map_err(HttpError::from).and_then(|payload| {
-                    (self.info.format_json_response)(&payload).map_err(|error| {
-                        let message = format!(
-                            "the result of `{}` has no JSON form: {error}",
-                            self.info.name
-                        );
-                        HttpError(500, Refusal::new(RefusalKind::Unknown, message))
-                    })
-                });
-                send_http_result(
-                    connections,
-                    connection,
-                    json.map(|json| (JSON_CONTENT_TYPE, json)),
-                    keep_alive,
-                );
-            }
+            ReplyFormat::Http => self.send_http_result(connections, connection, result),
         }
+    }
+
+    #[inline(never)]
+    fn send_http_result(
+        &self,
+        connections: &mut Connections,
+        connection: ConnectionId,
+        result: Result<Bytes, Refusal>,
+    ) {
+        let json = result.map_err(HttpError::from).and_then(|payload| {
+            (self.info.format_json_response)(&payload).map_err(|error| {
+                let message = format!(
+                    "the result of `{}` has no JSON form: {error}",
+                    self.info.name
+                );
+                HttpError(
+                    StatusCode::INTERNAL_SERVER_ERROR,
+                    Refusal::new(RefusalKind::Unknown, message),
+                )
+            })
+        });
+        let response = json.map(|json| create_response(JSON_CONTENT_TYPE, json));
+        send_http_response(
+            connections,
+            connection,
+            response.unwrap_or_else(HttpError::into_response),
+        );
     }
 }
 
@@ -239,13 +326,68 @@ fn send_packet_result(
 }
 
 impl Server {
-    fn start_request(
+    /// Starts, queues or sheds a request.
+    fn receive_request(
         &mut self,
-        connection: ConnectionId,
+        id: ConnectionId,
         format: ReplyFormat,
         procedure_index: usize,
         payload: &[u8],
     ) {
+        let Some(connection) = self.connections.find_connection(id) else {
+            return;
+        };
+        connection.pending_count += 1;
+        connection.has_new_request = true;
+        let admission = &mut self.clients.admission;
+        let client_index = *connection
+            .client_index
+            .get_or_insert_with(|| admission.add_client());
+        let request = Request {
+            destination: Destination {
+                connection: id,
+                format,
+            },
+            procedure_index,
+            byte_count: payload.len(),
+            arrival_time: self.clients.arrival_time,
+        };
+        match admission.add_request(client_index, request, payload) {
+            Some(Decision::Start) => self.start_request(client_index, request, payload),
+            Some(Decision::Shed) => self.clients.shed_request(&mut self.connections, request),
+            None => {}
+        }
+    }
+
+    /// Starts or sheds queued requests until `deadline`.
+    pub(super) fn start_queued_requests(&mut self, deadline: Duration, payload: &mut Vec<u8>) {
+        self.clients.is_saturated = false;
+        let mut unclocked_bytes = 0;
+        while let Some((client_index, request, decision)) =
+            self.clients.admission.take_request(self.now, payload)
+        {
+            unclocked_bytes += REQUEST_OVERHEAD_BYTES + request.byte_count;
+            if decision == Decision::Start {
+                self.metrics
+                    .queue_durations
+                    .record_duration(self.now - request.arrival_time);
+                self.start_request(client_index, request, payload);
+            } else {
+                self.clients.shed_request(&mut self.connections, request);
+            }
+            if unclocked_bytes >= BYTES_PER_CLOCK_READ {
+                unclocked_bytes = 0;
+                self.dispatch_outputs();
+                if self.start_time.elapsed() > deadline {
+                    self.clients.is_saturated = self.clients.admission.get_queued_count() > 0;
+                    break;
+                }
+            }
+        }
+    }
+
+    fn start_request(&mut self, client_index: usize, mut request: Request, payload: &[u8]) {
+        let procedure_index = request.procedure_index;
         let clients = &mut self.clients;
         let (pending_count, byte_count) = (clients.pending.len(), payload.len());
         let refusal = if byte_count > MAX_REQUEST_BYTES {
@@ -257,11 +399,6 @@ impl Server {
             )
         } else if self.stop_time.is_some() {
             Refusal::new(RefusalKind::Unavailable, "the node is stopping")
-        } else if clients.is_shedding {
-            Refusal::new(
-                RefusalKind::Overloaded,
-                "requests arrive faster than this node can start them",
-            )
         } else if pending_count >= self.settings.max_pending_requests
             || clients.pending_bytes >= MAX_PENDING_BYTES
         {
@@ -273,25 +410,20 @@ impl Server {
                 ),
             )
         } else {
-            let token = clients.pending.insert(PendingRequest {
-                connection,
-                format,
-                procedure_index,
-                byte_count,
-                start_time: self.now,
-            });
+            // The latency that admission adapts to excludes its own queue.
+            request.arrival_time = self.now;
+            let token = clients.pending.insert((client_index, request));
             clients.pending_bytes += byte_count;
-            if let Some(connection) = self.connections.find_connection(connection) {
-                connection.pending_count += 1;
-            }
             return self
                 .node
                 .handle_request(token as u64, procedure_index, payload);
         };
+        clients
+            .admission
+            .complete_request(client_index, procedure_index, byte_count, None);
         clients.procedures[procedure_index].send_result(
             &mut self.connections,
-            connection,
-            format,
+            request.destination,
             Err(refusal),
         );
     }
@@ -307,7 +439,7 @@ impl Server {
             match packet {
                 Packet::Request { id, procedure } => match self.clients.find_procedure(procedure) {
                     Ok(index) => {
-                        self.start_request(connection, ReplyFormat::Packet { id }, index, payload)
+                        self.receive_request(connection, ReplyFormat::Packet { id }, index, payload)
                     }
                     Err(refusal) => {
                         send_packet_result(&mut self.connections, connection, id, Err(refusal))

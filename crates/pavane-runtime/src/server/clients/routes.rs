@@ -1,142 +1,129 @@
 //! Routes HTTP requests to procedures and to the administrative requests, and sends their results.
 
+use hyper::StatusCode;
+use hyper::header::{ALLOW, HeaderValue};
+
 use super::{ReplyFormat, parse_json};
 use crate::admin::AdminRequest;
-use crate::network::{ConnectionId, Connections, Protocol};
-use crate::server::Server;
-use crate::server::http::{self, HttpError, JSON_CONTENT_TYPE, Parsed};
-use crate::server::metrics;
+use crate::network::http::{HttpError, JSON_CONTENT_TYPE, Request, Response, create_response};
+use crate::network::{ConnectionId, Connections};
+use crate::server::{Server, metrics};
 
-/// A content type and a body.
-pub(super) type HttpBody = (&'static str, Vec<u8>);
+#[derive(Clone, Copy)]
+enum Route {
+    Status,
+    Metrics,
+    Partition,
+    Procedure(usize),
+}
 
-pub(super) fn send_http_result(
-    connections: &mut Connections,
-    connection: ConnectionId,
-    result: Result<HttpBody, HttpError>,
-    keep_alive: bool,
-) {
-    let Some(channel) = connections.prepare_output(connection) else {
-        return;
-    };
-    match result {
-        Ok((content_type, body)) => {
-            http::encode_response(channel.get_output(), 200, content_type, &body, keep_alive)
+impl Route {
+    fn get_allowed_methods(self) -> &'static str {
+        match self {
+            Self::Status | Self::Metrics => "GET, HEAD",
+            Self::Partition | Self::Procedure(_) => "POST",
         }
-        Err(error) => http::encode_error(channel.get_output(), &error, keep_alive),
-    }
-    if !keep_alive {
-        connections.finish_connection(connection, false);
     }
 }
 
+pub(super) fn send_http_response(
+    connections: &mut Connections,
+    id: ConnectionId,
+    response: Response,
+) {
+    let Some(connection) = connections.find_connection(id) else {
+        return;
+    };
+    let Some(session) = &mut connection.http else {
+        return;
+    };
+    session.send_response(response, connection.channel.get_output());
+    // The flush resumes the connection, which then takes the pipelined request.
+    connection.is_paused |= session.has_request() || session.get_buffered_bytes() > 0;
+    if session.is_closed() {
+        connections.finish_connection(id, false);
+    }
+    connections.prepare_output(id);
+}
+
 impl Server {
-    /// Handles the complete requests in `input` until one has to wait, and returns their length.
-    pub(in crate::server) fn handle_http_input(&mut self, id: ConnectionId, input: &[u8]) -> usize {
-        let mut offset = 0;
-        while let Some(connection) = self
-            .connections
-            .find_connection(id)
-            .filter(|_| offset < input.len())
-        {
-            let Protocol::Http { has_sent_continue } = connection.protocol else {
-                break;
-            };
-            if self.clients.should_pause(connection) {
-                connection.is_paused = true;
-                break;
+    /// Passes `input` to the connection's session, and handles its next request.
+    pub(in crate::server) fn handle_http_input(&mut self, id: ConnectionId, input: &[u8]) {
+        let Some(connection) = self.connections.find_connection(id) else {
+            return;
+        };
+        let Some(session) = &mut connection.http else {
+            return;
+        };
+        if let Some(request) = session.receive_request(input, connection.channel.get_output()) {
+            connection.has_new_request = true;
+            if let Some(result) = self.handle_http_request(id, &request).transpose() {
+                let response = result.unwrap_or_else(HttpError::into_response);
+                send_http_response(&mut self.connections, id, response);
             }
-            match http::parse_request(&input[offset..]) {
-                Ok(Parsed::Complete(request, length)) => {
-                    connection.protocol = Protocol::Http {
-                        has_sent_continue: false,
-                    };
-                    offset += length;
-                    if let Some(result) = self.handle_http_request(id, &request).transpose() {
-                        send_http_result(&mut self.connections, id, result, request.keep_alive);
-                    }
-                }
-                Ok(Parsed::Incomplete { expects_continue }) => {
-                    if expects_continue && !has_sent_continue {
-                        connection.protocol = Protocol::Http {
-                            has_sent_continue: true,
-                        };
-                        connection
-                            .channel
-                            .get_output()
-                            .extend_from_slice(http::CONTINUE_RESPONSE);
-                    }
-                    break;
-                }
-                Err(error) => send_http_result(&mut self.connections, id, Err(error), false),
-            }
+        } else if session.is_closed() {
+            self.connections.finish_connection(id, false);
         }
-        offset
     }
 
-    /// Returns the body of the response, or `None` if a procedure answers.
+    fn find_route(&self, path: &str) -> Result<Route, HttpError> {
+        match path {
+            "/status" => return Ok(Route::Status),
+            "/metrics" => return Ok(Route::Metrics),
+            "/partition" => return Ok(Route::Partition),
+            _ => {}
+        }
+        let (name, mut procedures) = (path.strip_prefix("/v1/"), self.clients.procedures.iter());
+        let index = procedures.position(|procedure| Some(procedure.info.name) == name);
+        index.map(Route::Procedure).ok_or_else(|| {
+            let message = format!(
+                "unknown path {path}; use /status, /metrics or /v1/PROCEDURE; {}",
+                self.clients.describe_procedures()
+            );
+            HttpError::new(StatusCode::NOT_FOUND, message)
+        })
+    }
+
+    /// Returns the response, or `None` if a procedure answers.
     fn handle_http_request(
         &mut self,
         connection: ConnectionId,
-        request: &http::Request,
-    ) -> Result<Option<HttpBody>, HttpError> {
-        let path = request.path;
-        let require_method = |method: &str| match request.method == method {
-            true => Ok(()),
-            false => Err(HttpError::new(
-                405,
-                format!("{path} takes {method}, not {}", request.method),
-            )),
-        };
-        let admin_request = match path {
-            "/status" => require_method("GET").map(|()| AdminRequest::GetStatus)?,
-            "/partition" => require_method("POST")
-                .and_then(|()| Ok(AdminRequest::SetPartition(parse_json(&request.body)?)))?,
-            "/metrics" => {
-                return require_method("GET")
-                    .map(|()| Some((metrics::CONTENT_TYPE, self.format_metrics().into())));
+        request: &Request,
+    ) -> Result<Option<Response>, HttpError> {
+        let (method, path, body) = (request.method(), request.uri().path(), request.body());
+        let route = self.find_route(path)?;
+        let allowed_methods = route.get_allowed_methods();
+        if !allowed_methods
+            .split(',')
+            .any(|allowed| allowed.trim_start() == method)
+        {
+            let message = format!("{path} takes {allowed_methods}, not {method}");
+            let mut response =
+                HttpError::new(StatusCode::METHOD_NOT_ALLOWED, message).into_response();
+            let headers = response.headers_mut();
+            headers.insert(ALLOW, HeaderValue::from_static(allowed_methods));
+            return Ok(Some(response));
+        }
+        let admin_request = match route {
+            Route::Status => AdminRequest::GetStatus,
+            Route::Partition => AdminRequest::SetPartition(parse_json(body)?),
+            Route::Metrics => {
+                let text = self.format_metrics();
+                return Ok(Some(create_response(metrics::CONTENT_TYPE, text.into())));
             }
-            _ => {
-                let name = path.strip_prefix("/v1/");
-                let Some(index) = self
-                    .clients
-                    .procedures
-                    .iter()
-                    .position(|procedure| Some(procedure.info.name) == name)
-                else {
-                    let message = format!(
-                        "unknown path {path}; use /status, /metrics or /v1/PROCEDURE; {}",
-                        self.clients.describe_procedures()
-                    );
-                    return Err(HttpError::new(404, message));
-                };
-                require_method("POST")?;
+            Route::Procedure(index) => {
                 let info = &self.clients.procedures[index].info;
-                let body = request
-                    .body
-                    .strip_prefix("\u{feff}".as_bytes())
-                    .unwrap_or(&request.body);
+                let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
                 let payload = (info.parse_json_request)(if body.is_empty() { b"{}" } else { body })
                     .map_err(|error| {
-                        HttpError::new(
-                            400,
-                            format!("invalid parameters of `{}`: {error}", info.name),
-                        )
+                        let message = format!("invalid parameters of `{}`: {error}", info.name);
+                        HttpError::new(StatusCode::BAD_REQUEST, message)
                     })?;
-                self.start_request(
-                    connection,
-                    ReplyFormat::Http {
-                        keep_alive: request.keep_alive,
-                    },
-                    index,
-                    &payload,
-                );
+                self.receive_request(connection, ReplyFormat::Http, index, &payload);
                 return Ok(None);
             }
         };
-        Ok(Some((
-            JSON_CONTENT_TYPE,
-            self.handle_admin_request(admin_request)?,
-        )))
+        let json = self.handle_admin_request(admin_request)?;
+        Ok(Some(create_response(JSON_CONTENT_TYPE, json)))
     }
 }

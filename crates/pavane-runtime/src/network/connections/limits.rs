@@ -1,0 +1,374 @@
+//! Bounds the descriptors, the memory and the time that clients hold.
+//!
+//! At a bound the node ends its least useful connection instead of refusing the next one, so idle or
+//! stalled clients cannot lock out other clients, peers or the log.
+
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use hyper::StatusCode;
+use pavane_core::{Refusal, RefusalKind};
+use rustix::process::{Resource, getrlimit};
+
+use super::{Connection, ConnectionId, Connections, Protocol, find_slot};
+use crate::network::http::HttpError;
+use crate::wire::{Packet, encode_packet};
+
+/// The time for a handshake, for a request's headers, for a gap within a request, and for closing.
+const INPUT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A request gets one further second for this many bytes.
+const MIN_INPUT_BYTES_PER_SECOND: usize = 64 << 10;
+/// The time for which an HTTP connection may be idle, and any client may leave its output unread.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The incomplete requests of all clients.
+const MAX_INPUT_BYTES: usize = 128 << 20;
+/// The descriptors that connections leave to the log and other files, or half the limit if less.
+const RESERVED_DESCRIPTOR_COUNT: usize = 128;
+const MIN_CONNECTION_LIMIT: usize = 16;
+const MAX_ACCEPTS_PER_TURN: usize = 64;
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// The clients without a request are evicted first once they exceed the client count divided by this.
+const NEW_CLIENT_DIVISOR: usize = 4;
+/// An idle client's output buffer is freed if it is larger.
+const MAX_IDLE_BUFFER_BYTES: usize = 4 << 10;
+
+/// What one connection holds, and since when.
+#[derive(Default)]
+pub(super) struct Usage {
+    /// When it last sent or accepted bytes.
+    activity_time: Duration,
+    /// When the incomplete handshake or request, or the closing, began.
+    start_time: Option<Duration>,
+    has_sent_request: bool,
+    input_bytes: usize,
+    output_bytes: usize,
+}
+
+/// The totals of [`Usage`], and their limits.
+#[derive(Default)]
+pub(crate) struct Limits {
+    max_connections: usize,
+    max_output_bytes: usize,
+    pub input_bytes: usize,
+    pub output_bytes: usize,
+    /// The connections that were ended at a limit or a timeout.
+    pub eviction_count: u64,
+    /// A lower bound on the process's descriptors that are no connections of this node.
+    other_descriptor_count: usize,
+    /// The next connections to evict, last first, unless their `activity_time` has changed.
+    eviction_candidates: Vec<(ConnectionId, Duration)>,
+    /// The clients that got further output while their sockets were full.
+    pub(super) blocked_clients: Vec<ConnectionId>,
+    pub(super) expiry_time: Option<Duration>,
+}
+
+impl Limits {
+    pub(super) fn new(settings: &crate::config::Settings) -> Self {
+        Self {
+            max_connections: settings.max_connections,
+            max_output_bytes: settings
+                .max_queue_bytes
+                .saturating_mul(2)
+                .max(MAX_INPUT_BYTES),
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn release_usage(&mut self, usage: &Usage) {
+        self.input_bytes -= usage.input_bytes;
+        self.output_bytes -= usage.output_bytes;
+    }
+
+    fn record_activity(&mut self, usage: &mut Usage, now: Duration) {
+        usage.activity_time = now;
+        let latest = now + EXPIRY_INTERVAL;
+        self.expiry_time = Some(self.expiry_time.map_or(latest, |time| time.min(latest)));
+    }
+
+    fn get_connection_limit(&self) -> usize {
+        let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
+        let reserved_count = RESERVED_DESCRIPTOR_COUNT.min(file_limit / 2);
+        let free_count = file_limit.saturating_sub(reserved_count + self.other_descriptor_count);
+        free_count
+            .max(MIN_CONNECTION_LIMIT)
+            .min(self.max_connections)
+    }
+}
+
+impl Connection {
+    pub(super) fn is_peer(&self) -> bool {
+        matches!(self.protocol, Protocol::Peer(_) | Protocol::Connecting(_))
+    }
+
+    fn get_deadline(&self) -> Option<Duration> {
+        let usage = &self.usage;
+        match (self.protocol, usage.start_time) {
+            (Protocol::Peer(_), _) => None,
+            _ if usage.output_bytes > 0 => Some(usage.activity_time + IDLE_TIMEOUT),
+            (Protocol::Client | Protocol::Http, _) if self.is_paused => None,
+            (_, Some(start_time)) => {
+                let extension = (usage.input_bytes / MIN_INPUT_BYTES_PER_SECOND) as u64;
+                let rate_time = start_time + Duration::from_secs(extension);
+                Some(rate_time.min(usage.activity_time) + INPUT_TIMEOUT)
+            }
+            (Protocol::Http, None) if self.pending_count == 0 => {
+                Some(usage.activity_time + IDLE_TIMEOUT)
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Connections {
+    pub(super) fn accept_connections(&mut self) {
+        let mut limit = self.limits.get_connection_limit();
+        // A new connection is read before later ones can displace it.
+        for _ in 0..(limit / NEW_CLIENT_DIVISOR / 4).clamp(1, MAX_ACCEPTS_PER_TURN) {
+            let result = self.listener.accept().and_then(|(stream, _)| {
+                // The kernel assigns the lowest free descriptor, so all lower ones are open.
+                let other_count = (stream.as_raw_fd() as usize).saturating_sub(self.slots.len());
+                if other_count > self.limits.other_descriptor_count {
+                    self.limits.other_descriptor_count = other_count;
+                    limit = self.limits.get_connection_limit();
+                }
+                self.evict_clients(limit);
+                let session = self.tls.clone().map(rustls::ServerConnection::new);
+                let session = session.transpose().map_err(io::Error::other)?;
+                self.add_connection(stream, session.map(Into::into), Protocol::Undetermined)
+            });
+            match result {
+                Ok(_) => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection; if the file limit is the cause, raise it with `ulimit -n`");
+                    self.evict_clients(limit.min(self.slots.len()));
+                    self.accept_time = Some(self.now + ACCEPT_RETRY_INTERVAL);
+                    return;
+                }
+            }
+        }
+        self.accept_time = Some(self.now);
+    }
+
+    /// Makes room for a connection to a peer.
+    pub fn reserve_descriptor(&mut self) {
+        self.evict_clients(self.limits.get_connection_limit());
+    }
+
+    /// Closes clients until fewer than `limit` connections are open, or only peers.
+    fn evict_clients(&mut self, limit: usize) {
+        while self.slots.len() >= limit {
+            if self.limits.eviction_candidates.is_empty() {
+                self.limits.eviction_candidates = self.list_eviction_candidates();
+            }
+            let Some((id, activity_time)) = self.limits.eviction_candidates.pop() else {
+                return;
+            };
+            if find_slot(&mut self.slots, id).is_some_and(|connection| {
+                !connection.is_peer() && connection.usage.activity_time == activity_time
+            }) {
+                self.limits.eviction_count += 1;
+                self.close_connection(id, None);
+            }
+        }
+    }
+
+    fn iter_connections(&self) -> impl Iterator<Item = (ConnectionId, &Connection)> {
+        self.slots.iter().map(|(key, connection)| {
+            let (key, generation) = (key as u32, connection.generation);
+            (ConnectionId { key, generation }, connection)
+        })
+    }
+
+    /// Lists the clients that satisfy `is_selected`, the least recently active first.
+    fn list_clients(&self, is_selected: fn(&Usage) -> bool) -> Vec<(ConnectionId, &Connection)> {
+        let mut clients = Vec::from_iter(
+            self.iter_connections()
+                .filter(|(_, connection)| !connection.is_peer() && is_selected(&connection.usage)),
+        );
+        clients.sort_unstable_by_key(|(id, client)| (client.usage.activity_time, id.generation));
+        clients
+    }
+
+    /// Returns a sixteenth of the clients, which amortizes the sort: first those that never sent a
+    /// request, then the idle ones, and last those that await a response.
+    fn list_eviction_candidates(&self) -> Vec<(ConnectionId, Duration)> {
+        let mut clients = self.list_clients(|_| true);
+        let client_count = clients.len();
+        let mut unused = self.list_clients(|usage| !usage.has_sent_request);
+        unused.sort_unstable_by_key(|(id, _)| {
+            id.generation
+                .wrapping_sub(self.next_generation)
+                .wrapping_sub(1)
+        });
+        if unused.len() <= client_count.div_ceil(NEW_CLIENT_DIVISOR) {
+            clients.sort_by_key(|(_, client)| client.pending_count > 0);
+        } else {
+            clients = unused;
+        }
+        clients.truncate(client_count.div_ceil(16));
+        let candidates = clients.into_iter().rev();
+        candidates
+            .map(|(id, client)| (id, client.usage.activity_time))
+            .collect()
+    }
+
+    /// Starts the timeout of a handshake, or of a closing.
+    pub(super) fn start_timeout(&mut self, id: ConnectionId) {
+        if let Some(connection) = find_slot(&mut self.slots, id) {
+            let usage = &mut connection.usage;
+            usage.start_time = Some(self.now);
+            self.limits.input_bytes -= std::mem::take(&mut usage.input_bytes);
+            self.limits.record_activity(usage, self.now);
+        }
+    }
+
+    /// Records a read of a client, after which its channel holds `unconsumed_bytes`.
+    pub fn record_input(&mut self, id: ConnectionId, has_new_bytes: bool, unconsumed_bytes: usize) {
+        let Some(connection) = find_slot(&mut self.slots, id) else {
+            return;
+        };
+        let is_exempt = connection.is_peer() || connection.protocol == Protocol::Closing;
+        let usage = &mut connection.usage;
+        self.limits.input_bytes -= std::mem::take(&mut usage.input_bytes);
+        if is_exempt {
+            return;
+        }
+        let session = connection.http.as_ref();
+        usage.input_bytes =
+            session.map_or(unconsumed_bytes, |session| session.get_buffered_bytes());
+        self.limits.input_bytes += usage.input_bytes;
+        let has_new_request = std::mem::take(&mut connection.has_new_request);
+        usage.has_sent_request |= has_new_request;
+        if has_new_request || (connection.protocol == Protocol::Client && unconsumed_bytes == 0) {
+            usage.start_time = None;
+        }
+        if unconsumed_bytes > 0 || (session.is_some() && has_new_bytes && !has_new_request) {
+            usage.start_time.get_or_insert(self.now);
+        }
+        self.limits.record_activity(usage, self.now);
+        if self.limits.input_bytes > MAX_INPUT_BYTES {
+            self.shed_input();
+        }
+    }
+
+    fn shed_input(&mut self) {
+        let clients = self.list_clients(|usage| usage.input_bytes > 0);
+        // A short request that a read has split is not the cause.
+        let min_bytes = self.limits.input_bytes / clients.len().max(1) / 2;
+        let large = clients
+            .into_iter()
+            .filter(|(_, client)| client.usage.input_bytes >= min_bytes);
+        for id in Vec::from_iter(large.map(|(id, _)| id)) {
+            if self.limits.input_bytes <= MAX_INPUT_BYTES - MAX_INPUT_BYTES / 16 {
+                break;
+            }
+            let message =
+                format!("incomplete requests exceed the limit of {MAX_INPUT_BYTES} bytes");
+            self.abort_connection(id, Refusal::new(RefusalKind::Overloaded, message).into());
+        }
+    }
+
+    /// Records the output that a client's socket has not accepted.
+    pub(super) fn record_output(&mut self, id: ConnectionId, has_written: bool) {
+        let Some(connection) = find_slot(&mut self.slots, id).filter(|slot| !slot.is_peer()) else {
+            return;
+        };
+        let usage = &mut connection.usage;
+        self.limits.output_bytes -= usage.output_bytes;
+        usage.output_bytes = connection.channel.get_queued_bytes();
+        self.limits.output_bytes += usage.output_bytes;
+        if has_written {
+            self.limits.record_activity(usage, self.now);
+            if connection.is_paused || connection.protocol == Protocol::Closing {
+                // The time for which the node did not read is not the client's delay.
+                usage.start_time = usage.start_time.and(Some(self.now));
+            }
+        }
+    }
+
+    /// Closes the clients that have not read for longest, until the unread output is within its limit.
+    pub(super) fn shed_output(&mut self) {
+        while let Some(id) = self.limits.blocked_clients.pop() {
+            self.record_output(id, false);
+        }
+        let limit = self.limits.max_output_bytes;
+        if self.limits.output_bytes <= limit {
+            return;
+        }
+        let mut clients = self.list_clients(|usage| usage.output_bytes > 0);
+        // One response may be larger than the limit.
+        clients.pop();
+        for id in Vec::from_iter(clients.into_iter().map(|(id, _)| id)) {
+            if self.limits.output_bytes > limit - limit / 16 {
+                self.limits.eviction_count += 1;
+                self.close_connection(id, None);
+            }
+        }
+    }
+
+    /// Sends the cause for which a client's incomplete request is dropped, and ends its connection.
+    fn abort_connection(&mut self, id: ConnectionId, error: HttpError) {
+        let Some(connection) = find_slot(&mut self.slots, id) else {
+            return;
+        };
+        self.limits.eviction_count += 1;
+        connection.channel.keep_input(&mut Vec::new(), 0);
+        let output = connection.channel.get_output();
+        match connection.protocol {
+            // The client would take the error for the response to its running request.
+            Protocol::Http if connection.pending_count > 0 => {}
+            Protocol::Http => error.encode_final_response(output),
+            _ => encode_packet(output, &Packet::Rejection(error.1.message), &[]),
+        }
+        self.finish_connection(id, false);
+    }
+
+    /// Ends the connections whose timeouts have passed, and frees the buffers of idle ones.
+    pub fn expire_connections(&mut self) {
+        let now = self.now;
+        if self.limits.expiry_time.is_none_or(|time| time > now) {
+            return;
+        }
+        for (_, connection) in &mut self.slots {
+            let is_idle = connection.usage.activity_time + EXPIRY_INTERVAL <= now;
+            if is_idle && !connection.is_peer() && !connection.channel.has_output() {
+                connection
+                    .channel
+                    .get_output()
+                    .shrink_to(MAX_IDLE_BUFFER_BYTES);
+            }
+        }
+        let expired = self.iter_connections().filter(|(_, connection)| {
+            // After a pause of this process, the rest of a request may be waiting to be read.
+            let may_continue =
+                connection.is_read_queued && connection.protocol != Protocol::Closing;
+            !may_continue
+                && connection
+                    .get_deadline()
+                    .is_some_and(|deadline| deadline <= now)
+        });
+        for id in Vec::from_iter(expired.map(|(id, _)| id)) {
+            let Connection {
+                protocol, usage, ..
+            } = &self.slots[id.key as usize];
+            let is_client = matches!(protocol, Protocol::Client | Protocol::Http);
+            if is_client && usage.start_time.is_some() && usage.output_bytes == 0 {
+                let message =
+                    format!("the request is incomplete after a timeout of {INPUT_TIMEOUT:?}");
+                self.abort_connection(id, HttpError::new(StatusCode::REQUEST_TIMEOUT, message));
+            } else {
+                self.limits.eviction_count += u64::from(is_client);
+                self.close_connection(id, Some(ErrorKind::TimedOut.into()));
+            }
+        }
+        let deadlines = self
+            .slots
+            .iter()
+            .filter_map(|(_, slot)| slot.get_deadline());
+        self.limits.expiry_time = deadlines.min().map(|time| time.max(now + EXPIRY_INTERVAL));
+    }
+}

@@ -1,0 +1,175 @@
+//! Admission in front of a simulated service of fixed capacity, in steps of one millisecond.
+
+use std::ops::Range;
+
+use super::*;
+
+/// The requests that the service completes in a step.
+const CAPACITY: usize = 50;
+const SERVICE_MILLIS: u64 = 10;
+const RENEWAL_INDEX: usize = 1;
+
+#[derive(Clone, Default)]
+struct Outcomes {
+    latencies: Vec<Duration>,
+    shed_count: usize,
+}
+
+impl Outcomes {
+    fn get_max_millis(&self) -> u128 {
+        self.latencies.iter().max().unwrap().as_millis()
+    }
+}
+
+struct Simulation {
+    admission: Admission<()>,
+    now: Duration,
+    /// The client, request and start time of the running requests.
+    service: VecDeque<(usize, Request<()>, Duration)>,
+}
+
+impl Simulation {
+    fn new(client_count: usize) -> Self {
+        let mut admission = Admission::new(2, crate::config::Settings::default().max_queue_delay);
+        for _ in 0..client_count {
+            admission.add_client();
+        }
+        Self {
+            admission,
+            now: Duration::ZERO,
+            service: VecDeque::new(),
+        }
+    }
+
+    /// Each client offers its rate in each step, and a renewal ten times a second. Nothing completes
+    /// during `stall_steps`.
+    fn run_steps(
+        &mut self,
+        step_count: u64,
+        rates: &[usize],
+        stall_steps: Range<u64>,
+    ) -> Vec<Outcomes> {
+        let mut outcomes = vec![Outcomes::default(); rates.len()];
+        for step in 0..step_count {
+            self.now += Duration::from_millis(1);
+            let (now, admission) = (self.now, &mut self.admission);
+            admission.update_limits(now);
+            let mut decisions = Vec::new();
+            for (index, &rate) in rates.iter().enumerate() {
+                if admission.is_queue_full(index) {
+                    continue;
+                }
+                admission.begin_read(true);
+                let renewal = (step % 100 == 0).then_some(RENEWAL_INDEX);
+                for procedure_index in std::iter::repeat_n(0, rate).chain(renewal) {
+                    let request = Request {
+                        destination: (),
+                        procedure_index,
+                        byte_count: 0,
+                        arrival_time: now,
+                    };
+                    let decision = admission.add_request(index, request, &[]);
+                    decisions.extend(decision.map(|decision| (index, request, decision)));
+                }
+            }
+            decisions.extend(std::iter::from_fn(|| {
+                admission.take_request(now, &mut Vec::new())
+            }));
+            for (index, request, decision) in decisions {
+                if decision == Decision::Start {
+                    self.service.push_back((index, request, now));
+                } else {
+                    assert_ne!(request.procedure_index, RENEWAL_INDEX);
+                    outcomes[index].shed_count += 1;
+                }
+            }
+            for _ in 0..if stall_steps.contains(&step) {
+                0
+            } else {
+                CAPACITY
+            } {
+                let is_done = |entry: &mut (_, _, Duration)| {
+                    now - entry.2 >= Duration::from_millis(SERVICE_MILLIS)
+                };
+                let Some((index, request, start_time)) = self.service.pop_front_if(is_done) else {
+                    break;
+                };
+                admission.complete_request(
+                    index,
+                    request.procedure_index,
+                    0,
+                    Some((now - start_time, 0)),
+                );
+                outcomes[index].latencies.push(now - request.arrival_time);
+            }
+        }
+        outcomes
+    }
+}
+
+#[test]
+fn overload_keeps_the_throughput_and_bounds_the_latency() {
+    for rate in [15, 30] {
+        let mut simulation = Simulation::new(6);
+        let rates = [rate, rate, rate, rate, rate, 1];
+        simulation.run_steps(5000, &rates, 0..0);
+        let outcomes = simulation.run_steps(3000, &rates, 0..0);
+        let completed_count: usize = outcomes.iter().map(|client| client.latencies.len()).sum();
+        assert_eq!(completed_count, 3000 * CAPACITY);
+        assert!(outcomes[0].shed_count > 0);
+        assert!(
+            outcomes[0].get_max_millis() < 600,
+            "{}",
+            outcomes[0].get_max_millis()
+        );
+        assert_eq!(
+            outcomes[5].shed_count, 0,
+            "a client below its share is served"
+        );
+
+        simulation.run_steps(2000, &[1; 6], 0..0);
+        assert!(!simulation.admission.is_overloaded());
+    }
+}
+
+#[test]
+fn backlog_of_a_stall_drains_without_a_refusal() {
+    let mut simulation = Simulation::new(4);
+    let outcomes = simulation.run_steps(12_000, &[10; 4], 1000..3000);
+    assert!(outcomes.iter().all(|client| client.shed_count == 0));
+    let outcomes = simulation.run_steps(100, &[10; 4], 0..0);
+    assert_eq!(outcomes[0].get_max_millis(), SERVICE_MILLIS.into());
+}
+
+#[test]
+fn flood_gets_the_spare_capacity_without_delaying_others() {
+    let mut simulation = Simulation::new(4);
+    simulation.run_steps(2000, &[1, 1, 1, 0], 0..0);
+    simulation.run_steps(2000, &[1, 1, 1, 500], 0..0);
+    let outcomes = simulation.run_steps(3000, &[1, 1, 1, 500], 0..0);
+    assert!(
+        outcomes[0].get_max_millis() <= 14,
+        "{}",
+        outcomes[0].get_max_millis()
+    );
+    assert!(outcomes[3].latencies.len() > 3000 * CAPACITY * 9 / 10);
+    assert_eq!(simulation.admission.count_greedy_clients(), 1);
+}
+
+#[test]
+fn closed_clients_release_their_queues_and_slots() {
+    let mut simulation = Simulation::new(1);
+    simulation.run_steps(1000, &[200], 0..0);
+    assert!(simulation.admission.get_queued_count() > 0);
+    let (admission, now) = (&mut simulation.admission, simulation.now);
+    admission.close_client(0);
+    while let Some((_, _, decision)) = admission.take_request(now, &mut Vec::new()) {
+        assert_eq!(decision, Decision::Shed);
+    }
+    for (index, request, _) in simulation.service {
+        admission.complete_request(index, request.procedure_index, 0, None);
+    }
+    admission.update_limits(now + UPDATE_INTERVAL);
+    assert_eq!((admission.clients.len(), admission.queued_bytes), (0, 0));
+    assert_eq!(admission.get_next_deadline(), None);
+}

@@ -58,19 +58,25 @@ impl Context<'_> {
 
     #[inline]
     pub(crate) fn trace_wake(&mut self, wake: Wake) {
+        if self.environment.is_tracing {
+            self.record_wake(wake);
+        }
+    }
+
+    #[cold]
+    fn record_wake(&mut self, wake: Wake) {
         match wake {
             Wake::Timeout(_) => self.trace_activity(|_| ActivityKind::Timeout),
             Wake::Abandon => self.trace_activity(|_| ActivityKind::Abandonment),
             _ => {}
         }
         let PartInfo { points, .. } = self.part;
-        if self.environment.is_tracing
-            && let Wake::Message {
-                point,
-                sender,
-                iteration,
-                ..
-            } = wake
+        if let Wake::Message {
+            point,
+            sender,
+            iteration,
+            ..
+        } = wake
             && let info = &points[usize::from(point)]
             && !info.is_label
         {

@@ -114,6 +114,7 @@ impl Environment {
         }
     }
 
+    #[inline]
     pub fn is_checked(&self) -> bool {
         self.config.mode != Mode::Production
     }
@@ -158,7 +159,8 @@ impl Environment {
         if length == 0 {
             return Bytes::new();
         } else if length > MAX_ARENA_PAYLOAD_BYTES {
-            return std::mem::take(&mut self.scratch).into();
+            let next_scratch = Vec::with_capacity(2 * MAX_ARENA_PAYLOAD_BYTES);
+            return std::mem::replace(&mut self.scratch, next_scratch).into();
         }
         if self.arena.capacity() < length && !self.arena.try_reclaim(ARENA_BYTES) {
             self.arena = BytesMut::with_capacity(ARENA_BYTES);

@@ -184,7 +184,10 @@ impl<V> FromIterator<(Member, V)> for MemberMap<V> {
     fn from_iter<I: IntoIterator<Item = (Member, V)>>(entries: I) -> Self {
         let mut map = Self::new();
         for (member, value) in entries {
-            map.insert(member, value);
+            match map.entries.last() {
+                Some(last) if last.0.to_bits() >= member.to_bits() => _ = map.insert(member, value),
+                _ => map.entries.push((member, value)),
+            }
         }
         map
     }
@@ -223,6 +226,7 @@ impl MemberSet {
     }
 
     /// Returns the number of members.
+    #[inline]
     pub fn len(&self) -> usize {
         self.0.len()
     }
@@ -280,6 +284,7 @@ impl MemberSet {
         self.0.entries.iter().map(|entry| entry.0)
     }
 
+    #[inline]
     pub(crate) fn get_at(&self, index: usize) -> Member {
         self.0.entries[index].0
     }

@@ -1,7 +1,9 @@
 //! The nodes of a cluster, and the members of each role.
 
 use crate::{Family, KindInfo, Member, MemberSet, RoleId, System};
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::HashMap, ops::Range};
+
+type Families = HashMap<RoleId, MemberSet, foldhash::fast::FixedState>;
 
 /// A run of consecutive nodes of one kind. It is one member of that kind's replicated role.
 #[derive(Clone, Debug)]
@@ -17,7 +19,7 @@ pub struct Group {
 #[derive(Clone, Debug)]
 pub struct Membership {
     groups: Vec<Group>,
-    families: BTreeMap<RoleId, MemberSet>,
+    families: Families,
     is_replication_enabled: bool,
 }
 
@@ -42,7 +44,7 @@ impl Membership {
         is_replication_enabled: bool,
     ) -> Result<Self, String> {
         let mut groups = Vec::new();
-        let mut families = BTreeMap::<RoleId, MemberSet>::new();
+        let mut families = Families::default();
         let mut node_count = 0;
         for (group_index, &(kind_name, size)) in sizes.iter().enumerate() {
             let kind = system.find_kind(kind_name)?;
@@ -120,6 +122,7 @@ impl Membership {
     }
 
     /// Returns the members of `role`, or `None` if no node hosts it.
+    #[inline]
     pub fn find_members(&self, role: RoleId) -> Option<&MemberSet> {
         self.families.get(&role)
     }

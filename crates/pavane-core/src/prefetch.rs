@@ -14,15 +14,20 @@ const MAX_VALUE_BYTES: usize = 4 * CACHE_LINE_BYTES;
 /// Starts to load the `byte_count` bytes at `start`, which may be any address, up to 1 KiB.
 #[inline]
 pub fn prefetch_range<T>(start: *const T, byte_count: usize) {
-    let skew = start.addr() % CACHE_LINE_BYTES;
-    let first_line = start.cast::<i8>().wrapping_sub(skew);
-    for offset in (0..skew + byte_count.min(MAX_RANGE_BYTES)).step_by(CACHE_LINE_BYTES) {
-        let _line = first_line.wrapping_add(offset);
-        // SAFETY: every x86-64 processor has the instruction, and it neither faults nor changes memory.
-        #[cfg(target_arch = "x86_64")]
-        unsafe {
-            std::arch::x86_64::_mm_prefetch(_line, std::arch::x86_64::_MM_HINT_T0)
-        }
+    let (start, last_offset) = (start.cast::<i8>(), byte_count.clamp(1, MAX_RANGE_BYTES) - 1);
+    // The number of iterations does not depend on the alignment, so a constant length unrolls.
+    for index in 0..last_offset.div_ceil(CACHE_LINE_BYTES) {
+        prefetch_line(start.wrapping_add(index * CACHE_LINE_BYTES));
+    }
+    prefetch_line(start.wrapping_add(last_offset));
+}
+
+#[inline]
+fn prefetch_line(_address: *const i8) {
+    // SAFETY: every x86-64 processor has the instruction, and it neither faults nor changes memory.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(_address, std::arch::x86_64::_MM_HINT_T0)
     }
 }
 

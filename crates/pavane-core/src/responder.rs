@@ -3,7 +3,7 @@
 use crate::{BootNonce, Context, Data, Output, PartId, Refusal, Schema, SchemaHasher, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use std::{collections::HashMap, fmt, io, marker::PhantomData};
+use std::{collections::BTreeMap, fmt, io, marker::PhantomData};
 
 /// Answers one request, whose result has the type `T`. The statement `defer` creates it.
 ///
@@ -92,7 +92,57 @@ impl Context<'_> {
 }
 
 /// The tokens of one procedure's requests, by instance counter.
-type Tokens = HashMap<u64, u64, foldhash::fast::FixedState>;
+#[derive(Default)]
+struct Tokens {
+    /// Counters and tokens, by counter modulo the length, which is a power of two. The requests in
+    /// progress have nearly consecutive counters, so they rarely collide and share cache lines.
+    recent: Vec<Option<(u64, u64)>>,
+    /// The requests that a later one has displaced from `recent`.
+    displaced: BTreeMap<u64, u64>,
+    count: usize,
+}
+
+impl Tokens {
+    #[inline]
+    fn add_token(&mut self, counter: u64, token: u64) {
+        if self.count >= self.recent.len() / 2 {
+            self.grow_table();
+        }
+        self.count += 1;
+        let index = counter as usize & (self.recent.len() - 1);
+        if let Some((counter, token)) = self.recent[index].replace((counter, token)) {
+            self.displaced.insert(counter, token);
+        }
+    }
+
+    #[cold]
+    fn grow_table(&mut self) {
+        let previous = std::mem::take(self);
+        self.recent = vec![None; (2 * previous.recent.len()).max(8)];
+        for (counter, token) in previous.iter_tokens() {
+            self.add_token(counter, token);
+        }
+    }
+
+    #[inline]
+    fn take_token(&mut self, counter: u64) -> Option<u64> {
+        let index = counter as usize & (self.recent.len() - 1);
+        let token = match self.recent[index].take_if(|entry| entry.0 == counter) {
+            Some((_, token)) => token,
+            None => self.displaced.remove(&counter)?,
+        };
+        self.count -= 1;
+        Some(token)
+    }
+
+    fn iter_tokens(&self) -> impl Iterator<Item = (u64, u64)> {
+        let displaced = self
+            .displaced
+            .iter()
+            .map(|(&counter, &token)| (counter, token));
+        displaced.chain(self.recent.iter().flatten().copied())
+    }
+}
 
 /// The unanswered requests of one role whose frames have ended.
 #[derive(Default)]
@@ -106,23 +156,25 @@ impl DeferredRequests {
         self.by_part.iter().position(|entry| entry.0 == part)
     }
 
+    #[inline]
     fn add_token(&mut self, part: PartId, counter: u64, token: u64) {
         let index = self.find_index(part).unwrap_or_else(|| {
             self.by_part.push((part, Tokens::default()));
             self.by_part.len() - 1
         });
-        self.by_part[index].1.insert(counter, token);
+        self.by_part[index].1.add_token(counter, token);
     }
 
+    #[inline]
     fn take_token(&mut self, part: PartId, counter: u64) -> Option<u64> {
         let index = self.find_index(part)?;
-        self.by_part[index].1.remove(&counter)
+        self.by_part[index].1.take_token(counter)
     }
 
     #[inline]
     pub fn count_requests(&self, part: PartId) -> usize {
         self.find_index(part)
-            .map_or(0, |index| self.by_part[index].1.len())
+            .map_or(0, |index| self.by_part[index].1.count)
     }
 
     /// Lists the part, counter and token of each request, in ascending order.
@@ -131,8 +183,8 @@ impl DeferredRequests {
         for (part, tokens) in &self.by_part {
             requests.extend(
                 tokens
-                    .iter()
-                    .map(|(&counter, &token)| (*part, counter, token)),
+                    .iter_tokens()
+                    .map(|(counter, token)| (*part, counter, token)),
             );
         }
         requests.sort_unstable();
@@ -149,5 +201,28 @@ impl DeferredRequests {
             requests.add_token(part, counter, token);
         }
         Ok(requests)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    proptest! {
+        #[test]
+        fn tokens_behave_like_a_map(operations in prop::collection::vec((0..200_u64, any::<bool>()), 0..500)) {
+            let (mut requests, mut model) = (DeferredRequests::default(), BTreeMap::new());
+            for (token, (counter, is_added)) in (0..).zip(operations) {
+                prop_assert_eq!(requests.take_token(PartId(1), counter), model.remove(&counter));
+                if is_added {
+                    requests.add_token(PartId(1), counter, token);
+                    model.insert(counter, token);
+                }
+                prop_assert_eq!(requests.count_requests(PartId(1)), model.len());
+            }
+            let expected = model.into_iter().map(|(counter, token)| (PartId(1), counter, token));
+            prop_assert_eq!(requests.list_requests(), Vec::from_iter(expected));
+        }
     }
 }

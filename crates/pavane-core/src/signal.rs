@@ -2,8 +2,10 @@
 
 use crate::codec::encode_into;
 use borsh::BorshSerialize;
+use foldhash::fast::FixedState;
+use std::hash::{BuildHasher, Hasher};
 use std::io;
-use xxhash_rust::{const_xxh3, xxh3};
+use xxhash_rust::const_xxh3;
 
 /// The index key of a family of waits. A hash collision only causes a spurious evaluation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,9 +19,9 @@ impl Signal {
 
     /// Returns the signal for one `key`.
     pub fn with<K: BorshSerialize + ?Sized>(self, key: &K) -> Self {
-        let mut hasher = ChainedHasher(self.0);
+        let mut hasher = KeyHasher(FixedState::with_seed(self.0).build_hasher());
         encode_into(key, &mut hasher);
-        Self(hasher.0)
+        Self(hasher.0.finish())
     }
 
     /// A condition that holds if `is_ready`. The step that makes it hold must notify the signal.
@@ -42,13 +44,17 @@ impl Signal {
     }
 }
 
-struct ChainedHasher(u64);
+struct KeyHasher<H>(H);
 
-impl io::Write for ChainedHasher {
-    #[inline]
+impl<H: Hasher> io::Write for KeyHasher<H> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0 = xxh3::xxh3_64_with_seed(bytes, self.0);
-        Ok(bytes.len())
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.0.write(bytes);
+        Ok(())
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -49,13 +49,14 @@ impl<T> Slots<T> {
     }
 
     /// Stores `value`, and returns its slot.
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, value: T) -> usize {
         let slot = self.get_vacant_slot();
-        match self.free_slots.pop() {
-            Some(_) => self.values[slot] = Some(value),
-            None => self.values.push(Some(value)),
+        if self.free_slots.pop().is_none() {
+            self.values.push(None);
         }
+        // Unlike an assignment, this drops nothing first, so `value` is constructed in its slot.
+        self.values[slot].get_or_insert(value);
         self.prefetch_slot(self.get_vacant_slot());
         slot
     }
@@ -69,6 +70,14 @@ impl<T> Slots<T> {
         let value = self.values[slot].take().expect("the slot has a value");
         self.free_slots.push(slot as u32);
         value
+    }
+
+    /// Like [`Self::remove`], without moving the value.
+    #[inline]
+    pub fn drop_value(&mut self, slot: usize) {
+        assert!(self.contains(slot), "the slot has a value");
+        self.values[slot] = None;
+        self.free_slots.push(slot as u32);
     }
 
     /// Removes all values.

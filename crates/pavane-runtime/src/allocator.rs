@@ -38,59 +38,86 @@ impl Allocator {
 /// Each block starts with the address of the next one.
 struct Stack {
     top: Cell<*mut u8>,
-    byte_count: Cell<usize>,
+    /// The size of the blocks that it can still take. It is 0 unless the thread has a [`StackGuard`].
+    spare_bytes: Cell<usize>,
 }
 
-struct Stacks([Stack; CLASS_COUNT]);
+/// Enables the stacks of a thread, and empties them at its end. The stacks have no destructor
+/// themselves, because each access would then test whether it is registered.
+struct StackGuard;
 
 thread_local! {
-    static STACKS: Stacks = const {
-        Stacks([const {
+    static STACKS: [Stack; CLASS_COUNT] = const {
+        [const {
             Stack {
                 top: Cell::new(std::ptr::null_mut()),
-                byte_count: Cell::new(0),
+                spare_bytes: Cell::new(0),
             }
-        }; CLASS_COUNT])
+        }; CLASS_COUNT]
+    };
+    static GUARD: StackGuard = {
+        set_spare_bytes(MAX_STACK_BYTES);
+        StackGuard
     };
 }
 
-impl Stacks {
-    #[inline]
-    fn pop_block(&self, class: usize) -> Option<*mut u8> {
-        let (stack, size) = (&self.0[class], get_class_layout(class).size());
+fn set_spare_bytes(byte_count: usize) {
+    STACKS.with(|stacks| {
+        stacks
+            .iter()
+            .for_each(|stack| stack.spare_bytes.set(byte_count))
+    });
+}
+
+#[inline]
+fn pop_block(class: usize) -> Option<*mut u8> {
+    STACKS.with(|stacks| {
+        let (stack, size) = (&stacks[class], get_class_layout(class).size());
         let block = Some(stack.top.get()).filter(|block| !block.is_null())?;
         // SAFETY: `push_block` wrote the address.
         stack.top.set(unsafe { block.cast::<*mut u8>().read() });
-        stack.byte_count.set(stack.byte_count.get() - size);
+        stack.spare_bytes.set(stack.spare_bytes.get() + size);
         pavane_core::prefetch_range(stack.top.get(), 1);
         Some(block)
-    }
-
-    /// Returns false if the stack is full.
-    ///
-    /// # Safety
-    /// `block` is a free block of `class`.
-    #[inline]
-    unsafe fn push_block(&self, class: usize, block: *mut u8) -> bool {
-        let stack = &self.0[class];
-        let byte_count = stack.byte_count.get() + get_class_layout(class).size();
-        if byte_count > MAX_STACK_BYTES {
-            return false;
-        }
-        unsafe { block.cast::<*mut u8>().write(stack.top.replace(block)) };
-        stack.byte_count.set(byte_count);
-        true
-    }
+    })
 }
 
-impl Drop for Stacks {
+/// Returns false if the stack is full.
+///
+/// # Safety
+/// `block` is a free block of `class`.
+#[inline]
+unsafe fn push_block(class: usize, block: *mut u8) -> bool {
+    STACKS.with(|stacks| {
+        let (stack, size) = (&stacks[class], get_class_layout(class).size());
+        let Some(spare_bytes) = stack.spare_bytes.get().checked_sub(size) else {
+            return false;
+        };
+        unsafe { block.cast::<*mut u8>().write(stack.top.replace(block)) };
+        stack.spare_bytes.set(spare_bytes);
+        true
+    })
+}
+
+/// Returns a block to mimalloc, and enables the stacks at the first call of a thread.
+///
+/// # Safety
+/// `block` is a free block of `class`.
+#[inline(never)]
+unsafe fn release_block(class: usize, block: *mut u8) {
+    _ = GUARD.try_with(|_| {});
+    unsafe { MiMalloc.dealloc(block, get_class_layout(class)) }
+}
+
+impl Drop for StackGuard {
     fn drop(&mut self) {
         for class in 0..CLASS_COUNT {
-            while let Some(block) = self.pop_block(class) {
+            while let Some(block) = pop_block(class) {
                 // SAFETY: a stack owns its blocks, which have the layout of its class.
                 unsafe { MiMalloc.dealloc(block, get_class_layout(class)) };
             }
         }
+        set_spare_bytes(0);
     }
 }
 
@@ -114,10 +141,7 @@ unsafe impl GlobalAlloc for Allocator {
         let Some(class) = find_class(layout) else {
             return unsafe { MiMalloc.alloc(layout) };
         };
-        match STACKS.try_with(|stacks| stacks.pop_block(class)) {
-            Ok(Some(block)) => block,
-            _ => unsafe { MiMalloc.alloc(get_class_layout(class)) },
-        }
+        pop_block(class).unwrap_or_else(|| unsafe { MiMalloc.alloc(get_class_layout(class)) })
     }
 
     #[inline]
@@ -125,8 +149,8 @@ unsafe impl GlobalAlloc for Allocator {
         let Some(class) = find_class(layout) else {
             return unsafe { MiMalloc.dealloc(block, layout) };
         };
-        if STACKS.try_with(|stacks| unsafe { stacks.push_block(class, block) }) != Ok(true) {
-            unsafe { MiMalloc.dealloc(block, get_class_layout(class)) }
+        if !unsafe { push_block(class, block) } {
+            unsafe { release_block(class, block) }
         }
     }
 

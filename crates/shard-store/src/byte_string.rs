@@ -16,6 +16,7 @@ const DECODE_STEP_BYTES: usize = 64 << 10;
 pub struct ByteString(SmallVec<[u8; 24]>);
 
 impl Clone for ByteString {
+    #[inline]
     fn clone(&self) -> Self {
         // The derived implementation copies byte by byte.
         Self::from(&**self)
@@ -25,18 +26,21 @@ impl Clone for ByteString {
 impl Deref for ByteString {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
         &self.0
     }
 }
 
 impl Borrow<[u8]> for ByteString {
+    #[inline]
     fn borrow(&self) -> &[u8] {
         self
     }
 }
 
 impl PartialEq for ByteString {
+    #[inline]
     fn eq(&self, other: &Self) -> bool {
         **self == **other
     }
@@ -51,6 +55,7 @@ impl PartialOrd for ByteString {
 }
 
 impl Ord for ByteString {
+    #[inline]
     fn cmp(&self, other: &Self) -> std::cmp::Ordering {
         (**self).cmp(other)
     }
@@ -63,12 +68,14 @@ impl Hash for ByteString {
 }
 
 impl From<&[u8]> for ByteString {
+    #[inline]
     fn from(bytes: &[u8]) -> Self {
         Self(SmallVec::from_slice(bytes))
     }
 }
 
 impl From<Vec<u8>> for ByteString {
+    #[inline]
     fn from(bytes: Vec<u8>) -> Self {
         Self(SmallVec::from_vec(bytes))
     }
@@ -105,12 +112,14 @@ impl pavane::Schema for ByteString {
 }
 
 impl BorshSerialize for ByteString {
+    #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         BorshSerialize::serialize(&**self, writer)
     }
 }
 
 impl BorshDeserialize for ByteString {
+    #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let length = u32::deserialize_reader(reader)? as usize;
         let mut inline = [0; 24];
@@ -118,14 +127,18 @@ impl BorshDeserialize for ByteString {
             reader.read_exact(bytes)?;
             return Ok(Self(SmallVec::from_buf_and_len(inline, length)));
         }
-        let mut bytes = Vec::new();
-        while bytes.len() < length {
-            let start = bytes.len();
-            bytes.resize(length.min(start + DECODE_STEP_BYTES), 0);
-            reader.read_exact(&mut bytes[start..])?;
-        }
-        Ok(bytes.into())
+        read_bytes(reader, length).map(Self::from)
     }
+}
+
+fn read_bytes(reader: &mut impl io::Read, length: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(length.min(DECODE_STEP_BYTES));
+    while bytes.len() < length {
+        let start = bytes.len();
+        bytes.resize(length.min(start + DECODE_STEP_BYTES), 0);
+        reader.read_exact(&mut bytes[start..])?;
+    }
+    Ok(bytes)
 }
 
 impl Serialize for ByteString {

@@ -18,6 +18,7 @@ pub struct Backlog {
 
 impl Backlog {
     /// Counts a request to the distinct shards at `shard_indices`, or refuses it.
+    #[inline(always)]
     pub(crate) fn add_request(
         &mut self,
         shard_indices: &[usize],
@@ -41,6 +42,7 @@ impl Backlog {
         Ok(())
     }
 
+    #[inline]
     pub(crate) fn remove_request(&mut self, shard_indices: &[usize]) {
         self.total_count -= 1;
         for &index in shard_indices {

@@ -12,6 +12,8 @@ use two_phase_commit::{Action, Attempt, Batch, BatchReply, Commit, Item, Key, Ou
 /// A batch takes no more operations once it has this many, or this many bytes of keys and values.
 const MAX_OPERATION_COUNT: usize = 64;
 const MAX_BYTES: usize = 256 << 10;
+/// The reads for which a batch first allocates, and twice the commits.
+const INITIAL_CAPACITY: usize = 16;
 
 /// A batch, and its requests that have no answer yet.
 #[pavane::data]
@@ -74,6 +76,10 @@ impl Batches {
         responder: Responder<ReadResponse>,
     ) {
         let requests = self.get_open_batch(shard_index);
+        if requests.reads.is_empty() {
+            requests.reads.reserve(INITIAL_CAPACITY);
+            requests.batch.keys.reserve(INITIAL_CAPACITY);
+        }
         requests.byte_count += key.len();
         requests.reads.push_back((requests.reads.len(), responder));
         requests.batch.keys.push(key);
@@ -86,6 +92,10 @@ impl Batches {
         responder: Responder<CommitResponse>,
     ) {
         let requests = self.get_open_batch(shard_index);
+        if requests.commits.is_empty() {
+            requests.commits.reserve(INITIAL_CAPACITY / 2);
+            requests.batch.commits.reserve(INITIAL_CAPACITY / 2);
+        }
         requests.byte_count += commit.count_bytes();
         requests
             .commits

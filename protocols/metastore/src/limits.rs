@@ -28,14 +28,20 @@ pub(crate) fn refuse_as_invalid(message: impl Into<String>) -> Refusal {
     Refusal::new(RefusalKind::Invalid, message)
 }
 
+#[inline]
 fn check_limit(quantity: &str, actual: usize, limit: usize) -> Result<(), Refusal> {
     if actual > limit {
-        Err(refuse_as_invalid(format!(
-            "{quantity} is {actual}, above the limit of {limit}"
-        )))
+        Err(refuse_above_limit(quantity, actual, limit))
     } else {
         Ok(())
     }
+}
+
+#[cold]
+fn refuse_above_limit(quantity: &str, actual: usize, limit: usize) -> Refusal {
+    refuse_as_invalid(format!(
+        "{quantity} is {actual}, above the limit of {limit}"
+    ))
 }
 
 pub(crate) fn validate_key(key: &[u8]) -> Result<(), Refusal> {

@@ -2,6 +2,7 @@
 
 use crate::limits::{validate_commit, validate_keys};
 use crate::{Gateway, Shard};
+use memchr::memchr;
 use pavane::prelude::*;
 use two_phase_commit::{Commit, Key, Plan};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -11,8 +12,8 @@ const ROUTING_SEED: u64 = 1;
 
 /// Returns the text between the first `{` and the next `}`, unless it is empty.
 pub(crate) fn find_tag(key: &[u8]) -> Option<&[u8]> {
-    let rest = &key[key.iter().position(|&byte| byte == b'{')? + 1..];
-    Some(&rest[..rest.iter().position(|&byte| byte == b'}')?]).filter(|tag| !tag.is_empty())
+    let rest = &key[memchr(b'{', key)? + 1..];
+    Some(&rest[..memchr(b'}', rest)?]).filter(|tag| !tag.is_empty())
 }
 
 /// Returns the index of the shard that holds `key`. Of a key that contains a `{tag}`, only the tag
@@ -116,7 +117,7 @@ impl Gateway {
         if let [key] = &keys[..] {
             let index = find_shard_index(key, context);
             backlog.add_request(&[index], self.request_limit)?;
-            return Ok(ReadRoute::OneKey(index, keys.remove(0)));
+            return Ok(ReadRoute::OneKey(index, keys.swap_remove(0)));
         }
         let indices = list_shard_indices(keys.iter(), context);
         backlog.add_request(&indices, self.request_limit)?;

@@ -4,6 +4,7 @@ mod deadlocks;
 mod faults;
 mod local_code;
 mod properties;
+mod responders;
 mod support;
 mod symmetry;
 mod timers;

@@ -2,6 +2,7 @@
 
 use super::channels::create_answer;
 use super::entry::Entry;
+use super::step::FrameStart;
 use super::{Host, Surroundings};
 use crate::{Arrival, Delivery, Lineage, Message, PartInfo, Readiness, Wait, Wake};
 use std::io;
@@ -31,7 +32,23 @@ pub enum Rejection {
     },
 }
 
+fn create_wake(Message { header, payload }: &Message) -> Wake<'_> {
+    Wake::Message {
+        point: header.point,
+        sender: header.sender,
+        iteration: &header.iteration,
+        payload,
+    }
+}
+
 impl Host {
+    #[inline]
+    pub(super) fn add_backlog_bytes(&mut self, surroundings: &Surroundings, payload: &[u8]) {
+        if !surroundings.environment.is_checked() {
+            self.held.add_backlog_bytes(payload.len());
+        }
+    }
+
     pub(super) fn is_overloaded(&self) -> bool {
         self.held.get_backlog_bytes() >= self.settings.backlog_bytes
             || self.entries.slots.len() >= self.settings.frame_limit
@@ -130,14 +147,29 @@ impl Host {
             }
             None if point.arrival == Arrival::Follows => return Ok(()),
             None if self.is_overloaded() => return Err(Rejection::Overloaded),
+            None if point.arrival == Arrival::Starts
+                && !message.header.frame.is_durable()
+                && let Some(frame) = part.create.map(|create| create())
+                && frame.classify(message.header.point, &message.header.iteration)
+                    == Readiness::Ready =>
+            {
+                self.add_backlog_bytes(surroundings, &message.payload);
+                let start = FrameStart {
+                    id: message.header.frame,
+                    part,
+                    frame,
+                    token: None,
+                    trigger_index: None,
+                };
+                let result = self.run_first_step(surroundings, start, create_wake(&message));
+                return result.map_err(create_rejection);
+            }
             None => {
                 self.entries
                     .insert(Entry::new(message.header.frame, part, None, Wait::Message))
             }
         };
-        if !surroundings.environment.is_checked() {
-            self.held.add_backlog_bytes(message.payload.len());
-        }
+        self.add_backlog_bytes(surroundings, &message.payload);
         let entry = &mut self.entries.slots[slot];
         if let Some(lineage) = lineage {
             entry.add_lineage(lineage);
@@ -176,14 +208,7 @@ impl Host {
         slot: usize,
         message: &Message,
     ) -> io::Result<()> {
-        let Message { header, payload } = message;
-        let wake = Wake::Message {
-            point: header.point,
-            sender: header.sender,
-            iteration: &header.iteration,
-            payload,
-        };
-        self.run_step(surroundings, slot, wake)
+        self.run_step(surroundings, slot, create_wake(message))
     }
 
     /// Runs the frame at `slot` with the message at `index` of its mailbox.

@@ -253,7 +253,7 @@ impl Entries {
         root.map_or(0, |root| self.pending_call_counts[&root])
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, mut entry: Entry) -> usize {
         if let Some(key) = entry.get_key() {
             self.by_key
@@ -297,7 +297,7 @@ impl Entries {
         if let Some(key) = entry.get_key() {
             self.by_key.remove(key);
         }
-        self.slots.remove(slot);
+        self.slots.drop_value(slot);
     }
 
     pub fn clear(&mut self) {

@@ -14,7 +14,14 @@ const PREFETCH_DISTANCE: usize = 6;
 
 impl Host {
     /// Runs the frames whose condition was notified or whose buffered message has become ready.
+    #[inline]
     pub fn run_woken_frames(&mut self, surroundings: &mut Surroundings) {
+        if !self.services.waiters.ready.is_empty() {
+            self.drain_ready_queue(surroundings);
+        }
+    }
+
+    fn drain_ready_queue(&mut self, surroundings: &mut Surroundings) {
         // The frames before these indices in the queue have had their entries, and states, prefetched.
         let (mut entry_count, mut state_count) = (0, 0);
         while !self.services.waiters.ready.is_empty() {

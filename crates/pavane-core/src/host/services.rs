@@ -93,6 +93,8 @@ pub(crate) struct Services {
     /// The number of instances of each procedure under `nonce`, sorted. Separate counters keep the
     /// state independent of the order in which different procedures started.
     pub(super) counters: Vec<(PartId, u64)>,
+    /// By some bits of a part's id, its likely index in `counters`.
+    counter_hints: [u8; 64],
     pub(super) channels: Channels,
     pub(super) awaited_groups: AwaitedGroups,
 }
@@ -113,6 +115,7 @@ impl Services {
             step_lineage: None,
             role,
             counters: Vec::new(),
+            counter_hints: [0; 64],
             channels: Channels::default(),
             awaited_groups: AwaitedGroups::None,
         }
@@ -129,18 +132,40 @@ impl Services {
         };
     }
 
+    /// Prepares for a step of the frame that answers the request `token`.
+    #[inline]
+    pub(super) fn begin_step(&mut self, token: Option<u64>) {
+        (self.token, self.awaited_groups) = (token, AwaitedGroups::None);
+        if self.step_lineage.is_some() {
+            self.step_lineage = None;
+        }
+    }
+
     /// Returns the address of a new instance that `part` starts.
+    #[inline]
     pub fn allocate_root(&mut self, part: &PartInfo, is_durable: bool) -> FrameId {
-        let index = self
+        let hint = (part.id.0 >> 8) as usize % self.counter_hints.len();
+        let mut index = usize::from(self.counter_hints[hint]);
+        if self
             .counters
-            .binary_search_by_key(&part.id, |entry| entry.0)
-            .unwrap_or_else(|index| {
-                self.counters.insert(index, (part.id, 0));
-                index
-            });
+            .get(index)
+            .is_none_or(|entry| entry.0 != part.id)
+        {
+            index = self.find_or_add_counter(part.id);
+            self.counter_hints[hint] = index as u8;
+        }
         let counter = self.counters[index].1;
         self.counters[index].1 += 1;
         FrameId::create_root(self.member, self.nonce, counter, part.id, is_durable)
+    }
+
+    #[cold]
+    fn find_or_add_counter(&mut self, part: PartId) -> usize {
+        let result = self.counters.binary_search_by_key(&part, |entry| entry.0);
+        result.unwrap_or_else(|index| {
+            self.counters.insert(index, (part, 0));
+            index
+        })
     }
 
     #[inline]

@@ -4,7 +4,8 @@ use super::entry::{Child, Entry, Handle, Timeout};
 use super::services::{AwaitedGroups, StepLineage};
 use super::{Effect, Host, Surroundings};
 use crate::{
-    Condition, Frame, Lineage, Output, PartInfo, Readiness, Refusal, RefusalKind, Wait, Wake,
+    Condition, Frame, FrameId, Lineage, Output, PartInfo, Readiness, Refusal, RefusalKind, Wait,
+    Wake,
 };
 use bytes::Bytes;
 use std::{io, time::Duration};
@@ -20,6 +21,17 @@ pub(super) enum Task {
     },
 }
 
+/// A frame without a caller, before its first step.
+pub(super) struct FrameStart {
+    pub id: FrameId,
+    pub part: &'static PartInfo,
+    pub frame: Box<dyn Frame>,
+    /// See [`Entry::token`].
+    pub token: Option<u64>,
+    /// See [`Entry::trigger_index`].
+    pub trigger_index: Option<u16>,
+}
+
 impl Host {
     /// Runs a whole step that begins with `wake` at `slot`.
     pub(super) fn run_step(
@@ -33,12 +45,75 @@ impl Host {
             Some(caller) => self.resume_frame(surroundings, caller, Wake::Condition),
             None => self.resume_frame(surroundings, slot, wake),
         };
+        self.run_tasks(surroundings);
+        self.end_attribution(is_attributed);
+        result
+    }
+
+    /// Runs the first step of a volatile frame that has no caller. Most such frames end in that
+    /// step, and so never get an entry.
+    #[inline]
+    pub(super) fn run_first_step(
+        &mut self,
+        surroundings: &mut Surroundings,
+        mut start: FrameStart,
+        wake: Wake,
+    ) -> io::Result<()> {
+        let (id, part) = (start.id, start.part);
+        self.has_stepped = true;
+        self.services.begin_step(start.token);
+        let mut context = surroundings.create_context(&mut self.services, part, id);
+        context.trace_wake(wake);
+        let wait = start
+            .frame
+            .resume(self.role.get_role(part), &mut context, wake)?;
+        if wait == Wait::Done && self.services.effects.is_empty() {
+            if let Some(token) = self.services.token {
+                let result = self.services.result.take().unwrap_or(Ok(Bytes::new()));
+                self.services
+                    .outputs
+                    .push(Output::Response { token, result });
+            }
+            self.services.result = None;
+        } else {
+            self.continue_first_step(surroundings, start, wait);
+        }
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn continue_first_step(
+        &mut self,
+        surroundings: &mut Surroundings,
+        start: FrameStart,
+        wait: Wait,
+    ) {
+        let slot = self.insert_frame(start);
+        self.complete_step(surroundings, slot, wait, false);
+        self.run_tasks(surroundings);
+    }
+
+    /// Gives a frame its entry, and returns the slot.
+    pub(super) fn insert_frame(&mut self, start: FrameStart) -> usize {
+        let slot = self.entries.insert(Entry::new(
+            start.id,
+            start.part,
+            Some(start.frame),
+            Wait::Yield,
+        ));
+        let entry = &mut self.entries.slots[slot];
+        (entry.token, entry.trigger_index) = (start.token, start.trigger_index);
+        if let Some(index) = start.trigger_index {
+            self.triggers[usize::from(index)].running_count += 1;
+        }
+        slot
+    }
+
+    fn run_tasks(&mut self, surroundings: &mut Surroundings) {
         while let Some(task) = self.tasks.pop_front() {
             self.run_task(surroundings, task)
                 .expect("a frame decodes the result of its own call");
         }
-        self.end_attribution(is_attributed);
-        result
     }
 
     /// Returns the outermost caller of the frame at `slot` whose `scope` has failed. That caller
@@ -87,6 +162,7 @@ impl Host {
         self.resume_frame(surroundings, slot, wake)
     }
 
+    #[inline]
     fn resume_frame(
         &mut self,
         surroundings: &mut Surroundings,
@@ -108,14 +184,14 @@ impl Host {
         let is_abandoned = matches!(wake, Wake::Abandon);
         let entry = &mut self.entries.slots[slot];
         self.has_stepped = true;
-        self.services.awaited_groups = AwaitedGroups::None;
-        let has_lineage = entry.id.is_durable() && surroundings.environment.has_channels();
-        self.services.step_lineage = has_lineage.then(|| StepLineage {
-            id: entry.id,
-            frame: entry.get_lineage().clone(),
-            calls: Lineage::EMPTY,
-        });
-        self.services.token = entry.token;
+        self.services.begin_step(entry.token);
+        if entry.id.is_durable() && surroundings.environment.has_channels() {
+            self.services.step_lineage = Some(StepLineage {
+                id: entry.id,
+                frame: entry.get_lineage().clone(),
+                calls: Lineage::EMPTY,
+            });
+        }
         let wait = match &mut entry.frame {
             Some(frame) => {
                 let mut context =
@@ -125,6 +201,19 @@ impl Host {
             }
             None => Wait::Done,
         };
+        self.complete_step(surroundings, slot, wait, is_abandoned);
+        Ok(())
+    }
+
+    /// Applies the effects of the frame at `slot`, which has returned `wait`, and blocks or ends it.
+    fn complete_step(
+        &mut self,
+        surroundings: &mut Surroundings,
+        slot: usize,
+        wait: Wait,
+        is_abandoned: bool,
+    ) {
+        let entry = &mut self.entries.slots[slot];
         if wait != Wait::Message || self.services.awaited_groups != AwaitedGroups::None {
             entry.awaited_groups = self.services.awaited_groups;
         }
@@ -137,7 +226,7 @@ impl Host {
             self.services.effects = effects;
         }
         if wait == Wait::Done {
-            let is_eligible = has_lineage && !is_abandoned;
+            let is_eligible = self.services.step_lineage.is_some() && !is_abandoned;
             let tombstone = is_eligible.then(|| self.create_tombstone(slot)).flatten();
             self.finish_frame(slot, is_abandoned);
             // A sender on an old disk can start a frame again, whose calls then end twice.
@@ -155,11 +244,11 @@ impl Host {
             self.block_frame(surroundings, slot);
             self.store_frame(surroundings, slot);
         }
-        Ok(())
     }
 
     /// Returns the entry that replaces the durable frame at `slot`, if its senders may outlive it.
     /// Their messages would otherwise look as if they had overtaken its start, and pause them for ever.
+    #[cold]
     fn create_tombstone(&mut self, slot: usize) -> Option<Entry> {
         let entry = &self.entries.slots[slot];
         if !entry.can_end_before_senders() {
@@ -252,7 +341,7 @@ impl Host {
     }
 
     #[inline]
-    pub(super) fn create_root_entry(
+    fn create_root_entry(
         &mut self,
         part: &'static PartInfo,
         frame: Box<dyn Frame>,
@@ -266,6 +355,7 @@ impl Host {
         )
     }
 
+    #[inline(never)]
     fn finish_frame(&mut self, slot: usize, is_abandoned: bool) {
         if self.entries.slots[slot].id.is_durable() {
             self.transfer_window(slot);

@@ -1,5 +1,6 @@
 //! The start of instances: on start, on requests, on conditions and on timers.
 
+use super::step::FrameStart;
 use super::{Host, Surroundings};
 use crate::{
     FrameId, HeaderExpression, Output, PartInfo, Refusal, RefusalKind, TriggerInfo, TriggerKind,
@@ -45,6 +46,7 @@ impl Host {
             })
     }
 
+    #[inline(always)]
     fn evaluate_header<T>(
         &mut self,
         surroundings: &mut Surroundings,
@@ -64,10 +66,12 @@ impl Host {
         )
     }
 
+    #[inline(always)]
     fn is_guard_true(&mut self, surroundings: &mut Surroundings, index: usize) -> bool {
         self.evaluate_header(surroundings, index, self.triggers[index].info.guard)
     }
 
+    #[inline(always)]
     fn is_below_limit(&mut self, surroundings: &mut Surroundings, index: usize) -> bool {
         let trigger = &self.triggers[index];
         trigger.running_count + self.services.deferred.count_requests(trigger.part.id)
@@ -145,6 +149,7 @@ impl Host {
             .expect("a trigger decodes the key of its own timer");
     }
 
+    #[inline(always)]
     fn start_instance(
         &mut self,
         surroundings: &mut Surroundings,
@@ -153,11 +158,17 @@ impl Host {
         token: Option<u64>,
     ) -> io::Result<()> {
         let Trigger { part, info, .. } = self.triggers[index];
-        let mut entry =
-            self.create_root_entry(part, (info.create)(arguments)?, part.procedure.is_durable);
-        (entry.token, entry.trigger_index) = (token, Some(index as u16));
-        self.triggers[index].running_count += 1;
-        let slot = self.entries.insert(entry);
+        let start = FrameStart {
+            frame: (info.create)(arguments)?,
+            id: self.services.allocate_root(part, part.procedure.is_durable),
+            part,
+            token,
+            trigger_index: Some(index as u16),
+        };
+        if !part.procedure.is_durable {
+            return self.run_first_step(surroundings, start, Wake::Continue);
+        }
+        let slot = self.insert_frame(start);
         self.wake_frame(surroundings, slot, Wake::Continue);
         Ok(())
     }
@@ -195,9 +206,7 @@ impl Host {
                 format!("too many `{name}` requests are running on this node"),
             )
         } else {
-            if !surroundings.environment.is_checked() {
-                self.held.add_backlog_bytes(payload.len());
-            }
+            self.add_backlog_bytes(surroundings, payload);
             let Err(error) = self.start_instance(surroundings, index, payload, Some(token)) else {
                 return;
             };

@@ -138,6 +138,7 @@ impl Node {
             .chain(self.port.iter().map(|port| &port.host))
     }
 
+    #[inline]
     fn get_host(&mut self, host_index: usize) -> (&mut Host, Surroundings<'_>) {
         let environment = &mut self.environment;
         match (self.hosts.get_mut(host_index), self.port.as_mut()) {
@@ -292,6 +293,7 @@ impl Node {
     }
 
     /// Returns the next output whose durable writes are stored.
+    #[inline]
     pub fn poll_output(&mut self) -> Option<Output> {
         for host in &mut self.hosts {
             if host.released.is_empty() {

@@ -16,6 +16,7 @@ mod interruptions;
 mod items;
 mod labels;
 mod redeployment;
+mod responders;
 mod statements;
 mod timeouts;
 mod versions;

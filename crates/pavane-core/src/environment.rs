@@ -1,6 +1,7 @@
 //! What all roles of a node share: configuration, time, randomness and observation.
 
 use crate::context::EntryReads;
+use crate::context::hints::Hints;
 use crate::pacing::Pacing;
 use crate::settings::Settings;
 use crate::{Membership, Parameters, ProcedureInfo, TimingSample};
@@ -76,6 +77,7 @@ pub(crate) struct Environment {
     pub group_index: usize,
     pub now: Duration,
     pub pacing: Pacing,
+    pub hints: Hints,
     pub sync_delay: Duration,
     pub disk: Option<Box<dyn Disk>>,
     pub entry_reads: EntryReads,
@@ -98,6 +100,7 @@ impl Environment {
             group_index: config.membership.get_group_index(config.node_index),
             now: Duration::ZERO,
             pacing: Pacing::default(),
+            hints: Hints::default(),
             sync_delay: Duration::ZERO,
             disk: None,
             entry_reads: EntryReads::default(),

@@ -45,6 +45,7 @@ pub use address::{FrameId, GroupName, Name, PartId, RoleId};
 pub use boot_nonce::BootNonce;
 pub use codec::{Codec, Data, Value, decode, encode, encode_into, read_slice, write_slice};
 pub use context::Context;
+pub use context::hints::MachinePressure;
 pub use durable::{Cell, Changeable, Durable, Logged, PHASE_COUNT, Sequence, SpillSequence, Table};
 pub use environment::{Disk, Mode, NodeConfig, Observations};
 pub use gather::{Join, JoinFunction, Joined, Max, Min, Replies, join_encoded};

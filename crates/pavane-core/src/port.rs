@@ -14,6 +14,7 @@ pub struct Port {
     pub(crate) first_index: u64,
     last_batch_bytes: usize,
     pub(crate) is_start_pending: bool,
+    pub(crate) is_paused: bool,
     pub(crate) batch_counts: BatchCounts,
 }
 
@@ -25,6 +26,7 @@ impl Port {
             first_index: 1,
             last_batch_bytes: 0,
             is_start_pending: false,
+            is_paused: false,
             batch_counts: BatchCounts::default(),
         }
     }
@@ -82,9 +84,20 @@ impl Port {
         self.host.is_running
     }
 
-    /// Returns the term in which the role runs on this node.
+    /// Returns the term in which the role runs on this node, unless it is paused.
     pub fn get_term(&self) -> Option<u64> {
-        self.is_running().then_some(self.host.services.nonce)
+        (self.is_running() && !self.is_paused).then_some(self.host.services.nonce)
+    }
+
+    /// Lets a running role take no further step or input until it stops. The log can then commit
+    /// its remaining batches, so that [`Self::stop_role`] keeps its state.
+    pub fn pause_role(&mut self) {
+        self.is_paused = self.is_running();
+    }
+
+    /// Whether the role is between [`Self::pause_role`] and [`Self::stop_role`].
+    pub fn is_paused(&self) -> bool {
+        self.is_paused
     }
 
     /// Starts the role. This node leads `term`, and every entry of its log is committed and applied.
@@ -131,7 +144,7 @@ impl Port {
         if !self.is_running() {
             return;
         }
-        self.is_start_pending = false;
+        (self.is_start_pending, self.is_paused) = (false, false);
         let has_uncommitted_changes = self.host.has_unstored_changes();
         self.host.stop();
         if has_uncommitted_changes {

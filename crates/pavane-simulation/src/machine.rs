@@ -32,11 +32,15 @@ pub struct Machine {
     pub inbox: VecDeque<Message>,
     /// The time of a sync, which takes at least one tick.
     pub sync_latency: Duration,
+    /// The rank in its group with which the node starts.
+    pub rank: Option<u32>,
     /// Whether the node skips its ticks.
     pub is_paused: bool,
     /// The number of records that the node has written.
     pub write_count: usize,
     disk: SharedDisk,
+    sync_start: Duration,
+    last_sync_duration: Duration,
     /// The time at which the current sync ends, and the offset and bytes of its record.
     write: Option<(Duration, u64, Bytes)>,
 }
@@ -63,6 +67,9 @@ impl Machine {
         }
         node.set_disk(Box::new(self.disk.clone()));
         node.set_time(now);
+        if let Some(rank) = self.rank {
+            node.set_rank(rank);
+        }
         node.start(boot_nonce).unwrap();
         self.node = Some(node);
     }
@@ -82,6 +89,7 @@ impl Machine {
             return Vec::new();
         };
         if let Some((_, offset, record)) = self.write.take_if(|write| write.0 <= now) {
+            self.last_sync_duration = now - self.sync_start;
             node.handle_synced(offset + record.len() as u64);
             let mut records = self.disk.0.lock().unwrap();
             records.insert(offset, record);
@@ -93,6 +101,8 @@ impl Machine {
                 records.pop_first();
             }
         }
+        let pending_duration = (now - self.sync_start) * u32::from(self.write.is_some());
+        node.set_sync_delay(self.last_sync_duration.max(pending_duration));
         for message in self.inbox.drain(..) {
             // An overloaded node sheds messages, which a protocol treats as lost.
             let _ = node.handle_message(message);
@@ -102,6 +112,7 @@ impl Machine {
             && let Some(write) = node.take_write()
         {
             self.write = Some((now + self.sync_latency, write.offset, write.bytes.into()));
+            self.sync_start = now;
             self.write_count += 1;
         }
         std::iter::from_fn(|| node.poll_output()).collect()

@@ -1,7 +1,7 @@
 //! The local code of the [`Leader`] role.
 
 use crate::Leader;
-use crate::messages::{Append, Entry, Epoch, Generations, Position, Term, VoteRequest};
+use crate::messages::{Append, Ballot, Entry, Epoch, Generations, Position, Term, VoteRequest};
 use pavane::prelude::*;
 
 /// Until its first entry is committed, a leader sends heartbeats this many times as often: the
@@ -14,10 +14,13 @@ const SYNC_DELAY_FACTOR: u32 = 4;
 /// Bounds that wait, as a multiple of `quorum_timeout`.
 const MAX_QUORUM_TIMEOUT_COUNT: u32 = 10;
 
+/// The expiries of `stall_timer` that make a stall. A pause of the leader's own process causes one.
+const STALL_TIMEOUT_COUNT: u32 = 2;
+
 /// The state of a leader in one term. At most one batch is uncommitted.
 #[pavane::data]
 #[derive(Default)]
-pub struct Tenure {
+pub struct LeaderState {
     term: Term,
     epoch: Epoch,
     /// Those of the elected replica, and of each replica that has asked for admission.
@@ -45,7 +48,7 @@ pub struct Round {
     batch_count: u64,
 }
 
-impl Tenure {
+impl LeaderState {
     fn get_round(&self) -> Round {
         Round {
             term: self.term,
@@ -64,25 +67,54 @@ impl Tenure {
             previous,
             entries: Vec::from_iter(payload.map(|payload| Entry { term, payload })),
             commit_index: self.committed.map_or(0, |entry| entry.index),
+            is_stalled: false,
             problem: None,
         }
     }
 }
 
-fn add_problem(append: Append, context: &Context) -> Append {
-    let problem = context.get_port().get_problem().map(String::from);
-    Append { problem, ..append }
-}
-
 impl Leader {
+    fn add_status(&self, append: Append, context: &Context) -> Append {
+        Append {
+            is_stalled: self.stall_count == STALL_TIMEOUT_COUNT,
+            problem: context.get_port().get_problem().map(String::from),
+            ..append
+        }
+    }
+
+    fn restart_quorum_timers(&mut self, context: &Context) {
+        self.quorum_timer.set(self.quorum_timeout, context);
+        self.set_stall_count(0, context);
+    }
+
+    /// The rest of `quorum_timeout` counts from the first expiry, so a pause does not use it up.
+    pub(crate) fn handle_stall_timeout(&mut self, context: &Context) {
+        if self.stall_count == 0 {
+            let remaining = self.quorum_timeout.saturating_sub(self.get_stall_timeout());
+            self.quorum_timer.set(remaining, context);
+        }
+        self.set_stall_count(self.stall_count + 1, context);
+    }
+
+    fn get_stall_timeout(&self) -> Duration {
+        self.heartbeat_interval * 3 / 4
+    }
+
+    fn set_stall_count(&mut self, count: u32, context: &Context) {
+        self.stall_count = count;
+        if count < STALL_TIMEOUT_COUNT {
+            self.stall_timer.set(self.get_stall_timeout(), context);
+        }
+    }
+
     /// Returns the term that this node leads, or 0.
     pub fn get_term(&self) -> Term {
-        self.tenure.as_ref().map_or(0, |tenure| tenure.term)
+        self.state.as_ref().map_or(0, |state| state.term)
     }
 
     /// Returns the last entry that this leader has committed.
     pub fn get_committed_entry(&self) -> Option<Position> {
-        self.tenure.as_ref()?.committed
+        self.state.as_ref()?.committed
     }
 
     /// Whether this node leads the term of `entry` and has committed it.
@@ -92,40 +124,70 @@ impl Leader {
 
     /// Returns what a rejoining replica must know before it votes, once `entry` is committed.
     pub(crate) fn create_admission(&self, entry: Position) -> Option<Min<(Position, Epoch)>> {
-        let epoch = self.tenure.as_ref()?.epoch;
+        let epoch = self.state.as_ref()?.epoch;
         self.has_committed(entry).then_some(Min((entry, epoch)))
     }
 
-    fn get_tenure(&mut self) -> &mut Tenure {
-        self.tenure
+    fn get_state(&mut self) -> &mut LeaderState {
+        self.state
             .as_mut()
-            .expect("the guard of the procedure requires a tenure")
+            .expect("the guard of the procedure requires a leader")
     }
 
     /// Starts to lead `ballot.term`, and returns the append of its first entry.
-    pub(crate) fn begin_tenure(&mut self, election: VoteRequest, context: &mut Context) -> Append {
+    pub(crate) fn begin_term(&mut self, election: VoteRequest, context: &mut Context) -> Append {
         let VoteRequest {
             ballot,
             generations,
         } = election;
-        self.end_tenure(context);
-        self.quorum_timer.set(self.quorum_timeout, context);
-        let tenure = self.tenure.insert(Tenure {
+        self.end_term(context);
+        self.restart_quorum_timers(context);
+        let state = self.state.insert(LeaderState {
             term: ballot.term,
             epoch: ballot.epoch,
             generations,
             last: ballot.last,
             is_batch_pending: true,
-            ..Tenure::default()
+            ..LeaderState::default()
         });
-        tenure.create_append(Some(Bytes::new()))
+        state.create_append(Some(Bytes::new()))
     }
 
-    pub(crate) fn end_tenure(&mut self, context: &mut Context) {
-        self.tenure = None;
+    pub(crate) fn end_term(&mut self, context: &mut Context) {
+        self.state = None;
         self.heartbeat_timer.cancel();
         self.quorum_timer.cancel();
+        self.stall_timer.cancel();
         context.get_port_mut().stop_role();
+    }
+
+    /// Whether the replicated role runs on this node in `term`, paused or not.
+    pub(crate) fn is_running_role(&self, term: Term, context: &Context) -> bool {
+        self.get_term() == term && context.get_port().is_running()
+    }
+
+    /// Whether the role has no uncommitted change and no held output.
+    pub(crate) fn has_committed_all(&self, context: &Context) -> bool {
+        let is_batch_pending = self
+            .state
+            .as_ref()
+            .is_some_and(|state| state.is_batch_pending);
+        !is_batch_pending && !context.get_port().has_batch()
+    }
+
+    /// Ends the term, and returns the ballot of a successor that has this leader's whole log.
+    pub(crate) fn resign(&mut self, context: &mut Context) -> VoteRequest {
+        let state = std::mem::take(self.get_state());
+        self.end_term(context);
+        self.health.record_resignation();
+        VoteRequest {
+            ballot: Ballot {
+                term: state.term + 1,
+                last: state.last,
+                epoch: state.epoch,
+            },
+            generations: state.generations,
+        }
     }
 
     pub(crate) fn get_round_timeout(&self, context: &Context) -> Duration {
@@ -138,38 +200,36 @@ impl Leader {
 
     /// Steps down, unless the disk's delay explains why no majority has answered.
     pub(crate) fn handle_quorum_timeout(&mut self, context: &mut Context) {
-        let tenure = self.get_tenure();
-        tenure.quorum_timeout_count += 1;
-        if tenure.quorum_timeout_count * self.quorum_timeout < self.get_round_timeout(context) {
+        let state = self.get_state();
+        state.quorum_timeout_count += 1;
+        if state.quorum_timeout_count * self.quorum_timeout < self.get_round_timeout(context) {
             self.quorum_timer.set(self.quorum_timeout, context);
         } else {
-            self.end_tenure(context);
+            self.end_term(context);
         }
     }
 
     /// Whether the whole log, which ends in this term, is committed and applied.
     pub(crate) fn can_start_role(&self, context: &Context) -> bool {
-        self.tenure.as_ref().is_some_and(|tenure| {
-            !tenure.has_started_role
-                && !tenure.is_batch_pending
-                && context.get_port().get_applied_index() == tenure.last.index
+        self.state.as_ref().is_some_and(|state| {
+            !state.has_started_role
+                && !state.is_batch_pending
+                && context.get_port().get_applied_index() == state.last.index
         })
     }
 
     pub(crate) fn start_role(&mut self, context: &mut Context) {
-        self.get_tenure().has_started_role = true;
+        self.get_state().has_started_role = true;
         context.get_port_mut().start_role(self.get_term());
         context
             .get_port_mut()
-            .set_recovery(self.get_tenure().epoch.into());
+            .set_recovery(self.get_state().epoch.into());
     }
 
     pub(crate) fn can_append(&self, context: &Context) -> bool {
         let port = context.get_port();
-        self.tenure.as_ref().is_some_and(|tenure| {
-            port.is_running()
-                && !tenure.is_batch_pending
-                && (port.has_batch() || tenure.needs_entry)
+        self.state.as_ref().is_some_and(|state| {
+            port.is_running() && !state.is_batch_pending && (port.has_batch() || state.needs_entry)
         })
     }
 
@@ -180,29 +240,31 @@ impl Leader {
     /// Takes the role's next batch, and returns the append that replicates it.
     pub(crate) fn take_batch(&mut self, context: &mut Context) -> Append {
         context.announce_batch_interval(self.get_batch_interval(context));
-        let tenure = self.get_tenure();
-        tenure.batch_count += 1;
-        tenure.is_batch_pending = true;
+        let state = self.get_state();
+        state.batch_count += 1;
+        state.is_batch_pending = true;
         let payload = context.get_port_mut().take_batch();
-        let has_entry = std::mem::take(&mut tenure.needs_entry) || !payload.is_empty();
-        add_problem(tenure.create_append(has_entry.then_some(payload)), context)
+        let has_entry = std::mem::take(&mut state.needs_entry) || !payload.is_empty();
+        let append = state.create_append(has_entry.then_some(payload));
+        self.add_status(append, context)
     }
 
     pub(crate) fn create_heartbeat(&mut self, context: &Context) -> Append {
-        add_problem(self.get_tenure().create_append(None), context)
+        let append = self.get_state().create_append(None);
+        self.add_status(append, context)
     }
 
     /// Makes the next batch an entry even if it is empty, and returns its position. Its rounds carry
     /// `generations`, so the joiner's earlier process does not acknowledge it.
     pub(crate) fn request_entry(&mut self, generations: Generations) -> Position {
-        let tenure = self.get_tenure();
-        tenure.generations = generations.join(tenure.generations.clone());
-        tenure.needs_entry = true;
-        tenure.last.get_next(tenure.term)
+        let state = self.get_state();
+        state.generations = generations.join(state.generations.clone());
+        state.needs_entry = true;
+        state.last.get_next(state.term)
     }
 
     pub(crate) fn add_generations(&mut self, append: Append) -> (Append, Generations) {
-        (append, self.get_tenure().generations.clone())
+        (append, self.get_state().generations.clone())
     }
 
     pub(crate) fn begin_round(&mut self, context: &Context) -> Round {
@@ -213,26 +275,26 @@ impl Leader {
         };
         self.heartbeat_timer
             .set(self.heartbeat_interval / factor, context);
-        self.get_tenure().get_round()
+        self.get_state().get_round()
     }
 
     /// Handles the acknowledgement of `round` by a majority.
     pub(crate) fn commit_round(&mut self, round: Round, context: &mut Context) {
-        let Some(tenure) = self
-            .tenure
+        let Some(state) = self
+            .state
             .as_mut()
-            .filter(|tenure| tenure.get_round() == round)
+            .filter(|state| state.get_round() == round)
         else {
             return;
         };
-        self.quorum_timer.set(self.quorum_timeout, context);
-        tenure.quorum_timeout_count = 0;
-        if std::mem::take(&mut tenure.is_batch_pending) {
-            tenure.committed = Some(tenure.last);
+        state.quorum_timeout_count = 0;
+        if std::mem::take(&mut state.is_batch_pending) {
+            state.committed = Some(state.last);
             // The replica stops the role when it learns of a later leader's commits.
             if context.get_port().is_running() {
-                context.get_port_mut().commit_batch(tenure.last.index);
+                context.get_port_mut().commit_batch(state.last.index);
             }
         }
+        self.restart_quorum_timers(context);
     }
 }

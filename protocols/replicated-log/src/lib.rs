@@ -15,6 +15,7 @@
 //! Start reading at `protocol.rs`, which holds all communication. The other modules are the local
 //! code of its two roles. [`register`] is a small replicated role that the scenarios run.
 
+mod health;
 mod leader;
 mod messages;
 mod protocol;

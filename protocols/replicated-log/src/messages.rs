@@ -135,6 +135,8 @@ pub struct Append {
     pub previous: Position,
     pub entries: Vec<Entry>,
     pub commit_index: u64,
+    /// Whether no majority has answered the leader's latest rounds.
+    pub is_stalled: bool,
     /// Why the replicated role does not serve, for the status of the followers.
     pub problem: Option<String>,
 }
@@ -147,6 +149,8 @@ pub struct Pull {
     pub term_ends: Vec<Position>,
     /// Whether the replica is on the leader's node.
     pub is_elected: bool,
+    /// The size of the reply.
+    pub chunk_bytes: usize,
 }
 
 /// The reply to a [`Pull`].

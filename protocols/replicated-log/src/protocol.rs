@@ -4,16 +4,21 @@
 //! A replica that refuses a message does not reply, so a reply carries no data and a quorum is a
 //! count. Timers drive all retries, and each retry is a new instance.
 
-use crate::leader::{Round, Tenure};
+use crate::health::{Health, HealthReport};
+use crate::leader::{LeaderState, Round};
 use crate::messages::{
     Append, Ballot, Chunk, DiskReport, Elected, Epoch, Generations, Position, Pull, Term,
     VoteRequest,
 };
-use crate::replica::{Backlog, CatchUp, VotingStatus};
+use crate::replica::{Backlog, CatchUp, PLACEMENT_RANK, VotingStatus};
 use pavane::prelude::*;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The least time between two reactions to a hint of the runtime.
+const HINT_INTERVAL: Duration = Duration::from_millis(10);
+/// The time for which a leader, which still serves, waits for the consent of a successor.
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(750);
 
 choreography! {
     protocol ReplicatedLog;
@@ -52,6 +57,10 @@ choreography! {
         backlog: Backlog,
         /// Armed while the leader of `term` is presumed alive.
         leader_timer: Timer,
+        /// The sender of the append that armed `leader_timer`.
+        leader: Option<Member>,
+        /// Starts `begin_grace_period`.
+        grace_timer: Timer,
         /// Starts `elect`.
         election_timer: Timer,
         /// Starts `recover`.
@@ -60,24 +69,22 @@ choreography! {
         /// The time without a message from the leader after which it is presumed dead.
         parameter election_timeout: Duration = Duration::from_millis(350),
         /// The longest random delay before an election.
-        parameter election_jitter: Duration = Duration::from_millis(250),
-        /// Which of `election_rank_count` equal parts of the jitter this replica draws from. Distinct
-        /// ranks avoid split votes, and the replica of rank 0 usually leads.
-        parameter election_rank: u32 = 0,
-        /// The number of ranks in the group.
-        parameter election_rank_count: u32 = 1,
+        parameter election_jitter: Duration = Duration::from_millis(125),
+        /// By default each replica has its rank in the placement, which selects its part of the
+        /// jitter, and the healthy replica of lowest rank leads. Zero ranks all equally.
+        parameter election_rank: u32 = PLACEMENT_RANK,
         /// The least time between two attempts at an election or a rejoin.
         parameter heartbeat_interval: Duration = HEARTBEAT_INTERVAL,
         /// The time for which a round waits for its replies.
         parameter quorum_timeout: Duration = QUORUM_TIMEOUT,
-        /// The size of one catch-up reply.
+        /// The largest size of one catch-up reply.
         parameter chunk_bytes: usize = 8 << 20,
         /// The least time between two pulls, as a multiple of the time of a sync. Catch-up thus slows
         /// down when it congests a disk.
         parameter catch_up_sync_factor: u32 = 2,
         /// The limit on `backlog`.
         parameter catch_up_buffer_bytes: usize = 32 << 20,
-        /// The entries that one step applies.
+        /// The most entries that one step applies.
         parameter apply_bytes: usize = 1 << 20,
         /// Presumes the leader dead at all times. Off by default, because a cluster would hold
         /// elections without end. Scenarios turn it on: it allows every election that the timers
@@ -91,11 +98,17 @@ choreography! {
     /// for the disk of its own node.
     role Leader[] {
         /// The term that this node leads, if any.
-        tenure: Option<Tenure>,
+        state: Option<LeaderState>,
         /// Starts `send_heartbeat`.
         heartbeat_timer: Timer,
         /// Starts `step_down`.
         quorum_timer: Timer,
+        /// Starts `detect_stall`.
+        stall_timer: Timer,
+        /// The expiries of `stall_timer` since a majority last answered.
+        stall_count: u32,
+        /// The speed of this node and of its peers.
+        health: Health,
 
         /// The least time between two batches. Under load the runtime chooses a longer one.
         parameter batch_interval: Duration = Duration::ZERO,
@@ -103,6 +116,10 @@ choreography! {
         parameter heartbeat_interval: Duration = HEARTBEAT_INTERVAL,
         /// The time without a majority after which the leader steps down.
         parameter quorum_timeout: Duration = QUORUM_TIMEOUT,
+        /// The time between a leader's probes. All delays of the transfer policy are multiples of it.
+        parameter health_interval: Duration = Duration::from_millis(125),
+        /// As in `Replica`.
+        parameter election_rank: u32 = PLACEMENT_RANK,
     }
 
     // Leader election (5.2, 5.4.1).
@@ -112,9 +129,22 @@ choreography! {
         replica.{ self.record_own_generation(context.get_recovery().generation, context); }
     }
 
+    /// The last third of `election_timeout` counts from this step. After a pause of all processes,
+    /// the leader thus has time for a heartbeat.
+    on timer begin_grace_period at replica: Replica from self.grace_timer {
+        replica.{ self.begin_grace_period(context); }
+    }
+
     /// From here on `has_leader` is false, so the replica grants pre-votes.
     on timer suspect_leader at replica: Replica from self.leader_timer {
         replica.{ self.report_status(context); }
+    }
+
+    /// A closed connection usually means that the leader's process has ended.
+    on timer handle_disconnection at replica: Replica every (HINT_INTERVAL)
+        when (self.is_leader_disconnected(context))
+    {
+        replica.{ self.suspect_leader(context); }
     }
 
     /// Elects a leader with the votes of a majority. The pre-vote raises no term and fails while
@@ -143,19 +173,19 @@ choreography! {
         voters.(self.grant_vote(request, candidate, context))? -> candidate.votes: join ()
             until majority or timeout (self.quorum_timeout);
         if candidate.(votes.is_met() && *self.term == ballot.term) {
-            call take_office(ballot) at candidate;
+            call become_leader(ballot) at candidate;
         }
     }
 
     /// Begins a term with an empty entry, which commits the entries of earlier terms (5.4.2, 8).
-    procedure take_office(ballot: Ballot) at winner: Replica {
+    procedure become_leader(ballot: Ballot) at winner: Replica {
         winner.{ self.record_election(context); }
         let leader: Leader = winner.(context.get_member());
         winner.(self.create_vote_request(ballot)) -> leader.election: VoteRequest
             when (self.get_term() < election.ballot.term);
         let ballot: Ballot = leader.(election.ballot);
         emit leader.(Elected { term: ballot.term, last: ballot.last });
-        let first_append: Append = leader.(self.begin_tenure(election, context));
+        let first_append: Append = leader.(self.begin_term(election, context));
         call replicate(first_append) at leader;
 
         // The role starts once the replica on this node has applied that entry.
@@ -163,7 +193,7 @@ choreography! {
             let own_replica: Replica = leader.(context.get_member());
             let heartbeat: Append = leader.(self.create_heartbeat(context));
             leader.(self.add_generations(heartbeat)) -> own_replica.heartbeat: (Append, Generations);
-            own_replica.{ self.accept_append(heartbeat, context); }
+            own_replica.{ self.accept_append(heartbeat, leader, context); }
         }
     }
 
@@ -171,14 +201,85 @@ choreography! {
         leader.{ self.start_role(context); }
     }
 
+    /// From the second start on, the leader's appends say that it is stalled.
+    on timer detect_stall at leader: Leader from self.stall_timer {
+        leader.{ self.handle_stall_timeout(context); }
+    }
+
     on timer step_down at leader: Leader from self.quorum_timer {
         leader.{ self.handle_quorum_timeout(context); }
+    }
+
+    // Leadership transfer (section 3.10 of Ongaro's dissertation).
+
+    /// Measures the round trip to a majority, and tells the group how fast this node is. It runs on
+    /// every node, in the role that waits for no disk.
+    on timer probe_group at prober: Leader every (self.health_interval) when (context.get_group_size() > 1) {
+        if let Some(report) = prober.(self.begin_probe(context)) {
+            let start_us: u64 = prober.(context.get_idle_time().as_micros() as u64);
+            let peers: [Leader] = prober.(context.list_group().exclude(prober));
+            prober.(report) -> peers.report: HealthReport;
+            peers.{ self.health.record_report(prober, report); }
+            peers.(()) -> prober.replies: join ()
+                until count(context.get_group_size() / 2) or timeout (self.quorum_timeout);
+            prober.{ self.end_probe(start_us, replies.is_met(), context); }
+        }
+    }
+
+    /// Starts if the leader is slow, is stopping, or has a healthy follower of lower rank. The role
+    /// pauses until all that it did is committed, so the node needs no rebuild.
+    on timer transfer_leadership at leader: Leader every (HINT_INTERVAL) when (self.should_transfer(context)) {
+        let term: Term = leader.(self.get_term());
+        if let Some(member) = leader.(self.choose_successor(context)) {
+            let member: Member = leader.(member);
+            let is_ready: bool = call ask_successor(member) at leader;
+            if leader.(!is_ready) {
+                leader.{ self.health.record_unready_peer(member); }
+            } else if leader.(self.is_running_role(term, context)) {
+                leader.{ context.get_port_mut().pause_role(); }
+                wait leader.(!self.is_running_role(term, context) || self.has_committed_all(context));
+                if leader.(self.is_running_role(term, context)) {
+                    call nominate_successor(member) at leader;
+                }
+            }
+        }
+    }
+
+    procedure ask_successor(member: Member) -> bool at leader: Leader {
+        let successor: Replica = leader.(member);
+        leader.(self.get_term()) -> successor.term: Term;
+        successor.(self.is_ready_to_lead(term, context)) -> leader.is_ready: bool
+            timeout (SUCCESSOR_TIMEOUT) else { return leader.(false); }
+        return leader.(is_ready);
+    }
+
+    /// The last batch of a paused role does not wait for the batch interval.
+    on condition append_last_batch at leader: Leader when (context.get_port().is_paused() && self.can_append(context)) {
+        let last_append: Append = leader.(self.take_batch(context));
+        call replicate(last_append) at leader;
+    }
+
+    /// An ordinary vote, except that the old leader sends the ballot. That saves the successor a
+    /// message and a sync before the others can vote.
+    procedure nominate_successor(member: Member) at leader: Leader {
+        let nomination: VoteRequest = leader.(self.resign(context));
+        assert leader.(context.get_port().get_applied_index() == nomination.ballot.last.index, "the leader keeps its state");
+        let successor: Replica = leader.(member);
+        let electors: [Replica] = leader.(context.list_group());
+        leader.(nomination) -> successor.nomination: VoteRequest when (self.can_accept_nomination(&nomination));
+        leader.(nomination) -> electors.nomination: VoteRequest when (self.is_voting());
+        let ballot: Ballot = successor.(self.begin_campaign(nomination.ballot, context));
+        electors.(self.grant_vote(nomination, successor, context))? -> successor.votes: join ()
+            until majority or timeout (self.quorum_timeout);
+        if successor.(votes.is_met() && *self.term == ballot.term) {
+            spawn become_leader(ballot) at successor;
+        }
     }
 
     // Log replication (5.3) and reads (8).
 
     /// Replicates what the role did since the last batch. A batch of reads has no entry.
-    on condition append_batch at leader: Leader when (self.can_append(context))
+    on condition append_batch at leader: Leader when (self.can_append(context) && !context.get_port().is_paused())
         limit (64) interval (self.get_batch_interval(context))
     {
         let append: Append = leader.(self.take_batch(context));
@@ -197,7 +298,7 @@ choreography! {
         let round: Round = leader.(self.begin_round(context));
         let replicas: [Replica] = leader.(context.list_group());
         leader.(self.add_generations(append)) -> replicas.append: (Append, Generations);
-        replicas.(self.accept_append(append, context))? -> leader.acknowledgements: join ()
+        replicas.(self.accept_append(append, leader, context))? -> leader.acknowledgements: join ()
             until majority or timeout (self.get_round_timeout(context));
         if leader.(acknowledgements.is_met()) {
             leader.{ self.commit_round(round, context); }
@@ -225,7 +326,7 @@ choreography! {
     {
         let term: Term = follower.(*self.term);
         let sources: [Replica] = follower.(context.list_group());
-        follower.(self.begin_pull()) -> sources.pull: Pull when (self.can_serve_pull(&pull));
+        follower.(self.begin_pull(context)) -> sources.pull: Pull when (self.can_serve_pull(&pull));
         sources.((Max(self.read_chunk(&pull, context)), (*self.generations).clone()))
             -> follower.chunk: join (Max<Chunk>, Generations) until count(1) or timeout (self.quorum_timeout);
         follower.{ self.end_pull(term, chunk.into_value(), context); }
@@ -240,7 +341,7 @@ choreography! {
         limit (32) interval (self.heartbeat_interval)
     {
         let leaders: [Leader] = joiner.(context.list_group());
-        joiner.((*self.generations).clone()) -> leaders.generations: Generations when (self.tenure.is_some());
+        joiner.((*self.generations).clone()) -> leaders.generations: Generations when (self.state.is_some());
         let entry: Position = leaders.(self.request_entry(generations));
         wait leaders.(self.has_committed(entry) || self.get_term() != entry.term);
         leaders.(self.create_admission(entry))? -> joiner.admission: join Min<(Position, Epoch)>
@@ -278,6 +379,6 @@ choreography! {
 
         candidate.(ballot.last.get_next(ballot.term)) -> voters.first_entry: Position;
         voters.{ self.admit(first_entry, context); }
-        call take_office(ballot) at candidate;
+        call become_leader(ballot) at candidate;
     }
 }

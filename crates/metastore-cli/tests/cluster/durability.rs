@@ -102,9 +102,9 @@ async fn verify_store(client: &StoreClient, expected: &BTreeMap<u64, LogEntry>) 
     }
 }
 
-#[test]
-fn killing_leaders_and_then_every_node_loses_no_acknowledged_commit() {
-    let cluster = Cluster::start("small");
+/// Calls `inject_faults` under load, and then verifies every acknowledged commit. Its argument waits
+/// until each writer has committed on every shard.
+pub fn run_under_load(cluster: &Cluster, inject_faults: impl FnOnce(&dyn Fn())) {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(1)
         .enable_all()
@@ -122,18 +122,7 @@ fn killing_leaders_and_then_every_node_loses_no_acknowledged_commit() {
     let tasks: Vec<_> = writers.iter().map(spawn_writer).collect();
     wait_for_progress(&writers);
 
-    for group in ["shard-0", "sequencer-0"] {
-        let leader = [cluster.wait_for_leader(group)];
-        cluster.apply_action("kill", &leader);
-        wait_for_progress(&writers);
-        cluster.apply_action("start", &leader);
-    }
-    let nodes = cluster.list_nodes("name", |_| true);
-    for _ in 0..2 {
-        cluster.apply_action("kill", &nodes);
-        cluster.apply_action("start", &nodes);
-        wait_for_progress(&writers);
-    }
+    inject_faults(&|| wait_for_progress(&writers));
 
     is_stopping.store(true, Ordering::Relaxed);
     tasks
@@ -155,4 +144,23 @@ fn killing_leaders_and_then_every_node_loses_no_acknowledged_commit() {
         }
     }
     runtime.block_on(verify_store(&cluster.create_client(), &expected));
+}
+
+#[test]
+fn killing_leaders_and_then_every_node_loses_no_acknowledged_commit() {
+    let cluster = Cluster::start("small");
+    run_under_load(&cluster, |wait_for_commits| {
+        for group in ["shard-0", "sequencer-0"] {
+            let leader = [cluster.wait_for_leader(group)];
+            cluster.apply_action("kill", &leader);
+            wait_for_commits();
+            cluster.apply_action("start", &leader);
+        }
+        let nodes = cluster.list_nodes("name", |_| true);
+        for _ in 0..2 {
+            cluster.apply_action("kill", &nodes);
+            cluster.apply_action("start", &nodes);
+            wait_for_commits();
+        }
+    });
 }

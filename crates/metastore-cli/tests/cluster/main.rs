@@ -5,6 +5,7 @@ mod client_errors;
 mod commands;
 mod durability;
 mod http;
+mod leadership;
 mod leases;
 mod lost_history;
 mod overload;

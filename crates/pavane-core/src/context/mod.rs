@@ -2,6 +2,7 @@
 
 mod entries;
 mod generated;
+pub(crate) mod hints;
 
 pub(crate) use entries::EntryReads;
 

@@ -14,7 +14,7 @@ impl Node {
     /// Lists the steps that the node can take without an input, in an order that depends only on the state.
     pub fn list_actions(&mut self) -> Vec<Action> {
         let mut actions = Vec::new();
-        for host_index in 0..self.count_hosts() {
+        for host_index in 0..self.count_active_hosts() {
             let (host, mut surroundings) = self.get_host(host_index);
             host.list_actions(&mut surroundings, host_index, &mut actions);
         }
@@ -23,7 +23,10 @@ impl Node {
 
     /// Lists the starts of a sweep of the collector. Only a node with channels can run them.
     pub fn list_collections(&self) -> impl Iterator<Item = Action> {
-        let hosts = self.list_hosts().enumerate();
+        let hosts = self
+            .list_hosts()
+            .take(self.count_active_hosts())
+            .enumerate();
         hosts.filter_map(|(host_index, host)| host.find_collection(host_index))
     }
 
@@ -102,7 +105,14 @@ impl Node {
     pub fn encode_state(&mut self, output: &mut Vec<u8>) {
         let has_channels = self.environment.has_channels();
         if let Some(port) = &mut self.port {
-            encode_into(&(port.applied_index, &port.host.services.problem), output);
+            encode_into(
+                &(
+                    port.applied_index,
+                    port.is_paused,
+                    &port.host.services.problem,
+                ),
+                output,
+            );
             port.host.encode_state(has_channels, output);
         }
         self.hosts
@@ -114,7 +124,8 @@ impl Node {
     pub fn decode_state(&mut self, mut input: &[u8]) -> io::Result<()> {
         // The port comes first, because the conditions of the other roles may read it.
         if let Some(port) = &mut self.port {
-            let (applied_index, problem) = BorshDeserialize::deserialize(&mut input)?;
+            let (applied_index, is_paused, problem) = BorshDeserialize::deserialize(&mut input)?;
+            port.is_paused = is_paused;
             (port.applied_index, port.is_start_pending) = (applied_index, false);
             let (host, mut surroundings) = self.get_host(self.hosts.len());
             host.decode_state(&mut surroundings, &mut input)?;
@@ -138,7 +149,7 @@ impl Node {
     /// output of [`Node::encode_disk`], or `None` for an empty disk.
     pub fn decode_disk(&mut self, mut disk: Option<&[u8]>) -> io::Result<()> {
         if let Some(port) = &mut self.port {
-            (port.applied_index, port.is_start_pending) = (0, false);
+            (port.applied_index, port.is_start_pending, port.is_paused) = (0, false, false);
             port.host.decode_disk(None)?;
         }
         self.hosts

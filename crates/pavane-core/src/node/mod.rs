@@ -1,6 +1,7 @@
 //! The node: the roles of one process, as a pure state machine.
 
 mod checked;
+mod hints;
 mod production;
 
 pub use production::Write;
@@ -9,7 +10,7 @@ use crate::environment::Environment;
 use crate::host::{Host, Surroundings, read_receiving_role};
 use crate::{
     Delivery, FrameStatus, Member, Message, NodeConfig, NodeKind, Output, PartId, PartInfo, Port,
-    Recovery, Rejection, RequestInfo, Role,
+    Recovery, Refusal, RefusalKind, Rejection, RequestInfo, Role,
 };
 use std::{collections::HashMap, io, time::Duration};
 
@@ -130,6 +131,11 @@ impl Node {
 
     fn count_hosts(&self) -> usize {
         self.hosts.len() + usize::from(self.port.is_some())
+    }
+
+    /// Like [`Self::count_hosts`], without a paused replicated role.
+    fn count_active_hosts(&self) -> usize {
+        self.hosts.len() + usize::from(self.port.as_ref().is_some_and(|port| !port.is_paused))
     }
 
     fn list_hosts(&self) -> impl Iterator<Item = &Host> {
@@ -256,6 +262,8 @@ impl Node {
         if message.header.part == PartId::NONE {
             return Ok(());
         }
+        let disconnected_peers = &mut self.environment.hints.disconnected_peers;
+        disconnected_peers.retain(|&peer| peer != message.header.sender);
         let (host_index, part) = self.find_target(&message)?;
         self.run_input(host_index, |host, surroundings| {
             match (part, &message.header.delivery) {
@@ -287,6 +295,12 @@ impl Node {
     /// The answer is an [`Output::Response`] with `token`.
     pub fn handle_request(&mut self, token: u64, request_index: usize, payload: &[u8]) {
         let (host_index, trigger_index) = self.request_targets[request_index];
+        if host_index >= self.count_active_hosts() {
+            let reason = "this node is transferring its leadership";
+            let result = Err(Refusal::new(RefusalKind::Unavailable, reason));
+            let released = &mut self.get_host(host_index).0.released;
+            return released.push_back(Output::Response { token, result });
+        }
         self.run_input(host_index, |host, surroundings| {
             host.handle_request(surroundings, trigger_index, token, payload)
         });

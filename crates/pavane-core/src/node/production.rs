@@ -83,20 +83,19 @@ impl Node {
             // The replicated role goes first. Otherwise its log would take a batch without the steps
             // that its last input enabled, and their outputs would wait for one more round.
             let host_count = self.hosts.len();
-            let deadlines =
-                (host_count..self.count_hosts())
-                    .chain(0..host_count)
-                    .map(|host_index| {
-                        let deadline = self.run_input(host_index, Host::run_round);
-                        let (now, schedule) = (self.environment.now, self.get_batch_schedule());
-                        // What a timer of the replicated role causes waits for the next batch anyway.
-                        match schedule.find_wake_time(now) {
-                            Some(time) if host_index == host_count && deadline > now => {
-                                deadline.max(time)
-                            }
-                            _ => deadline,
+            let deadlines = (host_count..self.count_active_hosts())
+                .chain(0..host_count)
+                .map(|host_index| {
+                    let deadline = self.run_input(host_index, Host::run_round);
+                    let (now, schedule) = (self.environment.now, self.get_batch_schedule());
+                    // What a timer of the replicated role causes waits for the next batch anyway.
+                    match schedule.find_wake_time(now) {
+                        Some(time) if host_index == host_count && deadline > now => {
+                            deadline.max(time)
                         }
-                    });
+                        _ => deadline,
+                    }
+                });
             self.production.next_deadline = deadlines.fold(Duration::MAX, Duration::min);
             if self.production.next_deadline > self.environment.now {
                 return;
@@ -136,6 +135,7 @@ impl Node {
         }
         self.production.end_offset += bytes.len() as u64;
         self.production.last_write_length = bytes.len();
+        self.environment.hints.write_time = self.environment.now;
         Some(Write { offset, bytes })
     }
 
@@ -162,7 +162,7 @@ impl Node {
     /// Announces that `group` has a new leader. Messages to the old one may be lost, so the frames
     /// that wait for an answer from it time out at once.
     pub fn handle_leader_change(&mut self, group: Member) {
-        for host_index in 0..self.count_hosts() {
+        for host_index in 0..self.count_active_hosts() {
             self.run_input(host_index, |host, surroundings| {
                 host.expire_timeouts_for(group, surroundings.environment.now)
             });

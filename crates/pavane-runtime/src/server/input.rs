@@ -273,6 +273,7 @@ impl Server {
             self.peers.handle_closure(closure, self.now);
         }
         while let Some(index) = self.peers.take_failed_peer() {
+            self.node.handle_disconnection(index);
             self.router
                 .handle_failure(self.membership.get_group_index(index), index, self.now);
         }

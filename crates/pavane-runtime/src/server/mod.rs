@@ -9,6 +9,7 @@ mod input;
 mod messages;
 mod metrics;
 mod pacing;
+mod pressure;
 mod router;
 mod startup;
 mod status;
@@ -41,6 +42,10 @@ const MAX_ROUND_COUNT: usize = 16;
 /// The time for which a graceful stop waits for client requests, which may depend on nodes that
 /// have already stopped.
 const REQUEST_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time for which a graceful stop waits for the log to move the replicated role to another node.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time for which the node runs after that, so that its peers read its last outputs.
+const TRANSFER_LINGER: Duration = Duration::from_millis(100);
 /// A longer turn or sync is logged, because it can cause an election.
 const STALL_DURATION: Duration = Duration::from_millis(150);
 const MEMORY_CHECK_SECONDS: u64 = 2;
@@ -99,6 +104,10 @@ pub(crate) struct Server {
     /// The start of the current turn, since `start_time`.
     now: Duration,
     stop_time: Option<Duration>,
+    /// The start of the last turn before which the replicated role could be transferred.
+    transferable_time: Option<Duration>,
+    /// `None` unless the group spans several machines.
+    pressure_sampler: Option<pressure::PressureSampler>,
     /// The current second, and the number of warnings in it.
     warning_count: (u64, u32),
     input_buffer: Vec<u8>,
@@ -149,6 +158,15 @@ impl Server {
         if self.stop_time.is_none() && self.control.is_stop_requested.load(Ordering::Relaxed) {
             tracing::info!(node = %self.entry.name, "draining before the stop");
             self.stop_time = Some(self.now);
+            self.node.handle_stop_request();
+        }
+        if self.node.can_transfer_role() {
+            self.transferable_time = Some(self.now);
+        }
+        if let Some(sampler) = &mut self.pressure_sampler
+            && let Some(pressure) = sampler.poll_pressure(self.now)
+        {
+            self.node.set_machine_pressure(pressure);
         }
         self.poll_storage()?;
         self.node.set_sync_delay(self.storage.get_sync_delay());
@@ -167,6 +185,7 @@ impl Server {
 
     fn record_turn(&mut self) {
         let duration = self.start_time.elapsed() - self.now;
+        self.node.add_busy_time(duration);
         self.metrics.turn_durations.record_duration(duration);
         if duration > STALL_DURATION {
             let (duration_ms, is_leader) = (duration.as_millis(), self.leadership.is_some());
@@ -258,7 +277,14 @@ impl Server {
         } else {
             Duration::ZERO
         };
-        Some(stop_time.saturating_add(timeout))
+        let transfer_deadline = match self.transferable_time {
+            _ if self.node.can_transfer_role() => {
+                stop_time + self.settings.drain_timeout.min(TRANSFER_TIMEOUT)
+            }
+            Some(time) => time + TRANSFER_LINGER,
+            None => Duration::ZERO,
+        };
+        Some(stop_time.saturating_add(timeout).max(transfer_deadline))
     }
 
     fn is_drained(&self) -> bool {

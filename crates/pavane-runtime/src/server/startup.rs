@@ -4,22 +4,17 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pavane_core::{Mode, Node, NodeConfig, NodeKind, ParameterValue, Parameters, System};
+use pavane_core::{Mode, Node, NodeConfig, NodeKind, System};
 use pavane_wal::Identity;
 
 use super::deployment::{Deployment, create_membership};
 use super::{Clients, Control, Router, Server};
 use crate::NodeError;
-use crate::config::{
-    ClusterDirectory, ConfigError, DiskHistory, Manifest, NodeEntry, is_loopback_host,
-};
+use crate::config::{ClusterDirectory, ConfigError, DiskHistory, Manifest, is_loopback_host};
 use crate::network::{Connections, Peers, Share, resolve_addresses};
 use crate::storage::{Storage, recover_node};
 use crate::suspensions::SuspensionFile;
 use crate::tls;
-
-const RANK_PARAMETER: &str = "election_rank";
-const RANK_COUNT_PARAMETER: &str = "election_rank_count";
 
 impl Server {
     /// Recovers the node called `name`, and listens.
@@ -60,8 +55,12 @@ impl Server {
         let sharing_count = (manifest.nodes.iter())
             .filter(|other| other.group.is_some() && other.get_host() == entry.get_host())
             .count();
+        let rank = manifest.rank_replicas()[node_index] as u32;
+        let mut replicas = manifest.nodes[group.nodes.clone()].iter();
+        let spans_machines = replicas.any(|node| node.get_host() != entry.get_host());
         let create_node = || {
             let mut node = Node::new(kind, config.clone());
+            node.set_rank(rank);
             node.set_suspensions(&suspension_file.suspensions);
             node
         };
@@ -134,6 +133,8 @@ impl Server {
             start_time: Instant::now(),
             now: Duration::ZERO,
             stop_time: None,
+            transferable_time: None,
+            pressure_sampler: spans_machines.then(Default::default),
             warning_count: (0, 0),
             input_buffer: Vec::new(),
         })
@@ -169,26 +170,8 @@ fn create_node_config(
     system: &System,
     node_index: usize,
 ) -> Result<NodeConfig, String> {
-    let mut parameters = manifest.get_parameters(&manifest.nodes[node_index].kind);
+    let parameters = manifest.get_parameters(&manifest.nodes[node_index].kind);
     system.validate_parameters(&parameters)?;
-    if parameters
-        .0
-        .keys()
-        .any(|name| name.ends_with(RANK_COUNT_PARAMETER))
-    {
-        return Err(format!(
-            "a topology cannot set `{RANK_COUNT_PARAMETER}`, since the replicas of a group need distinct ranks"
-        ));
-    }
-    let rank_parameters = create_rank_parameters(manifest, node_index);
-    // The protocol need not declare them, and the topology may give all replicas one rank.
-    let is_overridden = parameters
-        .0
-        .keys()
-        .any(|name| name.contains(RANK_PARAMETER));
-    if !is_overridden && system.validate_parameters(&rank_parameters).is_ok() {
-        parameters.0.extend(rank_parameters.0);
-    }
     Ok(NodeConfig {
         membership: create_membership(system, manifest)?,
         node_index,
@@ -197,20 +180,6 @@ fn create_node_config(
         mode: Mode::Production,
         volatile_fields: Vec::new(),
     })
-}
-
-/// Returns the node's rank in its group and the size of the group, as parameters.
-fn create_rank_parameters(manifest: &Manifest, node_index: usize) -> Parameters {
-    let is_member = |node: &&NodeEntry| node.is_same_group(&manifest.nodes[node_index]);
-    let values = [
-        (RANK_PARAMETER, manifest.rank_replicas()[node_index]),
-        (
-            RANK_COUNT_PARAMETER,
-            manifest.nodes.iter().filter(is_member).count().max(1),
-        ),
-    ];
-    let entries = values.map(|(name, value)| (name.into(), ParameterValue::Integer(value as u64)));
-    Parameters(entries.into())
 }
 
 /// A machine's own name often resolves to a loopback or translated address on that machine, so a

@@ -1,5 +1,6 @@
 //! Pulling missing entries.
 
+use super::VotingStatus;
 use crate::Replica;
 use crate::messages::{Append, Chunk, Entry, Generations, Position, Pull, Term, get_entry_bytes};
 use pavane::prelude::*;
@@ -11,6 +12,16 @@ const LEAST_CHUNK_ENTRY_COUNT: usize = 4;
 
 /// One stalled sync must not stop a catch-up for long.
 const MAX_CATCH_UP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The least time between two pulls that are smaller than `chunk_bytes`.
+const PACED_CATCH_UP_INTERVAL: Duration = Duration::from_millis(50);
+/// A follower copies this many bytes for each byte that its leader appends meanwhile.
+const CATCH_UP_RATE_FACTOR: usize = 2;
+
+/// Estimates the number of the cluster's logs, all of which may catch up at once.
+pub(super) fn count_groups(context: &Context) -> usize {
+    context.count_members::<Replica>() / context.get_group_size()
+}
 
 /// The progress of a replica's catch-up in the current term.
 #[pavane::data]
@@ -32,6 +43,8 @@ pub enum CatchUp {
 pub struct Backlog {
     appends: VecDeque<Append>,
     byte_count: usize,
+    /// The bytes that the next pulls may copy beyond this group's share of `chunk_bytes`.
+    credit_bytes: usize,
 }
 
 impl Backlog {
@@ -64,18 +77,43 @@ impl Replica {
         if self.catch_up == CatchUp::Idle {
             self.catch_up = CatchUp::Needed;
         }
+        let is_awaited = append.is_stalled && self.voting_status != VotingStatus::Joining;
+        let is_idle = append.entries.is_empty() && append.commit_index == append.previous.index;
+        let credit_bytes = match (is_awaited, is_idle) {
+            (true, _) => usize::MAX,
+            (false, true) => self.chunk_bytes / 4,
+            (false, false) => CATCH_UP_RATE_FACTOR * Backlog::count_bytes(&append),
+        };
+        self.backlog.credit_bytes = (self.catch_up_buffer_bytes)
+            .min(self.backlog.credit_bytes.saturating_add(credit_bytes));
         if !append.entries.is_empty() {
             self.backlog.push_append(append, self.catch_up_buffer_bytes);
         }
     }
 
+    /// The replicas of all groups may return at once and share a disk, so together they copy one
+    /// `chunk_bytes` in an interval, and each a multiple of its own group's writes.
+    fn get_pull_bytes(&self, context: &Context) -> usize {
+        let group_count = if self.is_elected {
+            1
+        } else {
+            count_groups(context)
+        };
+        (self.chunk_bytes)
+            .min((self.chunk_bytes / group_count).saturating_add(self.backlog.credit_bytes))
+    }
+
     /// A leader's group waits for it, so it does not pause.
     pub(crate) fn get_catch_up_interval(&self, context: &Context) -> Duration {
         let factor = self.catch_up_sync_factor * u32::from(!self.is_elected);
-        MAX_CATCH_UP_INTERVAL.min(context.get_sync_delay() * factor)
+        let is_paced = self.get_pull_bytes(context) < self.chunk_bytes;
+        let least_interval = PACED_CATCH_UP_INTERVAL * u32::from(is_paced);
+        (context.get_sync_delay() * factor).clamp(least_interval, MAX_CATCH_UP_INTERVAL)
     }
 
-    pub(crate) fn begin_pull(&mut self) -> Pull {
+    pub(crate) fn begin_pull(&mut self, context: &Context) -> Pull {
+        let chunk_bytes = self.get_pull_bytes(context);
+        self.backlog.credit_bytes = self.backlog.credit_bytes.saturating_sub(chunk_bytes);
         self.catch_up = CatchUp::Pulling;
         let get_previous_end = |end: &Position| self.find_term_end(end.term.checked_sub(1)?);
         let term_ends = std::iter::successors(Some(self.get_last()), get_previous_end).collect();
@@ -83,6 +121,7 @@ impl Replica {
             term: *self.term,
             term_ends,
             is_elected: self.is_elected,
+            chunk_bytes,
         }
     }
 
@@ -114,7 +153,7 @@ impl Replica {
             } else {
                 1
             };
-            if byte_count > self.chunk_bytes.saturating_mul(factor) {
+            if byte_count > pull.chunk_bytes.saturating_mul(factor) {
                 break;
             }
             let payload = self
@@ -132,6 +171,7 @@ impl Replica {
                 previous,
                 entries,
                 commit_index: self.commit_index,
+                is_stalled: false,
                 problem: None,
             },
         }
@@ -165,12 +205,16 @@ impl Replica {
         if self.matches_leader(append.previous) {
             self.store_append(append, context);
         }
-        while self
-            .backlog
-            .appends
-            .front()
-            .is_some_and(|append| self.matches_leader(append.previous))
-        {
+        // Storing the whole backlog would be one burst of writes, so a paced follower pulls it.
+        let is_unpaced = is_last || self.get_pull_bytes(context) == self.chunk_bytes;
+        let end_index = if is_unpaced {
+            u64::MAX
+        } else {
+            self.get_last().index
+        };
+        while self.backlog.appends.front().is_some_and(|append| {
+            append.previous.index < end_index && self.matches_leader(append.previous)
+        }) {
             let append = self.backlog.pop_append();
             self.store_append(append, context);
         }

@@ -6,6 +6,21 @@ use crate::messages::{Ballot, DiskReport, Term, VoteRequest};
 use pavane::prelude::*;
 
 const MAX_BACKOFF_EXPONENT: u64 = 3;
+/// With more unapplied entries, a successor would prolong the pause of a transfer.
+const MAX_SUCCESSOR_UNAPPLIED_COUNT: u64 = 32;
+
+/// The value of `election_rank` that stands for the node's rank in the placement.
+pub const PLACEMENT_RANK: u32 = u32::MAX;
+
+/// Returns this node's rank under the parameter `election_rank`, and the number of distinct ranks.
+pub fn find_rank(election_rank: u32, context: &Context) -> (u32, u32) {
+    match election_rank {
+        PLACEMENT_RANK => context
+            .get_rank()
+            .map_or((0, 1), |rank| (rank, context.get_group_size() as u32)),
+        rank => (rank, 1),
+    }
+}
 
 impl Replica {
     /// Adopts `term` if it is higher, and drops the state that belongs to the previous one.
@@ -13,6 +28,7 @@ impl Replica {
         if term > *self.term {
             self.term.set(term);
             self.is_elected = false;
+            self.leader = None;
             self.catch_up = CatchUp::Idle;
             self.backlog = Backlog::default();
         }
@@ -34,16 +50,68 @@ impl Replica {
     pub(super) fn trust_leader(&mut self, context: &mut Context) {
         self.set_leader_timer(self.election_timeout, context);
         self.schedule_election(self.election_timeout, context);
+        if self.has_leader() {
+            self.grace_timer.set(self.election_timeout * 2 / 3, context);
+        }
+    }
+
+    pub(crate) fn begin_grace_period(&mut self, context: &mut Context) {
+        self.set_leader_timer(self.election_timeout / 3, context);
+        self.schedule_election(self.election_timeout / 3, context);
+    }
+
+    /// Handles an append of `leader`. If the leader `is_stalled` although this replica answers it
+    /// at once, it may be unable to receive, so its append does not delay an election.
+    pub(super) fn observe_leader(
+        &mut self,
+        leader: Member,
+        is_stalled: bool,
+        context: &mut Context,
+    ) {
+        let is_replica_slow = self.catch_up != CatchUp::Idle
+            || context.get_sync_delay() > self.heartbeat_interval / 2;
+        if !is_stalled || is_replica_slow {
+            self.trust_leader(context);
+            self.leader = self.has_leader().then_some(leader);
+        } else if self.is_elected {
+            // This write measures the disk. If all disks have stalled, the leader must not step down.
+            // Unlike `set`, a mutable borrow logs an unchanged value.
+            let _: &mut Term = &mut self.term;
+        }
+    }
+
+    pub(crate) fn is_leader_disconnected(&self, context: &Context) -> bool {
+        self.has_leader()
+            && self
+                .leader
+                .is_some_and(|leader| context.is_disconnected(leader))
+    }
+
+    /// Whether this replica could serve at once as the successor of the leader of `term`.
+    pub(crate) fn is_ready_to_lead(&self, term: Term, context: &Context) -> bool {
+        *self.term == term
+            && self.is_voting()
+            && self.catch_up == CatchUp::Idle
+            && self.commit_index
+                <= context.get_port().get_applied_index() + MAX_SUCCESSOR_UNAPPLIED_COUNT
+            && !context.is_stopping()
+    }
+
+    /// Whether this replica could have sent `nomination` as its own request for votes.
+    pub(crate) fn can_accept_nomination(&self, nomination: &VoteRequest) -> bool {
+        self.is_voting() && *nomination == self.create_vote_request(self.create_ballot())
     }
 
     pub(crate) fn suspect_leader(&mut self, context: &mut Context) {
         self.leader_timer.cancel();
+        self.grace_timer.cancel();
         self.schedule_election(Duration::ZERO, context);
         self.report_status(context);
     }
 
     fn set_leader_timer(&mut self, timeout: Duration, context: &mut Context) {
         let had_leader = self.has_leader();
+        self.grace_timer.cancel();
         if !self.always_suspect_leader {
             self.leader_timer.set(timeout, context);
         }
@@ -67,12 +135,16 @@ impl Replica {
     /// A recovery succeeds for the first candidate after the last replica has started, so the
     /// replica of rank 0 must try far more often than the others.
     pub(crate) fn draw_recovery_delay(&self, context: &Context) -> Duration {
-        self.draw_retry_delay(context) * if self.election_rank == 0 { 1 } else { 6 }
+        let (rank, _) = find_rank(self.election_rank, context);
+        self.draw_retry_delay(context) * if rank == 0 { 1 } else { 6 }
     }
 
     fn draw_jitter(&self, context: &Context) -> Duration {
-        let part = self.election_jitter / self.election_rank_count.max(1);
-        context.draw_duration(part * self.election_rank, part * (self.election_rank + 1))
+        let (rank, rank_count) = find_rank(self.election_rank, context);
+        let part = self.election_jitter / rank_count;
+        // The rest of the part separates this replica's election from that of the next rank.
+        let range = if rank_count > 1 { part / 4 } else { part };
+        context.draw_duration(part * rank, part * rank + range)
     }
 
     pub(crate) fn create_ballot(&self) -> Ballot {
@@ -114,8 +186,9 @@ impl Replica {
         candidate: Member,
         context: &mut Context,
     ) -> Option<DiskReport> {
-        let is_preferred = self.election_rank == 0
-            && self.election_rank_count > 1
+        let (rank, rank_count) = find_rank(self.election_rank, context);
+        let is_preferred = rank == 0
+            && rank_count > 1
             && candidate != context.get_member()
             && request.ballot.last <= self.get_last();
         self.grant_pre_vote(request, context)

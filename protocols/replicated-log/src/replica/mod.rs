@@ -9,4 +9,5 @@ mod replacement;
 mod replication;
 
 pub use catch_up::{Backlog, CatchUp};
+pub use election::{PLACEMENT_RANK, find_rank};
 pub use rejoin::VotingStatus;

@@ -1,5 +1,6 @@
 //! Storing the leader's entries and applying the committed ones.
 
+use super::catch_up::count_groups;
 use crate::Replica;
 use crate::messages::{Append, Generations, get_entry_bytes};
 use pavane::prelude::*;
@@ -21,6 +22,7 @@ impl Replica {
     pub(crate) fn accept_append(
         &mut self,
         (append, generations): (Append, Generations),
+        leader: Member,
         context: &mut Context,
     ) -> Option<()> {
         if !self.learn_generations(&generations, context) {
@@ -30,7 +32,7 @@ impl Replica {
             return None;
         }
         self.observe_term(append.term);
-        self.trust_leader(context);
+        self.observe_leader(leader, append.is_stalled, context);
         if self.role_problem != append.problem {
             self.role_problem.clone_from(&append.problem);
             self.report_status(context);
@@ -97,10 +99,15 @@ impl Replica {
         }
     }
 
-    /// Applies committed entries of about `apply_bytes`, and drops those that a checkpoint replaces.
+    /// Applies committed entries of at most about `apply_bytes`, and drops those that a checkpoint replaces.
     pub(crate) fn apply_entries(&mut self, context: &mut Context) {
+        // The replicas of many groups may rebuild at once, on processors that leaders need.
+        let byte_limit = match self.is_elected || !self.has_leader() {
+            true => self.apply_bytes,
+            false => self.apply_bytes / count_groups(context).isqrt(),
+        };
         let mut byte_count = 0;
-        while self.has_unapplied_entries(context) && byte_count <= self.apply_bytes {
+        while self.has_unapplied_entries(context) && byte_count <= byte_limit {
             // A running role has applied all that its own leader committed, so this entry is a
             // later leader's.
             context.get_port_mut().stop_role();

@@ -19,6 +19,7 @@ pub struct Bounds {
     pub is_concurrent: bool,
     pub elections: usize,
     pub recoveries: usize,
+    pub transfers: usize,
     pub writes: usize,
     pub reads: usize,
     pub heartbeats: usize,
@@ -37,6 +38,7 @@ pub const NONE: Bounds = Bounds {
     is_concurrent: false,
     elections: 0,
     recoveries: 0,
+    transfers: 0,
     writes: 0,
     reads: 0,
     heartbeats: 0,
@@ -63,6 +65,7 @@ pub fn create_scenario(name: &str, size: usize, bounds: Bounds) -> Scenario {
     .set_parameter("use_pre_vote", bounds.use_pre_vote)
     .limit_starts("elect", bounds.elections)
     .limit_starts("recover", bounds.recoveries)
+    .limit_starts("transfer_leadership", bounds.transfers)
     .limit_starts("send_heartbeat", bounds.heartbeats)
     .limit_starts("catch_up", bounds.catch_ups)
     .limit_starts("rejoin", bounds.rejoins)
@@ -123,8 +126,9 @@ pub fn enable_timers(scenario: Scenario) -> Scenario {
 
 /// Requires that some execution puts each budget to use.
 fn add_expectations(mut scenario: Scenario, bounds: Bounds) -> Scenario {
-    let last_term = (usize::from(bounds.has_leader) + bounds.elections + bounds.recoveries) as u64;
-    if bounds.elections + bounds.recoveries > 0 {
+    let election_count = bounds.elections + bounds.recoveries + bounds.transfers;
+    let last_term = (usize::from(bounds.has_leader) + election_count) as u64;
+    if election_count > 0 {
         scenario = scenario.expect_event("every election succeeds", move |event: &Elected| {
             event.term == last_term
         });

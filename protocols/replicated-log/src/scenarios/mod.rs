@@ -4,14 +4,16 @@ mod bounds;
 mod nightly;
 mod properties;
 mod quick;
+mod transfer;
 
 use pavane::checker::prelude::*;
 
 /// Prepares a scenario whose nodes run the log: any election may start at any time within the
-/// budget of `elect`, which is 0, and a lagging replica buffers no appends.
+/// budget of `elect`, which is 0, all ranks are equal, and a lagging replica buffers no appends.
 pub fn configure_log(scenario: Scenario) -> Scenario {
     scenario
         .set_parameter("always_suspect_leader", true)
+        .set_parameter("election_rank", 0)
         .set_parameter("catch_up_buffer_bytes", 0)
 }
 
@@ -22,8 +24,12 @@ pub fn bootstrap_log(target: Target) -> Setup {
 
 /// Returns the scenarios of all suites.
 pub fn list_scenarios() -> Vec<Scenario> {
-    [quick::list_scenarios(), nightly::list_scenarios()]
-        .into_iter()
-        .flatten()
-        .collect()
+    [
+        quick::list_scenarios(),
+        nightly::list_scenarios(),
+        transfer::list_scenarios(),
+    ]
+    .into_iter()
+    .flatten()
+    .collect()
 }

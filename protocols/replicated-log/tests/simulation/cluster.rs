@@ -2,7 +2,7 @@
 
 use pavane::Call;
 use pavane_core::{Membership, ParameterValue};
-use pavane_simulation::{Simulation, TICK};
+use pavane_simulation::{Network, Simulation, TICK};
 use replicated_log::{Replica, describe_system, nodes};
 use std::ops::{Deref, DerefMut};
 use std::{collections::BTreeSet, time::Duration};
@@ -12,6 +12,9 @@ pub struct Cluster {
     simulation: Simulation,
     /// The pairs of sender and receiver between which messages are lost.
     pub cut_links: BTreeSet<(usize, usize)>,
+    /// The further delay of the messages that each node sends to others.
+    pub send_delays: Vec<Duration>,
+    network: Network,
 }
 
 impl Cluster {
@@ -26,6 +29,8 @@ impl Cluster {
         Self {
             simulation,
             cut_links: BTreeSet::new(),
+            send_delays: vec![Duration::ZERO; node_count],
+            network: Network::default(),
         }
     }
 
@@ -91,9 +96,15 @@ impl Cluster {
         self.advance_clock();
         for (sender, message) in self.run_machines() {
             let receiver = message.header.receiver.get_node_index().unwrap();
-            if !self.cut_links.contains(&(sender, receiver))
-                && self.machines[receiver].node.is_some()
-            {
+            if !self.cut_links.contains(&(sender, receiver)) {
+                let arrival_time =
+                    self.now + self.send_delays[sender] * u32::from(sender != receiver);
+                self.network.send_message(arrival_time, message);
+            }
+        }
+        while let Some(message) = self.network.take_arrival(self.simulation.now) {
+            let receiver = message.header.receiver.get_node_index().unwrap();
+            if self.machines[receiver].node.is_some() {
                 self.machines[receiver].inbox.push_back(message);
             }
         }

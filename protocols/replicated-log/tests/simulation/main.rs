@@ -3,6 +3,7 @@
 
 mod cluster;
 mod faults;
+mod transfer;
 
 use cluster::Cluster;
 use pavane_core::ParameterValue;
@@ -241,7 +242,9 @@ fn replica_that_returns_with_a_higher_term_is_brought_back() {
 
 #[test]
 fn one_slow_disk_delays_no_commit() {
-    let (mut cluster, leader, follower) = start_group(3, 0, &[]);
+    // Without probes the slow leader stays, as it does until a transfer.
+    let parameters = [("health_interval", ParameterValue::Duration(3600 * SECOND))];
+    let (mut cluster, leader, follower) = start_group(3, 0, &parameters);
     for slow_node in [leader, follower] {
         cluster.machines[slow_node].sync_latency = SECOND;
         for _ in 0..500 {

@@ -1,0 +1,96 @@
+//! What the runtime observes about the process, its machine and its peers. A hint may be wrong, so
+//! it is not part of the state, and the checker tries several values in each step that reads one.
+
+use crate::{Context, Member, TimingSample};
+use std::time::Duration;
+
+/// How much a machine has recently delayed all of its processes, in thousandths.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MachinePressure {
+    /// The part of the demanded CPU time that the hypervisor withheld.
+    pub steal_permille: u32,
+    /// The part of the time in which a runnable thread waited for a CPU.
+    pub contention_permille: u32,
+    /// The part of the sent TCP segments that were retransmissions.
+    pub retransmission_permille: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Hints {
+    pub rank: Option<u32>,
+    pub is_stopping: bool,
+    pub busy_time: Duration,
+    /// When the node last started a write.
+    pub write_time: Duration,
+    pub pressure: MachinePressure,
+    /// The nodes of this group whose connection has failed since their last message.
+    pub disconnected_peers: Vec<Member>,
+}
+
+impl Context<'_> {
+    /// A guard may only delay a step, so the sample with which the checker lists steps gives true.
+    fn read_flag(&self, value: bool) -> bool {
+        let sample = self.environment.read_timing_sample();
+        sample.map_or(value, |sample| sample == TimingSample::Minimum)
+    }
+
+    fn read_number(&self, value: u32, maximum: u32) -> u32 {
+        match self.environment.read_timing_sample() {
+            None => value,
+            Some(TimingSample::Minimum) => 0,
+            Some(TimingSample::Maximum) => maximum,
+            Some(TimingSample::Intermediate) => maximum * 3 / 7,
+        }
+    }
+
+    /// Returns this node's rank in its group, from 0, if the cluster has a placement. The nodes of
+    /// each rank are spread over the machines and failure domains.
+    pub fn get_rank(&self) -> Option<u32> {
+        let environment = &self.environment;
+        let rank = (environment.hints.rank).or(environment.is_checked().then_some(0))?;
+        Some(self.read_number(rank, self.get_group_size() as u32 - 1))
+    }
+
+    /// Returns the number of nodes in this node's group.
+    pub fn get_group_size(&self) -> usize {
+        let groups = self.environment.config.membership.list_groups();
+        groups[self.environment.group_index].nodes.len()
+    }
+
+    /// Whether this process was asked to stop.
+    pub fn is_stopping(&self) -> bool {
+        self.read_flag(self.environment.hints.is_stopping)
+    }
+
+    /// Whether the connection to `member`, a node of this group, has failed since its last message.
+    pub fn is_disconnected(&self, member: Member) -> bool {
+        self.read_flag(self.environment.hints.disconnected_peers.contains(&member))
+    }
+
+    /// Returns the total time for which this node has waited for input. The difference of two results
+    /// is a delay without the part that the node's own load caused.
+    pub fn get_idle_time(&self) -> Duration {
+        let environment = &self.environment;
+        match environment.read_timing_sample() {
+            Some(sample) => sample.select_duration(Duration::ZERO, Duration::from_secs(60)),
+            None => environment.now.saturating_sub(environment.hints.busy_time),
+        }
+    }
+
+    /// Like [`Self::get_sync_delay`], but zero if the last sync ended more than `max_age` ago.
+    pub fn get_recent_sync_delay(&self, max_age: Duration) -> Duration {
+        let environment = &self.environment;
+        let end_time = environment.hints.write_time + environment.sync_delay;
+        self.get_sync_delay() * u32::from(environment.now.saturating_sub(end_time) <= max_age)
+    }
+
+    /// Returns the pressure on this node's machine. It is zero if the whole group is on one machine.
+    pub fn get_machine_pressure(&self) -> MachinePressure {
+        let pressure = self.environment.hints.pressure;
+        MachinePressure {
+            steal_permille: self.read_number(pressure.steal_permille, 1000),
+            contention_permille: self.read_number(pressure.contention_permille, 1000),
+            retransmission_permille: self.read_number(pressure.retransmission_permille, 1000),
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! The runtime's side of `context/hints.rs`.
+
+use super::Node;
+use crate::{MachinePressure, Member, Port};
+use std::time::Duration;
+
+impl Node {
+    /// Sets the result of `Context::get_rank`, before [`Node::start`].
+    pub fn set_rank(&mut self, rank: u32) {
+        self.environment.hints.rank = Some(rank);
+    }
+
+    /// Makes `Context::is_stopping` true. Call [`Node::run_ready`] afterwards.
+    pub fn handle_stop_request(&mut self) {
+        self.environment.hints.is_stopping = true;
+    }
+
+    /// Excludes `duration` from `Context::get_idle_time`.
+    pub fn add_busy_time(&mut self, duration: Duration) {
+        self.environment.hints.busy_time += duration;
+    }
+
+    /// Sets the result of `Context::get_machine_pressure`.
+    pub fn set_machine_pressure(&mut self, pressure: MachinePressure) {
+        self.environment.hints.pressure = pressure;
+    }
+
+    /// Announces that the connection to the node at `node_index` has failed, for
+    /// `Context::is_disconnected`. Call [`Node::run_ready`] afterwards.
+    pub fn handle_disconnection(&mut self, node_index: usize) {
+        let environment = &mut self.environment;
+        let group_index = environment.config.membership.get_group_index(node_index);
+        let peers = &mut environment.hints.disconnected_peers;
+        let member = Member::from_node(node_index);
+        if group_index == environment.group_index && !peers.contains(&member) {
+            peers.push(member);
+        }
+    }
+
+    /// Whether the replicated role runs here, and another node of the group may be reachable.
+    pub fn can_transfer_role(&self) -> bool {
+        let environment = &self.environment;
+        let group = &environment.config.membership.list_groups()[environment.group_index];
+        self.get_port().is_some_and(Port::is_running)
+            && environment.hints.disconnected_peers.len() + 1 < group.nodes.len()
+    }
+}

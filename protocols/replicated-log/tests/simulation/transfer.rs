@@ -1,0 +1,264 @@
+//! When leadership moves, when it stays, and how long the group does not serve meanwhile.
+
+use crate::cluster::Cluster;
+use crate::{SECOND, assert_stable_leader, assert_value, wait_for_new_leader, write_value};
+use pavane::RefusalKind;
+use pavane_core::MachinePressure;
+use pavane_simulation::TICK;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use replicated_log::register::write;
+use std::time::Duration;
+
+/// Starts a group whose ranks are its node indices. Node 0 leads term 1.
+fn start_ranked_group(node_count: usize) -> Cluster {
+    let mut cluster = Cluster::start(node_count, 0, &[]);
+    for index in 0..node_count {
+        cluster.machines[index].rank = Some(index as u32);
+        cluster.restart_node(index);
+    }
+    wait_for_new_leader(&mut cluster, 0, SECOND);
+    assert_stable_leader(&mut cluster, 3 * SECOND);
+    assert_eq!(cluster.find_leader(), Some((1, 0)));
+    cluster
+}
+
+/// Sends the leader a write in each tick, and requires that all are acknowledged. Returns the
+/// total time without a leader.
+#[track_caller]
+fn run_load(cluster: &mut Cluster, duration: Duration) -> Duration {
+    let (mut tokens, mut downtime) = (Vec::new(), Duration::ZERO);
+    for _ in 0..duration.as_millis() {
+        match cluster.find_leader() {
+            Some((_, leader)) => tokens.push(send_write(cluster, leader)),
+            None => downtime += TICK,
+        }
+        cluster.run_tick();
+    }
+    for token in tokens {
+        cluster.run_until(20 * SECOND, |cluster| {
+            cluster.responses.contains_key(&token)
+        });
+        assert_eq!(cluster.take_response::<write::Request>(token), Some(Ok(())));
+    }
+    downtime
+}
+
+fn send_write(cluster: &mut Cluster, index: usize) -> u64 {
+    let value = "load".into();
+    cluster.send_request(index, &write::Request { key: 0, value })
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Slowdown {
+    Disk,
+    Delay,
+    Steal,
+    Contention,
+    Loss,
+}
+
+use Slowdown::{Contention, Delay, Disk, Loss, Steal};
+const SLOWDOWNS: [Slowdown; 5] = [Disk, Delay, Steal, Contention, Loss];
+
+fn apply_slowdown(cluster: &mut Cluster, index: usize, slowdown: Slowdown) {
+    let mut pressure = MachinePressure::default();
+    match slowdown {
+        Disk => cluster.machines[index].sync_latency = 40 * TICK,
+        Delay => cluster.send_delays[index] = 15 * TICK,
+        Steal => pressure.steal_permille = 250,
+        Contention => pressure.contention_permille = 250,
+        Loss => pressure.retransmission_permille = 10,
+    }
+    cluster.get_node(index).set_machine_pressure(pressure);
+}
+
+/// Kills a process, whose connections close.
+fn crash_process(cluster: &mut Cluster, index: usize) {
+    cluster.kill_node(index);
+    let nodes = cluster
+        .machines
+        .iter_mut()
+        .filter_map(|machine| machine.node.as_mut());
+    nodes.for_each(|node| node.handle_disconnection(index));
+}
+
+#[test]
+fn stopping_leader_answers_its_requests_and_keeps_its_state() {
+    for node_count in [2, 3, 5] {
+        let mut cluster = start_ranked_group(node_count);
+        let accepted = send_write(&mut cluster, 0);
+        cluster.get_node(0).handle_stop_request();
+        let downtime = run_load(&mut cluster, 100 * TICK);
+        println!("{node_count} replicas: no leader for {downtime:?}");
+        // The last batch, the one before it, the vote and the first entry each take a round of 4 ticks.
+        assert!(downtime <= 20 * TICK, "{downtime:?}");
+        assert_eq!(cluster.find_leader(), Some((2, 1)));
+        assert_eq!(
+            cluster.take_response::<write::Request>(accepted),
+            Some(Ok(()))
+        );
+    }
+}
+
+#[test]
+fn paused_role_refuses_requests_without_effect() {
+    let mut cluster = start_ranked_group(3);
+    cluster.get_node(0).handle_stop_request();
+    let mut token = 0;
+    cluster.run_until(SECOND, |cluster| {
+        token = send_write(cluster, 0);
+        cluster.get_node(0).get_port().unwrap().is_paused()
+    });
+    cluster.run_tick();
+    let response = cluster.take_response::<write::Request>(token).unwrap();
+    assert_eq!(response.unwrap_err().kind, RefusalKind::Unavailable);
+}
+
+#[test]
+fn stopping_leader_skips_dead_silent_and_stopping_replicas() {
+    let mut cluster = start_ranked_group(5);
+    crash_process(&mut cluster, 1);
+    cluster.machines[2].is_paused = true;
+    cluster.get_node(3).handle_stop_request();
+    cluster.get_node(0).handle_stop_request();
+    assert!(run_load(&mut cluster, SECOND) <= 20 * TICK);
+    assert_eq!(cluster.find_leader(), Some((2, 4)));
+}
+
+#[test]
+fn slow_leader_transfers_within_two_seconds_and_returns_when_healthy() {
+    for (slowdown, node_count) in SLOWDOWNS.into_iter().zip([5, 5, 3, 5, 3]) {
+        let mut cluster = start_ranked_group(node_count);
+        apply_slowdown(&mut cluster, 0, slowdown);
+        let downtime = run_load(&mut cluster, 1500 * TICK);
+        println!("{slowdown:?}: no leader for {downtime:?}");
+        assert_eq!(cluster.find_leader(), Some((2, 1)), "{slowdown:?}");
+        assert!(downtime < 70 * TICK, "{slowdown:?}");
+        assert_stable_leader(&mut cluster, 14 * SECOND);
+
+        (cluster.machines[0].sync_latency, cluster.send_delays[0]) = (2 * TICK, Duration::ZERO);
+        cluster
+            .get_node(0)
+            .set_machine_pressure(MachinePressure::default());
+        assert!(wait_for_new_leader(&mut cluster, 2, 25 * SECOND) >= 10 * SECOND);
+        assert_eq!(cluster.find_leader(), Some((3, 0)), "{slowdown:?}");
+    }
+}
+
+#[test]
+fn slow_leader_skips_a_slow_successor() {
+    let mut cluster = start_ranked_group(5);
+    apply_slowdown(&mut cluster, 1, Disk);
+    apply_slowdown(&mut cluster, 0, Steal);
+    run_load(&mut cluster, 4 * SECOND);
+    assert_eq!(cluster.find_leader(), Some((2, 2)));
+}
+
+#[test]
+fn slowdown_of_all_machines_or_of_a_follower_changes_no_leader() {
+    for slowdown in SLOWDOWNS {
+        for indices in [0..5, 1..2] {
+            let mut cluster = start_ranked_group(5);
+            indices.for_each(|index| apply_slowdown(&mut cluster, index, slowdown));
+            assert_stable_leader(&mut cluster, 4 * SECOND);
+        }
+    }
+}
+
+#[test]
+fn stall_of_a_shared_disk_causes_no_election() {
+    // Some replicas may complete their last sync just before the stall.
+    for synced_count in 0..=2 {
+        let mut cluster = start_ranked_group(5);
+        let set_latency = |cluster: &mut Cluster, start: usize, latency| {
+            let machines = cluster.machines[start..].iter_mut();
+            machines.for_each(|machine| machine.sync_latency = latency);
+        };
+        set_latency(&mut cluster, synced_count, 10 * SECOND);
+        send_write(&mut cluster, 0);
+        cluster.run_for(10 * TICK);
+        set_latency(&mut cluster, 0, 10 * SECOND);
+        cluster.run_for(9 * SECOND);
+        set_latency(&mut cluster, 0, 2 * TICK);
+        assert_eq!(run_load(&mut cluster, 4 * SECOND), Duration::ZERO);
+        assert_eq!(cluster.find_leader(), Some((1, 0)));
+    }
+}
+
+#[test]
+fn pause_of_all_processes_causes_no_election() {
+    let mut cluster = start_ranked_group(5);
+    (0..5).for_each(|index| cluster.machines[index].is_paused = true);
+    cluster.run_for(10 * SECOND);
+    for index in (0..5).rev() {
+        cluster.machines[index].is_paused = false;
+        cluster.run_for(10 * TICK);
+    }
+    assert_eq!(run_load(&mut cluster, 3 * SECOND), Duration::ZERO);
+    assert_eq!(cluster.find_leader(), Some((1, 0)));
+}
+
+#[test]
+fn latency_spikes_cause_no_transfer() {
+    let (mut cluster, mut random) = (start_ranked_group(5), ChaCha8Rng::seed_from_u64(0));
+    for _ in 0..3000 {
+        for delay in &mut cluster.send_delays {
+            let range = if random.random_bool(0.05) {
+                15..40
+            } else {
+                0..2
+            };
+            *delay = random.random_range(range) * TICK;
+        }
+        cluster.run_for(40 * TICK);
+    }
+    assert_eq!(cluster.find_leader(), Some((1, 0)));
+}
+
+#[test]
+fn slowness_that_follows_the_leadership_causes_few_transfers() {
+    let mut cluster = start_ranked_group(5);
+    for _ in 0..3000 {
+        for index in 0..5 {
+            let node = cluster.get_node(index);
+            node.set_machine_pressure(MachinePressure {
+                contention_permille: node.get_leadership().map_or(0, |_| 500),
+                ..MachinePressure::default()
+            });
+        }
+        cluster.run_for(100 * TICK);
+    }
+    let transfer_count = *cluster.get_replica(0).term - 1;
+    println!("{transfer_count} transfers in five minutes");
+    assert!(transfer_count <= 16, "{transfer_count}");
+}
+
+#[test]
+fn failover_is_fast_and_the_replica_of_rank_zero_leads_again() {
+    let cut_input =
+        |cluster: &mut Cluster, index| cluster.cut_links.extend((1..5).map(|other| (other, index)));
+    let cut_power = |cluster: &mut Cluster, index| cluster.kill_node(index);
+    let faults = [
+        ("crash", crash_process as fn(&mut Cluster, usize), 100),
+        ("power loss", cut_power, 450),
+        ("no input", cut_input, 600),
+    ];
+    for (name, inject_fault, limit_ms) in faults {
+        let mut cluster = start_ranked_group(5);
+        write_value(&mut cluster, 1, "a");
+        inject_fault(&mut cluster, 0);
+        let elapsed = wait_for_new_leader(&mut cluster, 1, limit_ms * TICK);
+        println!("{name}: a new leader after {elapsed:?}");
+        assert_eq!(cluster.find_leader(), Some((2, 1)));
+        cluster.run_for(12 * SECOND);
+        assert_eq!(cluster.find_leader(), Some((2, 1)));
+        cluster.cut_links.clear();
+        if cluster.machines[0].node.is_none() {
+            cluster.start_node(0);
+        }
+        wait_for_new_leader(&mut cluster, 2, 25 * SECOND);
+        assert_eq!(cluster.find_leader(), Some((3, 0)));
+        assert_value(&mut cluster, 1, "a");
+    }
+}

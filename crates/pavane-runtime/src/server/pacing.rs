@@ -54,8 +54,10 @@ impl Server {
     pub(super) fn get_read_time(&self) -> Option<Duration> {
         let port = self.node.get_port().filter(|port| port.is_running())?;
         let wake_time = self.node.get_batch_schedule().find_wake_time(self.now);
+        // During a round, a few turns overlap the next batch's steps with the replication.
+        let pacer = &self.connections.pacer;
         let wait = match port.has_batch() {
-            true => self.connections.pacer.get_interval(),
+            true => pacer.get_interval().max(pacer.get_typical_round() / 2),
             false => Duration::ZERO,
         };
         Some(wake_time.unwrap_or(self.now + wait))

@@ -10,8 +10,10 @@ mod contended;
 pub mod limits;
 mod log_page;
 mod query;
+mod query_pacer;
 mod responses;
 mod routing;
+mod scan_page;
 mod scenarios;
 mod storage_node;
 mod transactions;
@@ -32,7 +34,8 @@ use contended::{DelayedReads, PreparedCommits, create_query};
 use lease::{Terms, Transfer};
 use limits::{refuse_as_invalid, validate_key, validate_transfer};
 use pavane::prelude::*;
-use query::{Answer, Answers, Query, ShardQuery, clamp_length};
+use query::{Answer, Answers, Extension, Query, ShardQuery, clamp_length};
+use query_pacer::{Cost, QueryPacer, Ticket};
 use responses::{convert_lease_outcome, convert_outcome, refuse_as_unavailable};
 use routing::{ReadRoute, Route, find_shard, plan_commit};
 use sequencer::{Snapshot, Transaction, Verdict};
@@ -67,11 +70,15 @@ choreography! {
         commit_backlog: Backlog,
         /// The same for reads.
         read_backlog: Backlog,
+        /// The expensive queries that wait for their turn.
+        query_pacer: QueryPacer,
         /// The number of commits, and of reads, in progress at which further ones are refused.
         /// The default holds a stall of two seconds at 300,000 requests per second.
         parameter request_limit: usize = 3 << 18,
         /// The same for scans and for log reads, whose responses can be large.
         parameter page_limit: usize = 1024,
+        /// The items of a scan's first pass. A scan that finds more waits for a second one.
+        parameter first_pass_length: usize = 256,
     }
 
     /// A node of the fleet that holds leases.
@@ -258,7 +265,7 @@ choreography! {
         }
         let answers: Result<Answers, Refusal> =
             call query_snapshot(Query::Log { from, length: clamp_length(limit) }) at gateway;
-        match gateway.(answers.and_then(|answers| answers.merge_log(from, limit))) {
+        match gateway.(answers.and_then(|answers| answers.merge_log(from))) {
             Ok(response) => { return gateway.(response); }
             Err(refusal) => { refuse gateway.(refusal); }
         }
@@ -267,6 +274,8 @@ choreography! {
     /// Obtains the newest cut, and runs `query` on the shards as they were at that cut.
     procedure query_snapshot(query: Query) -> Result<Answers, Refusal> at gateway: Gateway {
         let mut failures: Failures = gateway.(Failures::default());
+        let mut extension: Option<Extension> = gateway.(None);
+        let mut has_had_turn: bool = gateway.(false);
         while gateway.(self.coordinator.can_attempt(failures)) {
             if let Err(refusal) = gateway.(self.coordinator.subscriber.verify_health(|_| false, context)) {
                 return gateway.(Err(refusal));
@@ -277,11 +286,22 @@ choreography! {
                 continue;
             }
             let snapshot: Snapshot = gateway.(fetched.expect("the sequencer answered"));
-            let parts: MemberMap<ShardQuery> = gateway.(query.split_query(&snapshot, context));
+            let parts: MemberMap<ShardQuery> =
+                gateway.(query.split_query(&snapshot, extension.as_ref(), self.first_pass_length, context));
             if let Err(refusal) =
                 gateway.(self.coordinator.subscriber.verify_health(|shard| parts.get(shard).is_some(), context))
             {
                 return gateway.(Err(refusal));
+            }
+            let cost: Cost = gateway.(query.estimate_cost(&parts, extension.as_ref()));
+            if gateway.(cost.is_paced() && !std::mem::replace(&mut has_had_turn, true)) {
+                match gateway.(self.query_pacer.take_ticket(cost)) {
+                    Err(refusal) => { return gateway.(Err(refusal)); }
+                    Ok(ticket) => {
+                        let needs_new_snapshot: bool = call wait_for_turn(ticket) at gateway;
+                        if gateway.(needs_new_snapshot) { continue; }
+                    }
+                }
             }
             let shards: [Shard] = gateway.(parts.list_members());
             gateway.(|shard| parts[shard]) -> shards.part: ShardQuery;
@@ -295,11 +315,37 @@ choreography! {
             gateway.{
                 if replies.is_complete() { failures.count_failure() } else { failures.count_missing_reply() }
             }
-            if let Some(answers) = gateway.(Answers::collect_replies(&snapshot, replies)) {
-                return gateway.(Ok(answers));
+            if let Some(answers) = gateway.(Answers::collect_replies(&snapshot, &parts, replies)) {
+                match gateway.(answers.plan_extension(&query, extension.is_some())) {
+                    Err(refusal) => { return gateway.(Err(refusal)); }
+                    Ok(None) => {
+                        gateway.{ self.query_pacer.add_cost(answers.compute_extra_cost(cost.lane, extension.as_ref())); }
+                        return gateway.(Ok(answers));
+                    }
+                    Ok(Some(planned)) => {
+                        gateway.{
+                            if extension.replace(planned).is_some() { failures.count_failure(); }
+                            has_had_turn = false;
+                        }
+                    }
+                }
             }
         }
         return gateway.(Err(refuse_as_unavailable()));
+    }
+
+    /// Waits until an expensive query may start. Returns whether its snapshot has become old meanwhile.
+    procedure wait_for_turn(ticket: Ticket) -> bool at gateway: Gateway {
+        wait gateway.(self.query_pacer.has_turn(ticket));
+        if let Some(pause_ns) = gateway.(self.query_pacer.start_query(ticket, context)) {
+            spawn pause_queries(ticket, pause_ns) at gateway;
+        }
+        return gateway.(ticket.needs_new_snapshot);
+    }
+
+    procedure pause_queries(ticket: Ticket, pause_ns: u64) at gateway: Gateway {
+        sleep gateway.(Duration::from_nanos(pause_ns));
+        gateway.{ self.query_pacer.end_turn(ticket, context); }
     }
 
     /// Returns the numbers of shards and nodes.

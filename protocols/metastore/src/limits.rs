@@ -14,9 +14,9 @@ pub const MAX_VALUE_BYTES: usize = 1 << 20;
 pub const MAX_COMMIT_BYTES: usize = 4 << 20;
 /// The number of keys in a read, and of conditions and of writes in a commit.
 pub const MAX_KEY_COUNT: usize = 10_000;
-/// The number of items of a scan and of entries of a log read. A higher `limit` means this one.
+/// The `limit` of a scan or log read. A higher one means this one, and a page may be shorter.
 pub const MAX_PAGE_LENGTH: usize = 65_536;
-/// The total length of the keys and values in a response. Scans and log reads end early at it.
+/// The total length of the keys and values in the response to a read. Pages end far below it.
 pub const MAX_RESPONSE_BYTES: usize = 16 << 20;
 /// The time to live of a lease: one year.
 pub const MAX_TTL_MS: u64 = 365 * 24 * 3600 * 1000;

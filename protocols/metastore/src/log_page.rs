@@ -3,12 +3,17 @@
 //! One gateway passes every commit of the store to a reader that follows the log. Decoding them
 //! would stall its other requests for milliseconds with each page (journal/request-cost.md).
 
-use crate::limits::MAX_RESPONSE_BYTES;
 use pavane::borsh::{BorshDeserialize, BorshSerialize};
 use pavane::serde::{Deserialize, Deserializer, Serialize, Serializer};
 use pavane::{Schema, SchemaHasher, decode, encode_into};
 use std::{fmt, io, ops::Deref, sync::OnceLock};
-use two_phase_commit::{LogEntry, LogFragment, Page, Write};
+use two_phase_commit::{LogEntry, LogFragment, Page, PageLimit, Write};
+
+/// A page ends at this limit. A reader without pipelining needs such pages to follow 200,000 commits per second.
+pub(crate) const PAGE_LIMIT: PageLimit = PageLimit {
+    length: 16_384,
+    byte_count: 4 << 20,
+};
 
 /// Describes the part of one entry that a shard holds.
 #[pavane::data]
@@ -54,9 +59,20 @@ impl LogPage {
     }
 
     /// Returns the position from which fragments may be missing, if the page is truncated.
-    fn find_end(&self) -> Option<u64> {
+    pub(crate) fn find_end(&self) -> Option<u64> {
         let last = self.spans.last().filter(|_| self.is_truncated)?;
         Some(last.position + 1)
+    }
+
+    /// Returns its position and size.
+    pub(crate) fn describe_first_fragment(&self) -> Option<(u64, usize)> {
+        self.spans
+            .first()
+            .map(|span| (span.position, span.byte_count as usize))
+    }
+
+    pub(crate) fn count_bytes(&self) -> usize {
+        self.bytes.len()
     }
 
     fn iter_parts(&self) -> impl Iterator<Item = Part<'_>> {
@@ -96,7 +112,7 @@ impl LogEntries {
                 .filter(|parts| parts[0].0.position == position);
             let group = group.expect("every position belongs to a shard");
             byte_count += (group.iter().map(|part| part.0.byte_count as usize)).sum::<usize>();
-            if entry_count > 0 && byte_count > MAX_RESPONSE_BYTES {
+            if entry_count > 0 && byte_count > PAGE_LIMIT.byte_count {
                 break;
             }
             entry_count += 1;

@@ -1,17 +1,38 @@
 //! Reads at a cut: how a query is split over the shards, answered, and put together again.
+//!
+//! The size of a result is not known in advance. So the first pass over the shards has small limits,
+//! and only a query that they cut short runs an extended pass, which is paced by its cost.
 
 use crate::limits::{MAX_PAGE_LENGTH, MAX_RESPONSE_BYTES, refuse_as_invalid};
-use crate::log_page::{LogEntries, LogPage};
+use crate::log_page::{self, LogEntries, LogPage};
+use crate::query_pacer::{Cost, Lane};
 use crate::routing::{find_shard, find_tag};
+use crate::scan_page::{
+    self, ScanHints, ScanPage, compute_share, count_fitting_elements, count_item_bytes,
+    find_last_fitting,
+};
 use crate::{LogResponse, ReadResponse, ScanResponse, Shard};
 use pavane::prelude::*;
 use sequencer::{Frontier, Snapshot};
 use two_phase_commit::{Item, Key, Page, PageLimit};
 
-/// Each shard may return this multiple of an even share of a page.
+/// A first pass may return this many bytes for each element.
+const FIRST_PASS_ELEMENT_BYTES: usize = 2 << 10;
+/// A shard may always return this many bytes.
+const MIN_SHARD_BYTES: usize = 32 << 10;
+/// A shard may return this multiple of an even share of a scan's bytes.
 const SHARE_FACTOR: usize = 2;
-/// The items that a shard may return beyond that, for short scans.
-const EXTRA_ITEM_COUNT: usize = 64;
+/// A shard may return a log page's bytes divided by this, or by the shard count if that is less,
+/// because some shards take far more commits than others.
+const MAX_LOG_DIVISOR: usize = 8;
+
+// Estimates of the processor time at a gateway.
+const SHARD_COST_NS: u64 = 2_000;
+const ITEM_COST_NS: u64 = 300;
+const LOG_ENTRY_COST_NS: u64 = 100;
+const KIB_COST_NS: u64 = 500;
+/// A first pass that costs more is in [`Lane::Long`].
+const MAX_SHORT_COST_NS: u64 = 500_000;
 
 /// What is read.
 #[pavane::data]
@@ -34,15 +55,33 @@ pub struct ShardQuery {
     query: Query,
     frontier: Frontier,
     byte_limit: usize,
+    extension: Option<Extension>,
+}
+
+/// What a pass that was cut short has shown about the result.
+#[pavane::data]
+#[derive(Default)]
+pub struct Extension {
+    /// A lower bound on its size.
+    byte_count: usize,
+    scan_hints: ScanHints,
+    /// A page of the log cannot hold the entries after this position.
+    last_position: Option<u64>,
 }
 
 /// The answer to a [`ShardQuery`].
 #[pavane::data]
 pub enum Answer {
-    /// To `Keys` and `Range`.
+    /// To `Keys`.
     Items(Page<Item>),
+    /// To `Keys`: the items exceed the byte limit, and have about this size.
+    LargeItems(usize),
+    /// To `Range`.
+    Range(ScanPage),
     /// To `Log`.
     Fragments(LogPage),
+    /// To `Log`: the first fragment exceeds the byte limit, and has this position and size.
+    LargeFragment(u64, usize),
 }
 
 /// The answers of all shards at one cut.
@@ -50,6 +89,8 @@ pub enum Answer {
 pub struct Answers {
     first_position: u64,
     next_position: u64,
+    /// The position up to which the shards were asked for the log.
+    log_end: u64,
     answers: MemberMap<Answer>,
 }
 
@@ -70,8 +111,12 @@ impl Query {
     pub(crate) fn split_query(
         &self,
         snapshot: &Snapshot,
+        extension: Option<&Extension>,
+        first_pass_length: usize,
         context: &Context,
     ) -> MemberMap<ShardQuery> {
+        let dense_key = extension.and_then(|extension| extension.scan_hints.dense_key.as_ref());
+        let dense_shard = dense_key.map(|key| find_shard(key, context));
         let queries: MemberMap<Self> = match self {
             Self::Keys(keys) => {
                 let mut keys_by_shard = MemberMap::<Vec<Key>>::new();
@@ -94,15 +139,28 @@ impl Query {
                     Some(_) => [find_shard(prefix, context)].into_iter().collect(),
                     None => context.list_members::<Shard>(),
                 };
-                let length = (length * SHARE_FACTOR / shards.len() + EXTRA_ITEM_COUNT).min(*length);
-                shards.map_members(|_| Self::Range {
+                let max_length =
+                    extension.map_or(first_pass_length, |_| scan_page::PAGE_LIMIT.length);
+                let length = max_length.min(*length);
+                let share = compute_share(length, shards.len());
+                shards.map_members(|shard| Self::Range {
                     prefix: prefix.clone(),
                     start: start.clone(),
-                    length,
+                    length: if Some(shard) == dense_shard {
+                        length
+                    } else {
+                        share
+                    },
                 })
             }
             &Self::Log { from, length } => {
-                let length = length.min(snapshot.next_position.saturating_sub(from) as usize);
+                let last_position = extension.and_then(|extension| extension.last_position);
+                let end = snapshot
+                    .next_position
+                    .min(last_position.map_or(u64::MAX, |last| last + 1));
+                let length = length
+                    .min(log_page::PAGE_LIMIT.length)
+                    .min(end.saturating_sub(from) as usize);
                 let is_readable = length > 0 && from >= snapshot.first_position;
                 let shards = snapshot
                     .frontiers
@@ -110,25 +168,87 @@ impl Query {
                 shards.map_members(|_| Self::Log { from, length })
             }
         };
-        let byte_limit = match self {
-            Self::Keys(_) => MAX_RESPONSE_BYTES,
-            _ => MAX_RESPONSE_BYTES * SHARE_FACTOR / queries.len().max(SHARE_FACTOR),
-        };
-        let create_part = |(shard, query)| {
-            (
-                shard,
-                ShardQuery {
-                    query,
-                    frontier: snapshot.get_frontier(shard),
-                    byte_limit,
-                },
-            )
+        let shard_count = queries.len();
+        let create_part = |(shard, query): (Member, Self)| {
+            let sharing_count = if Some(shard) == dense_shard {
+                1
+            } else {
+                shard_count
+            };
+            let part = ShardQuery {
+                byte_limit: query.compute_byte_limit(sharing_count, extension.is_some()),
+                query,
+                frontier: snapshot.get_frontier(shard),
+                extension: extension.cloned(),
+            };
+            (shard, part)
         };
         queries
             .into_iter_ordered::<Shard>()
             .map(create_part)
             .collect()
     }
+
+    fn count_elements(&self) -> usize {
+        match self {
+            Self::Keys(keys) => keys.len(),
+            Self::Range { length, .. } | Self::Log { length, .. } => *length,
+        }
+    }
+
+    /// Returns the limit of one shard's part, which is `self`.
+    fn compute_byte_limit(&self, shard_count: usize, is_extended: bool) -> usize {
+        let expected_bytes = if is_extended {
+            usize::MAX
+        } else {
+            self.count_elements() * FIRST_PASS_ELEMENT_BYTES
+        };
+        MIN_SHARD_BYTES.max(match self {
+            Self::Keys(_) => expected_bytes.min(MAX_RESPONSE_BYTES),
+            Self::Range { .. } => expected_bytes.min(
+                scan_page::PAGE_LIMIT.byte_count * SHARE_FACTOR / shard_count.max(SHARE_FACTOR),
+            ),
+            Self::Log { .. } => {
+                expected_bytes.min(log_page::PAGE_LIMIT.byte_count)
+                    / shard_count.min(MAX_LOG_DIVISOR)
+            }
+        })
+    }
+
+    /// Returns the cost of a pass with these `parts`, apart from the bytes that are not known yet.
+    pub(crate) fn estimate_cost(
+        &self,
+        parts: &MemberMap<ShardQuery>,
+        extension: Option<&Extension>,
+    ) -> Cost {
+        let counts = parts
+            .iter_ordered::<Shard>()
+            .map(|(_, part)| part.query.count_elements() as u64);
+        let is_log = matches!(self, Self::Log { .. });
+        let duration_ns = SHARD_COST_NS * parts.len() as u64
+            + estimate_copy_cost(extension.map_or(0, |extension| extension.byte_count))
+            + if is_log {
+                LOG_ENTRY_COST_NS * counts.max().unwrap_or(0)
+            } else {
+                ITEM_COST_NS * counts.sum::<u64>()
+            };
+        let lane = match extension {
+            _ if is_log => Lane::Log,
+            None if duration_ns <= MAX_SHORT_COST_NS => Lane::Short,
+            _ => Lane::Long,
+        };
+        Cost { lane, duration_ns }
+    }
+}
+
+fn estimate_copy_cost(byte_count: usize) -> u64 {
+    KIB_COST_NS * (byte_count >> 10) as u64
+}
+
+fn refuse_as_too_large() -> Refusal {
+    refuse_as_invalid(format!(
+        "the items exceed the limit of {MAX_RESPONSE_BYTES} bytes; read fewer keys at once"
+    ))
 }
 
 pub(crate) fn clamp_length(limit: u32) -> usize {
@@ -165,44 +285,78 @@ impl Shard {
             byte_count: part.byte_limit,
         };
         match &part.query {
-            Query::Keys(keys) => participant
-                .read_keys_at(&part.frontier, keys, get_limit(keys.len()))
-                .map(Answer::Items),
+            Query::Keys(keys) => {
+                let page = participant.read_keys_at(&part.frontier, keys, get_limit(keys.len()))?;
+                let is_large = page.is_truncated
+                    || page
+                        .elements
+                        .first()
+                        .is_some_and(|item| count_item_bytes(item) > part.byte_limit);
+                if !is_large || part.extension.is_some() {
+                    return Some(Answer::Items(page));
+                }
+                let count_bytes = |key: &Key| {
+                    key.len()
+                        + participant
+                            .get_newest(key)
+                            .map_or(0, |newest| newest.0.len())
+                };
+                Some(Answer::LargeItems(keys.iter().map(count_bytes).sum()))
+            }
             Query::Range {
                 prefix,
                 start,
                 length,
-            } => participant
-                .scan_keys_at(&part.frontier, prefix, start, get_limit(*length))
-                .map(Answer::Items),
+            } => {
+                let last_large_key = part
+                    .extension
+                    .as_ref()
+                    .and_then(|extension| extension.scan_hints.last_large_key.as_ref());
+                let mut limit = get_limit(*length);
+                if last_large_key.is_some() {
+                    limit.byte_count = scan_page::PAGE_LIMIT.byte_count;
+                }
+                let page = participant.scan_keys_at(&part.frontier, prefix, start, limit)?;
+                Some(Answer::Range(ScanPage::new(
+                    page,
+                    part.byte_limit,
+                    last_large_key,
+                )))
+            }
             &Query::Log { from, length } => {
                 participant.apply_slices(context);
-                participant
-                    .read_log(from..from + length as u64, get_limit(length))
-                    .map(|page| Answer::Fragments(LogPage::new(page)))
+                let page = LogPage::new(
+                    participant.read_log(from..from + length as u64, get_limit(length))?,
+                );
+                Some(match page.describe_first_fragment() {
+                    Some((position, byte_count))
+                        if byte_count > part.byte_limit && part.extension.is_none() =>
+                    {
+                        Answer::LargeFragment(position, byte_count)
+                    }
+                    _ => Answer::Fragments(page),
+                })
             }
         }
     }
 }
 
-fn count_item_bytes(item: &Item) -> usize {
-    item.key.len() + item.value.as_ref().map_or(0, |value| value.len())
-}
-
-/// Returns how many of the elements with these sizes fit in a response. The first always does.
-fn count_fitting_elements(byte_counts: impl Iterator<Item = usize>) -> usize {
-    let mut total = 0;
-    let is_fitting = |&(index, byte_count): &(usize, usize)| {
-        total += byte_count;
-        index == 0 || total <= MAX_RESPONSE_BYTES
-    };
-    byte_counts.enumerate().take_while(is_fitting).count()
+impl Answer {
+    fn count_bytes(&self) -> usize {
+        match self {
+            Self::Items(page) => page.elements.iter().map(count_item_bytes).sum(),
+            Self::Range(page) => page.count_bytes(),
+            Self::Fragments(page) => page.count_bytes(),
+            Self::LargeItems(byte_count) | Self::LargeFragment(_, byte_count) => *byte_count,
+        }
+    }
 }
 
 impl Answers {
     /// Returns `None` unless every shard has answered.
     pub(crate) fn collect_replies(
         snapshot: &Snapshot,
+        parts: &MemberMap<ShardQuery>,
         replies: Replies<Option<Answer>>,
     ) -> Option<Self> {
         if !replies.is_complete() {
@@ -215,19 +369,97 @@ impl Answers {
         Some(Self {
             first_position: snapshot.first_position,
             next_position: snapshot.next_position,
+            log_end: match parts
+                .iter_ordered::<Shard>()
+                .next()
+                .map(|(_, part)| &part.query)
+            {
+                Some(&Query::Log { from, length }) => from + length as u64,
+                _ => 0,
+            },
             answers,
         })
     }
 
-    fn into_item_pages(self) -> impl Iterator<Item = (Member, Page<Item>)> {
-        self.answers
-            .into_iter_ordered::<Shard>()
-            .map(|(shard, answer)| match answer {
-                Answer::Items(page) => (shard, page),
-                Answer::Fragments(_) => {
-                    panic!("{shard:?} answered a query for keys with log entries")
+    fn iter_answers(&self) -> impl Iterator<Item = &Answer> {
+        self.answers.iter_ordered::<Shard>().map(|pair| pair.1)
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.iter_answers().map(Answer::count_bytes).sum()
+    }
+
+    /// Returns the cost of the bytes that the estimate of a pass with `extension` did not include.
+    pub(crate) fn compute_extra_cost(&self, lane: Lane, extension: Option<&Extension>) -> Cost {
+        let known_bytes = extension.map_or(0, |extension| extension.byte_count);
+        Cost {
+            lane,
+            duration_ns: estimate_copy_cost(self.count_bytes().saturating_sub(known_bytes)),
+        }
+    }
+
+    /// Returns `None` if these answers to `query` suffice.
+    pub(crate) fn plan_extension(
+        &self,
+        query: &Query,
+        is_extended: bool,
+    ) -> Result<Option<Extension>, Refusal> {
+        let mut extension = Extension {
+            byte_count: self.count_bytes(),
+            ..Extension::default()
+        };
+        match query {
+            Query::Keys(_) if extension.byte_count > MAX_RESPONSE_BYTES => {
+                Err(refuse_as_too_large())
+            }
+            Query::Keys(_) => {
+                let is_short = self
+                    .iter_answers()
+                    .any(|answer| matches!(answer, Answer::LargeItems(_)));
+                Ok(is_short.then_some(extension))
+            }
+            Query::Range { length, .. } => {
+                let pages = Vec::from_iter(self.iter_answers().map(|answer| match answer {
+                    Answer::Range(page) => page,
+                    _ => panic!("a shard answered a scan with {answer:?}"),
+                }));
+                // An extended pass is empty only if its first key was deleted after the previous pass.
+                let length = if is_extended { 1.min(*length) } else { *length };
+                Ok(
+                    ScanPage::find_hints(&pages, length).map(|scan_hints| Extension {
+                        scan_hints,
+                        ..extension
+                    }),
+                )
+            }
+            Query::Log { from, .. } => {
+                let (mut large_fragments, mut is_truncated) = (Vec::new(), false);
+                for answer in self.iter_answers() {
+                    match answer {
+                        &Answer::LargeFragment(position, byte_count) => {
+                            large_fragments.push((position, byte_count))
+                        }
+                        Answer::Fragments(page) => is_truncated |= page.find_end().is_some(),
+                        _ => panic!("a shard answered a log read with {answer:?}"),
+                    }
                 }
-            })
+                let page_bytes = log_page::PAGE_LIMIT.byte_count;
+                let first_pass_bytes =
+                    self.log_end.saturating_sub(*from) as usize * FIRST_PASS_ELEMENT_BYTES;
+                let is_short = !large_fragments.is_empty()
+                    || (is_truncated && !is_extended && first_pass_bytes < page_bytes);
+                if large_fragments
+                    .iter()
+                    .map(|fragment| fragment.1)
+                    .sum::<usize>()
+                    > page_bytes
+                {
+                    extension.last_position = find_last_fitting(large_fragments, page_bytes);
+                }
+                extension.byte_count = extension.byte_count.min(page_bytes);
+                Ok(is_short.then_some(extension))
+            }
+        }
     }
 
     pub(crate) fn merge_keys(
@@ -236,46 +468,41 @@ impl Answers {
         context: &Context,
     ) -> Result<ReadResponse, Refusal> {
         let mut pages: MemberMap<_> = self
-            .into_item_pages()
-            .map(|(shard, page)| (shard, page.elements.into_iter()))
+            .answers
+            .into_iter_ordered::<Shard>()
+            .map(|(shard, answer)| match answer {
+                Answer::Items(page) => (shard, page.elements.into_iter()),
+                _ => panic!("{shard:?} answered a read with {answer:?}"),
+            })
             .collect();
         let items: Vec<Item> = keys
             .iter()
             .map_while(|key| pages.get_mut(find_shard(key, context))?.next())
             .collect();
-        if count_fitting_elements(items.iter().map(count_item_bytes)) < keys.len() {
-            let message = format!(
-                "the items exceed the limit of {MAX_RESPONSE_BYTES} bytes; read fewer keys at once"
-            );
-            return Err(refuse_as_invalid(message));
+        if count_fitting_elements(items.iter().map(count_item_bytes), MAX_RESPONSE_BYTES)
+            < keys.len()
+        {
+            return Err(refuse_as_too_large());
         }
         Ok(ReadResponse { items })
     }
 
     pub(crate) fn merge_range(self, limit: u32) -> ScanResponse {
-        let pages: Vec<_> = self.into_item_pages().map(|pair| pair.1).collect();
-        // Beyond the end of a truncated page, keys of its shard would be missing.
-        let truncated = pages.iter().filter(|page| page.is_truncated);
-        let last_key = truncated
-            .filter_map(|page| Some(page.elements.last()?.key.clone()))
-            .min();
-        let mut items: Vec<Item> = pages.into_iter().flat_map(|page| page.elements).collect();
-        items.sort_by(|left, right| left.key.cmp(&right.key));
-
-        let complete = items
-            .iter()
-            .take_while(|item| last_key.as_ref().is_none_or(|last| item.key <= *last));
-        let length =
-            count_fitting_elements(complete.map(count_item_bytes)).min(clamp_length(limit));
-        let has_more = last_key.is_some() || length < items.len();
-        items.truncate(length);
-        ScanResponse { items, has_more }
+        let pages = self
+            .answers
+            .into_iter_ordered::<Shard>()
+            .map(|(shard, answer)| match answer {
+                Answer::Range(page) => page,
+                _ => panic!("{shard:?} answered a scan with {answer:?}"),
+            });
+        ScanPage::merge_pages(pages.collect(), clamp_length(limit))
     }
 
-    pub(crate) fn merge_log(self, from: u64, limit: u32) -> Result<LogResponse, Refusal> {
+    pub(crate) fn merge_log(self, from: u64) -> Result<LogResponse, Refusal> {
         let Self {
             first_position,
             next_position,
+            log_end,
             answers,
         } = self;
         if from < first_position {
@@ -284,14 +511,13 @@ impl Answers {
             );
             return Err(Refusal::new(RefusalKind::Expired, message));
         }
-        let end = next_position.clamp(from, from.saturating_add(clamp_length(limit) as u64));
         let pages = answers
             .into_iter_ordered::<Shard>()
             .map(|(shard, answer)| match answer {
                 Answer::Fragments(page) => page,
-                Answer::Items(_) => panic!("{shard:?} answered a query for the log with keys"),
+                _ => panic!("{shard:?} answered a log read with {answer:?}"),
             });
-        let entries = LogEntries::merge_pages(&Vec::from_iter(pages), from, end);
+        let entries = LogEntries::merge_pages(&Vec::from_iter(pages), from, log_end);
         Ok(LogResponse {
             entries,
             first_position,

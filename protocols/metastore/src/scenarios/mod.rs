@@ -83,6 +83,21 @@ fn list_plain_scenarios() -> Vec<Scenario> {
                     limit: 10,
                 },
             ),
+        create_plain_store("extended-scan", 1, 1)
+            .set_parameter("first_pass_length", 1)
+            .add_client(
+                Client::new()
+                    .send("gateway", create_commit(1, &[], &[0, 1]))
+                    .send("gateway", create_tagged_commit(2)),
+            )
+            .add_request(
+                "gateway",
+                scan::Request {
+                    prefix: Key::default(),
+                    after: None,
+                    limit: 1000,
+                },
+            ),
         create_plain_store("retry", 2, 1)
             .add_request("gateway", transaction())
             .add_request("gateway", transaction())
@@ -203,6 +218,15 @@ fn find_key(shard_index: usize) -> Key {
     let mut keys = (b'a'..=b'z').map(|letter| Key::from(vec![letter]));
     keys.find(|key| compute_shard_index(key, SHARD_COUNT) == shard_index)
         .expect("a letter hashes to each shard")
+}
+
+/// Writes two further keys of shard 0.
+fn create_tagged_commit(request_id: u64) -> commit::Request {
+    let mut request = create_commit(request_id, &[], &[0, 0]);
+    for (index, write) in request.writes.iter_mut().enumerate() {
+        write.key = format!("{{{}}}{index}", write.key).into();
+    }
+    request
 }
 
 /// Requires the keys of the shards `absent` to be absent, and writes those of `written`.

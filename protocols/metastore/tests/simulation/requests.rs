@@ -349,3 +349,110 @@ fn requests_for_a_stopped_shard_leave_capacity_for_the_others() {
     cluster.run_for(Duration::from_secs(5));
     assert!(cluster.call(&create_read(&stopped_key)).is_ok());
 }
+
+/// Runs until `tokens` are answered. Returns the responses, and the bytes that the shards sent in each tick.
+fn measure_replies<C: pavane::Call>(
+    cluster: &mut Cluster,
+    tokens: &[u64],
+) -> (Vec<Result<C::Response, pavane::Refusal>>, Vec<usize>) {
+    let (mut responses, mut byte_counts) = (Vec::new(), Vec::new());
+    while responses.len() < tokens.len() {
+        assert!(byte_counts.len() < 10_000, "`{}` has no response", C::NAME);
+        let first_number = cluster.allocate_number();
+        cluster.run_tick();
+        let sent = cluster.messages.iter().filter(|(key, message)| {
+            key.1 > first_number && message.header.sender.get_node_index() < Some(SHARD_COUNT)
+        });
+        byte_counts.push(sent.map(|(_, message)| message.payload.len()).sum());
+        let unanswered = tokens[responses.len()..].iter();
+        responses.extend(unanswered.map_while(|&token| cluster.take_response::<C>(token)));
+    }
+    (responses, byte_counts)
+}
+
+fn create_scan(limit: u32) -> scan::Request {
+    scan::Request {
+        prefix: "".into(),
+        after: None,
+        limit,
+    }
+}
+
+#[test]
+fn concurrent_long_scans_are_spread_over_time_and_delay_no_short_one() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.isolated_nodes = vec![GATEWAYS[1]];
+    cluster.call(&create_wide_put(1, 9000)).unwrap();
+    let tokens = [(); 100].map(|()| cluster.send_request(&create_scan(65_536)));
+    let (short_token, start_time) = (cluster.send_request(&create_scan(100)), cluster.now);
+    let response = cluster.wait_for_response::<scan::Request>(short_token);
+    assert_eq!(response.unwrap().items.len(), 100);
+    assert!(cluster.now - start_time < Duration::from_millis(20));
+    let (responses, byte_counts) = measure_replies::<scan::Request>(&mut cluster, &tokens);
+    for response in responses {
+        let page = response.unwrap();
+        assert_eq!((page.items.len(), page.has_more), (2048, true));
+        assert_eq!(page.items[2047].key, "key2047".into());
+    }
+    assert!(byte_counts.iter().max().unwrap() * 20 < byte_counts.iter().sum());
+
+    // Those that would wait for seconds are refused.
+    let tokens = [(); 600].map(|()| cluster.send_request(&create_scan(65_536)));
+    cluster.run_for(Duration::from_millis(300));
+    let responses = tokens.map(|token| cluster.take_response::<scan::Request>(token));
+    let kinds = Vec::from_iter(
+        responses
+            .into_iter()
+            .filter_map(|response| Some(response?.err()?.kind)),
+    );
+    assert!((100..300).contains(&kinds.len()), "{}", kinds.len());
+    assert!(kinds.iter().all(|&kind| kind == RefusalKind::Overloaded));
+}
+
+#[test]
+fn shards_send_little_more_than_the_response() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.call(&create_wide_put(1, 1000)).unwrap();
+    let token = cluster.send_request(&create_scan(100));
+    let (responses, byte_counts) = measure_replies::<scan::Request>(&mut cluster, &[token]);
+    let response_bytes = pavane::encode(responses[0].as_ref().unwrap()).len();
+    assert!(byte_counts.iter().sum::<usize>() < 2 * response_bytes);
+
+    let value = "v".repeat(MAX_VALUE_BYTES);
+    let keys = Vec::from_iter((0..SHARD_COUNT).map(|index| crate::find_key("a", index)));
+    for (key, request_id) in keys.iter().zip(2..) {
+        cluster
+            .call(&create_put(request_id, &[(key, &value)]))
+            .unwrap();
+    }
+    let token = cluster.send_request(&create_scan(100));
+    let (responses, byte_counts) = measure_replies::<scan::Request>(&mut cluster, &[token]);
+    assert_eq!(responses[0].as_ref().unwrap().items.len(), 1);
+    assert!(byte_counts.iter().sum::<usize>() < 2 * MAX_VALUE_BYTES);
+
+    let keys = Vec::from_iter(
+        keys.iter()
+            .cycle()
+            .take(20)
+            .map(|key| Key::from(key.as_str())),
+    );
+    let items = cluster
+        .call(&read::Request {
+            keys: keys[..5].to_vec(),
+        })
+        .unwrap()
+        .items;
+    assert!(
+        items
+            .iter()
+            .map(|item| item.value.as_ref().unwrap().len())
+            .eq([MAX_VALUE_BYTES; 5])
+    );
+    let token = cluster.send_request(&read::Request { keys });
+    let (responses, byte_counts) = measure_replies::<read::Request>(&mut cluster, &[token]);
+    assert_eq!(
+        responses[0].as_ref().unwrap_err().kind,
+        RefusalKind::Invalid
+    );
+    assert!(byte_counts.iter().sum::<usize>() < 1000);
+}

@@ -1,0 +1,134 @@
+//! Spreads expensive queries over time, so that they take a bounded share of a gateway's thread and
+//! of each leader's, however many clients send them.
+//!
+//! It limits the rate and not the concurrency: a query that waits for a stopped shard holds nothing.
+
+use pavane::prelude::*;
+
+const TURN: Signal = Signal::new("query_pacer.turn");
+/// A cheaper query is not paced.
+const MIN_PACED_COST_NS: u64 = 100_000;
+/// A lane starts queries at once until they have earned a pause of this length.
+const MIN_PAUSE_NS: u64 = 2_000_000;
+/// A query that would wait longer is refused.
+const MAX_WAIT_NS: u64 = 2_000_000_000;
+/// After a longer wait a query takes a newer cut, for which shards restore fewer replaced values.
+const MAX_SNAPSHOT_AGE_NS: u64 = 20_000_000;
+
+/// A class of queries. Those of different classes do not wait for each other.
+#[pavane::data]
+#[derive(Copy)]
+pub enum Lane {
+    Short,
+    Long,
+    Log,
+}
+
+/// The estimated processor time of a query.
+#[pavane::data]
+#[derive(Copy)]
+pub struct Cost {
+    pub(crate) lane: Lane,
+    pub(crate) duration_ns: u64,
+}
+
+impl Cost {
+    pub(crate) fn is_paced(self) -> bool {
+        self.duration_ns >= MIN_PACED_COST_NS
+    }
+
+    /// Returns the duration divided by the lane's share of the time.
+    fn compute_pause_ns(self) -> u64 {
+        self.duration_ns
+            * match self.lane {
+                Lane::Short => 2,
+                Lane::Long => 8,
+                Lane::Log => 3,
+            }
+    }
+}
+
+/// A query's position in its lane.
+#[pavane::data]
+#[derive(Copy)]
+pub struct Ticket {
+    cost: Cost,
+    number: u64,
+    pub(crate) needs_new_snapshot: bool,
+}
+
+#[pavane::data]
+#[derive(Default)]
+struct Queue {
+    issued_count: u64,
+    /// The number of the ticket that may start.
+    turn: u64,
+    /// The pauses that the waiting queries will earn.
+    queued_pause_ns: u64,
+    /// The pause that the started queries have earned.
+    earned_pause_ns: u64,
+}
+
+/// The queries that wait at one gateway.
+#[pavane::data]
+#[derive(Default)]
+pub struct QueryPacer {
+    /// By lane.
+    queues: [Queue; 3],
+}
+
+impl QueryPacer {
+    pub(crate) fn take_ticket(&mut self, cost: Cost) -> Result<Ticket, Refusal> {
+        let queue = &mut self.queues[cost.lane as usize];
+        let (number, wait_ns) = (
+            queue.issued_count,
+            queue.queued_pause_ns + queue.earned_pause_ns,
+        );
+        if wait_ns > MAX_WAIT_NS && number > queue.turn {
+            let message = format!(
+                "{} scans or large reads wait at this gateway",
+                number - queue.turn
+            );
+            return Err(Refusal::new(RefusalKind::Overloaded, message));
+        }
+        queue.issued_count += 1;
+        queue.queued_pause_ns += cost.compute_pause_ns();
+        Ok(Ticket {
+            cost,
+            number,
+            needs_new_snapshot: wait_ns > MAX_SNAPSHOT_AGE_NS && cost.lane != Lane::Log,
+        })
+    }
+
+    pub(crate) fn has_turn(&self, ticket: Ticket) -> Condition {
+        let lane = ticket.cost.lane;
+        TURN.with(&lane)
+            .until_level(self.queues[lane as usize].turn, ticket.number)
+    }
+
+    /// Returns the pause after which [`Self::end_turn`] must be called, or ends the turn itself.
+    pub(crate) fn start_query(&mut self, ticket: Ticket, context: &mut Context) -> Option<u64> {
+        let queue = &mut self.queues[ticket.cost.lane as usize];
+        queue.queued_pause_ns -= ticket.cost.compute_pause_ns();
+        queue.earned_pause_ns += ticket.cost.compute_pause_ns();
+        if queue.earned_pause_ns >= MIN_PAUSE_NS {
+            return Some(std::mem::take(&mut queue.earned_pause_ns));
+        }
+        self.end_turn(ticket, context);
+        None
+    }
+
+    pub(crate) fn end_turn(&mut self, ticket: Ticket, context: &mut Context) {
+        let lane = ticket.cost.lane;
+        self.queues[lane as usize].turn = ticket.number + 1;
+        context.notify_level(TURN.with(&lane), ticket.number + 1);
+    }
+
+    /// Charges the waiting queries for a cost that was not known in advance.
+    pub(crate) fn add_cost(&mut self, cost: Cost) {
+        let queue = &mut self.queues[cost.lane as usize];
+        if cost.is_paced() && queue.issued_count > queue.turn {
+            queue.earned_pause_ns += cost.compute_pause_ns();
+        }
+    }
+}

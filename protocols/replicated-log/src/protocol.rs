@@ -227,7 +227,7 @@ choreography! {
     }
 
     /// Starts if the leader is slow, is stopping, or has a healthy follower of lower rank. The role
-    /// pauses until all that it did is committed, so the node needs no rebuild.
+    /// pauses until its last batch is committed, so the node needs no rebuild.
     on timer transfer_leadership at leader: Leader every (HINT_INTERVAL) when (self.should_transfer(context)) {
         let term: Term = leader.(self.get_term());
         if let Some(member) = leader.(self.choose_successor(context)) {

@@ -10,6 +10,9 @@ use std::collections::VecDeque;
 /// entries to gain on it. Large entries may therefore exceed `chunk_bytes` by this factor.
 const LEAST_CHUNK_ENTRY_COUNT: usize = 4;
 
+/// Each read of an old entry may block the leader's node, so a slow disk serves few in one step.
+const SLOW_DISK_ENTRY_COUNT: usize = 16;
+
 /// One stalled sync must not stop a catch-up for long.
 const MAX_CATCH_UP_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -143,6 +146,7 @@ impl Replica {
         let previous = self
             .find_common_position(&pull.term_ends)
             .unwrap_or(self.get_base());
+        let is_disk_slow = context.get_sync_delay() > self.heartbeat_interval / 4;
         let mut entries = Vec::new();
         let mut byte_count = 0;
         while let Some(Position { term, index }) =
@@ -153,7 +157,9 @@ impl Replica {
             } else {
                 1
             };
-            if byte_count > pull.chunk_bytes.saturating_mul(factor) {
+            if byte_count > pull.chunk_bytes.saturating_mul(factor)
+                || is_disk_slow && entries.len() == SLOW_DISK_ENTRY_COUNT
+            {
                 break;
             }
             let payload = self

@@ -22,7 +22,16 @@ impl Cluster {
     pub fn start(node_count: usize, seed: u64, parameters: &[(&str, ParameterValue)]) -> Self {
         let membership = Membership::new(&describe_system(), &[("replica", node_count)]).unwrap();
         let parameters = parameters.iter().copied();
-        let mut simulation = Simulation::start(membership, |_| nodes::replica(), parameters, seed);
+        Self::new(Simulation::start(
+            membership,
+            |_| nodes::replica(),
+            parameters,
+            seed,
+        ))
+    }
+
+    pub fn new(mut simulation: Simulation) -> Self {
+        let node_count = simulation.machines.len();
         for machine in &mut simulation.machines {
             machine.sync_latency = 2 * TICK;
         }

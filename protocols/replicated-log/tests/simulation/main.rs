@@ -1,6 +1,7 @@
 //! What the checker cannot see: how long recovery takes, and that timers cause no needless
 //! election. All times are simulated.
 
+mod catch_up;
 mod cluster;
 mod faults;
 mod transfer;

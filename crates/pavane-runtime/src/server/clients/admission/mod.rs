@@ -44,14 +44,15 @@ const REFUSAL_QUEUE_BYTES: usize = 128 << 20;
 const DECAY_FACTOR: f32 = 0.9;
 /// A procedure has priority while it has less than this share of the recent cost.
 const PRIORITY_SHARE: f32 = 1.0 / 32.0;
-/// A connection is greedy if its recent cost exceeds this multiple of the median connection's, this
-/// fraction of the total, and `MIN_GREEDY_COST`; or if its mean request has `LARGE_REQUEST_COST`.
+/// A connection is greedy if its recent cost exceeds this multiple of the median connection's, half
+/// of the total, and `MIN_GREEDY_COST`; or if its mean request has `LARGE_REQUEST_COST`.
 const GREEDY_FACTOR: f32 = 8.0;
 const MIN_GREEDY_COST: f32 = 4096.0;
 const LARGE_REQUEST_COST: f32 = 128.0;
 /// No connection is greedy unless the others have this recent cost.
-const MIN_PROTECTED_COST: f32 = 8.0;
-const MIN_GREEDY_WINDOW: u64 = 256;
+const MIN_PROTECTED_COST: f32 = 48.0;
+/// A single busy client beside the probes of others counts as greedy too, and must keep its rate.
+const MIN_GREEDY_WINDOW: u64 = 2048;
 /// Greedy connections may raise the others' latency to this multiple of its baseline.
 const GREEDY_LATENCY_FACTOR: f64 = 1.2;
 
@@ -442,7 +443,7 @@ impl<T: Copy> Admission<T> {
     fn classify_clients(&mut self) -> u64 {
         let active = self.clients.iter().filter(|(_, client)| client.is_active());
         let mut costs = Vec::from_iter(active.map(|(_, client)| client.recent_cost));
-        let mut threshold = MIN_GREEDY_COST.max(costs.iter().sum::<f32>() / GREEDY_FACTOR);
+        let mut threshold = MIN_GREEDY_COST.max(costs.iter().sum::<f32>() / 2.0);
         if let Some(last_index) = costs.len().checked_sub(1) {
             let median = *costs
                 .select_nth_unstable_by(last_index / 2, f32::total_cmp)

@@ -24,6 +24,8 @@ impl Outcomes {
 struct Simulation {
     admission: Admission<()>,
     now: Duration,
+    /// The latency of the service without a queue.
+    service_millis: u64,
     /// The client, request and start time of the running requests.
     service: VecDeque<(usize, Request<()>, Duration)>,
 }
@@ -37,6 +39,7 @@ impl Simulation {
         Self {
             admission,
             now: Duration::ZERO,
+            service_millis: SERVICE_MILLIS,
             service: VecDeque::new(),
         }
     }
@@ -89,7 +92,7 @@ impl Simulation {
                 CAPACITY
             } {
                 let is_done = |entry: &mut (_, _, Duration)| {
-                    now - entry.2 >= Duration::from_millis(SERVICE_MILLIS)
+                    now - entry.2 >= Duration::from_millis(self.service_millis)
                 };
                 let Some((index, request, start_time)) = self.service.pop_front_if(is_done) else {
                     break;
@@ -144,16 +147,25 @@ fn backlog_of_a_stall_drains_without_a_refusal() {
 #[test]
 fn flood_gets_the_spare_capacity_without_delaying_others() {
     let mut simulation = Simulation::new(4);
+    simulation.service_millis = 40;
     simulation.run_steps(2000, &[1, 1, 1, 0], 0..0);
     simulation.run_steps(2000, &[1, 1, 1, 500], 0..0);
     let outcomes = simulation.run_steps(3000, &[1, 1, 1, 500], 0..0);
     assert!(
-        outcomes[0].get_max_millis() <= 14,
+        outcomes[0].get_max_millis() <= 52,
         "{}",
         outcomes[0].get_max_millis()
     );
     assert!(outcomes[3].latencies.len() > 3000 * CAPACITY * 9 / 10);
     assert_eq!(simulation.admission.count_greedy_clients(), 1);
+}
+
+#[test]
+fn busy_clients_beside_light_ones_are_not_delayed() {
+    for rates in [[45, 1, 1, 1], [22, 22, 1, 1]] {
+        let outcomes = Simulation::new(4).run_steps(2000, &rates, 0..0);
+        assert_eq!(outcomes[0].get_max_millis(), SERVICE_MILLIS.into());
+    }
 }
 
 #[test]

@@ -10,19 +10,40 @@ from __future__ import annotations
 import argparse
 import http.client
 import json
+import math
 import os
+import queue
+import random
+import socket
 import ssl
 import sys
+import threading
 import time
 import uuid
-from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from enum import Enum
 from pathlib import Path
 from typing import Any, TypeVar
 
 RETRIABLE_STATUS_CODES = frozenset({429, 500, 503, 504})
-RETRY_DELAY_SECONDS = 0.05
+
+# The policy and its constants are those of the Rust client, in crates/metastore-cli/src/balancer.
+REQUESTS_PER_PROBE = 64
+MAX_PROBE_COUNT = 256
+PROBE_TIMEOUT_SECONDS = 5.0
+RECOVERY_PROBE_SECONDS = 0.5
+TOKENS_PER_ANSWER, TOKENS_PER_SECOND, INITIAL_TOKENS, MAX_TOKENS = 0.02, 4.0, 8.0, 100.0
+RETRY_COST = 0.01
+INITIAL_HEDGE_SECONDS, MIN_HEDGE_SECONDS, MAX_HEDGE_SECONDS = 0.2, 0.01, 3.0
+MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS = 0.002, 0.25
+POLL_SECONDS = 0.02
+LATENCY_SAMPLE_COUNT = 1024
+HEALTHY_LAG, SLOW_LAG, MAX_LAG = 0.12, 0.35, 4.0
+LAG_GAIN, LAG_DECAY_SECONDS, LAG_SLACK_SECONDS = 1 / 32, 4.0, 0.003
+MIN_WEIGHT, WEIGHT_PER_SECOND = 0.05, 0.2
+REFUSAL_PERIOD_SECONDS = 0.3
+MIN_SILENCE_SECONDS = 0.1
 
 # A key or a value. The store returns `str` if the bytes are UTF-8.
 ByteString = str | bytes
@@ -42,17 +63,252 @@ class Item:
     version: int | None
 
 
-@dataclass
-class _Session:
-    """The connections and ids of one caller at a time."""
+class _Duplication(Enum):
+    """What a concurrent duplicate does to the store, as the least seconds between two probes."""
 
-    connections: list[http.client.HTTPConnection]
-    client_id: str = field(default_factory=lambda: str(uuid.uuid4()))
-    request_id: int = 0
+    CHEAP = 0.005
+    COSTLY = 0.25
+    HARMFUL = math.inf
 
-    def close(self) -> None:
-        for connection in self.connections:
-            connection.close()
+
+def _classify_request(name: str, request: Mapping[str, Any]) -> _Duplication:
+    if name in {"assign_leases", "release_assigned_leases"}:
+        return _Duplication.HARMFUL
+    try:
+        parts = [*request.get("conditions", ()), *request.get("writes", ())]
+        keys = [*request.get("keys", ()), *(part["key"] for part in parts)]
+    except (KeyError, TypeError):
+        # The gateway explains what is wrong with the request.
+        keys = []
+    has_one_key = bool(keys) and all(key == keys[0] for key in keys)
+    is_cheap = has_one_key or name in {"renew_lease", "get_lease"}
+    return _Duplication.CHEAP if is_cheap else _Duplication.COSTLY
+
+
+@dataclass(eq=False)
+class _Gateway:
+    """What one process knows about a gateway. Times are those of `time.monotonic`."""
+
+    address: str
+    idle_connections: list[http.client.HTTPConnection] = field(default_factory=list)
+    # The process uses the gateway while its relative weight exceeds this.
+    threshold: float = field(default_factory=random.SystemRandom().random)
+    weight: float = 1.0
+    lag: float = 0.0
+    is_down: bool = False
+    needs_probe: bool = False
+    lag_time: float = 0.0
+    diversion_time: float = 0.0
+    failure_time: float = 0.0
+    answer_time: float = 0.0
+    refusal_end: float = 0.0
+    silence_deadline: float = math.inf
+
+    def get_weight(self) -> float:
+        return 0.0 if self.is_down else self.weight
+
+    def mark_down(self, now: float) -> None:
+        self.is_down, self.failure_time, self.silence_deadline = True, now, math.inf
+
+    def record_lag(self, lag: float, start_time: float, now: float) -> None:
+        if self.is_down or start_time < self.diversion_time:
+            return
+        elapsed, self.lag_time = now - self.lag_time, now
+        self.lag *= math.exp(-elapsed / LAG_DECAY_SECONDS)
+        self.lag = max(self.lag + LAG_GAIN * (lag - self.lag), -HEALTHY_LAG)
+        self.needs_probe = lag >= 1
+        if self.lag > SLOW_LAG:
+            self.weight = 0.0 if lag >= MAX_LAG or self.weight / 4 < MIN_WEIGHT else self.weight / 4
+            self.lag, self.diversion_time = (SLOW_LAG + HEALTHY_LAG) / 2, now
+        elif self.lag < HEALTHY_LAG and lag < SLOW_LAG:
+            self.weight = min(self.weight + elapsed * WEIGHT_PER_SECOND, 1.0)
+
+
+@dataclass(eq=False)
+class _Call:
+    """The attempts of one request."""
+
+    duplication: _Duplication
+    first_gateway: _Gateway
+    first_time: float
+    last_gateway: _Gateway
+    # When the last attempt was sent, or refused.
+    last_time: float
+    repeat_count: int = 0
+    is_refused: bool = False
+    # For the two gateways of a probe: None while pending, and infinite after a refusal.
+    probe_latencies: dict[_Gateway, float | None] = field(default_factory=dict)
+
+    def compute_lag(self, mean_latency: float, now: float) -> float | None:
+        """Return how much later the probe's first gateway answered, relative to the latency."""
+        results = list(self.probe_latencies.values())
+        if all(result in {None, math.inf} for result in results):
+            return None
+        first, second = (now - self.first_time if value is None else value for value in results)
+        if math.inf in results:
+            return math.copysign(1, first - second)
+        lag = (first - second) / (max(min(first, second), mean_latency) + LAG_SLACK_SECONDS)
+        if abs(lag) >= MAX_LAG:
+            return math.copysign(MAX_LAG, lag)
+        return None if None in results else lag
+
+
+class _Balancer:
+    """Chooses gateways, and decides when to retry and to hedge. It does no I/O.
+
+    A gateway is judged only against another that got the same request at the same time, in a probe.
+    """
+
+    def __init__(self, gateways: list[_Gateway], now: float) -> None:
+        """`gateways` are in the order of preference."""
+        self.gateways = gateways
+        self._random = random.Random()
+        self._probes: list[_Call] = []
+        self._probe_time = self._update_time = now
+        self._unprobed_count = self._sample_count = 0
+        self._tokens = INITIAL_TOKENS
+        self._mean_latency = self._latency_deviation = 0.0
+
+    def start_call(self, duplication: _Duplication, now: float) -> tuple[_Call, list[_Gateway]]:
+        """Return a new call, and the gateways to send it to."""
+        self._update_state(now)
+        max_weight = max(gateway.get_weight() for gateway in self.gateways)
+        first = max(self.gateways, key=lambda one: one.get_weight() > one.threshold * max_weight)
+        call = _Call(duplication, first, now, first, now)
+        self._unprobed_count += 1
+        elapsed = now - self._probe_time
+        others = [gateway for gateway in self.gateways if gateway is not first]
+        if elapsed < duplication.value or not others or len(self._probes) >= MAX_PROBE_COUNT:
+            return call, [first]
+        degraded = [gateway for gateway in others if gateway.get_weight() < 1]
+        is_suspected = first.needs_probe or first.lag > HEALTHY_LAG
+        is_recovery_due = elapsed >= RECOVERY_PROBE_SECONDS and bool(degraded or first.weight < 1)
+        if self._unprobed_count < REQUESTS_PER_PROBE and not (
+            (is_suspected or is_recovery_due) and self._spend_tokens(1)
+        ):
+            return call, [first]
+        self._probe_time, self._unprobed_count = now, 0
+        if is_recovery_due or self._random.randrange(4) == 0:
+            others = degraded or others
+        elif is_suspected:
+            others = [gateway for gateway in others if gateway not in degraded] or others
+        call.probe_latencies = dict.fromkeys([first, self._random.choice(others)])
+        self._probes.append(call)
+        return call, list(call.probe_latencies)
+
+    def decide_attempt(self, call: _Call, now: float) -> _Gateway | float:
+        """Return a gateway to send `call` to again, or the seconds until the next decision."""
+        self._update_state(now)
+        last = call.last_gateway
+        is_retry = call.is_refused or last.failure_time > call.last_time
+        factor = 1 << min(call.repeat_count, 10)
+        if is_retry:
+            delay = min(MIN_BACKOFF_SECONDS * factor, MAX_BACKOFF_SECONDS)
+        elif call.duplication is _Duplication.HARMFUL or len(self.gateways) == 1:
+            delay = MAX_HEDGE_SECONDS * min(factor, 4)
+        else:
+            factor *= 2 if call.duplication is _Duplication.COSTLY else 1
+            delay = min(self._get_hedge_delay() * factor, MAX_HEDGE_SECONDS)
+        if now < call.last_time + delay:
+            return min(call.last_time + delay - now, POLL_SECONDS)
+
+        def get_rank(one: _Gateway) -> tuple[float, ...]:
+            is_avoided = now < one.refusal_end or one.get_weight() < 1
+            is_first = one is call.first_gateway
+            return one.is_down, one is last, is_avoided, is_first, self._random.random()
+
+        gateway = min(self.gateways, key=get_rank)
+        if not self._spend_tokens(RETRY_COST if is_retry and now >= gateway.refusal_end else 1):
+            return POLL_SECONDS
+        if gateway is last and call.repeat_count % 2:
+            # The gateways that are down may have recovered.
+            gateway = min(self.gateways, key=lambda one: (one is last, self._random.random()))
+        call.last_gateway, call.last_time, call.is_refused = gateway, now, False
+        call.repeat_count += 1
+        return gateway
+
+    def record_status(self, call: _Call, gateway: _Gateway, status: int | None, now: float) -> None:
+        """Record the end of an attempt. `status` is None if its connection failed."""
+        is_refused = status is None or status in RETRIABLE_STATUS_CODES
+        if status is None:
+            gateway.mark_down(now)
+        elif is_refused:
+            gateway.refusal_end = now + REFUSAL_PERIOD_SECONDS
+        else:
+            gateway.answer_time, gateway.is_down, gateway.silence_deadline = now, False, math.inf
+        if call.probe_latencies.get(gateway, 0) is None:
+            call.probe_latencies[gateway] = math.inf if is_refused else now - call.first_time
+        if is_refused and gateway is call.last_gateway and not call.is_refused:
+            call.is_refused, call.last_time = True, now
+
+    def finish_call(self, call: _Call, gateway: _Gateway, now: float) -> None:
+        """Record that `gateway` gave `call` its first result."""
+        self._tokens += TOKENS_PER_ANSWER
+        first = call.first_gateway
+        if gateway is not first:
+            first.needs_probe |= call.repeat_count > 0
+            if first.answer_time <= call.first_time and not first.is_down:
+                silence = max(now - call.first_time, MIN_SILENCE_SECONDS)
+                if first.silence_deadline == math.inf:
+                    first.silence_deadline = now + silence
+        is_last = gateway is call.last_gateway and not call.is_refused
+        latency = now - (call.last_time if is_last else call.first_time)
+        error = min(latency, 2 * self._get_hedge_delay()) - self._mean_latency
+        self._sample_count = min(self._sample_count + 1, LATENCY_SAMPLE_COUNT)
+        self._mean_latency += error / self._sample_count
+        self._latency_deviation += (abs(error) - self._latency_deviation) / self._sample_count
+
+    def _get_hedge_delay(self) -> float:
+        if not self._sample_count:
+            return INITIAL_HEDGE_SECONDS
+        delay = self._mean_latency + max(self._mean_latency, 6 * self._latency_deviation)
+        return min(max(delay, MIN_HEDGE_SECONDS), MAX_HEDGE_SECONDS)
+
+    def _spend_tokens(self, cost: float) -> bool:
+        is_affordable = self._tokens >= cost
+        self._tokens -= cost if is_affordable else 0
+        return is_affordable
+
+    def _update_state(self, now: float) -> None:
+        self._tokens = min(self._tokens + (now - self._update_time) * TOKENS_PER_SECOND, MAX_TOKENS)
+        self._update_time = now
+        probes, self._probes = self._probes, []
+        for call in probes:
+            lag = call.compute_lag(self._mean_latency, now)
+            if lag is None:
+                if now < call.first_time + PROBE_TIMEOUT_SECONDS:
+                    self._probes.append(call)
+                continue
+            first, second = call.probe_latencies
+            for gateway, other, own_lag in ((first, second, lag), (second, first, -lag)):
+                if own_lag <= 0 or now >= other.refusal_end:
+                    gateway.record_lag(own_lag, call.first_time, now)
+        for gateway in self.gateways:
+            if now >= gateway.silence_deadline:
+                gateway.mark_down(now)
+
+
+def _is_remote(address: str) -> bool:
+    """Only an address of this machine can be bound."""
+    try:
+        family, *_, local_address = socket.getaddrinfo(address.rpartition(":")[0].strip("[]"), 0)[0]
+        with socket.socket(family, socket.SOCK_DGRAM) as local_socket:
+            local_socket.bind(local_address)
+    except OSError:
+        return True
+    return False
+
+
+class _Process:
+    """The state of a client in one process. A child process never uses that of its parent."""
+
+    def __init__(self, addresses: Sequence[str]) -> None:
+        shuffled = random.SystemRandom().sample(addresses, len(addresses))
+        gateways = [_Gateway(address) for address in sorted(shuffled, key=_is_remote)]
+        self.balancer = _Balancer(gateways, time.monotonic())
+        self.lock = threading.Lock()
+        # Each is a client id and its last request id.
+        self.idle_identities: list[tuple[str, int]] = []
 
 
 def _decode_bytes(value: Any) -> Any:
@@ -61,7 +317,7 @@ def _decode_bytes(value: Any) -> Any:
 
 
 class MetastoreClient:
-    """Retries each request at one gateway after another.
+    """Prefers a gateway on this machine, avoids slow and failed ones, and retries and hedges.
 
     Threads and forked processes may share a client. Each concurrent call has its own
     connection and client id.
@@ -81,12 +337,12 @@ class MetastoreClient:
         self._tls_context = tls_context
         self._timeout_seconds = timeout_seconds
         self._attempt_timeout_seconds = attempt_timeout_seconds
-        # By process id. There is no lock, because a child could inherit it in the locked state.
-        self._idle_sessions: dict[int, list[_Session]] = {}
+        # By process id. A child could inherit its parent's lock in the locked state.
+        self._processes: dict[int, _Process] = {}
 
     def __getstate__(self) -> dict[str, Any]:
-        """Keep the sessions out of a copied or pickled client."""
-        return {**vars(self), "_idle_sessions": {}}
+        """Keep the connections and ids out of a copied or pickled client."""
+        return {**vars(self), "_processes": {}}
 
     @classmethod
     def open_directory(cls, data_directory: Path, timeout_seconds: float = 30.0) -> MetastoreClient:
@@ -102,11 +358,13 @@ class MetastoreClient:
 
     def close(self) -> None:
         """Close the connections."""
-        self._close_sessions(os.getpid())
+        self._close_process(os.getpid())
 
-    def _close_sessions(self, process_id: int) -> None:
-        for session in self._idle_sessions.pop(process_id, []):
-            session.close()
+    def _close_process(self, process_id: int) -> None:
+        if process := self._processes.pop(process_id, None):
+            for gateway in process.balancer.gateways:
+                for connection in gateway.idle_connections:
+                    connection.close()
 
     def read_keys(self, keys: Sequence[ByteString]) -> list[Item]:
         """Return the items of `keys`, in order, from one point of the log."""
@@ -134,11 +392,18 @@ class MetastoreClient:
             ],
             "writes": [{"key": key, "value": value} for key, value in writes.items()],
         }
-        with self._acquire_session() as session:
-            # With ids from the clock, the store can forget an idle client and still refuse old ids.
-            session.request_id = max(session.request_id + 1, time.time_ns() // 1000)
-            request |= {"client_id": session.client_id, "request_id": session.request_id}
-            response = self._send_request(session, "commit", request)
+        identities = self._get_process().idle_identities
+        try:
+            client_id, request_id = identities.pop()
+        except IndexError:
+            client_id, request_id = str(uuid.uuid4()), 0
+        # With ids from the clock, the store can forget an idle client and still refuse old ids.
+        request_id = max(request_id + 1, time.time_ns() // 1000)
+        try:
+            request |= {"client_id": client_id, "request_id": request_id}
+            response = self.call_procedure("commit", request)
+        finally:
+            identities.append((client_id, request_id))
         return int(response["position"]) if response["status"] == "committed" else None
 
     def call_procedure(self, name: str, request: Mapping[str, object]) -> Any:
@@ -146,27 +411,49 @@ class MetastoreClient:
 
         Raise TimeoutError if no gateway answers in time; a commit may then still take effect.
         """
-        with self._acquire_session() as session:
-            return self._send_request(session, name, request)
+        body = json.dumps(request, default=lambda value: list(memoryview(value))).encode()
+        deadline = time.monotonic() + self._timeout_seconds
+        process = self._get_process()
+        balancer = process.balancer
+        results: queue.SimpleQueue[tuple[_Gateway, int | None, str]] = queue.SimpleQueue()
+        with process.lock:
+            call, targets = balancer.start_call(_classify_request(name, request), time.monotonic())
 
-    @contextmanager
-    def _acquire_session(self) -> Iterator[_Session]:
+        def run_attempt(gateway: _Gateway) -> None:
+            status, text = self._post_request(process, gateway, name, body)
+            with process.lock:
+                balancer.record_status(call, gateway, status, time.monotonic())
+            results.put((gateway, status, text))
+
+        cause = "the gateway did not answer"
+        while True:
+            while targets:
+                threading.Thread(target=run_attempt, args=(targets.pop(),), daemon=True).start()
+            if (remaining := deadline - time.monotonic()) <= 0:
+                raise TimeoutError(f"`{name}` failed for {self._timeout_seconds} s; last, {cause}")
+            with process.lock:
+                decision = balancer.decide_attempt(call, time.monotonic())
+            if isinstance(decision, _Gateway):
+                targets.append(decision)
+                continue
+            try:
+                gateway, status, text = results.get(timeout=min(decision, remaining))
+            except queue.Empty:
+                continue
+            if status == http.client.OK:
+                with process.lock:
+                    balancer.finish_call(call, gateway, time.monotonic())
+                return json.loads(text)
+            cause = f"status {status}: {text.strip()}" if status else f"{gateway.address}: {text}"
+            if status and status not in RETRIABLE_STATUS_CODES:
+                raise RequestRefusedError(f"`{name}` was refused with {cause}")
+
+    def _get_process(self) -> _Process:
         # The id of a parent process may be reused. Closing an inherited socket sends nothing.
-        for process_id in self._idle_sessions.keys() - {os.getpid()}:
-            self._close_sessions(process_id)
-        sessions = self._idle_sessions.setdefault(os.getpid(), [])
-        try:
-            session = sessions.pop()
-        except IndexError:
-            session = _Session([self._create_connection(address) for address in self._addresses])
-        try:
-            yield session
-        except BaseException:
-            # After an interrupt, a connection may still receive the response.
-            session.close()
-            raise
-        finally:
-            sessions.append(session)
+        for process_id in self._processes.keys() - {os.getpid()}:
+            self._close_process(process_id)
+        process = self._processes.get(os.getpid())
+        return process or self._processes.setdefault(os.getpid(), _Process(self._addresses))
 
     def _create_connection(self, address: str) -> http.client.HTTPConnection:
         timeout = self._attempt_timeout_seconds
@@ -174,28 +461,29 @@ class MetastoreClient:
             return http.client.HTTPSConnection(address, timeout=timeout, context=self._tls_context)
         return http.client.HTTPConnection(address, timeout=timeout)
 
-    def _send_request(self, session: _Session, name: str, request: Mapping[str, object]) -> Any:
-        body = json.dumps(request, default=lambda value: list(memoryview(value))).encode()
-        deadline = time.monotonic() + self._timeout_seconds
+    def _post_request(
+        self, process: _Process, gateway: _Gateway, name: str, body: bytes
+    ) -> tuple[int | None, str]:
+        """Return the status and text of the response, or None and the error of the connection."""
         while True:
-            connection = session.connections[0]
+            try:
+                connection, is_reused = gateway.idle_connections.pop(), True
+            except IndexError:
+                connection, is_reused = self._create_connection(gateway.address), False
             try:
                 connection.request("POST", f"/v1/{name}", body)
                 response = connection.getresponse()
                 text = response.read().decode()
             except (OSError, http.client.HTTPException) as error:
-                cause = f"{connection.host}:{connection.port}: {error}"
-            else:
-                if response.status == http.client.OK:
-                    return json.loads(text)
-                cause = f"status {response.status}: {text.strip()}"
-                if response.status not in RETRIABLE_STATUS_CODES:
-                    raise RequestRefusedError(f"`{name}` was refused with {cause}")
-            connection.close()
-            session.connections.append(session.connections.pop(0))
-            if time.monotonic() >= deadline:
-                raise TimeoutError(f"`{name}` failed for {self._timeout_seconds} s; last, {cause}")
-            time.sleep(RETRY_DELAY_SECONDS)
+                connection.close()
+                # A healthy gateway closes idle connections.
+                if is_reused and not isinstance(error, TimeoutError):
+                    continue
+                return None, str(error)
+            gateway.idle_connections.append(connection)
+            if self._processes.get(os.getpid()) is not process:
+                connection.close()
+            return response.status, text
 
 
 def increment_counter(client: MetastoreClient, key: str) -> int:

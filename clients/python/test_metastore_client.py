@@ -7,10 +7,20 @@ import tempfile
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from http import HTTPStatus
 from pathlib import Path
 
 import metastore_client
-from metastore_client import Item, MetastoreClient, RequestRefusedError, increment_counter
+from metastore_client import (
+    Item,
+    MetastoreClient,
+    RequestRefusedError,
+    _Balancer,
+    _Call,
+    _Duplication,
+    _Gateway,
+    increment_counter,
+)
 
 PROTOCOL_DIRECTORY = Path(__file__).resolve().parents[2] / "protocols" / "metastore"
 # Generous, since it only bounds a failing test.
@@ -68,6 +78,15 @@ class ClientTest(unittest.TestCase):
             results = executor.map(increment_repeatedly, [self.create_client() for _ in range(3)])
         self.assertEqual(sorted(count for counts in results for count in counts), [*range(1, 31)])
 
+    def test_silent_gateway_is_hedged_before_the_attempt_times_out(self) -> None:
+        self.client._attempt_timeout_seconds = 2 * TIMEOUT_SECONDS
+        for count, gateway in enumerate(("gateway-0", "gateway-1"), start=1):
+            self.run_cluster_command("pause", gateway)
+            try:
+                self.assertEqual(increment_counter(self.client, "hedged"), count)
+            finally:
+                self.run_cluster_command("resume", gateway)
+
     def write_and_read_keys(self, prefix: str) -> None:
         for key in (f"{prefix}/{index}" for index in range(30)):
             self.assertIsNotNone(self.client.commit_writes({key: key}))
@@ -112,6 +131,53 @@ class ClientTest(unittest.TestCase):
         command = (sys.executable, metastore_client.__file__, self.data_directory, "visits")
         outputs = [subprocess.check_output(command, text=True) for _ in range(2)]
         self.assertEqual(outputs, ["1\n", "2\n"])
+
+
+class BalancerTest(unittest.TestCase):
+    """The policy on a simulated clock. The first gateway is preferred."""
+
+    def simulate_calls(self, fault: tuple[float, int | None], faulty_count: int) -> list[str]:
+        """Return the first gateway of each call. There are 10 a second for 30 s.
+
+        From 2 s to 10 s, `faulty_count` gateways answer with the latency and status of `fault`.
+        """
+        gateways = [_Gateway(name) for name in "abc"]
+        balancer = _Balancer(gateways, 0)
+        choices = []
+        calls: list[_Call] = []
+        responses: dict[int, list[tuple[_Call, _Gateway, int | None]]] = {}
+        for tick in range(3000):
+            now, attempts = tick / 100, []
+            for call, gateway, status in responses.pop(tick, []):
+                balancer.record_status(call, gateway, status, now)
+                if status == HTTPStatus.OK and call in calls:
+                    balancer.finish_call(call, gateway, now)
+                    calls.remove(call)
+            if tick % 10 == 0:
+                call, targets = balancer.start_call(_Duplication.CHEAP, now)
+                calls.append(call)
+                choices.append(targets[0].address)
+                attempts = [(call, gateway) for gateway in targets]
+            for call in calls:
+                decision = balancer.decide_attempt(call, now)
+                if isinstance(decision, _Gateway):
+                    attempts.append((call, decision))
+            for call, gateway in attempts:
+                is_faulty = tick in range(200, 1000) and gateway in gateways[:faulty_count]
+                latency, status = fault if is_faulty else (0.02, HTTPStatus.OK)
+                end_tick = tick + round(latency * 100)
+                responses.setdefault(end_tick, []).append((call, gateway, status))
+        self.assertEqual(calls, [])
+        return choices
+
+    def test_calls_leave_a_slow_silent_refusing_or_dead_gateway_and_return(self) -> None:
+        for fault in ((0.4, 200), (100, 200), (0.01, 503), (0.01, None)):
+            choices = self.simulate_calls(fault, faulty_count=1)
+            self.assertNotIn("a", choices[40:100], fault)
+            self.assertEqual({*choices[:20], *choices[-20:]}, {"a"}, fault)
+
+    def test_slowdown_of_all_gateways_moves_no_call(self) -> None:
+        self.assertEqual({*self.simulate_calls((0.4, 200), faulty_count=3)}, {"a"})
 
 
 if __name__ == "__main__":

@@ -258,6 +258,7 @@ impl Balancer {
         let delay_us = match attempts.duplication {
             _ if is_retry => (MIN_BACKOFF_US << exponent).min(MAX_BACKOFF_US),
             Duplication::Cheap | Duplication::Costly if self.gateways.len() > 1 => {
+                let exponent = exponent + u8::from(attempts.duplication == Duplication::Costly);
                 (self.get_hedge_delay_us() << exponent).min(MAX_HEDGE_DELAY_US)
             }
             _ => MAX_HEDGE_DELAY_US << exponent.min(2),

@@ -82,6 +82,7 @@ pub(crate) struct Environment {
     pub disk: Option<Box<dyn Disk>>,
     pub entry_reads: EntryReads,
     pub is_voting: Option<bool>,
+    pub interruption: Option<&'static str>,
     /// The options to take in checked mode; choices past its end take option 0.
     pub choices: Vec<usize>,
     pub observations: Observations,
@@ -105,6 +106,7 @@ impl Environment {
             disk: None,
             entry_reads: EntryReads::default(),
             is_voting: None,
+            interruption: None,
             choices: Vec::new(),
             observations: Observations::default(),
             is_tracing: false,

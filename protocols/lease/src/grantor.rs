@@ -1,5 +1,6 @@
 //! The local code of a [`Grantor`].
 
+use crate::relay::Lease;
 use crate::{Grantor, LEASE_PREFIX, Terms, Transfer};
 use pavane::prelude::*;
 use two_phase_commit::{Action, Attempt, Blocker, Key, Waiter};
@@ -7,11 +8,11 @@ use two_phase_commit::{Action, Attempt, Blocker, Key, Waiter};
 /// The client id of expiries in the global log. Their request id is the expired token.
 const EXPIRY_CLIENT_ID: &str = "!expiry";
 
-/// The answer to a renewal.
+/// The answer to the renewal of some leases.
 #[pavane::data]
-#[derive(Copy)]
 pub(crate) struct Renewal {
-    pub is_current: bool,
+    /// Those whose token is not current, in order.
+    pub stale_leases: Vec<Lease>,
     /// It may be revealed once this many entries of the shard's log have positions.
     required_count: u64,
 }
@@ -41,31 +42,34 @@ impl Grantor {
         }
     }
 
-    /// Restarts the timer if `token` is current. Returns `None` unless the shard serves.
-    pub(crate) fn renew_lease(
-        &mut self,
-        key: &Key,
-        token: u64,
-        context: &Context,
-    ) -> Option<Renewal> {
+    /// Restarts the timers of the `leases` whose token is current. Returns `None` unless the shard serves.
+    pub(crate) fn renew_leases(&mut self, leases: &[Lease], context: &Context) -> Option<Renewal> {
         if !self.participant.source.is_serving() {
             return None;
         }
-        let is_current = self
-            .participant
-            .get_newest(key)
-            .is_some_and(|(_, version)| version == token);
-        if is_current {
-            self.restart_timer(key.clone(), context);
+        let mut renewal = Renewal {
+            stale_leases: Vec::new(),
+            required_count: 0,
+        };
+        for (key, token) in leases {
+            let is_current =
+                (self.participant.get_newest(key)).is_some_and(|(_, version)| version == *token);
+            if is_current {
+                self.restart_timer(key.clone(), context);
+            }
+            renewal
+                .stale_leases
+                .extend((!is_current).then(|| (key.clone(), *token)));
+            renewal.required_count = renewal
+                .required_count
+                .max(self.participant.get_required_count_of(key));
         }
-        Some(Renewal {
-            is_current,
-            required_count: self.participant.get_required_count_of(key),
-        })
+        renewal.stale_leases.sort_unstable();
+        Some(renewal)
     }
 
     /// Holds once `renewal` may be revealed or, without one, once the shard serves.
-    pub(crate) fn can_answer(&self, renewal: Option<Renewal>) -> Condition {
+    pub(crate) fn can_answer(&self, renewal: &Option<Renewal>) -> Condition {
         match renewal {
             Some(renewal) => self.participant.source.is_covered(renewal.required_count),
             None => self.participant.source.can_serve(),

@@ -1,8 +1,13 @@
 //! The local code of a [`Holder`].
 
+use crate::relay::{Confirmation, Renewals};
 use crate::{Holder, Transfer};
 use pavane::prelude::*;
 use two_phase_commit::{Coordinator, Key, Outcome};
+
+/// A renewal or a handoff is repeated after this fraction of the time to live. That leaves a renewal
+/// six attempts, which reach 32 coordinators.
+const HEDGE_DIVISOR: u32 = 10;
 
 /// A lease as its holder knows it. It may have expired: only a fenced write can tell.
 #[pavane::data]
@@ -54,31 +59,61 @@ pub struct HolderCounters {
     pub loss_count: u64,
 }
 
+/// The latest renewal of the leases with one time to live.
+#[pavane::data]
+#[derive(Default)]
+pub struct Cycle {
+    number: u64,
+    /// The attempts since the last cycle that had an answer.
+    attempt_count: u32,
+    is_answered: bool,
+    /// The count of leases on each shard that has not confirmed.
+    pending_counts: MemberMap<u64>,
+}
+
 impl Holder {
-    /// A holder stays with one coordinator until it times out, which keeps connections few.
-    pub(crate) fn select_coordinator(&mut self, context: &mut Context) -> Member {
-        *self
-            .coordinator
-            .get_or_insert_with(|| context.choose_member(&context.list_members::<Coordinator>()))
+    /// Attempts go to 1, 1, 2, 4, ... further coordinators, and then start over. The order stays,
+    /// which keeps a holder's connections few.
+    pub(crate) fn select_coordinators(
+        &mut self,
+        attempt_index: u32,
+        context: &mut Context,
+    ) -> MemberSet {
+        let members = context.list_members::<Coordinator>();
+        let width = 1 << (attempt_index % (members.len().next_power_of_two().ilog2() + 1));
+        let indices = width / 2..members.len().min(width);
+        while self.coordinators.len() < indices.end {
+            let unused = members.select_members(|member| !self.coordinators.contains(&member));
+            self.coordinators.push(context.choose_member(&unused));
+        }
+        self.coordinators[indices].iter().copied().collect()
     }
 
-    /// Moves to another coordinator, unless an earlier failure of `failed` already has.
-    pub(crate) fn replace_coordinator(&mut self, failed: Member, context: &mut Context) {
-        if self.coordinator == Some(failed) {
-            let others = context.list_members::<Coordinator>().exclude(failed);
-            self.coordinator = (!others.is_empty()).then(|| context.choose_member(&others));
-        }
+    /// Those that it preferred to `coordinator` answered later or not at all, so they become the last.
+    fn prefer_coordinator(&mut self, coordinator: Member) {
+        let index = self
+            .coordinators
+            .iter()
+            .position(|&other| other == coordinator);
+        self.coordinators.rotate_left(index.unwrap_or(0));
     }
 
-    /// Returns the coordinator for a renewal of `key`. If the last one is unanswered it is another,
-    /// because the lease may expire before `coordinator_timeout` does.
-    pub(crate) fn begin_renewal(&mut self, key: &Key, context: &mut Context) -> Member {
-        if let Some(&failed) = self.pending_renewals.get(key) {
-            self.replace_coordinator(failed, context);
-        }
-        let coordinator = self.select_coordinator(context);
-        self.pending_renewals.insert(key.clone(), coordinator);
-        coordinator
+    /// Nobody renews the new token of a handoff until its outcome is known, so it is repeated sooner.
+    pub(crate) fn get_transfer_timeout(&self, transfer: &Transfer, attempt_index: u32) -> Duration {
+        let terms = transfer.token.and(transfer.terms.as_ref());
+        let delay = terms.map(|terms| Duration::from_millis(terms.ttl_ms) / HEDGE_DIVISOR);
+        let factor = 2_u32.saturating_pow(attempt_index.saturating_sub(3));
+        self.coordinator_timeout
+            .min(delay.unwrap_or(Duration::MAX).saturating_mul(factor))
+    }
+
+    /// Returns the known outcome among at most one reply.
+    pub(crate) fn accept_outcome(&mut self, outcomes: MemberMap<Outcome>) -> Option<Outcome> {
+        let coordinator = outcomes
+            .select_members(|_, outcome| *outcome != Outcome::Unknown)
+            .get_single()?;
+        self.prefer_coordinator(coordinator);
+        Some(outcomes[coordinator])
     }
 
     pub(crate) fn add_grant(&mut self, grant: Grant, context: &mut Context) {
@@ -88,34 +123,121 @@ impl Holder {
             .is_none_or(|held| held.token < grant.token)
         {
             context.emit(&grant);
-            self.schedule_renewal(&grant, context);
+            if !self.cycles.contains_key(&grant.ttl_ms) {
+                self.schedule_cycle(grant.ttl_ms, context);
+            }
             self.grants.insert(grant.key.clone(), grant);
         }
     }
 
-    pub(crate) fn remove_grant(&mut self, key: &Key) {
-        self.grants.remove(key);
-        self.pending_renewals.remove(key);
-        self.renewal_timers.cancel(key);
+    fn schedule_cycle(&mut self, ttl_ms: u64, context: &Context) -> &mut Cycle {
+        let ttl = Duration::from_millis(ttl_ms);
+        self.renewal_timers
+            .set(ttl_ms, context.draw_duration(ttl / 4, ttl / 3), context);
+        self.cycles.entry(ttl_ms).or_default()
     }
 
-    /// Leaves time for two more tries before the lease expires.
-    pub(crate) fn schedule_renewal(&mut self, grant: &Grant, context: &Context) {
-        let ttl = Duration::from_millis(grant.ttl_ms);
-        self.renewal_timers.set(
-            grant.key.clone(),
-            context.draw_duration(ttl / 4, ttl / 3),
+    fn iter_grants(&self, ttl_ms: u64) -> impl Iterator<Item = &Grant> {
+        let grants = self.grants.values().chain(self.departing_grants.values());
+        grants.filter(move |grant| grant.ttl_ms == ttl_ms)
+    }
+
+    /// Returns whether it has a lease with `ttl_ms` to renew.
+    pub(crate) fn begin_cycle(&mut self, ttl_ms: u64, context: &Context) -> bool {
+        let mut pending_counts = MemberMap::new();
+        for grant in self.iter_grants(ttl_ms) {
+            *pending_counts.get_or_default(grant.shard) += 1;
+        }
+        if pending_counts.is_empty() {
+            self.cycles.remove(&ttl_ms);
+            self.hedge_timers.cancel(&ttl_ms);
+            return false;
+        }
+        let cycle = self.schedule_cycle(ttl_ms, context);
+        *cycle = Cycle {
+            number: cycle.number + 1,
+            attempt_count: if cycle.is_answered {
+                0
+            } else {
+                cycle.attempt_count
+            },
+            is_answered: false,
+            pending_counts,
+        };
+        true
+    }
+
+    /// Returns the coordinators of the cycle's next attempt.
+    pub(crate) fn begin_attempt(&mut self, ttl_ms: u64, context: &mut Context) -> MemberSet {
+        self.hedge_timers.set(
+            ttl_ms,
+            Duration::from_millis(ttl_ms) / HEDGE_DIVISOR,
             context,
         );
+        let cycle = self.cycles.entry(ttl_ms).or_default();
+        let attempt_index = cycle.attempt_count;
+        cycle.attempt_count = attempt_index.wrapping_add(1);
+        // After an answer the fault is probably a shard's, so one further coordinator is enough.
+        let attempt_index = if cycle.is_answered {
+            attempt_index % 2
+        } else {
+            attempt_index
+        };
+        self.select_coordinators(attempt_index, context)
     }
 
-    pub(crate) fn handle_renewal(&mut self, grant: &Grant, is_renewed: bool) {
-        self.pending_renewals.remove(&grant.key);
-        if is_renewed {
-            self.counters.renewal_count += 1;
-        } else if self.grants.get(&grant.key) == Some(grant) {
-            self.remove_grant(&grant.key);
-            self.counters.loss_count += 1;
+    pub(crate) fn list_renewals(&self, ttl_ms: u64) -> Renewals {
+        let (cycle, mut leases) = (&self.cycles[&ttl_ms], MemberMap::<Vec<_>>::new());
+        for grant in self.iter_grants(ttl_ms) {
+            if cycle.pending_counts.get(grant.shard).is_some() {
+                leases
+                    .get_or_default(grant.shard)
+                    .push((grant.key.clone(), grant.token));
+            }
+        }
+        Renewals {
+            ttl_ms,
+            cycle_number: cycle.number,
+            leases,
+        }
+    }
+
+    pub(crate) fn handle_confirmation(&mut self, relay: Member, confirmation: &Confirmation) {
+        let Confirmation {
+            ttl_ms,
+            cycle_number,
+            stale_leases,
+        } = confirmation;
+        for (key, token) in stale_leases.list_sorted_values().into_iter().flatten() {
+            if self
+                .grants
+                .get(key)
+                .is_some_and(|grant| grant.token == *token)
+            {
+                self.grants.remove(key);
+                self.counters.loss_count += 1;
+            }
+        }
+        let cycle = self.cycles.get_mut(ttl_ms);
+        let Some(cycle) =
+            cycle.filter(|cycle| cycle.number == *cycle_number && !stale_leases.is_empty())
+        else {
+            return;
+        };
+        let renewal_counts = cycle.pending_counts.map_values(|shard, count| {
+            stale_leases
+                .get(shard)
+                .map_or(0, |stale| count.saturating_sub(stale.len() as u64))
+        });
+        self.counters.renewal_count += renewal_counts.list_sorted_values().into_iter().sum::<u64>();
+        cycle
+            .pending_counts
+            .retain(|shard, _| stale_leases.get(shard).is_none());
+        if cycle.pending_counts.is_empty() {
+            self.hedge_timers.cancel(ttl_ms);
+        }
+        if !std::mem::replace(&mut cycle.is_answered, true) {
+            self.prefer_coordinator(relay);
         }
     }
 }

@@ -7,6 +7,7 @@
 mod grantor;
 mod holder;
 mod record;
+mod relay;
 mod scenarios;
 
 pub use holder::{Grant, HolderCounters};
@@ -14,9 +15,11 @@ pub use record::{LEASE_PREFIX, Terms, Transfer, get_lease_key};
 pub use scenarios::{describe_system, list_scenarios, nodes};
 
 use grantor::Renewal;
+use holder::Cycle;
 use pavane::prelude::*;
+use relay::{Confirmation, Lease, OpenRound, Renewals, Round};
 use std::collections::BTreeMap;
-use two_phase_commit::{Action, Attempt, Blocker, Commit, Failures, Key, Outcome, Waiter};
+use two_phase_commit::{Action, Attempt, Blocker, Failures, Key, Outcome, Waiter};
 
 choreography! {
     protocol Leasing;
@@ -31,22 +34,36 @@ choreography! {
         expiry_timers: Timers<Key>,
     }
 
+    /// Batches the renewals of holders. Each role that includes a [`Coordinator`] must include it too.
+    role Relay[] {
+        /// The rounds that still take renewals, by their delay in milliseconds.
+        open_rounds: BTreeMap<u64, OpenRound>,
+        /// The rounds that holders wait for, by number.
+        rounds: BTreeMap<u64, Round>,
+        /// The number of the last round.
+        round_count: u64,
+    }
+
     /// Holds leases and renews them. A restart makes it forget them, and they expire.
     role Holder[] {
         /// The leases that it believes to hold, by key.
         grants: BTreeMap<Key, Grant>,
-        /// One timer for each of `grants`.
-        renewal_timers: Timers<Key>,
-        /// The coordinator in use.
-        coordinator: Option<Member>,
-        /// The coordinator of each lease's last renewal, until that is answered.
-        pending_renewals: BTreeMap<Key, Member>,
+        /// The leases that it is handing off. It renews them until the handoff has an outcome.
+        departing_grants: BTreeMap<Key, Grant>,
+        /// All leases with one time to live are renewed together. This and the timers are by `ttl_ms`.
+        cycles: BTreeMap<u64, Cycle>,
+        /// Start the next cycle.
+        renewal_timers: Timers<u64>,
+        /// Repeat the unconfirmed renewals of a cycle at further coordinators.
+        hedge_timers: Timers<u64>,
+        /// The coordinators that it has used, the preferred one first.
+        coordinators: Vec<Member>,
         /// What it has done since its start.
         counters: HolderCounters,
         /// The longest wait for a coordinator.
         parameter coordinator_timeout: Duration = Duration::from_secs(3),
-        /// The number of coordinators that are tried for one commit.
-        parameter coordinator_limit: u32 = 3,
+        /// The number of attempts of one commit.
+        parameter coordinator_limit: u32 = 8,
     }
 
     // Expiry and renewal, at the shard of the lease.
@@ -79,22 +96,26 @@ choreography! {
         grantor.{ self.participant.locks.remove_waiter(&expiry, waiter, context); }
     }
 
+    /// Restarts the timers of `leases`. Returns those whose token is not current, or `None` after a timeout.
+    procedure confirm_leases(leases: Vec<Lease>) -> Option<Vec<Lease>> at grantor: Grantor {
+        let mut renewal: Option<Renewal> = grantor.(self.renew_leases(&leases, context));
+        while grantor.(renewal.is_none() || !self.can_answer(&renewal).is_ready()) {
+            wait grantor.(self.can_answer(&renewal)) timeout (self.participant.wait_timeout) else {
+                return grantor.(None);
+            }
+            grantor.{ renewal = renewal.take().or_else(|| self.renew_leases(&leases, context)); }
+        }
+        return grantor.(renewal.map(|renewal| renewal.stale_leases));
+    }
+
     /// Extends a lease. Returns whether `token` is current, or `None` if the retries run out.
     procedure renew(shard: Member, key: Key, token: u64) -> Option<bool> at coordinator: Coordinator {
         let mut failures: Failures = coordinator.(Failures::default());
         while coordinator.(self.can_attempt(failures)) {
             let grantor: Grantor = coordinator.(shard);
-            coordinator.((key.clone(), token)) -> grantor.lease: (Key, u64);
-
-            let mut renewal: Option<Renewal> = grantor.(self.renew_lease(&lease.0, lease.1, context));
-            while grantor.(renewal.is_none() || !self.can_answer(renewal).is_ready()) {
-                wait grantor.(self.can_answer(renewal)) timeout (self.participant.wait_timeout) else {
-                    grantor.{ renewal = None; }
-                    break;
-                }
-                grantor.{ renewal = renewal.or_else(|| self.renew_lease(&lease.0, lease.1, context)); }
-            }
-            grantor.(renewal.map(|renewal| renewal.is_current))? -> coordinator.is_current: bool
+            coordinator.((key.clone(), token)) -> grantor.lease: Lease;
+            let stale_leases: Option<Vec<Lease>> = call confirm_leases(vec![lease]) at grantor;
+            grantor.(stale_leases.map(|leases| leases.is_empty()))? -> coordinator.is_current: bool
                 timeout (self.get_reply_timeout(failures)) else {
                     coordinator.{ failures.count_missing_reply(); }
                     continue;
@@ -104,30 +125,46 @@ choreography! {
         return coordinator.(None);
     }
 
+    /// Sends each shard the renewals that arrive within `delay_ms`. Holders repeat those that are lost.
+    procedure run_round(delay_ms: u64) at relay: Relay {
+        sleep relay.(Duration::from_millis(delay_ms));
+        let round: OpenRound = relay.(self.open_rounds.remove(&delay_ms).expect("the caller opened it"));
+        let grantors: [Grantor] = relay.(round.leases.list_members());
+        relay.(|shard| (round.number, round.leases[shard].clone())) -> grantors.batch: (u64, Vec<Lease>);
+        let number: u64 = grantors.(batch.0);
+        let stale_leases: Option<Vec<Lease>> = call confirm_leases(batch.1) at grantors;
+
+        // A second name for the relay, so that a shard that does not answer delays no other.
+        let receiver: Relay = grantors.(relay);
+        grantors.(stale_leases.map(|leases| (number, context.get_member(), leases)))?
+            -> receiver.answer: (u64, Member, Vec<Lease>);
+        receiver.{ self.record_answer(answer.0, answer.1, answer.2, context); }
+    }
+
     // The holder, which reaches the shard through a coordinator.
 
-    /// Runs a commit on one shard through a coordinator, or through another after a timeout.
-    procedure submit_commit(shard: Member, commit: Commit) -> Outcome at holder: Holder {
+    /// Commits `transfer` through the preferred coordinator, and through more of them while no outcome comes.
+    procedure submit_transfer(shard: Member, transfer: Transfer) -> Outcome at holder: Holder {
         let mut attempt_count: u32 = holder.(0);
         while holder.(attempt_count < self.coordinator_limit) {
-            holder.{ attempt_count += 1; }
-            let coordinator: Coordinator = holder.(self.select_coordinator(context));
-            holder.((shard, Attempt::new(commit.clone(), Action::Apply)))
-                -> coordinator.request: (Member, Attempt);
+            let coordinators: [Coordinator] = holder.(self.select_coordinators(attempt_count, context));
+            holder.((shard, Attempt::new(transfer.to_commit(), Action::Apply)))
+                -> coordinators.request: (Member, Attempt);
             let outcome: Outcome =
-                call two_phase_commit::commit_on_shard(request.0, request.1) at coordinator;
-            coordinator.(outcome) -> holder.outcome: Outcome timeout (self.coordinator_timeout) else {
-                holder.{ self.replace_coordinator(coordinator, context); }
-                continue;
+                call two_phase_commit::commit_on_shard(request.0, request.1) at coordinators;
+            coordinators.(outcome) -> holder.outcomes: Outcome
+                until any or timeout (self.get_transfer_timeout(&transfer, attempt_count));
+            if let Some(outcome) = holder.(self.accept_outcome(outcomes.into_map())) {
+                return holder.(outcome);
             }
-            return holder.(outcome);
+            holder.{ attempt_count += 1; }
         }
         return holder.(Outcome::Unknown);
     }
 
     /// Acquires a free lease on `shard`, and returns whether it did.
     procedure acquire(shard: Member, transfer: Transfer) -> bool at holder: Holder {
-        let outcome: Outcome = call submit_commit(shard, transfer.to_commit()) at holder;
+        let outcome: Outcome = call submit_transfer(shard, transfer) at holder;
         if let Some(grant) = holder.(Grant::from_outcome(shard, &transfer, outcome)) {
             holder.{
                 self.counters.acquisition_count += 1;
@@ -141,8 +178,9 @@ choreography! {
     /// Moves a lease to `recipient` in one commit, so that it is never free, and passes it the new
     /// token. Returns whether it did; the holder gives the lease up either way.
     procedure hand_off(shard: Member, transfer: Transfer, recipient: Member) -> bool at holder: Holder {
-        holder.{ self.remove_grant(&transfer.key); }
-        let outcome: Outcome = call submit_commit(shard, transfer.to_commit()) at holder;
+        holder.{ self.departing_grants.extend(self.grants.remove_entry(&transfer.key)); }
+        let outcome: Outcome = call submit_transfer(shard, transfer) at holder;
+        holder.{ self.departing_grants.remove(&transfer.key); }
         if let Some(grant) = holder.(Grant::from_outcome(shard, &transfer, outcome)) {
             let successor: Holder = holder.(recipient);
             holder.(grant) -> successor.grant: Grant;
@@ -156,22 +194,43 @@ choreography! {
 
     /// Frees a lease before it expires.
     procedure release(shard: Member, transfer: Transfer) -> Outcome at holder: Holder {
-        holder.{ self.remove_grant(&transfer.key); }
-        let outcome: Outcome = call submit_commit(shard, transfer.to_commit()) at holder;
+        holder.{ self.grants.remove(&transfer.key); }
+        let outcome: Outcome = call submit_transfer(shard, transfer) at holder;
         return holder.(outcome);
     }
 
-    /// Renews a held lease. The next renewal does not wait for this one.
-    on timer renew_grant(key: Key) at holder: Holder from self.renewal_timers {
-        let grant: Grant = holder.(self.grants[&key].clone());
-        holder.{ self.schedule_renewal(&grant, context); }
-        let coordinator: Coordinator = holder.(self.begin_renewal(&key, context));
-        holder.(grant) -> coordinator.grant: Grant;
-        let answer: Option<bool> = call renew(grant.shard, grant.key, grant.token) at coordinator;
-        coordinator.(answer)? -> holder.is_renewed: bool timeout (self.coordinator_timeout) else {
-            holder.{ self.replace_coordinator(coordinator, context); }
-            return;
+    /// Renews the held leases with `ttl_ms`. The next cycle does not wait for this one.
+    on timer renew_grant(ttl_ms: u64) at holder: Holder from self.renewal_timers {
+        if holder.(self.begin_cycle(ttl_ms, context)) {
+            call send_renewals(ttl_ms) at holder;
         }
-        holder.{ self.handle_renewal(&grant, is_renewed); }
+    }
+
+    on timer hedge_renewals(ttl_ms: u64) at holder: Holder from self.hedge_timers {
+        call send_renewals(ttl_ms) at holder;
+    }
+
+    /// Sends the unconfirmed renewals of a cycle to the next coordinators. A late answer still counts.
+    procedure send_renewals(ttl_ms: u64) at holder: Holder {
+        let relays: [Relay] = holder.(self.begin_attempt(ttl_ms, context));
+        holder.(self.list_renewals(ttl_ms)) -> relays.renewals: Renewals;
+        if relays.(!self.open_rounds.contains_key(&renewals.get_delay_ms())) {
+            spawn run_round(renewals.get_delay_ms()) at relays;
+        }
+        let number: u64 = relays.(self.join_round(&renewals));
+
+        // A partial answer shows that the relay works, and leaves only the slow shards to be repeated.
+        wait relays.(self.is_answered(number, &renewals)) timeout (Duration::from_millis(renewals.ttl_ms) / 12) else {
+            let early_receiver: Holder = relays.(holder);
+            relays.((context.get_member(), self.create_confirmation(number, &renewals)))
+                -> early_receiver.answer: (Member, Confirmation);
+            early_receiver.{ self.handle_confirmation(answer.0, &answer.1); }
+            wait relays.(self.is_answered(number, &renewals)) timeout (Duration::from_millis(renewals.ttl_ms) / 4) else {}
+        }
+        let receiver: Holder = relays.(holder);
+        relays.((context.get_member(), self.create_confirmation(number, &renewals)))
+            -> receiver.answer: (Member, Confirmation);
+        relays.{ self.leave_round(number); }
+        receiver.{ self.handle_confirmation(answer.0, &answer.1); }
     }
 }

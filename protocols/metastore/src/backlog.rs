@@ -17,6 +17,10 @@ pub struct Backlog {
 }
 
 impl Backlog {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.total_count == 0
+    }
+
     /// Counts a request to the distinct shards at `shard_indices`, or refuses it.
     #[inline(always)]
     pub(crate) fn add_request(

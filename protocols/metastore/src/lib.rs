@@ -62,6 +62,8 @@ choreography! {
     role Gateway[] {
         /// Drives commits and reads.
         include coordinator: two_phase_commit::Coordinator,
+        /// Batches the renewals of storage nodes.
+        include relay: lease::Relay,
         /// The single-key reads and single-shard commits in progress.
         batches: Batches,
         /// The commits on several shards in progress.
@@ -93,6 +95,8 @@ choreography! {
         is_releasing: bool,
         /// The last request id that it used.
         request_count: u64,
+        /// The holder's `loss_count` when the lost leases were last scheduled.
+        handled_loss_count: u64,
     }
 
     node shard { Leader, Replica, replicated Shard }
@@ -348,6 +352,13 @@ choreography! {
         gateway.{ self.query_pacer.end_turn(ticket, context); }
     }
 
+    /// Notices within a few intervals that the requests in progress cannot reach the cluster.
+    on timer watch_contact at gateway: Gateway every (self.coordinator.subscriber.contact_interval)
+        when (!self.commit_backlog.is_empty() || !self.read_backlog.is_empty() || self.coordinator.subscriber.is_contact_due())
+    {
+        call sequencer::check_contact() at gateway;
+    }
+
     /// Returns the numbers of shards and nodes.
     on request describe_store() -> StoreDescription at gateway: Gateway {
         return gateway.(StoreDescription {
@@ -540,6 +551,10 @@ choreography! {
                 self.policies.remove(&key);
             }
         }
+    }
+
+    on condition recover_leases at storage: Storage when (self.holder.counters.loss_count != self.handled_loss_count) {
+        storage.{ self.schedule_lost_leases(context); }
     }
 
     /// Acquires, hands off or releases one lease of a storage node.

@@ -72,7 +72,7 @@ impl Gateway {
         context: &Context,
     ) -> Result<(), Refusal> {
         let subscriber = &self.coordinator.subscriber;
-        if subscriber.mismatches.is_empty() {
+        if !subscriber.may_refuse() {
             return Ok(());
         }
         let shards: MemberSet = keys

@@ -15,8 +15,6 @@ const START_SPREAD: Duration = Duration::from_millis(200);
 pub struct Policy {
     ttl_ms: u64,
     handoff_interval_ms: Option<u64>,
-    /// The time from the next rotation to the handoff.
-    remaining_ms: u64,
 }
 
 /// A change of the storage nodes' leases.
@@ -56,7 +54,6 @@ impl Instruction {
             Policy {
                 ttl_ms,
                 handoff_interval_ms,
-                remaining_ms: 0,
             },
         ))
     }
@@ -184,7 +181,6 @@ impl Storage {
                 Some(Policy {
                     ttl_ms,
                     handoff_interval_ms: Some(_),
-                    remaining_ms: 0,
                 }),
             ) => Rotation::HandOff(create_transfer(Some(get_successor(context)), ttl_ms)),
             (Some(_), None) => Rotation::Release(create_transfer(None, 0)),
@@ -198,26 +194,37 @@ impl Storage {
 
     /// Sets the time of the next rotation of the lease `key`, if this node is responsible for it.
     pub(crate) fn schedule_rotation(&mut self, key: Key, context: &Context) {
-        let Some(policy) = self.policies.get_mut(&key) else {
+        let Some(policy) = self.policies.get(&key) else {
             return;
         };
-        let draw_delay = |mean: Duration| context.draw_duration(mean / 2, mean * 3 / 2);
-        let remaining_ms = std::mem::take(&mut policy.remaining_ms);
-        let delay = match (self.is_releasing, self.holder.grants.contains_key(&key)) {
-            (true, _) => draw_delay(START_SPREAD),
-            (false, false) => draw_delay(Duration::from_millis(policy.ttl_ms) / 4),
-            // The wait for a handoff is split, so that a lost lease is soon acquired again.
-            (false, true) => {
-                let interval_ms = policy.handoff_interval_ms.unwrap_or(policy.ttl_ms);
-                let total_ms = match remaining_ms {
-                    0 => draw_delay(Duration::from_millis(interval_ms)).as_millis() as u64,
-                    _ => remaining_ms,
-                };
-                let delay_ms = total_ms.min(policy.ttl_ms.div_ceil(2));
-                policy.remaining_ms = total_ms - delay_ms;
-                Duration::from_millis(delay_ms.max(1))
-            }
+        let mean_delay = match (
+            self.is_releasing,
+            self.holder.grants.contains_key(&key),
+            policy.handoff_interval_ms,
+        ) {
+            (true, ..) => START_SPREAD,
+            (false, false, _) => Duration::from_millis(policy.ttl_ms) / 4,
+            (false, true, Some(interval_ms)) => Duration::from_millis(interval_ms),
+            (false, true, None) => return,
         };
-        self.rotation_timers.set(key, delay, context);
+        self.rotation_timers.set(
+            key,
+            context.draw_duration(mean_delay / 2, mean_delay * 3 / 2),
+            context,
+        );
+    }
+
+    /// Schedules the acquisition of the leases that it has lost.
+    pub(crate) fn schedule_lost_leases(&mut self, context: &Context) {
+        self.handled_loss_count = self.holder.counters.loss_count;
+        let lost_keys = self.policies.iter().filter(|(key, policy)| {
+            // With handoffs, a lease without a timer is in the middle of its rotation.
+            let is_waiting =
+                policy.handoff_interval_ms.is_none() || self.rotation_timers.is_set(key);
+            is_waiting && !self.holder.grants.contains_key(*key)
+        });
+        for key in Vec::from_iter(lost_keys.map(|(key, _)| key.clone())) {
+            self.schedule_rotation(key, context);
+        }
     }
 }

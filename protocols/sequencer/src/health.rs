@@ -5,6 +5,9 @@ use pavane::prelude::*;
 
 /// A subscriber with a problem probes this many times as often.
 const RETRY_FACTOR: u32 = 10;
+/// A healthy subscriber probes this many sources in each `probe_interval`, on average.
+const SOURCES_PER_INTERVAL: u32 = 8;
+pub(crate) const CONTACT_PROBLEM: &str = "this node cannot reach the cluster";
 const MAX_LISTED_COUNT: usize = 8;
 
 /// Whether a source or the sequencer serves, and why not.
@@ -41,13 +44,27 @@ pub(crate) fn format_members(members: &MemberSet, context: &Context) -> String {
 }
 
 impl Subscriber {
-    /// Refuses a request if the last probe found that the sequencer, or a source that `is_needed`,
-    /// waits for an operator.
+    /// Returns false if [`Self::verify_health`] accepts every request.
+    #[inline]
+    pub fn may_refuse(&self) -> bool {
+        self.contact.is_lost || !self.mismatches.is_empty()
+    }
+
+    pub(crate) fn report_problem(&self, context: &mut Context) {
+        let problem = self.contact.is_lost.then(|| CONTACT_PROBLEM.to_owned());
+        context.set_problem(problem.or_else(|| self.probe_problem.clone()));
+    }
+
+    /// Refuses a request if it cannot reach the cluster, or if the last probe found that the sequencer,
+    /// or a source that `is_needed`, waits for an operator.
     pub fn verify_health(
         &self,
         is_needed: impl Fn(Member) -> bool,
         context: &Context,
     ) -> Result<(), Refusal> {
+        if self.contact.is_lost {
+            return Err(Refusal::new(RefusalKind::Unavailable, CONTACT_PROBLEM));
+        }
         if self.mismatches.is_empty() {
             return Ok(());
         }
@@ -93,12 +110,20 @@ impl Subscriber {
         } else {
             None
         };
-        let factor = if problem.is_some() { RETRY_FACTOR } else { 1 };
-        self.probe_timer.set(self.probe_interval / factor, context);
+        let delay = match problem {
+            Some(_) => self.probe_interval / RETRY_FACTOR,
+            None => {
+                self.probe_interval
+                    * (context.count_members::<Source>() as u32).div_ceil(SOURCES_PER_INTERVAL)
+            }
+        };
+        self.probe_timer.set(delay, context);
+        self.contact.is_due |= silent == members;
         // A failover loses one probe, and no request.
         let was_healthy = std::mem::replace(&mut self.is_healthy, problem.is_none());
         if !was_healthy || !self.mismatches.is_empty() {
-            context.set_problem(problem);
+            self.probe_problem = problem;
+            self.report_problem(context);
         }
     }
 }

@@ -13,6 +13,7 @@
 
 mod batch;
 mod comparison;
+mod contact;
 mod health;
 mod ledger;
 mod proposals;
@@ -24,6 +25,7 @@ mod types;
 
 pub use batch::Batch;
 pub use comparison::Sessions;
+pub use contact::Contact;
 pub use health::Health;
 pub use ledger::{Cut, Ledger};
 pub use scenarios::{describe_system, list_scenarios, nodes};
@@ -133,9 +135,17 @@ choreography! {
         mismatches: MemberMap<String>,
         /// Whether all of them served at the last probe.
         is_healthy: bool,
+        /// What it last reported because of a probe.
+        probe_problem: Option<String>,
+        /// Whether it can reach the cluster.
+        contact: Contact,
+        /// The time between two calls of `check_contact`.
+        parameter contact_interval: Duration = Duration::from_millis(100),
+        /// The number of unanswered pings after which it refuses requests.
+        parameter contact_limit: u64 = 3,
         /// Starts `probe`.
         probe_timer: Timer,
-        /// The time between two probes, and half the wait for their answers.
+        /// The time between two probes for each 8 sources, and half the wait for their answers.
         parameter probe_interval: Duration = Duration::from_millis(500),
         /// The longest wait for a cut.
         parameter cut_timeout: Duration = Duration::from_millis(500),
@@ -281,7 +291,8 @@ choreography! {
 
     on start start_subscriber at subscriber: Subscriber {
         subscriber.{
-            context.set_problem(Some("waiting for the first answers to its probe".into()));
+            self.probe_problem = Some("waiting for the first answers to its probe".into());
+            self.report_problem(context);
             self.probe_timer.set(Duration::ZERO, context);
         }
     }
@@ -296,6 +307,33 @@ choreography! {
             let sequencer_health: Option<Health> = call probe_sequencer() at subscriber;
         }
         subscriber.{ self.handle_probe(replies.into_map(), sequencer_health, context); }
+    }
+
+    /// Pings the sequencer, and everyone if the last ping has no answer. The including role calls it
+    /// each `contact_interval` while it has requests in progress, or while `is_contact_due`.
+    procedure check_contact() at subscriber: Subscriber {
+        let number: u64 = subscriber.(self.begin_ping(context));
+        let sequencer: Sequencer = subscriber.(context.get_single_member::<Sequencer>());
+        subscriber.(number) -> sequencer.number: u64;
+        // Further names for the subscriber, so that an answer counts however late it is.
+        let sequencer_receiver: Subscriber = sequencer.(subscriber);
+        sequencer.(number) -> sequencer_receiver.number: u64;
+        sequencer_receiver.{ self.confirm_contact(number, context); }
+
+        if subscriber.(self.contact.is_in_doubt()) {
+            let sources: [Source] = subscriber.(context.list_members::<Source>());
+            subscriber.(number) -> sources.number: u64;
+            let source_receiver: Subscriber = sources.(subscriber);
+            sources.(number) -> source_receiver.number: u64;
+            source_receiver.{ self.confirm_contact(number, context); }
+
+            // All groups may be electing leaders at once, and then only the other subscribers answer.
+            let peers: [Subscriber] = subscriber.(context.list_members::<Subscriber>());
+            subscriber.(number) -> peers.number: u64;
+            let peer_receiver: Subscriber = peers.(subscriber);
+            peers.((context.get_member(), number)) -> peer_receiver.answer: (Member, u64);
+            peer_receiver.{ self.add_witness(answer.0, answer.1); }
+        }
     }
 
     procedure probe_sequencer() -> Option<Health> at subscriber: Subscriber {

@@ -3,6 +3,7 @@
 mod bench;
 mod client_errors;
 mod commands;
+mod contact;
 mod durability;
 mod http;
 mod leadership;

@@ -206,6 +206,12 @@ impl Context<'_> {
         self.services.problem = problem;
     }
 
+    /// Refuses the node's running requests as `Unknown`, so that their clients go elsewhere. Their frames
+    /// continue, and their responses are dropped. To the checker that is a loss of those responses.
+    pub fn interrupt_requests(&mut self, cause: &'static str) {
+        self.environment.interruption = Some(cause);
+    }
+
     /// Returns the name of `member` in `pavane cluster status`, for problems and error messages only.
     /// The checker gets only the node kind, because it permutes members.
     pub fn format_member(&self, member: Member) -> String {

@@ -224,6 +224,11 @@ impl Node {
         self.environment.is_voting
     }
 
+    /// Returns what a role has passed to `Context::interrupt_requests` since the last call.
+    pub fn take_interruption(&mut self) -> Option<&'static str> {
+        self.environment.interruption.take()
+    }
+
     /// Returns why this build cannot read its group's entries, or the first problem that a role has
     /// passed to `Context::set_problem`.
     pub fn get_problem(&self) -> Option<&str> {

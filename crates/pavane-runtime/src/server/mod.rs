@@ -249,6 +249,10 @@ impl Server {
             }
         }
         self.clients.send_responses(&mut self.connections, self.now);
+        if let Some(cause) = self.node.take_interruption() {
+            self.clients
+                .interrupt_requests(&mut self.connections, cause);
+        }
     }
 
     fn get_next_deadline(&self) -> Option<Duration> {

@@ -23,6 +23,11 @@ choreography! {
     use role two_phase_commit::Coordinator;
     use role sequencer::Sequencer;
 
+    role Gateway[] {
+        include coordinator: two_phase_commit::Coordinator,
+        include relay: crate::Relay,
+    }
+
     role LeaseShard {
         include grantor: crate::Grantor,
     }
@@ -41,7 +46,7 @@ choreography! {
         include subscriber: sequencer::Subscriber,
     }
 
-    node coordinator { Coordinator }
+    node coordinator { Gateway }
     node sequencer { Sequencer }
     node lease_shard { LeaseShard }
     node data_shard { DataShard }

@@ -5,7 +5,7 @@ mod driver;
 
 pub use driver::{describe_system, nodes};
 
-use crate::{Grant, Grantor, LEASE_PREFIX};
+use crate::{Grant, Grantor, Holder, LEASE_PREFIX};
 use driver::{FencedWrite, StaleToken, take_lease};
 use pavane::checker::prelude::*;
 use std::collections::BTreeSet;
@@ -52,6 +52,32 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .limit_starts("renew_grant", 1)
             .limit_starts("pass_lease", 1)
             .limit_timeouts(2),
+        create_scenario("hedged-renewal", 1)
+            .add_nodes(nodes::coordinator(), 1)
+            .limit_starts("renew_grant", 1)
+            .limit_starts("hedge_renewals", 1)
+            .limit_starts("expire", 1)
+            .limit_timeouts(1)
+            .expect_node("the holder learns of the expiry", |node| {
+                node.get_role::<Holder>()
+                    .is_some_and(|holder| holder.counters.loss_count > 0)
+            }),
+        create_scenario("shared-round", 1)
+            .limit_starts("renew_grant", 2)
+            .limit_timeouts(2),
+        create_scenario("hedged-handoff", 2)
+            .add_nodes(nodes::coordinator(), 1)
+            .set_parameter("coordinator_limit", 2)
+            .limit_starts("pass_lease", 1)
+            .limit_timeouts(1),
+        // The answer about the first token can arrive after the lease has come back with the third.
+        create_scenario("late-confirmation", 2)
+            .limit_starts("renew_grant", 1)
+            .limit_starts("pass_lease", 2)
+            .add_node_invariant("no lease is lost without an expiry or a timeout", |node| {
+                node.get_role::<Holder>()
+                    .is_none_or(|holder| holder.counters.loss_count == 0)
+            }),
         create_race("fourteen-nodes", 10, 0),
         add_handoffs(create_wide_writes("wide-write", 1, 1)),
         add_handoffs(create_wide_writes("two-wide-writes", 2, 0)).set_suite(Suite::Nightly),

@@ -202,6 +202,21 @@ fn list_plain_scenarios() -> Vec<Scenario> {
             )
             .limit_starts("probe", 1)
             .allow_restarts("shard", 1, &[Disk::Intact, Disk::Old, Disk::Empty]),
+        create_plain_store("lost-contact", 1, 1)
+            .set_parameter("contact_limit", 1)
+            .add_request("gateway", create_commit(1, &[], &[0]))
+            .add_request("gateway", create_read(&[0]))
+            .limit_starts("watch_contact", 2)
+            .expect_node("the gateway refuses requests", |node| {
+                node.get_role::<sequencer::Subscriber>()
+                    .is_some_and(sequencer::Subscriber::may_refuse)
+            })
+            .add_node_invariant("a gateway that refuses requests keeps pinging", |node| {
+                node.get_role::<sequencer::Subscriber>()
+                    .is_none_or(|subscriber| {
+                        !subscriber.may_refuse() || subscriber.is_contact_due()
+                    })
+            }),
         create_plain_store("snapshot-after-restart", 1, 2)
             .add_request("gateway", transaction())
             .add_request("gateway", create_read(&[0, 1]))

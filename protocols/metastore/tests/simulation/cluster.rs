@@ -22,7 +22,8 @@ fn get_kind(node_index: usize, shard_count: usize) -> NodeKind {
         None => nodes::shard(),
         Some(0) => nodes::sequencer(),
         Some(offset) if offset <= GATEWAYS.len() => nodes::gateway(),
-        Some(_) => nodes::storage(),
+        Some(offset) if offset <= GATEWAYS.len() + STORAGE_NODES.len() => nodes::storage(),
+        Some(_) => nodes::gateway(),
     }
 }
 
@@ -36,6 +37,8 @@ pub struct Cluster {
     pub delay_probability: f64,
     /// The nodes that neither send nor receive messages, nor get requests.
     pub isolated_nodes: Vec<usize>,
+    /// The pairs of a sender and a receiver whose messages are lost.
+    pub broken_links: Vec<(usize, usize)>,
     /// A shard receives its messages once in this many ticks.
     round_tick_count: u32,
     /// By the time of arrival and a unique number.
@@ -49,8 +52,32 @@ impl Cluster {
     }
 
     pub fn start_with_shards(seed: u64, parameters: &[(&str, u64)], shard_count: usize) -> Self {
+        Self::start_nodes(seed, parameters, shard_count, GATEWAYS.len())
+    }
+
+    /// The gateways beyond [`GATEWAYS`] follow the storage nodes.
+    pub fn start_with_gateways(
+        seed: u64,
+        parameters: &[(&str, u64)],
+        gateway_count: usize,
+    ) -> Self {
+        Self::start_nodes(seed, parameters, SHARD_COUNT, gateway_count)
+    }
+
+    pub fn list_gateways(&self) -> Vec<usize> {
+        (0..self.machines.len())
+            .filter(|&index| get_kind(index, self.shard_count).name == "gateway")
+            .collect()
+    }
+
+    fn start_nodes(
+        seed: u64,
+        parameters: &[(&str, u64)],
+        shard_count: usize,
+        gateway_count: usize,
+    ) -> Self {
         let get_kind = move |node_index| get_kind(node_index, shard_count);
-        let groups: Vec<_> = (0..shard_count + 1 + GATEWAYS.len() + STORAGE_NODES.len())
+        let groups: Vec<_> = (0..shard_count + 1 + gateway_count + STORAGE_NODES.len())
             .map(|index| (get_kind(index).name, 1))
             .collect();
         let membership = Membership::without_replication(&describe_system(), &groups).unwrap();
@@ -64,6 +91,7 @@ impl Cluster {
             loss_probability: 0.0,
             delay_probability: 0.0,
             isolated_nodes: Vec::new(),
+            broken_links: Vec::new(),
             round_tick_count: 1,
             messages: BTreeMap::new(),
         };
@@ -162,7 +190,9 @@ impl Cluster {
                 self.isolated_nodes
                     .contains(&member.get_node_index().unwrap())
             });
-        if !self.random.random_bool(self.loss_probability) && !is_isolated {
+        let sender = message.header.sender.get_node_index().unwrap();
+        let is_broken = self.broken_links.contains(&(sender, receiver));
+        if !self.random.random_bool(self.loss_probability) && !is_isolated && !is_broken {
             self.messages.insert((arrival, number), message);
         }
     }

@@ -8,6 +8,7 @@ use metastore::{
     release_lease, renew_lease, scan,
 };
 use rand::Rng;
+use rand::seq::IndexedRandom;
 use std::time::Duration;
 
 const TTL_MS: u64 = 1000;
@@ -131,8 +132,17 @@ fn a_handoff_replaces_the_token_once() {
 
 /// Returns a cluster whose storage nodes have been assigned 30 leases.
 fn start_holders(handoff_interval_ms: Option<u64>) -> Cluster {
-    let mut cluster = Cluster::start(0, &[]);
-    let names = (0..30).map(|index| format!("disk{index}").into()).collect();
+    assign_names(Cluster::start(0, &[]), 30, handoff_interval_ms)
+}
+
+fn assign_names(
+    mut cluster: Cluster,
+    lease_count: u32,
+    handoff_interval_ms: Option<u64>,
+) -> Cluster {
+    let names = (0..lease_count)
+        .map(|index| format!("disk{index}").into())
+        .collect();
     cluster
         .call(&assign_leases::Request {
             names,
@@ -168,6 +178,47 @@ fn holders_keep_their_leases_when_their_gateway_fails() {
     }
     let statistics = cluster.call(&get_holder_statistics::Request {}).unwrap();
     assert_eq!((statistics.held_count, statistics.loss_count), (30, 0));
+}
+
+#[test]
+fn holders_keep_and_hand_off_their_leases_while_any_minority_of_gateways_is_dead() {
+    for (seed, gateway_count) in [(0, 5), (1, 5), (2, 13), (3, 13)] {
+        let cluster = Cluster::start_with_gateways(seed, &[], gateway_count);
+        let mut cluster = assign_names(cluster, 30, Some(2 * TTL_MS));
+        cluster.run_for(TTL);
+        for _ in 0..4 {
+            let gateways = cluster.list_gateways();
+            cluster.isolated_nodes = gateways
+                .choose_multiple(&mut cluster.random, gateway_count / 2)
+                .copied()
+                .collect();
+            cluster.run_for(TTL * 2);
+        }
+        cluster.isolated_nodes.clear();
+        let statistics = cluster.call(&get_holder_statistics::Request {}).unwrap();
+        assert_eq!(
+            (statistics.acquisition_count, statistics.loss_count),
+            (30, 0),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn the_messages_of_renewals_do_not_grow_with_the_leases() {
+    let [few_count, many_count] = [30, 900].map(|lease_count| {
+        let mut cluster = assign_names(Cluster::start(0, &[]), lease_count, None);
+        cluster.run_for(TTL);
+        let first_number = cluster.allocate_number();
+        cluster.run_for(TTL * 3);
+        let message_count = cluster.allocate_number() - first_number;
+        assert_eq!(count_leases(&mut cluster), lease_count as usize);
+        message_count
+    });
+    assert!(
+        many_count < few_count * 5 / 4,
+        "{few_count} and {many_count}"
+    );
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod batching;
 mod cluster;
+mod contact;
 mod contention;
 mod history;
 mod hot_keys;

@@ -33,8 +33,12 @@ const REQUEST_OVERHEAD_BYTES: usize = 1 << 10;
 
 #[derive(Clone, Copy)]
 enum ReplyFormat {
-    Packet { id: u64 },
+    Packet {
+        id: u64,
+    },
     Http,
+    /// The request was interrupted, and has its refusal.
+    Discarded,
 }
 
 /// Where and how a request is answered.
@@ -223,6 +227,19 @@ impl Clients {
         }
     }
 
+    /// Refuses the running requests. They keep their tokens and their share of the limits until they end.
+    pub fn interrupt_requests(&mut self, connections: &mut Connections, cause: &str) {
+        for (_, request) in self.pending.values_mut() {
+            let refusal = Refusal::new(RefusalKind::Unknown, cause);
+            self.procedures[request.procedure_index].send_result(
+                connections,
+                request.destination,
+                Err(refusal),
+            );
+            request.destination.format = ReplyFormat::Discarded;
+        }
+    }
+
     pub fn refuse_pending_requests(&mut self, connections: &mut Connections, now: Duration) {
         for token in self
             .pending
@@ -267,16 +284,19 @@ impl Procedure {
         Destination { connection, format }: Destination,
         result: Result<Bytes, Refusal>,
     ) {
-        if !self.end_request(
-            connections,
-            connection,
-            result.as_ref().err().map(|refusal| refusal.kind),
-        ) {
+        if matches!(format, ReplyFormat::Discarded)
+            || !self.end_request(
+                connections,
+                connection,
+                result.as_ref().err().map(|refusal| refusal.kind),
+            )
+        {
             return;
         }
         match format {
             ReplyFormat::Packet { id } => send_packet_result(connections, connection, id, result),
             ReplyFormat::Http => self.send_http_result(connections, connection, result),
+            ReplyFormat::Discarded => {}
         }
     }
 

@@ -90,6 +90,30 @@ async fn read_range(client: Arc<StoreClient>, positions: Range<u64>) -> Result<V
     Ok(entries)
 }
 
+/// Samples the time from a position's acknowledgement until the log shows it, until `is_stopping` is
+/// set. Returns the mean and the maximum in milliseconds.
+pub async fn measure_log_lag(run: Arc<Run>, is_stopping: Arc<AtomicBool>) -> (f64, f64) {
+    let (mut sample_count, mut total_us, mut max_us, mut last_floor) = (0_u64, 0, 0, 0);
+    let is_stopping = || is_stopping.load(Ordering::Acquire);
+    while !is_stopping() {
+        tokio::time::sleep(POLL_INTERVAL.mul_f64(rand::random_range(2.0..6.0))).await;
+        let start = run.get_send_point();
+        if start.floor == std::mem::replace(&mut last_floor, start.floor) {
+            continue;
+        }
+        while run.logged_position.load(Ordering::Relaxed) < start.floor && !is_stopping() {
+            tokio::time::sleep(POLL_INTERVAL / 8).await;
+        }
+        let lag_us = run.get_time_us() - start.time_us;
+        (sample_count, total_us, max_us) =
+            (sample_count + 1, total_us + lag_us, lag_us.max(max_us));
+    }
+    (
+        (total_us / sample_count.max(1)) as f64 / 1e3,
+        max_us as f64 / 1e3,
+    )
+}
+
 /// Supplies the log to this process's verifier, and to the subscribers of its relay.
 pub struct LogFeed {
     pub run: Arc<Run>,
@@ -207,6 +231,7 @@ impl LogFeed {
             }
         }
         self.next_position = segment.get_next_position();
+        (self.run.logged_position).store(self.next_position - 1, Ordering::Relaxed);
         self.run.record_position(self.next_position - 1);
         segment
     }

@@ -45,7 +45,7 @@ use faults::FaultSchedule;
 use group::Group;
 use history::History;
 use load::{Load, compute_thread_count, split_range};
-use log_reader::{LogFeed, follow_log};
+use log_reader::{LogFeed, follow_log, measure_log_lag};
 use log_relay::{LogRelay, LogSubscription, compute_key_fingerprint};
 use pool::Share;
 pub use pool::pool_reports;
@@ -264,6 +264,7 @@ pub async fn run_bench(
         faults: &faults,
         inputs: &inputs,
     };
+    let log_lag = tokio::spawn(measure_log_lag(run.clone(), is_stopping.clone()));
     let statistics =
         tokio::task::block_in_place(|| load.run_threads(&mut environment, &mut group))?;
 
@@ -287,6 +288,7 @@ pub async fn run_bench(
         }
     }
     is_stopping.store(true, Ordering::Release);
+    (environment.log_lag_mean_ms, environment.log_lag_max_ms) = log_lag.await?;
     log_reader.await?;
     drop(inputs);
     let mut verification =

@@ -50,6 +50,9 @@ pub struct Environment {
     pub thread_count: u32,
     /// The mean count of cores that this process used during the load.
     pub bench_core_count: f64,
+    /// The time from the acknowledgement of a commit until this process sees it in the log.
+    pub log_lag_mean_ms: f64,
+    pub log_lag_max_ms: f64,
     /// The storage nodes' activity during the load.
     pub leases: Option<HolderStatistics>,
     /// Why `leases` is missing or incomplete.
@@ -65,6 +68,8 @@ impl Environment {
         self.preload_seconds = self.preload_seconds.max(other.preload_seconds);
         self.thread_count += other.thread_count;
         self.bench_core_count += other.bench_core_count;
+        self.log_lag_mean_ms = self.log_lag_mean_ms.max(other.log_lag_mean_ms);
+        self.log_lag_max_ms = self.log_lag_max_ms.max(other.log_lag_max_ms);
         self.leases = self.leases.or(other.leases);
         self.lease_error = self.lease_error.take().or(other.lease_error);
         self.expired_lease_count = self.expired_lease_count.or(other.expired_lease_count);
@@ -301,6 +306,8 @@ impl fmt::Display for Report {
             preload_seconds,
             thread_count,
             bench_core_count,
+            log_lag_mean_ms,
+            log_lag_max_ms,
             leases,
             lease_error,
             expired_lease_count,
@@ -377,7 +384,7 @@ impl fmt::Display for Report {
         writeln!(
             formatter,
             "bench: preload {preload_seconds:.1} s, {thread_count} load threads, {bench_core_count:.2} cores, {:.0} socket writes/s, \
-             schedule lag up to {:.1} ms",
+             schedule lag up to {:.1} ms, log lag {log_lag_mean_ms:.0} ms and up to {log_lag_max_ms:.0} ms",
             self.writes_per_second, self.max_schedule_lag_ms,
         )?;
         for (kind, summary) in &self.verification.violations.0 {

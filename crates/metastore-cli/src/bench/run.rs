@@ -50,6 +50,8 @@ pub struct Run {
     pub id: RunId,
     /// The deletions of leases that the log has shown.
     pub freed_lease_count: AtomicU64,
+    /// The last position that the log has shown.
+    pub logged_position: AtomicU64,
     origin: Instant,
     /// The highest position in any response so far.
     observed_position: CachePadded<AtomicU64>,
@@ -87,6 +89,7 @@ impl Run {
             workload,
             id,
             freed_lease_count: AtomicU64::new(0),
+            logged_position: AtomicU64::new(0),
             origin: Instant::now(),
             observed_position: CachePadded::default(),
         }

@@ -62,7 +62,7 @@ pub struct Clients {
     pub connection_count: u32,
     /// A request without an answer by then has infinite latency.
     pub request_timeout_ms: u32,
-    /// A connection with requests and no response for this long moves to another gateway.
+    /// A connection with requests and no response for this long is reopened.
     pub silence_timeout_ms: u32,
     /// Socket writes per second, over all connections, above which requests are coalesced.
     pub coalescing_threshold: u32,

@@ -103,11 +103,7 @@ fn run_check(checker: &Checker, arguments: &CheckArguments) -> Result<u8, String
         ),
         false => format!("{passed} passed, {violated} with a violation, {incomplete} incomplete\n"),
     });
-    Ok(match (violated, incomplete) {
-        (0, 0) => 0,
-        (0, _) => EXIT_INCOMPLETE,
-        _ => EXIT_VIOLATION,
-    })
+    Ok(get_exit_code(violated > 0, incomplete > 0))
 }
 
 fn run_conformance(checker: &Checker, arguments: &CheckArguments) -> Result<u8, String> {
@@ -129,7 +125,16 @@ fn run_conformance(checker: &Checker, arguments: &CheckArguments) -> Result<u8, 
         });
     }
     let has_violation = reports.iter().any(|report| report.violation.is_some());
-    Ok(if has_violation { EXIT_VIOLATION } else { 0 })
+    let is_undecided = reports.iter().any(|report| report.undecided_count > 0);
+    Ok(get_exit_code(has_violation, is_undecided))
+}
+
+fn get_exit_code(has_violation: bool, is_undecided: bool) -> u8 {
+    match (has_violation, is_undecided) {
+        (true, _) => EXIT_VIOLATION,
+        (false, true) => EXIT_INCOMPLETE,
+        (false, false) => 0,
+    }
 }
 
 fn run_replay(checker: &Checker, arguments: &ReplayArguments) -> Result<u8, String> {

@@ -4,6 +4,7 @@
 //! profiles and patches, and builds into the same directory, so it reuses their dependencies.
 
 mod determinism;
+mod hidden_state;
 mod manifest;
 mod overlay;
 mod programs;

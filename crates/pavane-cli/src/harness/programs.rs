@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
 use super::determinism::check_determinism;
+use super::hidden_state::check_hidden_state;
 use super::{Artifacts, Harness, INSPECTED_UNIT_COUNT, Overlay};
 use crate::files::copy_executable;
 use crate::project::Projection;
@@ -138,6 +139,9 @@ pub fn build_checker(
         if local_crates.contains(crate_name) {
             check_determinism(crate_name, &mir_path)?;
         }
+    }
+    for source_paths in harness.user_crates.list_library_sources()? {
+        check_hidden_state(&source_paths)?;
     }
     copy_executable(&artifacts.executables["check"], output_path)?;
     Ok(())

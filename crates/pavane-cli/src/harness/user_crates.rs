@@ -86,25 +86,31 @@ impl UserCrates {
             .collect()
     }
 
-    fn has_debug_assertions(&self) -> Result<bool> {
-        for directory in self.0.values().flatten() {
-            let is_library_source = |path: &&PathBuf| {
+    /// Lists the Rust files of each local package, without its tests, benchmarks and examples.
+    pub fn list_library_sources(&self) -> Result<Vec<Vec<PathBuf>>> {
+        let list_sources = |directory: &PathBuf| {
+            let is_library_source = |path: &PathBuf| {
                 path.extension().is_some_and(|extension| extension == "rs")
                     && !["tests", "benches", "examples"]
                         .iter()
                         .any(|name| path.starts_with(directory.join(name)))
             };
-            let has_assertion =
-                |path: &PathBuf| read_text(path).is_ok_and(|text| text.contains("debug_assert"));
-            if list_source_files(directory)?
-                .iter()
+            Ok(list_source_files(directory)?
+                .into_iter()
                 .filter(is_library_source)
-                .any(has_assertion)
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+                .collect())
+        };
+        self.0.values().flatten().map(list_sources).collect()
+    }
+
+    fn has_debug_assertions(&self) -> Result<bool> {
+        let has_assertion =
+            |path: &PathBuf| read_text(path).is_ok_and(|text| text.contains("debug_assert"));
+        Ok(self
+            .list_library_sources()?
+            .iter()
+            .flatten()
+            .any(has_assertion))
     }
 
     /// Returns the arguments of cargo that make user code fail alike in the checker and in a node.

@@ -154,6 +154,29 @@ fn conformance_compares_the_instances_of_a_new_crate() {
     assert_eq!(scenario["violation"], Value::Null);
     assert_eq!(scenario["schedule_count"], 20);
     assert!(scenario["instance_count"].as_u64().unwrap() >= 20);
+
+    // After an early timeout, `a` and `b` follow different paths, which the comparison cannot decide.
+    let source = r#"
+        use pavane::{checker::prelude::*, prelude::*};
+        choreography! {
+            protocol Divergence;
+            role Peer {}
+            node peer { Peer }
+            on request run() at a: Peer {
+                let b: Peer = a.(a);
+                if b.(context.choose(2) == 0) { emit b.(0); return; }
+                b.(1) -> a._: u32 timeout (Duration::from_secs(1)) else { emit a.(1); }
+            }
+        }
+        pub fn list_scenarios() -> Vec<Scenario> {
+            let scenario = Scenario::new("timeout").add_nodes(nodes::peer(), 1);
+            vec![scenario.add_request("peer", run::Request {}).limit_timeouts(1).allow_deadlock()]
+        }"#;
+    fs::write(project.directory.join("src/lib.rs"), source).unwrap();
+    let report = project
+        .run_pavane("check --conformance --json", 3)
+        .parse_json();
+    assert_ne!(report["scenarios"][0]["undecided_count"], 0);
 }
 
 #[test]

@@ -18,6 +18,18 @@ pub fn decrement_count(count: u64) -> u64 {
 }
 ";
 
+const HIDDEN_STATE_SOURCE: &str = r#"
+#[derive(pavane::borsh::BorshSerialize)]
+#[borsh(crate = "pavane::borsh")]
+pub struct Prices(pub Vec<u64>, #[borsh(skip)] pub Option<u64>);
+
+impl std::fmt::Debug for Prices {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+"#;
+
 fn create_project(name: &str) -> Project {
     let project = Project::create(name);
     fs::create_dir_all(project.directory.join("helper/src")).unwrap();
@@ -95,6 +107,17 @@ fn local_code_is_deterministic_checked_for_overflow_and_limited() {
     assert_contains(
         &project.run_pavane("check", 2).stderr,
         "COUNTER` in crate `verdicts_helper` is mutable state",
+    );
+
+    fs::write(project.directory.join("helper/src/lib.rs"), HELPER_SOURCE).unwrap();
+    project.replace_text(
+        "src/lib.rs",
+        "thread_local! {",
+        &format!("{HIDDEN_STATE_SOURCE} thread_local! {{"),
+    );
+    assert_contains(
+        &project.run_pavane("check", 2).stderr,
+        "a hand-written `Debug`",
     );
 }
 

@@ -67,12 +67,29 @@ impl Checker {
             Some(violation) => violation.kind == ViolationKind::Vacuous,
             None => report.result == Verdict::Passed || report.engine == Engine::Random,
         };
-        let Some(scenario) = has_ended
-            .then(|| machine.find_scenario_with_collector())
-            .flatten()
-        else {
-            return finding;
+        // The other engines cannot decide the probe, and the report prints the bound of 0.
+        let decides_quiescence = !matches!(report.engine, Engine::Decoupled | Engine::Random);
+        let has_probe_failed = || {
+            machine.create_collector_probe().is_some_and(|probe| {
+                let machine = self.create_machine(&probe, &arguments.volatile_field);
+                machine.is_ok_and(|machine| {
+                    let report = self
+                        .search_machine(&probe, &(machine as _), arguments, start)
+                        .report;
+                    report
+                        .violation
+                        .is_some_and(|violation| violation.kind != ViolationKind::Vacuous)
+                })
+            })
         };
+        if !(has_ended
+            && machine.can_add_collection()
+            && (machine.sample_unreachable_initiators()
+                || decides_quiescence && has_probe_failed()))
+        {
+            return finding;
+        }
+        let scenario = scenario.clone().limit_collections(1);
         let machine = self.create_machine(&scenario, &arguments.volatile_field);
         // With 16 other budgets there is none left for it, and the report prints the bound of 0.
         machine.map_or(finding, |machine| {

@@ -173,6 +173,8 @@ pub struct Scenario {
     /// The properties and procedures that [`Self::allow_unexercised`] names.
     pub(crate) unexercised_names: Vec<String>,
     pub(crate) allows_deadlock: bool,
+    /// Whether the only frames that must end are the initiators which the collector would end.
+    pub(crate) is_collector_probe: bool,
     /// The procedures that the fault-free continuation starts, if progress is required.
     pub(crate) fair_procedures: Option<Vec<String>>,
 }

@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use pavane_core::{DEFAULT_MAILBOX_LIMIT, FrameId, Member, encode};
+use pavane_core::{DEFAULT_MAILBOX_LIMIT, FrameId, FrameStatus, Member, encode};
 
 use super::SystemMachine;
 use super::encoding::Envelope;
+use super::plan::get_procedure_key;
 use crate::random::list_schedule_steps;
 use crate::scenario::Scenario;
 use crate::search::SearchOptions;
@@ -38,12 +39,27 @@ pub(crate) fn adapt_scenario_to_trace(scenario: &Scenario, steps: &[TraceStep]) 
 }
 
 impl SystemMachine {
-    /// Returns the scenario with one collection, if it has no limit of its own and a random
-    /// schedule ends with an initiator that only the collector can end.
-    pub(crate) fn find_scenario_with_collector(self: &Arc<Self>) -> Option<Scenario> {
-        if self.scenario.limits.collections.is_some() || self.plan.collection_budgets == 0 {
-            return None;
-        }
+    /// Returns whether a collector could run, but the scenario has no limit for it.
+    pub(crate) fn can_add_collection(&self) -> bool {
+        self.scenario.limits.collections.is_none() && self.plan.collection_budgets != 0
+    }
+
+    /// Returns a scenario that passes only if no execution leaves the collector an initiator to end.
+    /// Returns `None` if a pass of this scenario shows that already, since such a frame is leaked.
+    pub(crate) fn create_collector_probe(&self) -> Option<Scenario> {
+        let has_exempt_initiator = self.plan.parts.values().any(|part| {
+            let rule = &self.plan.procedures[&get_procedure_key(part)];
+            part.procedure.is_durable && (rule.may_wait || rule.is_interruptible)
+        });
+        (has_exempt_initiator || !self.plan.layout.checks_quiescence).then(|| Scenario {
+            is_collector_probe: true,
+            allows_deadlock: false,
+            ..self.scenario.clone()
+        })
+    }
+
+    /// Returns whether a random schedule ends with an initiator that only the collector can end.
+    pub(crate) fn sample_unreachable_initiators(self: &Arc<Self>) -> bool {
         let transitions = Transitions::new(self.clone());
         let semantics = Semantics::new(&transitions);
         let options = SearchOptions {
@@ -59,25 +75,27 @@ impl SystemMachine {
             Some(state)
         };
         let mut states = (0..SCHEDULE_COUNT).filter_map(run_schedule);
-        states
-            .any(|state| self.has_unreachable_initiator(&transitions, &state))
-            .then(|| self.scenario.clone().limit_collections(1))
+        states.any(|state| self.has_unreachable_initiator(&transitions, &state))
     }
 
     /// Only an initiator holds a request, a key or a slot in a `limit`, so no code can observe the
     /// collection of another frame.
+    pub(super) fn is_passive_initiator(&self, index: usize, status: &FrameStatus<'_>) -> bool {
+        let members = [
+            Member::from_node(index),
+            Member::from_group(self.plan.layout.nodes[index].group),
+        ];
+        status.is_passive && status.frame.is_some() && members.contains(&status.id.origin)
+    }
+
     fn has_unreachable_initiator(&self, transitions: &Transitions, state: &GlobalState) -> bool {
         let (mut initiated, mut running) = (BTreeSet::new(), BTreeSet::new());
         for (index, &id) in state.nodes.iter().enumerate() {
-            let members = [
-                Member::from_node(index),
-                Member::from_group(self.plan.layout.nodes[index].group),
-            ];
             self.read_node(index, &transitions.get_state(id).bytes, |_, node| {
                 for status in node.list_frames().filter(|status| status.frame.is_some()) {
                     if !status.is_passive {
                         running.insert(get_instance_id(status.id));
-                    } else if members.contains(&status.id.origin) {
+                    } else if self.is_passive_initiator(index, &status) {
                         initiated.insert(get_instance_id(status.id));
                     }
                 }

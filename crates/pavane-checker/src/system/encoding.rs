@@ -224,11 +224,12 @@ impl SystemMachine {
         }
         if let Leadership::Successor(deposed) = &mut header.leadership {
             deposed.state = self.canonicalize_state(index, &deposed.state);
-            deposed
-                .received
-                .iter_mut()
-                .for_each(|message| self.canonicalize_message(message));
-            deposed.received.sort_by_cached_key(encode);
+            for messages in [&mut deposed.received, &mut deposed.late_copies] {
+                messages
+                    .iter_mut()
+                    .for_each(|message| self.canonicalize_message(message));
+                messages.sort_by_cached_key(encode);
+            }
         }
         self.modify_node(index, state, |_, node| header.encode_state(node))
     }

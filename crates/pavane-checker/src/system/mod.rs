@@ -184,7 +184,12 @@ impl SystemMachine {
                 .node_invariants
                 .iter()
                 .find(|invariant| !(invariant.holds)(&view));
-            let frames = node.list_frames().filter(|frame| self.plan.must_end(frame));
+            let frames = node
+                .list_frames()
+                .filter(|frame| match scenario.is_collector_probe {
+                    true => self.is_passive_initiator(index, frame),
+                    false => self.plan.must_end(frame),
+                });
             let describe_frame = |status: pavane_core::FrameStatus<'_>| {
                 let (part, site) = (
                     status.part,
@@ -211,7 +216,11 @@ impl SystemMachine {
                 violation: failed
                     .map(|failed| Violation::new(ViolationKind::Invariant, &failed.name))
                     .or(timing_violation),
-                pending_request_count: header.pending_requests.len(),
+                pending_request_count: if scenario.is_collector_probe {
+                    0
+                } else {
+                    header.pending_requests.len()
+                },
                 frames: frames.map(describe_frame).collect(),
             }
         })
@@ -466,10 +475,16 @@ impl Machine for SystemMachine {
             return text;
         }
         if let Some((deposed, action)) = self.find_deposed_action(index, state, action) {
-            return format!(
-                "(deposed) {}",
-                self.describe_action(index, &deposed.state, action)
-            );
+            let text = match action {
+                failover::DeposedAction::Own(action) => {
+                    self.describe_action(index, &deposed.state, action)
+                }
+                failover::DeposedAction::Receive(bytes) => format!(
+                    "receives a late copy of {}",
+                    self.describe_item(Item::Message(&bytes))
+                ),
+            };
+            return format!("(deposed) {text}");
         }
         let actions = self.read_node(index, state, |header, node| {
             self.list_actions(index, &header, node)

@@ -467,6 +467,7 @@ impl StepBuilder<'_> {
             self.header.leadership = Leadership::Successor(DeposedLeader {
                 state: header.encode_state(node),
                 received: Vec::new(),
+                late_copies: Vec::new(),
             });
         }
     }

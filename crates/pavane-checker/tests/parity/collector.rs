@@ -5,7 +5,7 @@ use pavane::checker::violation::ViolationKind;
 use pavane::prelude::*;
 
 use crate::assert_all_engines_fail;
-use crate::support::{assert_engines_agree, assert_passes};
+use crate::support::{assert_engines_agree, assert_passes, check_with};
 
 choreography! {
     protocol Collected;
@@ -22,6 +22,19 @@ choreography! {
         let back: Back = front.(context.get_single_member::<Back>());
         front.(()) -> back._: ();
         back.((!self.is_refusing).then_some(()))? -> front._: ();
+        front.{ *self.open_count -= 1; }
+    }
+
+    /// Like `submit`, but only one of 2^20 random schedules withholds the reply.
+    durable on request submit_rarely() at front: Front limit (1) {
+        front.{ *self.open_count += 1; assert_eq!(*self.open_count, 1); }
+        let back: Back = front.(context.get_single_member::<Back>());
+        let mut depth: u8 = back.(0);
+        while back.(depth < 20 && context.choose(2) == 0) {
+            back.{ depth += 1; }
+            yield back;
+        }
+        back.((depth < 20).then_some(()))? -> front._: ();
         front.{ *self.open_count -= 1; }
     }
 }
@@ -50,4 +63,17 @@ fn an_instance_whose_message_is_late_is_not_collected() {
     let scenario = create_scenario().limit_collections(1);
     assert_passes(describe_system(), scenario.clone());
     assert_engines_agree(describe_system(), &scenario);
+}
+
+#[test]
+fn a_collection_that_random_schedules_miss_is_explored() {
+    let scenario = Scenario::new("rare-collection")
+        .add_nodes(nodes::front(), 1)
+        .add_nodes(nodes::back(), 1)
+        .add_request("front", submit_rarely::Request {})
+        .add_request("front", submit_rarely::Request {})
+        .allow_deadlock();
+    let (report, _) = check_with(describe_system(), scenario, |_| {});
+    let kind = report.violation.as_ref().map(|violation| violation.kind);
+    assert_eq!(kind, Some(ViolationKind::Panic), "{report}");
 }

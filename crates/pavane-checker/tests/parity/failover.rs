@@ -40,6 +40,15 @@ choreography! {
         counter.(()) -> front._: ();
     }
 
+    /// The first transmission of the first message reaches the deposed leader after the second message.
+    durable on request write_twice() at front: Front {
+        let first: Counter = front.(context.get_single_member::<Counter>());
+        first.{ assert_eq!(*self.value, 0); self.value.set(1); }
+        first.(()) -> front._: ();
+        let second: Counter = front.(context.get_single_member::<Counter>());
+        second.{ self.value.set(2); }
+    }
+
     durable on request ping() at front: Front {
         let counter: Counter = front.(context.get_single_member::<Counter>());
         front.(()) -> counter._: ();
@@ -91,4 +100,10 @@ fn a_leader_change_expires_a_timeout_early() {
                 .is_none_or(|front| !front.has_timed_out)
         });
     assert_all_engines_fail(describe_system(), &scenario, ViolationKind::Invariant);
+}
+
+#[test]
+fn a_deposed_leader_takes_a_durable_message_after_its_successor() {
+    let scenario = create_nodes().add_request("front", write_twice::Request {});
+    assert_all_engines_fail(describe_system(), &scenario, ViolationKind::Panic);
 }

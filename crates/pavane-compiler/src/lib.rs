@@ -69,14 +69,20 @@ pub fn compile_choreography(tokens: TokenStream, options: Options) -> Compilatio
         // A statement that did not parse is missing, so checking would report its variables too.
         let has_valid_syntax = diagnostics.get_error_count() == 0;
         let roles = check::check_items(&choreography, &mut diagnostics);
-        let mut projections = Vec::new();
+        let mut procedures = Vec::new();
         for source in choreography.procedures.iter().filter(|_| has_valid_syntax) {
             let error_count = diagnostics.get_error_count();
             let procedure = check::check_procedure(source, &choreography, &roles, &mut diagnostics);
             if diagnostics.get_error_count() == error_count {
-                projections.extend(project::project_procedure(procedure, &mut diagnostics));
+                procedures.push(procedure);
             }
         }
+        project::find_inner_timeouts(&mut procedures);
+        let mut projections = Vec::from_iter(
+            procedures
+                .into_iter()
+                .filter_map(|procedure| project::project_procedure(procedure, &mut diagnostics)),
+        );
         if diagnostics.get_error_count() > 0 {
             projections.clear();
         }

@@ -2,6 +2,7 @@
 
 use crate::ast;
 use proc_macro2::Span;
+use std::collections::HashMap;
 use syn::{Expr, Ident, Pat, Path, Type};
 
 macro_rules! define_ids {
@@ -57,6 +58,16 @@ pub(crate) struct Procedure {
     pub sites: Vec<Site>,
     /// The procedure's own body, then the blocks of its `par` statements.
     pub bodies: Vec<Body>,
+    /// The first timeout of the acting name inside each call and `par` that has one.
+    pub inner_timeouts: HashMap<ActionId, InnerTimeout>,
+}
+
+/// A timeout that no blocking action precedes inside its call or `par` block.
+pub(crate) struct InnerTimeout {
+    /// `None` if the name acts before the timeout, or if the caller cannot evaluate the duration.
+    pub duration: Option<Code>,
+    /// The sender of the message that the timeout waits for, if the caller has a name for it.
+    pub sender: Option<NameId>,
 }
 
 impl Procedure {
@@ -130,7 +141,21 @@ impl Procedure {
                 RegionKind::Within { duration } => Some(duration),
                 RegionKind::Scope { .. } => None,
             },
+            ActionKind::Call(_) | ActionKind::Par(_) => {
+                self.inner_timeouts.get(&action)?.duration.as_ref()
+            }
             kind => kind.get_timeout(),
+        }
+    }
+
+    /// Returns the sender that `action` waits for with a timeout, possibly inside a call or `par`.
+    pub fn get_timed_sender(&self, action: ActionId) -> Option<NameId> {
+        match &self[action].kind {
+            ActionKind::Call(_) | ActionKind::Par(_) => self.inner_timeouts.get(&action)?.sender,
+            kind => kind
+                .get_timeout()
+                .and(kind.get_received_message())
+                .map(|message| self[message].sender),
         }
     }
 
@@ -479,6 +504,11 @@ impl ActionKind {
                 | Self::Call(_)
                 | Self::Par(_)
         )
+    }
+
+    /// Returns whether the action waits for anything but time.
+    pub fn can_block_indefinitely(&self) -> bool {
+        self.can_block() && !matches!(self, Self::Sleep(_) | Self::Yield)
     }
 
     /// Returns the duration after which the action stops blocking.

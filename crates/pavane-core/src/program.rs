@@ -168,8 +168,6 @@ pub struct ProcedureInfo {
     pub fingerprint: u64,
     /// A hash of the structure of the types that its messages and frames hold.
     pub schema: SchemaHash,
-    /// Whether it resumes the frames and messages of versions 0.1.0 and 0.2.0, whose ids cover no code.
-    pub accepts_legacy_ids: bool,
     /// Whether instances that a trigger or `spawn` starts are durable.
     pub is_durable: bool,
     /// Whether it has a `within` or `scope`, whose interruption may leave other names waiting.
@@ -283,9 +281,6 @@ impl PartInfo {
     /// added the schema.
     pub fn list_accepted_ids(&self) -> [PartId; 3] {
         let (wire_id, schema) = (self.get_wire_id(), self.procedure.schema.get());
-        match self.procedure.accepts_legacy_ids {
-            true => [wire_id, self.id.add_schema(schema), self.id],
-            false => [wire_id; 3],
-        }
+        [wire_id, self.id.add_schema(schema), self.id]
     }
 }

@@ -43,6 +43,7 @@ pub(crate) fn check_procedure(
             actions: Vec::new(),
             regions: Vec::new(),
             has_returns: false,
+            inner_timeouts: Default::default(),
             sites: Vec::new(),
             bodies: vec![Body::default()],
         },

@@ -193,11 +193,7 @@ impl<'a> ProcedureEmitter<'a> {
         });
         let (has_regions, has_returns) = (!procedure.regions.is_empty(), procedure.has_returns);
         let schema = &self.schema;
-        let Projection {
-            layout_hash,
-            accepts_legacy_ids,
-            ..
-        } = self.projection;
+        let layout_hash = self.projection.layout_hash;
         let qualified_name = format!("{protocol}::{name}");
         let ids = self.parts.iter().zip(0..=u8::MAX).map(|(items, index)| {
             let id = &items.id_constant;
@@ -213,7 +209,6 @@ impl<'a> ProcedureEmitter<'a> {
                 file: ::core::file!(),
                 fingerprint: #fingerprint,
                 schema: #schema,
-                accepts_legacy_ids: #accepts_legacy_ids,
                 is_durable: #is_durable,
                 has_regions: #has_regions,
                 has_returns: #has_returns,

@@ -1,9 +1,11 @@
 //! Extends a timeout over the labels and bindings that its name waits for first.
 //!
 //! Their sender may be the failed node that the timeout is written for. An *early timeout* fires in
-//! that wait, and continues with the timeout's block although the name has not learnt the arm.
+//! that wait, and continues with the timeout's block although the name has not learnt the arm. If the
+//! timeout is inside a call or `par`, the name enters that statement, where the timeout starts again.
 
 use super::Points;
+use super::fingerprint::LEGACY_ATTRIBUTE;
 use super::graph::Graph;
 use super::knowledge::Fact;
 use super::machine::{Alternative, Builder, Local, Vertex, VertexKind, Wake};
@@ -15,7 +17,12 @@ use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::ops::Range;
 
 /// The attribute of a procedure whose timeouts start only after the labels before them.
-pub(super) const AWAIT_LABELS_ATTRIBUTE: &str = "await_labels";
+const AWAIT_LABELS_ATTRIBUTE: &str = "await_labels";
+
+/// Returns whether the timeouts of `procedure` also bound the waits for labels.
+pub(super) fn allows_early_timeouts(procedure: &Procedure) -> bool {
+    !procedure.has_attribute(AWAIT_LABELS_ATTRIBUTE) && !procedure.has_attribute(LEGACY_ATTRIBUTE)
+}
 
 /// A timeout that also runs in an earlier state.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -42,6 +49,14 @@ impl Builder<'_> {
             let action = timeout.target.action;
             match self.find_unknown_arm(alternatives, action) {
                 None => return self.check_loop_exit(alternatives, timeout).map(Some),
+                Some(_)
+                    if procedure
+                        .inner_timeouts
+                        .get(&action)
+                        .is_some_and(|inner| inner.sender.is_some()) =>
+                {
+                    return Err((action, "it is inside a call or `par` of one arm"));
+                }
                 // A `wait` or `within` in an arm bounds work that only the label asks for.
                 Some(_) if procedure[action].kind.get_received_message().is_none() => {}
                 Some(arm) => conditional.push((timeout, arm)),
@@ -63,6 +78,10 @@ impl Builder<'_> {
         let mut indirect_actions = indirect_actions.into_iter();
         match indirect_actions.find(|&action| self.find_unknown_arm(alternatives, action).is_none())
         {
+            Some(action) if procedure.inner_timeouts.contains_key(&action) => Err((
+                action,
+                "its name acts or computes the duration inside this call or `par`, before the receive",
+            )),
             Some(action) => Err((action, "its name acts between that message and the receive")),
             None => Ok(None),
         }
@@ -91,13 +110,12 @@ impl Builder<'_> {
                     skipped_messages,
                 });
                 continue;
-            } else if kind.can_block() {
-                if let ActionKind::Receive {
-                    message,
-                    timeout: Some(_),
-                    ..
-                } = *kind
-                    && procedure[skipped_messages[0]].sender == procedure[message].sender
+            } else if kind.can_block_indefinitely() {
+                let first_sender = skipped_messages
+                    .first()
+                    .map(|&message| procedure[message].sender);
+                if first_sender.is_some()
+                    && first_sender == procedure.get_timed_sender(target.action)
                 {
                     indirect_actions.push(target.action);
                 }
@@ -246,8 +264,11 @@ pub(super) fn get_traced_site(
 ) -> usize {
     let action = timeout.target.action;
     let handler = graph.get_action(find_handler(procedure, graph, action));
-    let is_gather = matches!(procedure[action].kind, ActionKind::Gather { .. });
-    procedure[handler.filter(|_| !is_gather).unwrap_or(action)]
+    let has_handler = !matches!(
+        procedure[action].kind,
+        ActionKind::Gather { .. } | ActionKind::Call(_) | ActionKind::Par(_)
+    );
+    procedure[handler.filter(|_| has_handler).unwrap_or(action)]
         .site
         .0
 }

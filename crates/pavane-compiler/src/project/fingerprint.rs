@@ -3,14 +3,13 @@
 //! Formatting, comments and line numbers are part of neither.
 
 use super::{Graph, Local, NodeKind, Projection, State};
-use crate::program::{ActionId, ActionKind, Effect, MessageKind, Procedure, RegionKind, Statement};
+use crate::program::{Action, ActionId, ActionKind, Effect, Procedure, RegionKind, Statement};
 use crate::source_text::format_tokens;
 use proc_macro2::{Delimiter, TokenStream, TokenTree};
 use quote::{ToTokens, quote};
-use std::collections::HashSet;
 use xxhash_rust::xxh3::Xxh3;
 
-/// The attribute of a procedure whose source is the one that versions 0.1.0 and 0.2.0 compiled.
+/// The attribute of a procedure that keeps the layout which versions 0.1.0 and 0.2.0 gave it.
 pub(super) const LEGACY_ATTRIBUTE: &str = "resume_legacy_frames";
 
 /// Returns the text of a node that is a program point.
@@ -151,6 +150,20 @@ fn hash_tokens(tokens: TokenStream, hasher: &mut Xxh3) {
     }
 }
 
+/// Returns whether a stored frame could not tell the local code `action` from another one.
+fn can_exchange_block(procedure: &Procedure, action: ActionId) -> bool {
+    let get_shape = |action: &Action| match &action.kind {
+        ActionKind::Local(Effect::Run, code) => Some((action.name, code.variables.clone())),
+        _ => None,
+    };
+    let shape = get_shape(&procedure[action]).filter(|_| procedure.can_be_durable());
+    let mut equals = procedure
+        .actions
+        .iter()
+        .filter(|other| get_shape(other) == shape);
+    shape.is_some() && equals.nth(1).is_some()
+}
+
 /// Returns the tokens of `action` on which the meaning of a message, label or frame depends.
 fn describe_meaning(procedure: &Procedure, action: ActionId, is_in_arm: bool) -> TokenStream {
     let kind = &procedure[action].kind;
@@ -159,7 +172,9 @@ fn describe_meaning(procedure: &Procedure, action: ActionId, is_in_arm: bool) ->
     codes.truncate(codes.len() - usize::from(kind.get_timeout().is_some()));
     let detail = match kind {
         ActionKind::Local(effect @ (Effect::Run | Effect::Emit), code)
-            if !is_in_arm && code.variables.iter().all(|&id| !procedure[id].is_mutable) =>
+            if !is_in_arm
+                && !can_exchange_block(procedure, action)
+                && code.variables.iter().all(|&id| !procedure[id].is_mutable) =>
         {
             // A stored frame would skip or repeat code that moves to another step.
             let variables = code.variables.iter().map(|&id| &procedure[id].ident);
@@ -224,34 +239,4 @@ pub(super) fn compute_fingerprint(projection: &Projection) -> u64 {
         hash_block(procedure, &body.statements, index > 0, &mut hasher);
     }
     hasher.digest()
-}
-
-/// Returns whether frames and messages that carry only the layout hash can be used: the user states
-/// that the source is unchanged, or no two arms and no two messages can be exchanged in the layout.
-pub(super) fn accepts_legacy_ids(projection: &Projection) -> bool {
-    let procedure = &projection.procedure;
-    let has_distinct_messages = projection.parts.iter().all(|part| {
-        let mut shapes = HashSet::new();
-        let mut messages = part.messages.iter().map(|&id| &procedure[id]);
-        messages.all(|message| {
-            message.kind != MessageKind::Label
-                && shapes.insert((message.sender, format_tokens(&message.ty)))
-        })
-    });
-    let has_distinct_arms = projection.graphs.values().all(|graph| {
-        let mut choices = graph.nodes.iter().filter(|node| node.successors.len() > 1);
-        choices.all(|choice| {
-            let ends = choice.successors[1..].iter().chain([&choice.end]);
-            let mut shapes = HashSet::new();
-            choice.successors.iter().zip(ends).all(|(&start, &end)| {
-                let actions = (start..end).filter_map(|node| graph.get_action(node));
-                let states = actions.filter(|&action| procedure[action].kind.can_block());
-                let shape = Vec::from_iter(
-                    states.map(|action| describe_node(procedure, NodeKind::Action(action))),
-                );
-                shape.is_empty() || shapes.insert(shape)
-            })
-        })
-    });
-    procedure.has_attribute(LEGACY_ATTRIBUTE) || has_distinct_messages && has_distinct_arms
 }

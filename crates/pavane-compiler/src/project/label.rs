@@ -4,7 +4,7 @@
 use super::Part;
 use super::budget::{Budget, VERTEX_STEP_COUNT};
 use super::choice::{can_start_part, infer_labels};
-use super::early_timeout::AWAIT_LABELS_ATTRIBUTE;
+use super::early_timeout::allows_early_timeouts;
 use super::fingerprint::LEGACY_ATTRIBUTE;
 use super::graph::{Anchor, Graph, Insertions, NodeKind};
 use super::knowledge::{Fact, Holders, list_unknown_names, route_facts};
@@ -235,8 +235,8 @@ fn list_activations(procedure: &Procedure, graph: &Graph, name: NameId) -> Vec<I
         .nodes
         .keys()
         .filter_map(|&node| view.get_own_action(node));
-    let can_time_out = !procedure.has_attribute(AWAIT_LABELS_ATTRIBUTE)
-        && actions.any(|action| is_timed_receive(&procedure[action].kind));
+    let can_time_out = allows_early_timeouts(procedure)
+        && actions.any(|action| procedure.get_timed_sender(action).is_some());
     let mut holders = None;
     let mut activations = Vec::new();
     for (&node, _) in view
@@ -311,18 +311,12 @@ fn list_activations(procedure: &Procedure, graph: &Graph, name: NameId) -> Vec<I
 /// Returns whether the first action from `node` at which the name blocks is a receive or a gather
 /// with a timeout.
 fn has_initial_timeout(view: &View, node: usize) -> bool {
-    let actions = view
+    let mut actions = view
         .nodes
         .range(node..)
         .filter_map(|(&node, _)| view.get_own_action(node));
-    let mut kinds = actions.map(|action| &view.procedure[action].kind);
-    kinds
-        .find(|kind| kind.can_block())
-        .is_some_and(is_timed_receive)
-}
-
-fn is_timed_receive(kind: &ActionKind) -> bool {
-    kind.get_received_message().is_some() && kind.get_timeout().is_some()
+    let first = actions.find(|&action| view.procedure[action].kind.can_block());
+    first.is_some_and(|action| view.procedure.get_timed_sender(action).is_some())
 }
 
 /// Returns the position before the first statement in which a name other than `binder` decides

@@ -2,7 +2,7 @@
 
 use super::budget::{Budget, VERTEX_STEP_COUNT};
 use super::choice::Inference;
-use super::early_timeout::{AWAIT_LABELS_ATTRIBUTE, Conflict, EarlyTimeout, report_conflict};
+use super::early_timeout::{Conflict, EarlyTimeout, allows_early_timeouts, report_conflict};
 use super::graph::NodeKind;
 use super::knowledge::Fact;
 use super::view::{END, View};
@@ -113,8 +113,11 @@ pub(super) fn build_machine(
         inference,
         vertices: Vec::new(),
         indices: HashMap::new(),
-        can_time_out_early: !view.procedure.has_attribute(AWAIT_LABELS_ATTRIBUTE)
-            && actions.any(|action| view.procedure.has_deadline(action)),
+        can_time_out_early: allows_early_timeouts(view.procedure)
+            && actions.any(|action| {
+                view.procedure.has_deadline(action)
+                    || view.procedure.get_timed_sender(action).is_some()
+            }),
         early_timeouts: HashMap::new(),
         conflicts: BTreeSet::new(),
     };
@@ -387,6 +390,9 @@ impl Builder<'_> {
             (Wake::EarlyTimeout(EarlyTimeout { target, .. }), _) => {
                 let mut next = match self.view.procedure[target.action].kind {
                     ActionKind::Enter(region) => self.create_interruption_edge(region),
+                    ActionKind::Call(_) | ActionKind::Par(_) => create_plain_edge(
+                        self.get_vertex(VertexKind::Operation(target.action), regions),
+                    ),
                     _ => self.create_next_edge(target.action, true, regions),
                 };
                 next.updates.splice(..0, target.updates.iter().copied());

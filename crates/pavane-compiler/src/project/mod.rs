@@ -8,7 +8,7 @@
 //! | `sparse_loop` | Which names count only the parts of a loop in which they act |
 //! | `knowledge` | Which bindings and loop indices travel with which messages |
 //! | `machine`, `liveness` | Each name's states and steps, and the values that they hold |
-//! | `early_timeout` | Which timeouts also bound the wait for a label |
+//! | `early_timeout`, `inner_timeout` | Which timeouts also bound the wait for a label |
 //! | `flow` | The structured code of each step |
 //! | `budget` | The limit on the work of these passes |
 
@@ -18,6 +18,7 @@ mod early_timeout;
 mod fingerprint;
 mod flow;
 mod graph;
+mod inner_timeout;
 mod knowledge;
 mod label;
 mod lint;
@@ -32,6 +33,7 @@ pub use budget::MAX_PROJECTION_STEP_COUNT;
 pub(crate) use choice::Means;
 pub(crate) use flow::{Flow, Instruction};
 pub(crate) use graph::{Graph, NodeKind};
+pub(crate) use inner_timeout::find_inner_timeouts;
 pub(crate) use knowledge::Fact;
 pub(crate) use liveness::{list_cleanups, list_published, list_results};
 pub(crate) use machine::{Alternative, Local, State, Update, Vertex, VertexKind, Wake};
@@ -59,8 +61,6 @@ pub(crate) struct Projection {
     pub informed_names: HashMap<ActionId, Vec<(NameId, Means)>>,
     pub layout_hash: u64,
     pub fingerprint: u64,
-    /// Whether the frames and messages of versions 0.1.0 and 0.2.0 can be used.
-    pub accepts_legacy_ids: bool,
     /// The procedure before any pass changed it, for `pavane check --conformance`.
     pub outline: serde_json::Value,
 }
@@ -155,7 +155,6 @@ pub(crate) fn project_procedure(
         informed_names: HashMap::new(),
         layout_hash: 0,
         fingerprint: 0,
-        accepts_legacy_ids: false,
         outline,
     };
     let mut budget = Budget::default();
@@ -188,7 +187,6 @@ pub(crate) fn project_procedure(
     }
     projection.parts.sort_by_key(|part| (part.body, part.name));
     projection.layout_hash = fingerprint::hash_layout(&projection);
-    projection.accepts_legacy_ids = fingerprint::accepts_legacy_ids(&projection);
     projection.fingerprint = fingerprint::compute_fingerprint(&projection);
     Some(projection)
 }

@@ -206,3 +206,21 @@ fn a_fingerprint_covers_the_code_that_gives_a_label_message_or_frame_its_meaning
         assert_eq!(fingerprint == expected, is_compatible, "{new}");
     }
 }
+
+#[test]
+fn a_fingerprint_distinguishes_exchanged_blocks() {
+    let get_fingerprint = |body: &str| project_body(body)["procedures"][0]["fingerprint"].clone();
+    for template in [
+        "a.{ FIRST; } yield a; a.{ SECOND; }",
+        // The condition is unchanged if the body of its method is inverted.
+        "if a.(self.decide()) { b.{ FIRST; } } else { b.{ SECOND; } }",
+    ] {
+        let fill_template =
+            |first, second| template.replace("FIRST", first).replace("SECOND", second);
+        assert_ne!(
+            get_fingerprint(&fill_template("self.debit()", "self.credit()")),
+            get_fingerprint(&fill_template("self.credit()", "self.debit()")),
+            "{template}"
+        );
+    }
+}

@@ -3,7 +3,7 @@
 use crate::cluster::{Cluster, Log};
 
 macro_rules! define_build {
-    ($name:ident $(#[$attribute:meta])? $procedure:ident { $($body:tt)* }) => {
+    ($name:ident $procedure:ident { $($body:tt)* }) => {
         mod $name {
             use crate::case::*;
 
@@ -12,7 +12,6 @@ macro_rules! define_build {
                 use role crate::case::Peer;
                 node peer { Peer }
 
-                $(#[$attribute])?
                 durable on request $procedure() at a: Peer {
                     let b: Peer = a.(Member::from_node(1));
                     a.(()) -> b._: ();
@@ -25,9 +24,6 @@ macro_rules! define_build {
 
 define_build!(original decide { if a.(self.value == 0) { emit b.(Word::Yes); } else { emit b.(Word::No); } });
 define_build!(negated decide { if a.(self.value != 0) { emit b.(Word::No); } else { emit b.(Word::Yes); } });
-define_build!(upgraded #[resume_legacy_frames] decide {
-    if a.(self.value == 0) { emit b.(Word::Yes); } else { emit b.(Word::No); }
-});
 
 macro_rules! recover_build {
     ($build:ident, $logs:expr) => {
@@ -58,14 +54,12 @@ fn a_build_with_exchanged_arms_refuses_the_label_and_the_frame() {
 }
 
 #[test]
-fn a_label_of_an_earlier_release_needs_the_attribute() {
+fn an_unchanged_procedure_takes_a_label_of_an_earlier_release() {
     let mut label = start_decision().in_flight.pop_front().unwrap();
     label.header.part = original::nodes::peer()
         .find_part(label.header.part)
         .unwrap()
         .id;
     let mut cluster = recover_build!(original, vec![Log::new(); 2]).unwrap();
-    assert!(cluster.nodes[1].handle_message(label.clone()).is_err());
-    let mut cluster = recover_build!(upgraded, vec![Log::new(); 2]).unwrap();
     assert!(cluster.nodes[1].handle_message(label).is_ok());
 }

@@ -5,20 +5,23 @@ use crate::cluster::{Cluster, get_receiver};
 
 /// Runs `$body` on production nodes of which the second, `b`, is dead. Returns the `value` of each.
 macro_rules! run_without_b {
-    ($name:ident: $($body:tt)*) => {{
+    ($name:ident: $($body:tt)*) => { run_without_b!($name, 1: $($body)*) };
+    ($name:ident, $timeout_count:literal: $($body:tt)*) => {{
         define_case!($name durable { $($body)* });
         let mut cluster = Cluster::start($name::describe_system(), $name::nodes::peer(), 4);
         cluster.send_request(0, $name::run::Request {});
         // No schedule of the complete cluster may panic.
         assert!(!$name::create_explorer().list_outcomes().is_empty());
-        list_values_after_timeout(cluster)
+        list_values_after_timeouts(cluster, $timeout_count)
     }};
 }
 
-fn list_values_after_timeout(mut cluster: Cluster) -> Vec<u32> {
+fn list_values_after_timeouts(mut cluster: Cluster, timeout_count: usize) -> Vec<u32> {
     cluster.deliver_messages(|message| get_receiver(message) != 1);
-    cluster.advance_time(DELAY);
-    cluster.deliver_messages(|message| get_receiver(message) != 1);
+    for _ in 0..timeout_count {
+        cluster.advance_time(DELAY);
+        cluster.deliver_messages(|message| get_receiver(message) != 1);
+    }
     let nodes = cluster.nodes.iter_mut();
     nodes
         .map(|node| node.get_role::<Peer>().unwrap().value)
@@ -114,4 +117,54 @@ fn a_name_whose_first_action_has_a_timeout_starts_without_the_sender() {
         b.(1) -> receiver._: u32 timeout (DELAY) else { receiver.{ self.value = 1; } }
     };
     assert_eq!(values, [0, 0, 1, 0]);
+}
+
+#[test]
+fn a_receive_in_a_par_block_times_out_behind_a_label() {
+    let values = run_without_b! { case, 2:
+        if b.(choose_bool(context)) { return; }
+        par {
+            b.(1) -> a._: u32 timeout (DELAY) else { a.{ self.value += 1; } }
+        } and {
+            a.{ self.value += 10; }
+        }
+    };
+    assert_eq!(values, [11, 0, 0, 0]);
+}
+
+mod nested_calls {
+    use crate::case::*;
+
+    choreography! {
+        protocol NestedCalls;
+        use role crate::case::Peer;
+        node peer { Peer }
+
+        durable on request run() at a: Peer {
+            let b: Peer = a.(get_peer(context, 1));
+            if b.(self.value > 0) { return; }
+            call relay() at a with b;
+        }
+
+        procedure relay() at client: Peer with server: Peer {
+            let value: u32 = call fetch() at client with server;
+            client.{ self.value = value; }
+        }
+
+        procedure fetch() -> u32 at client: Peer with server: Peer {
+            server.(1) -> client.value: u32 timeout (DELAY) else { return client.(2); }
+            return client.(value);
+        }
+    }
+}
+
+#[test]
+fn a_receive_in_nested_calls_times_out_behind_a_label() {
+    let mut cluster = Cluster::start(
+        nested_calls::describe_system(),
+        nested_calls::nodes::peer(),
+        2,
+    );
+    cluster.send_request(0, nested_calls::run::Request {});
+    assert_eq!(list_values_after_timeouts(cluster, 2), [2, 0]);
 }

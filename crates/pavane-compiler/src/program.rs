@@ -127,6 +127,11 @@ impl Procedure {
         self.header.is_durable || matches!(self.header.trigger, ast::Trigger::Call)
     }
 
+    /// Returns whether some instance may be volatile.
+    pub fn can_be_volatile(&self) -> bool {
+        !self.header.is_durable || matches!(self.header.trigger, ast::Trigger::Call)
+    }
+
     /// Returns whether `action` sends or receives a message that the projection added.
     pub fn is_inserted(&self, action: ActionId) -> bool {
         use MessageKind::{Activation, Binding, Label};

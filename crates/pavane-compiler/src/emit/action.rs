@@ -3,7 +3,7 @@
 use super::naming::{PartEmitter, emit_payload};
 use crate::local_code::list_constants;
 use crate::program::{
-    ActionId, ActionKind, Code, Effect, Pattern, Quorum, RegionId, RegionKind, VariableId,
+    ActionId, ActionKind, Code, Effect, NameId, Pattern, Quorum, RegionId, RegionKind, VariableId,
     list_counts,
 };
 use crate::project::{Fact, Flow, Local, VertexKind};
@@ -77,7 +77,9 @@ impl PartEmitter<'_> {
                 let counters = self.graph.list_advanced_counters(self.procedure, action);
                 let indices = counters.into_iter().map(|id| self.get_index_ident(id));
                 let marks = self.emit_simple_action(action);
-                return code!(#(#indices = #indices.wrapping_add(1);)* #marks);
+                let names = self.graph.list_skipped_names(self.procedure, action);
+                let keepalives = names.into_iter().map(|name| self.emit_keepalive(name));
+                return code!(#(#indices = #indices.wrapping_add(1);)* #(#keepalives)* #marks);
             }
             _ => return self.emit_simple_action(action),
         };
@@ -86,6 +88,15 @@ impl PartEmitter<'_> {
         let patterns = self.procedure[action].kind.list_patterns();
         let constants = patterns.into_iter().flat_map(list_constants);
         code!(#({ #[allow(unused_imports)] use #constants as _; })* #marks #statements)
+    }
+
+    fn emit_keepalive(&self, name: NameId) -> TokenStream {
+        let (context, receiver) = (&self.context, self.emit_fact(Fact::Name(name)));
+        let part = &self.get_part_items(self.part.body, name).id_constant;
+        match self.procedure.is_group_for(name, self.part.name) {
+            true => code!(#context.keep_names_alive(#part, #receiver.list_names());),
+            false => code!(#context.keep_names_alive(#part, [#receiver]);),
+        }
     }
 
     /// Returns the code of an action that neither branches, blocks nor creates a frame.

@@ -199,6 +199,17 @@ impl Graph {
             .collect()
     }
 
+    /// Lists the names that the arm `action` may skip, and that must not be abandoned meanwhile.
+    pub fn list_skipped_names(&self, procedure: &Procedure, action: ActionId) -> Vec<NameId> {
+        let (node, decider) = (self.action_nodes[&action], procedure[action].name);
+        let loops = self.list_numbered_loops(node, decider);
+        loops
+            .filter(|sparse| procedure.can_be_volatile() && sparse.idle_nodes.contains(&node))
+            .map(|sparse| sparse.name)
+            .filter(|&name| procedure.get_fanout(decider, name).is_some())
+            .collect()
+    }
+
     /// Returns the name and the sparse loop that have `counter`.
     pub fn find_sparse_loop(&self, counter: LoopId) -> Option<(NameId, &SparseLoop)> {
         let mut loops = self.sparse_loops.iter();

@@ -93,9 +93,17 @@ impl Dataflow<'_> {
             &ActionKind::Gather { message, .. } => {
                 uses.push(get_name_local(procedure[message].sender))
             }
-            ActionKind::Arm { .. } => uses.extend(list_iterations(
-                graph.list_advanced_counters(procedure, action),
-            )),
+            ActionKind::Arm { .. } => {
+                uses.extend(list_iterations(
+                    graph.list_advanced_counters(procedure, action),
+                ));
+                uses.extend(
+                    graph
+                        .list_skipped_names(procedure, action)
+                        .into_iter()
+                        .map(get_name_local),
+                );
+            }
             ActionKind::Bind { .. } => {
                 uses.extend(list_iterations(graph.list_counted_loops(node, name)))
             }

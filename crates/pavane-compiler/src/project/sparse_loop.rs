@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) struct SparseLoop {
     /// The id of the number of the section.
     pub counter: LoopId,
+    pub name: NameId,
     pub decider: NameId,
     /// The arms that leave the idle nodes.
     pub entries: BTreeSet<usize>,
@@ -96,6 +97,7 @@ fn analyze_loop(view: &View, id: LoopId) -> Option<SparseLoop> {
         && graph.is_participant(decider, id);
     is_sparse.then(|| SparseLoop {
         counter: LoopId(id.0 + (view.name.0 + 1) * super::MAX_POINT_COUNT),
+        name: view.name,
         decider,
         entries,
         idle_nodes,

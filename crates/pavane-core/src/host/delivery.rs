@@ -104,6 +104,10 @@ impl Host {
         let (number, lineage) = match &message.header.delivery {
             Delivery::SequencedWithLineage(sequenced) => (**sequenced).clone(),
             Delivery::Sequenced(number) => (**number, Lineage::UNKNOWN),
+            Delivery::Keepalive => {
+                self.handle_keepalive(surroundings, message.header.frame);
+                return Ok(());
+            }
             _ => return self.deliver_message(surroundings, part, message, None),
         };
         let header = message.header.clone();

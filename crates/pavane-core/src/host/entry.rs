@@ -35,6 +35,8 @@ pub(super) struct Extras {
     pub mailbox: Vec<Message>,
     pub key: Option<Vec<u8>>,
     pub lineage: Lineage,
+    /// The time of the last keepalive to each part that a loop of this frame skips.
+    pub keepalive_times: BTreeMap<crate::PartId, Duration>,
     /// The outermost caller, while the entry counts in [`Entries::count_pending_calls`].
     pending_root: Option<FrameId>,
 }

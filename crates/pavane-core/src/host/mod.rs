@@ -8,6 +8,7 @@ mod collector;
 mod delivery;
 mod entry;
 mod flow;
+mod keepalive;
 mod outputs;
 mod schedule;
 mod services;

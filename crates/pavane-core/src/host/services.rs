@@ -27,6 +27,7 @@ pub(crate) enum Effect {
         frame: Box<dyn Frame>,
     },
     PublishVariables(Vec<u8>),
+    KeepAlive(PartId, Vec<crate::Name>),
 }
 
 /// The replicated roles to which a frame last sent. A leader change there may have lost the message.

@@ -275,6 +275,9 @@ impl Host {
                 });
             }
             Effect::CancelTimeout(slot) => entry.timeouts.retain(|timeout| timeout.slot != slot),
+            Effect::KeepAlive(part, names) => {
+                self.send_keepalives(surroundings, slot, part, &names)
+            }
             Effect::PublishVariables(payload) => {
                 self.publish_variables(surroundings, slot, payload)
             }

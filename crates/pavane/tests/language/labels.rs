@@ -1,6 +1,7 @@
 //! The messages of one cross-shard transaction in a large system, under both projections.
 
 use crate::case::*;
+use crate::cluster::{ABANDON_TIMEOUT, Cluster};
 use pavane::__private::{Message, NodeKind, PartId, System};
 
 const NODE_COUNT: usize = 600;
@@ -118,4 +119,30 @@ fn names_that_different_iterations_skip_stay_in_order() {
     });
     // Two labels end the loop, and one asks `c` for its message.
     case::create_explorer().assert_outcomes(&["a:4 b:2 b:20 b:5 b:After labels=3"]);
+}
+
+#[test]
+fn a_skipped_name_is_abandoned_only_when_the_loop_stops() {
+    define_case!(case {
+        let mut round: u32 = a.(0);
+        while a.(round < 10) {
+            sleep a.(Duration::from_secs(10));
+            a.{ round += 1; }
+            if a.(round == 9) { a.(round) -> b.x: u32; b.{ self.value = x; } }
+        }
+    });
+    let start_cluster = || {
+        let mut cluster = Cluster::start(case::describe_system(), case::nodes::peer(), 4);
+        cluster.send_request(0, case::run::Request {});
+        cluster.run_for(ABANDON_TIMEOUT * 2);
+        cluster
+    };
+    let mut cluster = start_cluster();
+    cluster.run_for(ABANDON_TIMEOUT * 2);
+    assert_eq!(cluster.nodes[1].get_role::<Peer>().unwrap().value, 9);
+
+    let mut cluster = start_cluster();
+    assert_eq!(cluster.count_frames()[1], 1);
+    cluster.advance_time(ABANDON_TIMEOUT * 2);
+    assert_eq!(cluster.count_frames()[1], 0);
 }

@@ -25,3 +25,5 @@ projected code and explores this. The reference semantics follows one path, and 
 - A name that misses the exit of a loop repeats it until its own code leaves. One of about 1,900 random programs could choose
   never to leave, and its search did not end. Refusing such loops would also refuse bounded retries, so they stay legal, and the
   generator gives them `#[await_labels]`.
+- A timeout inside a call or `par` block belongs to a child frame that does not exist yet. The parent waits for that duration and
+  then starts the child, so the handler runs after twice the duration. Starting the child at once would run code of an unknown arm.

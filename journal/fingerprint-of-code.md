@@ -13,10 +13,12 @@ of the first build aborted a committed transaction in the second.
 | Every token | A changed duration or event would need a drained deployment. |
 | What selects an arm, is inside one, or computes a message, variable or argument; the position of other local code | Chosen. |
 
-Two `a.{ ... }` outside any arm that use the same variables can still be exchanged unnoticed, as can the bodies of two methods.
+Two `a.{ ... }` of one name with the same variables could be exchanged unnoticed, so those are hashed whole if frames can be
+stored. The bodies of two methods can still be exchanged.
 
 ## Frames of 0.1.0 and 0.2.0
 
 Their ids hash only the layout, so nothing shows that the conditions are unchanged. Accepting them always keeps the fault for
-one upgrade. They are accepted where the layout leaves nothing to exchange, and otherwise only with `#[resume_legacy_frames]`.
+one upgrade. Accepting them only where the layout leaves nothing to exchange was tried first: it refused every unchanged
+procedure with a label, including the two-phase commit and saga examples. They are now accepted whenever the layout is equal.
 Frame addresses and call keys still derive from the layout hash, so resumed instances keep them.

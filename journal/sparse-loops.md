@@ -16,3 +16,10 @@ In `while a.(more) { if a.(rare) { a.(1) -> b.x: u32; } }`, `b` counted every it
 With 9 iterations of which 2 involve `b`, one label remains, at the exit. If some name needs the counter and no message
 brings it, the body is projected again with plain iterations. A name with a receive timeout in the loop keeps its labels,
 because they restart that timeout.
+
+## Abandonment
+
+Those labels also restarted `abandon_timeout`, so without them a volatile name was abandoned after 30 s of skipped iterations.
+Keeping the labels wherever an iteration can block would undo the gain for most loops, and never abandoning the name would leak
+it after a crash. The decider now sends a keepalive from a skipping arm, at most 8 times per `abandon_timeout`. The checker has no
+clock, so it sends none, and still explores the abandonment.

@@ -167,7 +167,15 @@ fn list_unexercised_invariants<'a>(
             format!("the invariant \"{name}\" finds no node with the role {roles}"),
         ))
     });
-    let has_reached_view = |property: usize| {
+    let layout = transitions.get_layout();
+    let kind_names = Vec::from_iter(
+        layout
+            .nodes
+            .iter()
+            .map(|node| node.name.rsplit_once('#').map(|parts| parts.0)),
+    );
+    // Any node of a kind may get a view that one of them has had, so a kind counts with all its nodes.
+    let has_nodes_with_view = |property: usize, node_count: usize| {
         let initial_ids = initial_states
             .clone()
             .map(|(node, bytes)| transitions.intern_state(node, bytes));
@@ -176,7 +184,16 @@ fn list_unexercised_invariants<'a>(
                 .iterate_taken()
                 .map(|(_, _, transition)| transition.state),
         );
-        ids.any(|id| transitions.get_details(id).views[property].is_some())
+        let mut kinds = BTreeSet::new();
+        ids.any(|id| {
+            transitions.get_details(id).views[property].is_some()
+                && kinds.insert(kind_names[transitions.get_state(id).node])
+                && kind_names
+                    .iter()
+                    .filter(|name| kinds.contains(*name))
+                    .count()
+                    >= node_count
+        })
     };
     let view_checks = scenario
         .view_checks
@@ -189,9 +206,21 @@ fn list_unexercised_invariants<'a>(
                 kind if kind == ViewPropertyKind::Progress || engine == Engine::Decoupled => {
                     transitions.has_view(property)
                 }
-                _ => has_reached_view(property),
+                _ => has_nodes_with_view(property, 1),
             };
             let name = check.name.as_str();
+            // A list of sizes may begin with one node.
+            let needs_pair = check.kind.is_pairwise()
+                && scenario.name == scenario.base_name
+                && engine != Engine::Decoupled;
+            if has_view && needs_pair && !has_nodes_with_view(property, 2) {
+                return Some((
+                    name,
+                    format!(
+                        "the invariant \"{name}\" has no pair, because only one node has its view"
+                    ),
+                ));
+            }
             (!has_view).then(|| {
                 (
                     name,

@@ -112,8 +112,14 @@ impl SymmetryVerifier {
         self.asymmetry.get()
     }
 
-    /// Verifies `call`, which is the last one of this thread.
-    pub fn verify_call(&self, transitions: &Transitions, key: u128, call: &CompletedCall<'_>) {
+    /// Verifies `call`, which is the last one of this thread. Returns whether it ran again, with the
+    /// same result.
+    pub fn verify_call(
+        &self,
+        transitions: &Transitions,
+        key: u128,
+        call: &CompletedCall<'_>,
+    ) -> bool {
         let has_seen_ids = Member::take_exposed_ids() & self.symmetric_ids != 0;
         let count = &self.path_counts[call.hash_path() as usize % PATH_COUNTER_COUNT];
         let increment = |count| (count < FULL_VERIFICATION_COUNT).then(|| count + 1);
@@ -123,7 +129,7 @@ impl SymmetryVerifier {
         let permutations = match has_seen_ids || is_new_path {
             true => &self.permutations[..],
             false if (key as u64).is_multiple_of(self.sample_interval) => &self.permutations[..1],
-            false => return,
+            false => return false,
         };
         let is_symmetric = |permutation: &Vec<usize>| {
             let commutes = |machine: &dyn Machine| {
@@ -141,6 +147,7 @@ impl SymmetryVerifier {
             self.progress
                 .request_stop(self.asymmetry.get_or_init(|| cause));
         }
+        self.asymmetry.get().is_none()
     }
 }
 

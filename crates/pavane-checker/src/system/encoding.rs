@@ -108,7 +108,7 @@ type CachedNode = (Node, Option<Vec<u8>>);
 
 thread_local! {
     /// The id of the last machine on this thread, and its nodes. A node cannot move between threads.
-    static NODES: RefCell<(u64, BTreeMap<usize, CachedNode>)> = RefCell::default();
+    static NODES: RefCell<(u64, BTreeMap<usize, Box<CachedNode>>)> = RefCell::default();
 }
 
 impl SystemMachine {
@@ -120,7 +120,7 @@ impl SystemMachine {
             }
             nodes.remove(&index)
         });
-        let mut cached = cached.unwrap_or_else(|| (self.create_node(index), None));
+        let mut cached = cached.unwrap_or_else(|| Box::new((self.create_node(index), None)));
         let result = visit(&mut cached);
         NODES.with_borrow_mut(|(_, nodes)| nodes.insert(index, cached));
         result

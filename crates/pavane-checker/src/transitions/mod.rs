@@ -137,11 +137,10 @@ impl Transitions {
     }
 
     /// Verifies that the call which this thread has just made commutes with renaming, if the search
-    /// relies on that. `key` is that of the call.
-    fn verify_symmetry(&self, key: u128, call: CompletedCall<'_>) {
-        if let Some(verifier) = self.symmetry_verifier.get() {
-            verifier.verify_call(self, key, &call);
-        }
+    /// relies on that. `key` is that of the call. Returns whether a second run confirmed its result.
+    fn verify_symmetry(&self, key: u128, call: CompletedCall<'_>) -> bool {
+        let verifier = self.symmetry_verifier.get();
+        verifier.is_some_and(|verifier| verifier.verify_call(self, key, &call))
     }
 
     /// Returns whether some inspected state has a view for `property`.
@@ -344,13 +343,13 @@ impl Transitions {
         let key = record.fingerprint.wrapping_add(input_key);
         let result = self.run_guarded(key, run).and_then(|mut outcomes| {
             let differs = |_| self.run_guarded(key, run).as_ref() != Ok(&outcomes);
-            if is_repeated && (0..self.repeat_count).any(differs) {
+            // The run on renamed members is also a test of determinism.
+            let is_confirmed = outcomes.iter().all(|outcome| outcome.violation.is_none())
+                && self.verify_symmetry(key, CompletedCall::Step(record, input, &outcomes));
+            if is_repeated && (usize::from(is_confirmed)..self.repeat_count).any(differs) {
                 let message = "two runs of this step gave different results; local code must \
                                depend only on its role, its variables and `context`";
                 return Err(Violation::new(ViolationKind::Nondeterminism, message));
-            }
-            if outcomes.iter().all(|outcome| outcome.violation.is_none()) {
-                self.verify_symmetry(key, CompletedCall::Step(record, input, &outcomes));
             }
             if let Cause::Message(message) = cause
                 && let Some(site) = self.find_request_site(message)

@@ -297,6 +297,19 @@ fn a_property_that_never_applies_fails_in_every_engine() {
 }
 
 #[test]
+fn a_pair_invariant_on_one_node_is_vacuous() {
+    let create_scenario = |backup_count| {
+        create_nodes(backup_count).add_pair_invariant("equal values", get_value, u8::eq)
+    };
+    assert_fails(
+        describe_system(),
+        create_scenario(1),
+        ViolationKind::Vacuous,
+    );
+    assert_passes(describe_system(), create_scenario(2));
+}
+
+#[test]
 fn a_missed_goal_is_reported_as_no_progress() {
     let scenario =
         create_nodes(1).add_progress_goal("written", get_value, |values| values.contains(&1));

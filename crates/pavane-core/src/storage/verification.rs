@@ -10,7 +10,7 @@ use crate::durable::Binding;
 use crate::member::format_privately;
 use crate::{Durable, PHASE_COUNT, Value};
 use std::{fmt, io};
-use xxhash_rust::xxh3::Xxh3Default;
+use xxhash_rust::xxh3::xxh3_128;
 
 /// The slots of a field's cache of passed tests.
 const CACHE_SLOT_COUNT: usize = 1 << 10;
@@ -187,13 +187,13 @@ impl Verifier {
     }
 }
 
-fn hash_inputs(inputs: &[&[u8]]) -> u128 {
-    let mut hasher = Xxh3Default::new();
-    for input in inputs {
-        hasher.update(&input.len().to_le_bytes());
-        hasher.update(input);
-    }
-    hasher.digest128()
+/// A streaming hasher takes longer to initialize than these short inputs take to hash.
+fn hash_inputs<const COUNT: usize>(inputs: &[&[u8]; COUNT]) -> u128 {
+    xxh3_128(
+        inputs
+            .map(|input| xxh3_128(input).to_le_bytes())
+            .as_flattened(),
+    )
 }
 
 /// Appends at most `chunk_limit` chunks to `inputs`, and returns whether the pass is complete.

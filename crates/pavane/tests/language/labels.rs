@@ -131,6 +131,7 @@ fn a_skipped_name_is_abandoned_only_when_the_loop_stops() {
             if a.(round == 9) { a.(round) -> b.x: u32; b.{ self.value = x; } }
         }
     });
+    case::create_explorer().assert_outcomes(&["labels=1"]);
     let start_cluster = || {
         let mut cluster = Cluster::start(case::describe_system(), case::nodes::peer(), 4);
         cluster.send_request(0, case::run::Request {});
@@ -142,7 +143,7 @@ fn a_skipped_name_is_abandoned_only_when_the_loop_stops() {
     assert_eq!(cluster.nodes[1].get_role::<Peer>().unwrap().value, 9);
 
     let mut cluster = start_cluster();
-    assert_eq!(cluster.count_frames()[1], 1);
+    assert_ne!(cluster.count_frames()[1], 0);
     cluster.advance_time(ABANDON_TIMEOUT * 2);
     assert_eq!(cluster.count_frames()[1], 0);
 }

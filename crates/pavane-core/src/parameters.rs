@@ -17,22 +17,40 @@ pub enum ParameterValue {
 pub trait Parameter: Sized {
     /// Returns `value` as this type, or `None` if it has another type or is out of range.
     fn convert_value(value: ParameterValue) -> Option<Self>;
+
+    /// Returns a number that differs between the values of this type.
+    fn get_bits(&self) -> u128;
 }
 
 macro_rules! implement_parameter {
-    ($variant:ident: $($target:ty),*) => {$(
+    ($variant:ident, $get_bits:expr, $($target:ty),*) => {$(
         impl Parameter for $target {
             fn convert_value(value: ParameterValue) -> Option<Self> {
                 let ParameterValue::$variant(value) = value else { return None };
                 value.try_into().ok()
             }
+
+            fn get_bits(&self) -> u128 {
+                let get_bits: fn(&Self) -> u128 = $get_bits;
+                get_bits(self)
+            }
         }
     )*};
 }
 
-implement_parameter!(Integer: u8, u16, u32, u64, usize, i32, i64);
-implement_parameter!(Boolean: bool);
-implement_parameter!(Duration: Duration);
+implement_parameter!(
+    Integer,
+    |value| *value as u128,
+    u8,
+    u16,
+    u32,
+    u64,
+    usize,
+    i32,
+    i64
+);
+implement_parameter!(Boolean, |value| u128::from(*value), bool);
+implement_parameter!(Duration, Duration::as_nanos, Duration);
 
 /// The declaration of one parameter.
 #[derive(Clone, Copy, Debug)]

@@ -77,6 +77,9 @@ pub trait RoleState: Any {
     /// Visits the fields in a fixed order, under names of the form `Role.field`.
     fn visit_fields(&mut self, visit: &mut dyn FnMut(&'static str, Field));
 
+    /// Visits the name and the [bits](crate::Parameter::get_bits) of each parameter, in a fixed order.
+    fn visit_parameters(&self, _visit: &mut dyn FnMut(&'static str, u128)) {}
+
     /// Adds the types of the durable fields, and the migrations of earlier ones.
     fn describe_fields(&self, _schema: &mut RoleSchema) {}
 }

@@ -25,7 +25,7 @@ impl Join for First {
 choreography! {
     protocol LocalCode;
 
-    role Front {}
+    role Front { parameter credit: u64 = 1 }
     role Worker[] { value: u64 }
 
     node front { Front }
@@ -42,6 +42,10 @@ choreography! {
         let second: u8 = choose front.(vec![0, 2, 4]);
         assert front.(first + second != 5, "both choices took their last option");
         return front.(first + second);
+    }
+
+    on request spend_credit() at front: Front {
+        front.{ self.credit -= 1; }
     }
 
     on request poll() at front: Front {
@@ -159,4 +163,14 @@ fn a_join_that_depends_on_the_order_of_replies_is_a_violation() {
         create_nodes().add_request("front", poll::Request {}),
         ViolationKind::JoinLaw,
     );
+}
+
+#[test]
+fn a_changed_parameter_is_a_violation() {
+    let scenario = Scenario::new("parameter")
+        .add_nodes(nodes::front(), 1)
+        .add_nodes(nodes::worker(), 1)
+        .add_request("front", spend_credit::Request {});
+    let text = assert_fails(describe_system(), scenario, ViolationKind::Panic);
+    assert!(text.contains("the parameter `Front.credit`"), "{text}");
 }

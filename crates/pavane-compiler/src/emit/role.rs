@@ -58,6 +58,11 @@ pub(super) fn emit_role(
         let (ty, name) = (&field.ty, field.name.unraw().to_string());
         code!(pavane_core::ParameterInfo::of::<#ty>(#name))
     });
+    let parameter_visits = list_fields(FieldKind::Parameter).map(|field| {
+        let (name, ty) = (&field.name, &field.ty);
+        let text = format!("{name_text}.{}", name.unraw());
+        code!(visit(#text, <#ty as pavane_core::Parameter>::get_bits(&self.#name));)
+    });
     let initializers = role
         .fields
         .iter()
@@ -113,6 +118,11 @@ pub(super) fn emit_role(
 
             fn visit_fields(&mut self, visit: &mut dyn FnMut(&'static str, pavane_core::Field)) {
                 #(#visits)*
+            }
+
+            fn visit_parameters(&self, visit: &mut dyn FnMut(&'static str, u128)) {
+                #(#parameter_visits)*
+                #(pavane_core::RoleState::visit_parameters(&self.#included_names, visit);)*
             }
 
             #describe_fields

@@ -13,6 +13,8 @@ pub(crate) struct RoleInstance {
     last_token: u64,
     /// One for each field in the checker, and otherwise none.
     verifiers: Vec<Verifier>,
+    /// The initial values of the parameters in the checker, whose states omit them.
+    parameter_bits: Vec<u128>,
     /// Whether local code may have run since the last [`Self::verify_fields`].
     is_unverified: bool,
 }
@@ -25,10 +27,14 @@ impl RoleInstance {
             tokens: Vec::new(),
             last_token: 0,
             verifiers: Vec::new(),
+            parameter_bits: Vec::new(),
             is_unverified: true,
         };
         instance.bind_fields();
         if is_verified {
+            instance
+                .state
+                .visit_parameters(&mut |_, bits| instance.parameter_bits.push(bits));
             instance.state.visit_fields(&mut |name, field| {
                 (instance.verifiers).push(Verifier::new(name, field.into_value()));
             });
@@ -117,6 +123,13 @@ impl RoleInstance {
         if !std::mem::take(&mut self.is_unverified) {
             return;
         }
+        let mut initial_bits = self.parameter_bits.iter();
+        self.state.visit_parameters(&mut |name, bits| {
+            assert!(
+                initial_bits.next().is_none_or(|&initial| initial == bits),
+                "local code changes the parameter `{name}`, which is a constant; keep the changing value in a field"
+            );
+        });
         let mut verifiers = self.verifiers.iter_mut().zip(&self.tokens);
         self.state
             .visit_fields(&mut |_, field| match (verifiers.next(), field) {

@@ -112,14 +112,14 @@ impl SymmetryVerifier {
         self.asymmetry.get()
     }
 
-    /// Verifies `call`, which is the last one of this thread. Returns whether it ran again, with the
-    /// same result.
-    pub fn verify_call(
+    /// Repeats `call`, which is the last one of this thread, and returns whether it is symmetric.
+    /// Returns `None` for a call outside the sample.
+    pub fn test_call(
         &self,
         transitions: &Transitions,
         key: u128,
         call: &CompletedCall<'_>,
-    ) -> bool {
+    ) -> Option<bool> {
         let has_seen_ids = Member::take_exposed_ids() & self.symmetric_ids != 0;
         let count = &self.path_counts[call.hash_path() as usize % PATH_COUNTER_COUNT];
         let increment = |count| (count < FULL_VERIFICATION_COUNT).then(|| count + 1);
@@ -129,7 +129,7 @@ impl SymmetryVerifier {
         let permutations = match has_seen_ids || is_new_path {
             true => &self.permutations[..],
             false if (key as u64).is_multiple_of(self.sample_interval) => &self.permutations[..1],
-            false => return false,
+            false => return None,
         };
         let is_symmetric = |permutation: &Vec<usize>| {
             let commutes = |machine: &dyn Machine| {
@@ -141,13 +141,18 @@ impl SymmetryVerifier {
             };
             transitions.run_guarded(key.rotate_left(64), commutes) == Ok(true)
         };
-        if self.asymmetry.get().is_none() && !permutations.iter().all(is_symmetric) {
-            let subject = call.describe_code(transitions.get_machine());
-            let cause = format!("{subject} depends on the ids or the order of members");
-            self.progress
-                .request_stop(self.asymmetry.get_or_init(|| cause));
-        }
-        self.asymmetry.get().is_none()
+        self.asymmetry
+            .get()
+            .is_none()
+            .then(|| permutations.iter().all(is_symmetric))
+    }
+
+    /// Stops the search, because `call` is not symmetric.
+    pub fn report_asymmetry(&self, machine: &dyn Machine, call: &CompletedCall<'_>) {
+        let subject = call.describe_code(machine);
+        let cause = format!("{subject} depends on the ids or the order of members");
+        self.progress
+            .request_stop(self.asymmetry.get_or_init(|| cause));
     }
 }
 

@@ -137,10 +137,13 @@ impl Transitions {
     }
 
     /// Verifies that the call which this thread has just made commutes with renaming, if the search
-    /// relies on that. `key` is that of the call. Returns whether a second run confirmed its result.
-    fn verify_symmetry(&self, key: u128, call: CompletedCall<'_>) -> bool {
-        let verifier = self.symmetry_verifier.get();
-        verifier.is_some_and(|verifier| verifier.verify_call(self, key, &call))
+    /// relies on that. `key` is that of the call.
+    fn verify_symmetry(&self, key: u128, call: CompletedCall<'_>) {
+        if let Some(verifier) = self.symmetry_verifier.get()
+            && verifier.test_call(self, key, &call) == Some(false)
+        {
+            verifier.report_asymmetry(&*self.machine, &call);
+        }
     }
 
     /// Returns whether some inspected state has a view for `property`.
@@ -343,13 +346,19 @@ impl Transitions {
         let key = record.fingerprint.wrapping_add(input_key);
         let result = self.run_guarded(key, run).and_then(|mut outcomes| {
             let differs = |_| self.run_guarded(key, run).as_ref() != Ok(&outcomes);
-            // The run on renamed members is also a test of determinism.
-            let is_confirmed = outcomes.iter().all(|outcome| outcome.violation.is_none())
-                && self.verify_symmetry(key, CompletedCall::Step(record, input, &outcomes));
-            if is_repeated && (usize::from(is_confirmed)..self.repeat_count).any(differs) {
+            let call = CompletedCall::Step(record, input, &outcomes);
+            let has_passed = outcomes.iter().all(|outcome| outcome.violation.is_none());
+            let verifier = self.symmetry_verifier.get().filter(|_| has_passed);
+            let is_symmetric = verifier.and_then(|verifier| verifier.test_call(self, key, &call));
+            // An equal result on renamed members counts as one repetition.
+            let first_repetition = usize::from(is_symmetric == Some(true));
+            if is_repeated && (first_repetition..self.repeat_count).any(differs) {
                 let message = "two runs of this step gave different results; local code must \
                                depend only on its role, its variables and `context`";
                 return Err(Violation::new(ViolationKind::Nondeterminism, message));
+            }
+            if let (Some(verifier), Some(false)) = (verifier, is_symmetric) {
+                verifier.report_asymmetry(&*self.machine, &call);
             }
             if let Cause::Message(message) = cause
                 && let Some(site) = self.find_request_site(message)

@@ -53,8 +53,9 @@ const LARGE_REQUEST_COST: f32 = 128.0;
 const MIN_PROTECTED_COST: f32 = 48.0;
 /// A single busy client beside the probes of others counts as greedy too, and must keep its rate.
 const MIN_GREEDY_WINDOW: u64 = 2048;
-/// Greedy connections may raise the others' latency to this multiple of its baseline.
-const GREEDY_LATENCY_FACTOR: f64 = 1.2;
+/// Greedy connections may raise the others' latency to this multiple of its baseline. The window
+/// overshoots by a further eighth before the latency shows it.
+const GREEDY_LATENCY_FACTOR: f64 = 1.1;
 
 /// A request that has not started. `T` says where its response goes.
 #[derive(Clone, Copy)]

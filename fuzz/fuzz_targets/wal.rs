@@ -74,8 +74,13 @@ fn write_files(path: &Path, data: &[u8]) {
 }
 
 /// Each recovered record must also be readable by its offset.
-fn open_log(path: &Path) -> pavane_wal::Result<()> {
-    let mut recovery = Directory::lock(path, create_identity())?.recover(Options::default())?;
+fn open_log(path: &Path, starts_at_checkpoint: bool) -> pavane_wal::Result<()> {
+    let options = Options {
+        starts_at_checkpoint,
+        max_segment_bytes: 0,
+        ..Options::default()
+    };
+    let mut recovery = Directory::lock(path, create_identity())?.recover(options)?;
     let mut records = Vec::new();
     while let Some(record) = recovery.read_record()? {
         records.push(record);
@@ -93,5 +98,6 @@ fn open_log(path: &Path) -> pavane_wal::Result<()> {
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let directory = tempfile::tempdir().unwrap();
     write_files(directory.path(), data);
-    _ = open_log(directory.path());
+    _ = open_log(directory.path(), true);
+    _ = open_log(directory.path(), false);
 });

@@ -93,7 +93,10 @@ pub fn run_main(system: System, kind: NodeKind) -> ! {
 }
 
 fn run_node(system: &System, kind: &NodeKind, arguments: &Arguments) -> Result<Server, NodeError> {
-    let control = Control::new()?;
+    let control = Control {
+        owns_process: true,
+        ..Control::new()?
+    };
     // Handling SIGXFSZ turns a write past the file size limit into an error with a message.
     control.waker.wake_on_signal(signal_hook::consts::SIGXFSZ)?;
     let directory = ClusterDirectory::new(&arguments.data_directory);

@@ -11,7 +11,7 @@ use pavane_wal::{Directory, Identity, Options, Writer};
 
 use crate::NodeError;
 use crate::config::DiskHistory;
-use crate::log_disk::LogDisk;
+use crate::log_disk::{LogDisk, VERIFY_LOG_VARIABLE};
 use crate::network::Waker;
 
 /// After a longer sync the next one is never inline, so that a slow disk does not block the node.
@@ -20,13 +20,37 @@ const SLOW_SYNC_DURATION: Duration = Duration::from_millis(20);
 /// The replayed bytes between two checks of the size of the process.
 const MEMORY_CHECK_BYTES: u64 = 4 << 20;
 
+/// What a node does when its stored data is corrupt.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum OnCorruption {
+    /// No other node has the data.
+    Stop,
+    /// Recovery sets the files aside, and the node starts empty.
+    SetAside,
+    /// Recovery may also skip old records. If a later read finds them corrupt, the process executes
+    /// its program again, with `SetAside`.
+    Restart,
+}
+
+impl OnCorruption {
+    pub fn select_policy(is_replica: bool, owns_process: bool) -> Self {
+        match is_replica {
+            false => Self::Stop,
+            true if owns_process && std::env::var_os(VERIFY_LOG_VARIABLE).is_none() => {
+                Self::Restart
+            }
+            true => Self::SetAside,
+        }
+    }
+}
+
 /// Locks the data directory at `path`, replays it into a node from `create_node`, and starts that
-/// node. If the data is corrupt and `is_replica`, the files are set aside and the node starts empty.
+/// node.
 /// A node without a replicated role is not started if its data is lost, unless `allow_lost_disk`.
 pub(crate) fn recover_node(
     path: &Path,
     identity: Identity,
-    is_replica: bool,
+    on_corruption: OnCorruption,
     allow_lost_disk: bool,
     sharing_count: usize,
     history: &mut DiskHistory,
@@ -37,9 +61,12 @@ pub(crate) fn recover_node(
         path: path.to_owned(),
         error,
     };
-    let mut replay_log = || -> Result<_, NodeError> {
+    let mut replay_log = |starts_at_checkpoint| -> Result<_, NodeError> {
         let mut node = create_node();
-        let mut recovery = directory.recover(Options::default())?;
+        let mut recovery = directory.recover(Options {
+            starts_at_checkpoint,
+            ..Options::default()
+        })?;
         while let Some((offset, record)) = recovery.read_record()? {
             node.recover(offset, &record).map_err(create_error)?;
             if offset / MEMORY_CHECK_BYTES != (offset + record.len() as u64) / MEMORY_CHECK_BYTES {
@@ -47,7 +74,12 @@ pub(crate) fn recover_node(
             }
         }
         let writer = recovery.finish()?;
-        let disk = LogDisk::new(writer.create_reader(), path.to_owned(), sharing_count);
+        let disk = LogDisk::new(
+            writer.create_reader(),
+            path.to_owned(),
+            sharing_count,
+            starts_at_checkpoint,
+        );
         node.set_disk(Box::new(disk));
         let is_log_empty = writer.get_end_offset() == 0;
         let recovery = history.describe_recovery(is_log_empty);
@@ -65,14 +97,20 @@ pub(crate) fn recover_node(
         }
         Ok((node, writer))
     };
-    match replay_log() {
+    // After any failure, the replay of the whole log decides.
+    if on_corruption == OnCorruption::Restart
+        && let Ok(recovered) = replay_log(true)
+    {
+        return Ok(recovered);
+    }
+    match replay_log(false) {
         Err(NodeError::Storage(error)) if error.is_corruption() => {
-            if !is_replica {
+            if on_corruption == OnCorruption::Stop {
                 return Err(NodeError::Corrupt(error));
             }
             let destination = directory.set_aside_files()?;
             tracing::error!(%error, destination = %destination.display(), "set corrupt files aside; rejoining with an empty disk");
-            replay_log()
+            replay_log(false)
         }
         result => result,
     }
@@ -81,6 +119,7 @@ pub(crate) fn recover_node(
 struct Append {
     write: Write,
     retained_offset: u64,
+    checkpoint_offset: u64,
 }
 
 impl Append {
@@ -88,6 +127,7 @@ impl Append {
         let start = Instant::now();
         let mut writer = writer.lock().map_err(|_| NodeError::Panicked)?;
         writer.delete_prefix(self.retained_offset);
+        writer.set_checkpoint(self.checkpoint_offset);
         let end_offset = writer.append(self.write.offset, &[&self.write.bytes])?;
         Ok(Completion {
             byte_count: self.write.bytes.len(),
@@ -172,8 +212,9 @@ impl Storage {
         if self.is_writing {
             return;
         }
-        // Read before `take_write`, so that it depends on synced records only.
+        // Read before `take_write`, so that they depend on synced records only.
         let retained_offset = node.get_retained_offset();
+        let checkpoint_offset = node.get_checkpoint_offset();
         let Some(write) = node.take_write() else {
             return;
         };
@@ -182,6 +223,7 @@ impl Storage {
         let append = Append {
             write,
             retained_offset,
+            checkpoint_offset,
         };
         if append.write.bytes.len() <= max_inline_bytes && self.last_duration <= SLOW_SYNC_DURATION
         {

@@ -39,6 +39,7 @@ pub struct Machine {
     /// The number of records that the node has written.
     pub write_count: usize,
     disk: SharedDisk,
+    checkpoint_offset: u64,
     sync_start: Duration,
     last_sync_duration: Duration,
     /// The time at which the current sync ends, and the offset and bytes of its record.
@@ -54,6 +55,7 @@ impl Machine {
     /// Replaces the synced records, while the process is down.
     pub fn replace_disk(&mut self, records: Records) {
         *self.disk.0.lock().unwrap() = records;
+        self.checkpoint_offset = 0;
     }
 
     /// Whether a record is being synced.
@@ -62,7 +64,9 @@ impl Machine {
     }
 
     pub(crate) fn start_node(&mut self, mut node: Node, now: Duration, boot_nonce: u64) {
-        for (&offset, record) in &self.copy_disk() {
+        // The runtime replays either the whole log or the records from the checkpoint on.
+        let start_offset = self.checkpoint_offset * (self.write_count as u64 % 2);
+        for (&offset, record) in self.copy_disk().range(start_offset..) {
             node.recover(offset, record).unwrap();
         }
         node.set_disk(Box::new(self.disk.clone()));
@@ -93,6 +97,7 @@ impl Machine {
             node.handle_synced(offset + record.len() as u64);
             let mut records = self.disk.0.lock().unwrap();
             records.insert(offset, record);
+            self.checkpoint_offset = node.get_checkpoint_offset();
             while records
                 .keys()
                 .nth(1)

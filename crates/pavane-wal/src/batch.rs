@@ -13,6 +13,15 @@ const LENGTH_BYTES: usize = 4;
 pub(crate) const MAX_BATCH_BYTES: usize = MAX_RECORD_BYTES + LENGTH_BYTES;
 
 impl BatchHeader {
+    pub fn get_end_offset(&self) -> u64 {
+        self.offset.saturating_add(self.payload_bytes.into())
+    }
+
+    /// Returns the first sector of the batch's block at `block_index`.
+    pub fn get_sector_index(&self, block_index: usize) -> u32 {
+        (self.first_sector_index).saturating_add(block_index as u32 * BLOCK_SECTOR_COUNT)
+    }
+
     pub fn get_encoded_bytes(&self) -> usize {
         self.payload_bytes as usize + self.record_count as usize * LENGTH_BYTES
     }

@@ -85,7 +85,7 @@ impl Directory {
                 expected: self.identity.clone(),
             });
         }
-        Ok(Recovery::new(self.locked.clone(), manifest, options))
+        Recovery::open(self.locked.clone(), manifest, options)
     }
 
     /// Moves the log's files to a new subdirectory `corrupt-N` and returns its path. The next

@@ -16,29 +16,23 @@ struct BatchEntry {
 /// A segment with at least one synced batch.
 struct SegmentEntry {
     sequence: u64,
+    offset: u64,
     end_sector_index: u32,
+    /// Lacks the batches that recovery skipped, which precede all others.
     batches: Vec<BatchEntry>,
-}
-
-impl SegmentEntry {
-    fn get_offset(&self) -> u64 {
-        self.batches[0].offset
-    }
 }
 
 /// The position of a synced batch.
 pub(crate) struct BatchLocation {
     pub sequence: u64,
-    /// The end of the synced blocks of the segment.
-    pub end_sector_index: u32,
-    pub first_sector_index: u32,
-    pub offset: u64,
-    pub end_offset: u64,
+    /// The batch, without its record count, and the end of the synced sectors of the segment.
+    /// `None` if recovery skipped the batch.
+    pub batch: Option<(BatchHeader, u32)>,
 }
 
 pub(crate) struct Index {
     segments: VecDeque<SegmentEntry>,
-    retained_offset: u64,
+    pub retained_offset: u64,
     pub end_offset: u64,
 }
 
@@ -55,6 +49,18 @@ impl Index {
         self.segments.back().map(|segment| segment.sequence)
     }
 
+    /// Notes that the segment `sequence` starts at `offset`, unless it is already the last one.
+    pub fn add_segment(&mut self, sequence: u64, offset: u64) {
+        if self.get_last_sequence() != Some(sequence) {
+            self.segments.push_back(SegmentEntry {
+                sequence,
+                offset,
+                end_sector_index: 0,
+                batches: Vec::new(),
+            });
+        }
+    }
+
     pub fn add_batch(&mut self, sequence: u64, header: BatchHeader, end_sector_index: u32) {
         let BatchHeader {
             offset,
@@ -62,13 +68,7 @@ impl Index {
             first_sector_index,
             ..
         } = header;
-        if self.get_last_sequence() != Some(sequence) {
-            self.segments.push_back(SegmentEntry {
-                sequence,
-                end_sector_index: 0,
-                batches: Vec::new(),
-            });
-        }
+        self.add_segment(sequence, offset);
         let segment = self.segments.back_mut().expect("a segment was just added");
         segment.batches.push(BatchEntry {
             offset,
@@ -88,14 +88,14 @@ impl Index {
         self.segments.drain(..deleted_count);
         Some(LogStart {
             sequence: self.segments[0].sequence,
-            segment_offset: self.segments[0].get_offset(),
+            segment_offset: self.segments[0].offset,
             retained_offset: self.retained_offset,
         })
     }
 
     fn find_segment(&self, offset: u64) -> Option<usize> {
         self.segments
-            .partition_point(|segment| segment.get_offset() <= offset)
+            .partition_point(|segment| segment.offset <= offset)
             .checked_sub(1)
     }
 
@@ -118,13 +118,16 @@ impl Index {
         self.verify_range(offset, 1)?;
         let segment = &self.segments[self.find_segment(offset).expect("the offset is retained")];
         let batches = &segment.batches;
-        let batch = &batches[batches.partition_point(|batch| batch.offset <= offset) - 1];
+        let index = batches.partition_point(|batch| batch.offset <= offset);
+        let header = batches[..index].last().map(|batch| BatchHeader {
+            offset: batch.offset,
+            payload_bytes: batch.payload_bytes,
+            record_count: 0,
+            first_sector_index: batch.first_sector_index,
+        });
         Ok(BatchLocation {
             sequence: segment.sequence,
-            end_sector_index: segment.end_sector_index,
-            first_sector_index: batch.first_sector_index,
-            offset: batch.offset,
-            end_offset: batch.offset + u64::from(batch.payload_bytes),
+            batch: header.zip(Some(segment.end_sector_index)),
         })
     }
 }

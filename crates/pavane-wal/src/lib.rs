@@ -34,6 +34,7 @@ mod manifest;
 mod options;
 mod reader;
 mod recovery;
+mod search;
 mod segment;
 mod writer;
 

@@ -1,6 +1,7 @@
 //! The thread that prepares and recycles segments, so that an append changes no metadata.
 
 use std::fs;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
@@ -16,10 +17,11 @@ use crate::{Error, Result};
 /// half of the log at once, and the log then grows back to the same size.
 const EXTRA_FREE_SEGMENT_COUNT: u64 = 2;
 
-/// The queue is bounded by the segment count: each segment causes at most one of each command.
+/// The queue is bounded by the segment count: each segment causes a few commands.
 pub(crate) enum Command {
     PrepareSegment { sector_count: u32, prewrite: bool },
     MoveStart(LogStart),
+    SetCheckpoint(Range<u64>),
 }
 
 struct Worker {
@@ -47,6 +49,10 @@ impl Worker {
                         .expect("the receiver outlives the thread");
                 }
                 Command::MoveStart(start) => self.move_start(start)?,
+                Command::SetCheckpoint(checkpoint) => {
+                    self.manifest.checkpoint = checkpoint;
+                    self.manifest.store(&self.directory)?;
+                }
             }
         }
         Ok(())

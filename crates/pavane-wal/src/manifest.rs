@@ -55,6 +55,8 @@ pub(crate) struct Manifest {
     pub start: LogStart,
     /// A segment is listed before its first batch is written, so its absence is corruption.
     pub end_sequence: u64,
+    /// Synced offsets whose records, with all later ones, restore the node's state. Since version 2.
+    pub checkpoint: Range<u64>,
 }
 
 impl Manifest {
@@ -64,6 +66,7 @@ impl Manifest {
             log_id: rand::random(),
             start: LogStart::default(),
             end_sequence: 0,
+            checkpoint: 0..0,
         }
     }
 
@@ -93,7 +96,11 @@ impl Manifest {
         if !READABLE_VERSIONS.contains(&version) {
             return Err(Error::UnsupportedVersion { path, version });
         }
-        borsh::from_slice(body)
+        let mut body = body.to_vec();
+        if version == 1 {
+            borsh::to_writer(&mut body, &(0..0u64)).expect("encoding to memory");
+        }
+        borsh::from_slice(&body)
             .map(Some)
             .map_err(|_| create_error())
     }

@@ -26,6 +26,17 @@ pub struct Options {
     pub max_segment_bytes: u64,
     /// How new segment files get their disk space.
     pub allocation: Allocation,
+    /// Whether recovery starts at the offset of [`Writer::set_checkpoint`](crate::Writer::set_checkpoint),
+    /// if that skips more than two full segments. It then reads about a tenth of a replica's log.
+    /// Off by default, because only a later read finds damage to the skipped records, and a long gap
+    /// looks like the end of the log. Turn it on if peers hold the data (`journal/recovery-time.md`).
+    pub starts_at_checkpoint: bool,
+}
+
+impl Options {
+    pub(crate) fn is_worth_skipping(&self, offsets: std::ops::Range<u64>) -> bool {
+        offsets.end.saturating_sub(offsets.start) / 2 > self.max_segment_bytes
+    }
 }
 
 impl Default for Options {
@@ -34,6 +45,7 @@ impl Default for Options {
             initial_segment_bytes: 256 << 10,
             max_segment_bytes: 16 << 20,
             allocation: Allocation::default(),
+            starts_at_checkpoint: false,
         }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use bytes::Bytes;
 
 use crate::Result;
-use crate::block::{BLOCK_SECTOR_COUNT, BODY_BYTES, BlockState};
+use crate::block::{BODY_BYTES, BlockState};
 use crate::index::SharedIndex;
 use crate::segment::{BlockReader, Segment};
 
@@ -65,20 +65,23 @@ impl Reader {
         end_offset: u64,
         output: &mut Vec<u8>,
     ) -> Result<()> {
-        let batch = self.index.lock().find_batch(offset)?;
+        let location = self.index.lock().find_batch(offset)?;
         let blocks = match cached {
-            Some(blocks) if blocks.segment.sequence == batch.sequence => blocks,
+            Some(blocks) if blocks.segment.sequence == location.sequence => blocks,
             _ => {
-                let segment = Segment::open(&self.directory, self.log_id, batch.sequence)?;
+                let segment = Segment::open(&self.directory, self.log_id, location.sequence)?;
                 cached.insert(BlockReader::new(segment, READ_AHEAD_SECTOR_COUNT))
             }
         };
+        let (batch, end_sector_index) = match location.batch {
+            Some(batch) => batch,
+            None => (blocks.find_batch(offset)?, blocks.segment.sector_count),
+        };
         let mut position = (offset - batch.offset) as usize;
-        let end_position = (end_offset.min(batch.end_offset) - batch.offset) as usize;
+        let end_position = (end_offset.min(batch.get_end_offset()) - batch.offset) as usize;
         while position < end_position {
-            let sector_index =
-                batch.first_sector_index + (position / BODY_BYTES) as u32 * BLOCK_SECTOR_COUNT;
-            let (state, body) = blocks.read_block(sector_index, batch.end_sector_index)?;
+            let sector_index = batch.get_sector_index(position / BODY_BYTES);
+            let (state, body) = blocks.read_block(sector_index, end_sector_index)?;
             if !matches!(state, BlockState::Valid { header, .. } if header.offset == batch.offset) {
                 return Err(blocks.create_error(sector_index, "fails its checksum"));
             }

@@ -20,11 +20,14 @@ use crate::{Error, Options, Result, Writer};
 const READ_AHEAD_SECTOR_COUNT: u32 = 512;
 /// Bounds an allocation for blocks that are not yet verified.
 const MAX_RESERVED_BYTES: usize = 1 << 20;
+/// With [`Options::starts_at_checkpoint`], a segment ends after this many sectors without a valid block.
+const MAX_GAP_SECTOR_COUNT: u32 = 1024;
 
 /// Reads the batches of one segment in order.
 struct SegmentScan {
     blocks: BlockReader,
     next_sector_index: u32,
+    max_gap_sector_count: u32,
 }
 
 impl SegmentScan {
@@ -37,7 +40,8 @@ impl SegmentScan {
         let mut bodies = Vec::new();
         let mut is_torn = false;
         let mut next_index = first_sector_index;
-        while next_index < end_sector_index {
+        let mut gap_start = first_sector_index;
+        while next_index < end_sector_index && next_index - gap_start < self.max_gap_sector_count {
             let sector_index = next_index;
             let (header, body) = match self.blocks.read_block(sector_index, end_sector_index)? {
                 (
@@ -48,6 +52,7 @@ impl SegmentScan {
                     body,
                 ) => {
                     next_index += sector_count;
+                    gap_start = next_index;
                     (header, body)
                 }
                 (BlockState::Incomplete, _) => {
@@ -108,15 +113,19 @@ pub struct Recovery {
     next_sequence: u64,
     scan: Option<SegmentScan>,
     records: Records,
+    /// Records that end at or before this offset are not returned.
+    start_offset: u64,
 }
 
 impl Recovery {
-    pub(crate) fn new(
+    pub(crate) fn open(
         directory: Arc<LockedDirectory>,
         manifest: Manifest,
         options: Options,
-    ) -> Self {
-        Self {
+    ) -> Result<Self> {
+        let skipped_offsets = manifest.start.retained_offset..manifest.checkpoint.start;
+        let mut recovery = Self {
+            start_offset: skipped_offsets.start,
             directory,
             options,
             index: Index::new(manifest.start),
@@ -124,18 +133,75 @@ impl Recovery {
             manifest,
             scan: None,
             records: Records::default(),
+        };
+        if options.starts_at_checkpoint && options.is_worth_skipping(skipped_offsets) {
+            recovery.skip_to_checkpoint()?;
         }
+        Ok(recovery)
+    }
+
+    /// Whether the first record is that of the checkpoint, and earlier ones are retained.
+    fn has_skipped_records(&self) -> bool {
+        self.start_offset > self.manifest.start.retained_offset
+    }
+
+    /// Reads only the first block of each segment before the checkpoint.
+    fn skip_to_checkpoint(&mut self) -> Result<()> {
+        self.start_offset = self.manifest.checkpoint.start;
+        let mut last_scan = None;
+        for sequence in self.manifest.get_sequences() {
+            let mut scan = self.open_scan(sequence)?;
+            let min_offset = self.index.end_offset;
+            let offsets = min_offset..=last_scan.as_ref().map_or(min_offset, |_| self.start_offset);
+            let header = scan.blocks.find_header(FIRST_DATA_SECTOR)?;
+            let Some(header) = header.filter(|header| {
+                offsets.contains(&header.offset) && header.first_sector_index == FIRST_DATA_SECTOR
+            }) else {
+                break;
+            };
+            self.index.add_segment(sequence, header.offset);
+            self.index.end_offset = header.get_end_offset();
+            (last_scan, self.next_sequence) = (Some(scan), sequence + 1);
+        }
+        let mut scan =
+            last_scan.ok_or_else(|| self.create_error("no segment holds the checkpoint"))?;
+        let header = scan.blocks.find_batch(self.start_offset)?;
+        (self.index.end_offset, scan.next_sector_index) =
+            (header.offset, header.first_sector_index);
+        self.scan = Some(scan);
+        Ok(())
+    }
+
+    fn open_scan(&self, sequence: u64) -> Result<SegmentScan> {
+        let segment = Segment::open(&self.directory.path, self.manifest.log_id, sequence)?;
+        // A killed process may have written a batch without syncing it. Only the active
+        // segment and its prepared successor can hold one.
+        if self.manifest.end_sequence - sequence <= 2 {
+            segment.sync_data()?;
+        }
+        Ok(SegmentScan {
+            blocks: BlockReader::new(segment, READ_AHEAD_SECTOR_COUNT),
+            next_sector_index: FIRST_DATA_SECTOR,
+            max_gap_sector_count: if self.has_skipped_records() {
+                MAX_GAP_SECTOR_COUNT
+            } else {
+                u32::MAX
+            },
+        })
+    }
+
+    fn create_error(&self, cause: impl Into<String>) -> Error {
+        Error::new_corruption(&self.directory.path.join(MANIFEST_NAME), cause)
     }
 
     /// Returns the next offset and record, or `None` at the end of the log.
     ///
     /// The record shares the allocation of its batch; copy the parts that are kept for long.
     pub fn read_record(&mut self) -> Result<Option<(u64, Bytes)>> {
-        let retained_offset = self.manifest.start.retained_offset;
         loop {
             let record = self
                 .records
-                .find(|(offset, record)| offset + record.len() as u64 > retained_offset);
+                .find(|(offset, record)| offset + record.len() as u64 > self.start_offset);
             if record.is_some() || !self.load_batch()? {
                 return Ok(record);
             }
@@ -156,21 +222,7 @@ impl Recovery {
             if self.next_sequence >= self.manifest.end_sequence {
                 return Ok(false);
             }
-            let segment = Segment::open(
-                &self.directory.path,
-                self.manifest.log_id,
-                self.next_sequence,
-            )?;
-            // A killed process may have written a batch without syncing it. Only the active
-            // segment and its prepared successor can hold one.
-            if self.manifest.end_sequence - self.next_sequence <= 2 {
-                segment.sync_data()?;
-            }
-            let blocks = BlockReader::new(segment, READ_AHEAD_SECTOR_COUNT);
-            self.scan = Some(SegmentScan {
-                blocks,
-                next_sector_index: FIRST_DATA_SECTOR,
-            });
+            self.scan = Some(self.open_scan(self.next_sequence)?);
             self.next_sequence += 1;
         }
     }
@@ -184,10 +236,14 @@ impl Recovery {
                 "the log ends at offset {}, before its retained offset {}",
                 self.index.end_offset, start.retained_offset
             );
-            return Err(Error::new_corruption(
-                &self.directory.path.join(MANIFEST_NAME),
-                cause,
-            ));
+            return Err(self.create_error(cause));
+        }
+        let is_checkpoint_lost = self.index.end_offset < self.manifest.checkpoint.end;
+        if is_checkpoint_lost {
+            if self.has_skipped_records() {
+                return Err(self.create_error("the log ends inside its checkpoint"));
+            }
+            self.manifest.checkpoint = 0..0;
         }
         let end_sequence = self
             .index
@@ -196,7 +252,7 @@ impl Recovery {
         // A killed process may have exchanged the manifest's two files without syncing the directory.
         // Until that is done, a power loss can restore the file that the next `store` overwrites.
         self.directory.sync_entries()?;
-        if end_sequence != self.manifest.end_sequence {
+        if is_checkpoint_lost || end_sequence != self.manifest.end_sequence {
             self.manifest.end_sequence = end_sequence;
             self.manifest.store(&self.directory)?;
         }
@@ -238,7 +294,7 @@ mod tests {
             }
             segment.write_sectors(FIRST_DATA_SECTOR, sectors).unwrap();
             let segment = Segment::open(temporary.path(), 0, 0).unwrap();
-            let mut scan = SegmentScan { blocks: BlockReader::new(segment, 16), next_sector_index: FIRST_DATA_SECTOR };
+            let mut scan = SegmentScan { blocks: BlockReader::new(segment, 16), next_sector_index: FIRST_DATA_SECTOR, max_gap_sector_count: u32::MAX };
             match scan.read_batch(0) {
                 Ok(Some((header, records))) => {
                     let lengths: Vec<usize> = records.map(|(_, record)| record.len()).collect();

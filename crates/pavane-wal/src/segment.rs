@@ -231,7 +231,8 @@ impl BlockReader {
         end_sector_index: u32,
     ) -> Result<(BlockState, &[u8])> {
         let state = match self.block_state {
-            Some((index, state)) if index == sector_index => state,
+            Some((index, state @ BlockState::Valid { .. })) if index == sector_index => state,
+            _ if sector_index >= end_sector_index => BlockState::Incomplete,
             _ => self.load_block(sector_index, end_sector_index)?,
         };
         self.block_state = Some((sector_index, state));
@@ -240,6 +241,14 @@ impl BlockReader {
             _ => 0..0,
         };
         Ok((state, &self.block.as_flattened()[body_range]))
+    }
+
+    /// Returns the header of the block that was read last, if it is valid.
+    pub fn get_last_header(&self) -> Option<BatchHeader> {
+        match self.block_state? {
+            (_, BlockState::Valid { header, .. }) => Some(header),
+            _ => None,
+        }
     }
 
     fn load_block(&mut self, sector_index: u32, end_sector_index: u32) -> Result<BlockState> {

@@ -117,6 +117,7 @@ pub struct Writer {
     /// `None` until the first append, so that a node that never writes has no segment.
     active: Option<ActiveSegment>,
     maintenance: Maintenance,
+    checkpoint_offset: u64,
     failure: Option<String>,
     /// Holds the lock even if the maintenance thread exits after a failure.
     _directory: Arc<LockedDirectory>,
@@ -136,6 +137,7 @@ impl Writer {
             index,
             buffer: SectorBuffer::default(),
             active: None,
+            checkpoint_offset: manifest.checkpoint.start,
             maintenance: Maintenance::spawn(directory.clone(), manifest)?,
             failure: None,
             _directory: directory,
@@ -220,6 +222,21 @@ impl Writer {
         }
         self.buffer.limit_capacity(MAX_RETAINED_BUFFER_BYTES);
         Ok(records.len())
+    }
+
+    /// Notes, without blocking, that the records from `offset` on restore the caller's state. Earlier
+    /// ones stay readable. See [`Options::starts_at_checkpoint`].
+    pub fn set_checkpoint(&mut self, offset: u64) {
+        if offset.saturating_sub(self.checkpoint_offset) > self.options.max_segment_bytes / 4 {
+            self.checkpoint_offset = offset;
+            let index = self.index.lock();
+            if self
+                .options
+                .is_worth_skipping(index.retained_offset..offset)
+            {
+                (self.maintenance).send_command(Command::SetCheckpoint(offset..index.end_offset));
+            }
+        }
     }
 
     /// Deletes the records that end at or before `offset`, without blocking.

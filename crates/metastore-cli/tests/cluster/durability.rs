@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use metastore::{CommitResponse, LogEntry, Write, commit, read_log};
 use metastore_cli::StoreClient;
 
-use crate::support::{Cluster, SHARD_COUNT, list_keys_by_shard, wait_until};
+use crate::support::{Cluster, SHARD_COUNT, list_keys_by_shard, load_topology, wait_until};
 
 const WRITER_COUNT: usize = 16;
 /// The commits of each writer between two faults. They visit every shard.
@@ -163,4 +163,53 @@ fn killing_leaders_and_then_every_node_loses_no_acknowledged_commit() {
             wait_for_commits();
         }
     });
+}
+
+#[test]
+fn replica_with_damage_before_its_checkpoint_rejoins_without_an_operator() {
+    const VALUE_COUNT: usize = 1000;
+    let mut topology = load_topology("small");
+    topology["group"][0]["count"] = 1.into();
+    let cluster = Cluster::start_topology(topology);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = cluster.create_client();
+    let create_write = |index: usize| Write {
+        key: format!("key{index}").into(),
+        value: Some(format!("{index:06}").repeat(10_000).into()),
+    };
+    for indices in Vec::from_iter(0..VALUE_COUNT).chunks(5) {
+        let (client_id, request_id) = client.allocate_identity();
+        let request = commit::Request {
+            client_id,
+            request_id,
+            conditions: Vec::new(),
+            writes: indices.iter().copied().map(create_write).collect(),
+        };
+        runtime.block_on(client.call(&request)).unwrap();
+    }
+    let replicas = cluster.list_nodes("name", |node| node["group"] == "shard-0");
+    let damaged = cluster.wait_for_leader("shard-0");
+    cluster.apply_action("kill", &replicas);
+
+    // Each of these segments ends more than two segments before the log does.
+    let directory = cluster.get_directory().join("nodes").join(&damaged);
+    let entries = std::fs::read_dir(&directory).unwrap();
+    let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    paths.retain(|path| path.extension() == Some("wal".as_ref()));
+    paths.sort();
+    for path in &paths[..paths.len() - 4] {
+        let mut bytes = std::fs::read(path).unwrap();
+        bytes[100_000] ^= 1;
+        std::fs::write(path, bytes).unwrap();
+    }
+    cluster.apply_action("start", &replicas);
+    wait_until(|| directory.join("corrupt-1").is_dir());
+    cluster.wait_for_leader("shard-0");
+    let log_path = cluster.get_directory().join(format!("logs/{damaged}.log"));
+    let log = std::fs::read_to_string(log_path).unwrap();
+    assert_eq!(log.matches("recovery_ms").count(), 3, "{log}");
+    for Write { key, value } in (0..VALUE_COUNT).map(create_write) {
+        let items = runtime.block_on(client.read_keys(vec![key])).unwrap();
+        assert_eq!(items[0].value, value);
+    }
 }

@@ -159,6 +159,16 @@ impl Node {
             .unwrap_or(0)
     }
 
+    /// Returns the offset from which the synced records restore the node. Between the retained offset
+    /// and this one, only spilled payloads are needed.
+    pub fn get_checkpoint_offset(&self) -> u64 {
+        let storages = self.hosts.iter().map(|host| &host.storage);
+        (storages.filter(|storage| !storage.is_empty()))
+            .map(|storage| storage.get_checkpoint_position().unwrap_or(0))
+            .min()
+            .unwrap_or(0)
+    }
+
     /// Announces that `group` has a new leader. Messages to the old one may be lost, so the frames
     /// that wait for an answer from it time out at once.
     pub fn handle_leader_change(&mut self, group: Member) {

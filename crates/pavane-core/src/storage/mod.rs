@@ -27,6 +27,8 @@ const MAXIMUM_CHUNK_BYTES: usize = 4 << 20;
 /// A phased pass writes little, so its chunks are this many times smaller. It then spans most of the
 /// time to the next one, and the disk sees no burst.
 const PHASED_CHUNK_DIVISOR: usize = 4;
+/// A pass that frees nothing still shortens recovery. It follows changes of this many times its size.
+const PINNED_PASS_FACTOR: u64 = 64;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 enum Section {
@@ -243,7 +245,7 @@ impl Storage {
             // After this pass, no build needs to open the earlier types.
             return self.advance_pass(fields, settings, MAXIMUM_CHUNK_BYTES, output);
         }
-        if is_genesis || !self.is_pass_due(fields, settings) || self.is_prefix_pinned(fields) {
+        if is_genesis || !self.is_pass_due(fields, settings) || self.is_pass_postponed(fields) {
             return Markers {
                 has_begin: is_genesis,
                 has_end: is_genesis,
@@ -264,10 +266,14 @@ impl Storage {
         )
     }
 
-    /// Whether spilled payloads keep the start of the last pass, so that a new one frees nothing.
-    fn is_prefix_pinned(&self, fields: &mut dyn DurableFields) -> bool {
+    /// Whether spilled payloads keep the start of the last pass, so that a new one frees nothing,
+    /// and the log has grown too little for one that only shortens recovery.
+    fn is_pass_postponed(&self, fields: &mut dyn DurableFields) -> bool {
         let pinned_offset = get_retained_offset(fields);
-        self.pass.is_none() && pinned_offset.is_some() && pinned_offset <= self.checkpoint_position
+        self.pass.is_none()
+            && pinned_offset.is_some()
+            && pinned_offset <= self.checkpoint_position
+            && self.logged_bytes / PINNED_PASS_FACTOR < self.pass_bytes
     }
 
     fn advance_pass(

@@ -56,6 +56,8 @@ const MAX_WARNINGS_PER_SECOND: u32 = 10;
 pub(crate) struct Control {
     pub waker: Waker,
     pub is_stop_requested: Arc<AtomicBool>,
+    /// Whether the process runs nothing but this node.
+    pub owns_process: bool,
 }
 
 impl Control {
@@ -63,6 +65,7 @@ impl Control {
         Ok(Self {
             waker: Waker::new()?,
             is_stop_requested: Arc::default(),
+            owns_process: false,
         })
     }
 

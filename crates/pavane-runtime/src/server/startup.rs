@@ -12,7 +12,7 @@ use super::{Clients, Control, Router, Server};
 use crate::NodeError;
 use crate::config::{ClusterDirectory, ConfigError, DiskHistory, Manifest, is_loopback_host};
 use crate::network::{Connections, Peers, Share, resolve_addresses};
-use crate::storage::{Storage, recover_node};
+use crate::storage::{OnCorruption, Storage, recover_node};
 use crate::suspensions::SuspensionFile;
 use crate::tls;
 
@@ -68,7 +68,7 @@ impl Server {
             recover_node(
                 &path,
                 identity,
-                is_replica,
+                OnCorruption::select_policy(is_replica, control.owns_process),
                 settings.allow_lost_disk,
                 sharing_count,
                 &mut history,

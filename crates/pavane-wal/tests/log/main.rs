@@ -1,5 +1,6 @@
 //! Tests of the log through its public interface, on real files.
 
+mod checkpoint;
 mod corruption;
 mod lifecycle;
 mod ownership;
@@ -28,11 +29,16 @@ fn lock_directory(path: &Path) -> Result<Directory> {
 }
 
 fn open_log(path: &Path) -> Result<(Writer, Vec<Record>)> {
-    let mut recovery = lock_directory(path)?.recover(Options {
+    let options = Options {
         initial_segment_bytes: SMALL_SEGMENT_BYTES,
         max_segment_bytes: SMALL_SEGMENT_BYTES,
         ..Options::default()
-    })?;
+    };
+    open_log_with(path, options)
+}
+
+fn open_log_with(path: &Path, options: Options) -> Result<(Writer, Vec<Record>)> {
+    let mut recovery = lock_directory(path)?.recover(options)?;
     let mut records = Vec::new();
     while let Some((offset, record)) = recovery.read_record()? {
         records.push((offset, record.to_vec()));

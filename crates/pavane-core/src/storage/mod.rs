@@ -117,7 +117,7 @@ pub(crate) struct Storage {
     pass: Option<Pass>,
     /// The position of the latest stored start of a pass.
     begin_position: u64,
-    /// Whether that pass is phased. Only a node that applies records reads it.
+    /// Whether that pass is phased. Its writer reads it too, if another node ends the pass.
     is_pass_phased: bool,
     /// The phase of the current or next phased pass.
     phase: u8,
@@ -362,7 +362,7 @@ impl Storage {
     /// Notes that the record with `markers` is stored at `position`.
     pub fn confirm_record(&mut self, markers: Markers, position: u64) {
         if markers.has_begin {
-            self.begin_position = position;
+            (self.begin_position, self.is_pass_phased) = (position, markers.is_phased);
         }
         if markers.has_end {
             self.complete_pass(markers.is_phased);

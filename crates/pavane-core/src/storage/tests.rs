@@ -351,3 +351,27 @@ fn log_is_compacted_although_each_record_has_a_new_writer() {
         assert!(writer.get_checkpoint_position() > 100);
     }
 }
+
+#[test]
+fn former_writer_agrees_on_the_checkpoint_when_its_successor_ends_its_pass() {
+    for period in 1..20 {
+        let mut nodes = [(); 2].map(|()| (Storage::default(), Fields::new()));
+        (nodes.iter_mut()).for_each(|node| node.1.phased = Some(PhasedMap::default()));
+        let settings = &create_settings();
+        for position in 0..300 {
+            let [(leader, leader_fields), (follower, follower_fields)] = &mut nodes;
+            leader_fields.apply_operation((1, position as u8));
+            leader_fields.apply_operation((17, position as u8));
+            let mut record = Vec::new();
+            let markers = leader.write_record(leader_fields, settings, &mut record, None, 0);
+            leader.confirm_record(markers, position);
+            (follower.apply_record(follower_fields, settings, &record, position, None)).unwrap();
+            assert_eq!(follower.checkpoint_position, leader.checkpoint_position);
+            assert_eq!(
+                follower_fields.encode_fields(),
+                leader_fields.encode_fields()
+            );
+            nodes.rotate_left(usize::from(position % period == 0));
+        }
+    }
+}

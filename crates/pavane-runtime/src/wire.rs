@@ -83,7 +83,7 @@ pub(crate) enum Packet {
     Probe,
     /// The sender runs its group's replicated role in `term`.
     Leader { term: u64 },
-    /// The sender dropped a message for its group's replicated role.
+    /// The sender has stopped running its group's replicated role.
     NotLeader,
     /// When the sender takes the next batch of its group's replicated role.
     NextBatch(Announcement),
@@ -91,6 +91,8 @@ pub(crate) enum Packet {
     Placement,
     /// Opens a connection for one `ControlRequest`. The payload, and that of the response, is JSON.
     Control { cluster_id: u128 },
+    /// A message that was not delivered, because the sender does not run its group's replicated role.
+    Returned(Header),
 }
 
 /// Bytes that violate the protocol. The connection cannot be used afterwards.

@@ -233,6 +233,8 @@ choreography! {
         if let Some(member) = leader.(self.choose_successor(context)) {
             let member: Member = leader.(member);
             let is_ready: bool = call ask_successor(member) at leader;
+            // The role first takes the steps that its last inputs enabled.
+            yield leader;
             if leader.(!is_ready) {
                 leader.{ self.health.record_unready_peer(member); }
             } else if leader.(self.is_running_role(term, context)) {

@@ -165,6 +165,16 @@ impl Server {
                 source,
                 self.now,
             ),
+            Packet::Returned(header) => {
+                let group_index = self.membership.get_group_index(source);
+                if header.receiver != Member::from_group(group_index)
+                    || !self.is_own_member(header.sender)
+                {
+                    return Err(WireError::Unexpected);
+                }
+                self.router.handle_failure(group_index, source, self.now);
+                self.send_message(Message { header, payload });
+            }
             Packet::NextBatch(announcement) => self.connections.schedules.handle_announcement(
                 source,
                 self.membership.get_group_index(source),
@@ -181,6 +191,11 @@ impl Server {
         Ok(())
     }
 
+    fn is_own_member(&self, member: Member) -> bool {
+        member == Member::from_node(self.node_index)
+            || member == Member::from_group(self.group_index)
+    }
+
     fn deliver_message(&mut self, source: usize, message: Message) {
         self.metrics.received_message_count += 1;
         let (sender, receiver) = (message.header.sender, message.header.receiver);
@@ -194,21 +209,18 @@ impl Server {
             }
             None => sender == Member::from_node(source),
         };
-        if !is_from_source
-            || ![
-                Member::from_node(self.node_index),
-                Member::from_group(self.group_index),
-            ]
-            .contains(&receiver)
-        {
+        if !is_from_source || !self.is_own_member(receiver) {
             self.metrics.rejected_message_count += 1;
             return self.log_warning(format_args!(
                 "node index {source} sent a message from {sender:?} to {receiver:?}"
             ));
         }
+        if receiver.get_group_index().is_some() && self.node.get_leadership().is_none() {
+            // The source holds it for the next leader, so a transfer of leadership loses no message.
+            return self.send_packet(source, Packet::Returned(message.header), message.payload);
+        }
         match self.node.handle_message(message) {
-            Ok(()) => {}
-            Err(Rejection::NotLeader) => self.send_packet(source, Packet::NotLeader, Bytes::new()),
+            Ok(()) | Err(Rejection::NotLeader) => {}
             Err(rejection) => {
                 self.metrics.rejected_message_count += 1;
                 self.log_warning(format_args!(

@@ -74,6 +74,7 @@ fn main() {
             messages_to_a_peer_that_stops_reading_are_dropped,
             partition_drops_messages_in_one_direction,
             messages_follow_the_leader,
+            message_to_a_former_leader_reaches_its_successor,
         },
     ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit();

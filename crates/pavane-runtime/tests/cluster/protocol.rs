@@ -18,7 +18,9 @@ choreography! {
     role ManualLog[] {
         commit_count: u64,
     }
-    role Service[] {}
+    role Service[] {
+        post_count: u64,
+    }
 
     node front { Front }
     node back { Back }
@@ -89,6 +91,16 @@ choreography! {
             self.commit_count += u64::from(!port.take_batch().is_empty());
             port.commit_batch(self.commit_count);
         }
+    }
+
+    on request post_to_leader() at front: Front {
+        let service: Service = front.(context.get_single_member::<Service>());
+        front.(()) -> service._: ();
+        service.{ self.post_count += 1; }
+    }
+
+    on request count_leader_posts() -> u64 at service: Service {
+        return service.(self.post_count);
     }
 
     /// Returns the term of the leader that answers, or `None` after a change of leader.

@@ -4,7 +4,9 @@ use pavane_runtime::client::{Client, Partition};
 use rustix::process::Signal;
 
 use crate::fixture::*;
-use crate::protocol::{ask_leader, count_posts, post, set_term};
+use crate::protocol::{
+    ask_leader, count_leader_posts, count_posts, post, post_to_leader, set_term,
+};
 
 async fn get_post_count(back: &Client) -> u64 {
     back.call(&count_posts::Request {}).await.unwrap()
@@ -153,4 +155,37 @@ pub async fn messages_follow_the_leader() {
     cluster.start_node(REPLICAS[0]).await;
     appoint_leader(&cluster, REPLICAS[0], Some(4)).await;
     assert_eq!(find_term().await, 4);
+}
+
+pub async fn message_to_a_former_leader_reaches_its_successor() {
+    let names = [FRONT, REPLICAS[0], REPLICAS[1]];
+    let cluster = Cluster::start("[runtime]\nallow_fault_injection = true", &names).await;
+    let front = cluster.connect_client(FRONT).await;
+    appoint_leader(&cluster, REPLICAS[0], Some(1)).await;
+    assert_eq!(front.call(&ask_leader::Request {}).await.unwrap(), Some(1));
+
+    // The announcement is lost, so `front` keeps its hint.
+    let former_leader = cluster.connect_client(REPLICAS[0]).await;
+    let partition = Partition {
+        drop_to: vec![FRONT.to_owned()],
+        ..Partition::default()
+    };
+    former_leader.set_partition(partition).await.unwrap();
+    appoint_leader(&cluster, REPLICAS[0], None).await;
+    former_leader
+        .set_partition(Partition::default())
+        .await
+        .unwrap();
+    front.call(&post_to_leader::Request {}).await.unwrap();
+
+    appoint_leader(&cluster, REPLICAS[1], Some(2)).await;
+    let successor = cluster.connect_client(REPLICAS[1]).await;
+    wait_until(async || {
+        successor
+            .call(&count_leader_posts::Request {})
+            .await
+            .unwrap()
+            == 1
+    })
+    .await;
 }

@@ -58,6 +58,12 @@ impl Machine {
         self.checkpoint_offset = 0;
     }
 
+    /// Returns the duration of the last sync, or of the one in progress at `now` if that is longer.
+    pub fn get_sync_delay(&self, now: Duration) -> Duration {
+        let pending_duration = (now - self.sync_start) * u32::from(self.write.is_some());
+        self.last_sync_duration.max(pending_duration)
+    }
+
     /// Whether a record is being synced.
     pub fn has_unsynced_writes(&self) -> bool {
         self.write.is_some()
@@ -106,8 +112,6 @@ impl Machine {
                 records.pop_first();
             }
         }
-        let pending_duration = (now - self.sync_start) * u32::from(self.write.is_some());
-        node.set_sync_delay(self.last_sync_duration.max(pending_duration));
         for message in self.inbox.drain(..) {
             // An overloaded node sheds messages, which a protocol treats as lost.
             let _ = node.handle_message(message);

@@ -103,6 +103,12 @@ impl Cluster {
 
     pub fn run_tick(&mut self) {
         self.advance_clock();
+        for machine in &mut self.simulation.machines {
+            let delay = machine.get_sync_delay(self.simulation.now);
+            if let Some(node) = &mut machine.node {
+                node.set_sync_delay(delay);
+            }
+        }
         for (sender, message) in self.run_machines() {
             let receiver = message.header.receiver.get_node_index().unwrap();
             if !self.cut_links.contains(&(sender, receiver)) {

@@ -6,19 +6,20 @@ use crate::outcomes::{Link, RecordedOutcome};
 use crate::record::{Change, Payload, Record, read_change, write_payload};
 use crate::{Contents, Entry, Location};
 use sequencer::Decision;
+use smallvec::SmallVec;
 use std::io;
 
 impl Contents {
     /// Applies encoded changes in groups, and overlaps the cache misses of each group.
     pub(crate) fn apply_changes(&mut self, mut input: &[u8]) -> io::Result<()> {
-        let mut group = Vec::with_capacity(PREFETCH_KEY_COUNT);
+        let mut group = SmallVec::<[Change; PREFETCH_KEY_COUNT]>::new();
         while !input.is_empty() {
             while !input.is_empty() && group.len() < PREFETCH_KEY_COUNT {
                 group.push(read_change(&mut input)?);
             }
             self.prefetch_changes(&group);
             for change in group.drain(..) {
-                match self.is_restoring_parts {
+                match self.is_restoring_parts && !matches!(change, Change::Converted(_)) {
                     true => self.apply_to_parts(change),
                     false => self.apply_change(change, |_| ())?,
                 }
@@ -195,7 +196,12 @@ impl Contents {
                 self.transactions.drop_prefix(position);
             }
             Record::Abort(id) => _ = self.parts.remove(&id),
-            Record::Commit | Record::LegacyCommit { .. } | Record::Prepare | Record::Decision => {
+            Record::EndSpan { .. } => {}
+            Record::Compressed
+            | Record::Commit
+            | Record::LegacyCommit { .. }
+            | Record::Prepare
+            | Record::Decision => {
                 unreachable!("read_change decodes these")
             }
         }

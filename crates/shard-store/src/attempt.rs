@@ -48,7 +48,9 @@ pub struct Header {
 /// One attempt of a commit at one participant.
 #[pavane::data]
 pub struct Attempt {
+    /// The commit, or this shard's part of it.
     pub commit: Commit,
+    /// What to do with it.
     pub action: Action,
     /// The coordinator may have missed the cut, so the participant must find the position itself.
     pub is_retry: bool,
@@ -72,6 +74,7 @@ impl Attempt {
         }
     }
 
+    /// Returns the description of the part, if this is a prepare.
     pub fn get_part(&self) -> Option<&Part> {
         match &self.action {
             Action::Prepare(part) => Some(part),
@@ -79,6 +82,7 @@ impl Attempt {
         }
     }
 
+    /// Returns [`Commit::hash_content`] of the whole request.
     pub fn get_content_hash(&self) -> u64 {
         match self.action {
             Action::Apply => self.commit.hash_content(),
@@ -87,6 +91,7 @@ impl Attempt {
         }
     }
 
+    /// Whether this shard records the outcome.
     pub fn is_home(&self) -> bool {
         self.get_part().is_none_or(|part| part.is_home)
     }

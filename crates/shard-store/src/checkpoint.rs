@@ -459,7 +459,7 @@ impl BorshDeserialize for Store {
             BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self {
             contents,
-            changes: Vec::new(),
+            ..Self::default()
         })
     }
 }

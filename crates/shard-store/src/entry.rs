@@ -10,7 +10,9 @@ use std::{fmt, io};
 pub struct Entry<'a> {
     /// Versions start at 1. 0 stands for the absence of the key.
     pub version: u64,
+    /// The key.
     pub key: &'a [u8],
+    /// Empty if the key is absent.
     pub value: &'a [u8],
 }
 
@@ -24,6 +26,7 @@ pub fn check_key(key: &[u8]) -> io::Result<&[u8]> {
 }
 
 impl<'a> Entry<'a> {
+    /// Returns the entry of a key that has no value.
     pub fn create_absent(key: &'a [u8]) -> Self {
         Self {
             version: 0,
@@ -55,10 +58,12 @@ impl<'a> Entry<'a> {
         (self.version > 0).then_some(self.version)
     }
 
+    /// Returns the length of the key and the value.
     pub fn count_bytes(self) -> usize {
         self.key.len() + self.value.len()
     }
 
+    /// Copies the entry.
     pub fn to_item(self) -> Item {
         let version = self.get_version();
         Item {

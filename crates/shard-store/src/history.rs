@@ -1,9 +1,11 @@
 //! Byte strings under increasing numbers, retained from a movable start.
 
+use crate::Payload;
 use borsh::{BorshDeserialize, BorshSerialize};
 use pavane::{encode_into, prefetch_range, read_slice};
+use sequencer::Run;
 use std::collections::VecDeque;
-use std::{fmt, io};
+use std::{fmt, io, ops::Range};
 
 const SEGMENT_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 12;
@@ -34,6 +36,33 @@ pub fn iter_pairs(mut bytes: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
     std::iter::from_fn(move || {
         let number = (!bytes.is_empty()).then(|| u64::deserialize(&mut bytes).ok())??;
         Some((number, read_slice(&mut bytes).ok()?))
+    })
+}
+
+/// Iterates over the commits at `positions`, in order. `runs` give the positions of `singles`.
+pub fn merge_histories<'a>(
+    singles: &'a History,
+    transactions: &'a History,
+    runs: impl Iterator<Item = &'a Run>,
+    Range { start, end }: Range<u64>,
+) -> impl Iterator<Item = (u64, Payload<'a>)> {
+    let mut runs = runs
+        .skip_while(move |run| run.get_end_position() <= start)
+        .peekable();
+    let first_index = runs.peek().map_or(u64::MAX, |run| {
+        run.first_index + start.saturating_sub(run.first_position)
+    });
+    let positions = runs.flat_map(move |run| run.first_position.max(start)..run.get_end_position());
+    let mut singles = positions
+        .zip(singles.iter_from(first_index).map(|pair| pair.1))
+        .peekable();
+    let mut transactions = transactions.iter_from(start).peekable();
+    std::iter::from_fn(move || {
+        let transaction_position = transactions.peek().map_or(u64::MAX, |pair| pair.0);
+        let (position, bytes) = singles
+            .next_if(|pair| pair.0 < transaction_position)
+            .or_else(|| transactions.next())?;
+        (position < end).then(|| (position, Payload::from_history(bytes)))
     })
 }
 

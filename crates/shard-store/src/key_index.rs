@@ -76,7 +76,7 @@ impl<'a> Cursor<'a> {
     }
 }
 
-fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
+pub fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
     left.iter()
         .zip(right)
         .take_while(|(left, right)| left == right)

@@ -4,11 +4,13 @@
 //! leader encodes a record and then applies those bytes, as a follower does.
 
 mod apply;
+mod archive;
 mod arena;
 mod attempt;
 mod byte_string;
 mod checkpoint;
 mod clients;
+mod compression;
 mod content_hash;
 mod entry;
 mod forgotten;
@@ -27,6 +29,7 @@ mod retries;
 mod tests;
 mod types;
 
+pub use archive::{Archive, ArchiveLimits, ArchiveReader, ArchiveWriter, LogState};
 pub use attempt::{Action, Attempt, Header, Part};
 pub use byte_string::ByteString;
 pub use content_hash::combine_hashes;
@@ -45,8 +48,8 @@ use legacy_outcomes::LegacyOutcomes;
 use outcomes::{Outcomes, RequestKey};
 use pavane::{Durable, encode_into};
 use record::{Change, Record, read_change, write_commit, write_decision, write_payload};
-use sequencer::{Decision, TransactionId};
-use std::{collections::BTreeMap, io};
+use sequencer::{Decision, Run, TransactionId};
+use std::{collections::BTreeMap, io, ops::Range};
 
 /// The typical size of an outcome in a checkpoint.
 const OUTCOME_BYTES: usize = 30;
@@ -61,12 +64,22 @@ pub enum Location {
     Position(u64),
 }
 
+impl Location {
+    fn get_number(self) -> u64 {
+        let (Self::Index(number) | Self::Position(number)) = self;
+        number
+    }
+}
+
 /// A commit that is about to be stored.
 pub enum Append<'a> {
     /// A commit on this shard alone.
     Single {
+        /// The commit.
         commit: &'a Commit,
+        /// Its index in the shard's own log.
         index: u64,
+        /// The version of its keys.
         version: u64,
         /// `None` if its outcome is not recorded.
         content_hash: Option<u64>,
@@ -76,6 +89,7 @@ pub enum Append<'a> {
 }
 
 impl Append<'_> {
+    /// Returns where the commit will be stored.
     pub fn get_location(&self) -> Location {
         match *self {
             Self::Single { index, .. } => Location::Index(index),
@@ -107,6 +121,8 @@ struct Contents {
 pub struct Store {
     contents: Contents,
     changes: Vec<u8>,
+    /// The size of the changes that were taken, since an [`ArchiveWriter`] last counted them.
+    logged_bytes: u64,
 }
 
 impl Store {
@@ -145,12 +161,18 @@ impl Store {
             .visit_entries(start, |entry, _| visit(entry));
     }
 
-    pub fn iter_singles(&self, first_index: u64) -> impl Iterator<Item = (u64, &[u8])> {
-        self.contents.singles.iter_from(first_index)
-    }
-
-    pub fn iter_transactions(&self, first_position: u64) -> impl Iterator<Item = (u64, &[u8])> {
-        self.contents.transactions.iter_from(first_position)
+    /// Iterates over the commits at `positions` that are in memory. `runs` are those from its start on.
+    pub fn iter_commits<'a>(
+        &'a self,
+        runs: impl Iterator<Item = &'a Run>,
+        positions: Range<u64>,
+    ) -> impl Iterator<Item = (u64, Payload<'a>)> {
+        let Contents {
+            singles,
+            transactions,
+            ..
+        } = &self.contents;
+        history::merge_histories(singles, transactions, runs, positions)
     }
 
     /// Stores a commit, and passes each entry that it replaces to `observe`.
@@ -202,6 +224,7 @@ impl Store {
         self.contents.parts.insert(part.header.id, attempt);
     }
 
+    /// Removes a prepared part.
     pub fn abort_part(&mut self, id: TransactionId) {
         self.log_record(Record::Abort(id));
     }
@@ -230,7 +253,10 @@ impl Durable for Store {
     }
 
     fn take_changes(&mut self, output: &mut Vec<u8>, _: Option<u64>) {
-        output.append(&mut self.changes);
+        let start_length = output.len();
+        compression::compress_changes(&self.changes, output);
+        self.logged_bytes += (output.len() - start_length) as u64;
+        self.changes.clear();
     }
 
     fn apply_changes(&mut self, changes: &[u8], _: Option<u64>) -> io::Result<()> {

@@ -66,11 +66,16 @@ impl RequestKey {
 /// What is known of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RequestStatus {
+    /// It has no outcome yet.
     New,
+    /// It has taken effect.
     Committed {
+        /// Where it is stored.
         location: Location,
+        /// The version of its keys.
         version: u64,
     },
+    /// A condition has failed.
     Conflict,
     /// Its ids are recorded with other content.
     Reused,

@@ -15,9 +15,9 @@ const RETRY_FLAG: u8 = 2;
 /// A content hash follows. Versions before 0.3.0 stored none.
 const HASH_FLAG: u8 = 4;
 
-const VERSION_FLAG: u8 = 1;
+pub const VERSION_FLAG: u8 = 1;
 /// The condition has the key of the write at its own index, which is the common case.
-const WRITTEN_KEY_FLAG: u8 = 2;
+pub const WRITTEN_KEY_FLAG: u8 = 2;
 
 pub fn write_id(id: TransactionId, output: &mut Vec<u8>) {
     encode_into(&(id.boot_nonce, id.request_hash), output);

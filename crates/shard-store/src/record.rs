@@ -1,7 +1,9 @@
 //! The changes of a [`Store`](crate::Store), and their encoding.
 //!
 //! Every replica receives, writes and keeps each commit, so its integers have a variable length (LEB128).
+//! `compression.rs` follows the same layout.
 
+use crate::compression::expand_changes;
 use crate::entry::check_key;
 use crate::legacy_outcomes::{LegacyEviction, LegacyLink};
 use crate::outcomes::{Link, RequestKey, read_content_hash, write_content_hash};
@@ -15,7 +17,7 @@ use std::io;
 
 const POSITION_FLAG: u8 = 1;
 const LEGACY_LINK_FLAG: u8 = 2;
-const LINK_FLAG: u8 = 4;
+pub const LINK_FLAG: u8 = 4;
 
 /// The most by which the Borsh encoding of a [`LogFragment`] exceeds its payload, and that of each write.
 const FRAGMENT_EXCESS_BYTES: usize = 36;
@@ -64,6 +66,13 @@ pub enum Record {
     },
     /// Holds the floor of each client.
     ForgetClients(Vec<RequestKey>),
+    /// Ends a span of the archive before the position `end`, and holds its runs. It changes nothing.
+    EndSpan {
+        end: u64,
+        runs: Vec<u8>,
+    },
+    /// The remaining changes are compressed.
+    Compressed,
 }
 
 /// A decoded change.
@@ -77,22 +86,23 @@ pub enum Change<'a> {
     Prepare(TransactionId, Box<Attempt>),
     /// Commits a prepared part.
     Decision(Decision, Option<Link>),
-    /// The current encoding of a change that was read in an older one.
+    /// The current encoding of changes that were read in another one.
     Converted(Vec<u8>),
     Other(Record),
 }
 
 /// The encoding of a commit's share of its log entry.
 pub struct Payload<'a> {
-    pub bytes: &'a [u8],
+    pub(crate) bytes: &'a [u8],
     client_id: &'a [u8],
-    pub request_id: u64,
-    pub version: u64,
+    pub(crate) request_id: u64,
+    pub(crate) version: u64,
     write_count: u64,
     /// The writes, and then the index of each in the whole entry, if it has several shards.
     writes: &'a [u8],
 }
 
+#[inline]
 pub fn write_integer(mut value: u64, output: &mut Vec<u8>) {
     while value >= 0x80 {
         output.push(value as u8 | 0x80);
@@ -101,8 +111,18 @@ pub fn write_integer(mut value: u64, output: &mut Vec<u8>) {
     output.push(value as u8);
 }
 
-#[inline]
+#[inline(always)]
 pub fn read_integer(input: &mut &[u8]) -> io::Result<u64> {
+    match **input {
+        [byte @ ..0x80, ref rest @ ..] => {
+            *input = rest;
+            Ok(byte.into())
+        }
+        _ => read_long_integer(input),
+    }
+}
+
+fn read_long_integer(input: &mut &[u8]) -> io::Result<u64> {
     let mut value = 0;
     for (index, &byte) in input.iter().take(10).enumerate() {
         value |= u64::from(byte & 0x7F) << (7 * index);
@@ -259,8 +279,8 @@ pub fn read_change<'a>(input: &mut &'a [u8]) -> io::Result<Change<'a>> {
             read_part(input).map(|(id, attempt)| Change::Prepare(id, attempt.into()))?
         }
         Record::Decision => {
-            let (Location::Position(position) | Location::Index(position), link) =
-                read_header(input)?;
+            let (location, link) = read_header(input)?;
+            let position = location.get_number();
             let (id, version) = (read_id(input)?, read_integer(input)?);
             Change::Decision(
                 Decision {
@@ -280,6 +300,7 @@ pub fn read_change<'a>(input: &mut &'a [u8]) -> io::Result<Change<'a>> {
             write_commit(location, link, &mut output, |output| output.extend(payload));
             Change::Converted(output)
         }
+        Record::Compressed => Change::Converted(expand_changes(std::mem::take(input))?),
         record => Change::Other(record),
     })
 }
@@ -298,9 +319,13 @@ fn read_write<'a>(version: u64, input: &mut &'a [u8]) -> io::Result<Entry<'a>> {
     })
 }
 
+fn read_write_indices(input: &mut &[u8]) -> Vec<u32> {
+    std::iter::from_fn(|| Some(read_integer(input).ok()? as u32)).collect()
+}
+
 impl<'a> Payload<'a> {
     #[inline]
-    pub fn read_payload(bytes: &'a [u8]) -> io::Result<Self> {
+    pub(crate) fn read_payload(bytes: &'a [u8]) -> io::Result<Self> {
         let input = &mut { bytes };
         Ok(Self {
             bytes,
@@ -313,7 +338,7 @@ impl<'a> Payload<'a> {
     }
 
     /// Also checks the writes, as [`Self::to_fragment`] requires.
-    pub fn read_checked_payload(bytes: &'a [u8]) -> io::Result<Self> {
+    pub(crate) fn read_checked_payload(bytes: &'a [u8]) -> io::Result<Self> {
         let payload = Self::read_payload(bytes)?;
         payload
             .iter_writes()
@@ -322,7 +347,7 @@ impl<'a> Payload<'a> {
     }
 
     /// Reads a payload from the history of a store.
-    pub fn from_history(bytes: &'a [u8]) -> Self {
+    pub(crate) fn from_history(bytes: &'a [u8]) -> Self {
         Self::read_payload(bytes).expect("the store encoded the payload")
     }
 
@@ -330,7 +355,7 @@ impl<'a> Payload<'a> {
         RequestKey::new(self.client_id, self.request_id)
     }
 
-    pub fn iter_writes(&self) -> impl Iterator<Item = io::Result<Entry<'a>>> + use<'a> {
+    pub(crate) fn iter_writes(&self) -> impl Iterator<Item = io::Result<Entry<'a>>> + use<'a> {
         let (mut input, version) = (self.writes, self.version);
         (0..self.write_count).map(move |_| read_write(version, &mut input))
     }
@@ -340,6 +365,33 @@ impl<'a> Payload<'a> {
         self.bytes.len() + FRAGMENT_EXCESS_BYTES + WRITE_EXCESS_BYTES * self.write_count as usize
     }
 
+    /// Appends the encoding of the entry of [`Self::to_fragment`], without building it. Returns the
+    /// length of its keys and values, and [`LogFragment::write_indices`].
+    pub fn encode_entry(&self, position: u64, output: &mut Vec<u8>) -> (usize, Vec<u32>) {
+        let Self {
+            client_id,
+            request_id,
+            version,
+            write_count,
+            ..
+        } = *self;
+        encode_into(
+            &(position, client_id, request_id, version, write_count as u32),
+            output,
+        );
+        let (input, mut byte_count) = (&mut { self.writes }, 0);
+        for _ in 0..write_count {
+            let entry = read_write(version, input).expect("the store encoded the write");
+            encode_into(
+                &(entry.key, entry.get_version().map(|_| entry.value)),
+                output,
+            );
+            byte_count += entry.count_bytes();
+        }
+        (byte_count, read_write_indices(input))
+    }
+
+    /// Decodes the commit, which has this `position`.
     pub fn to_fragment(&self, position: u64) -> LogFragment {
         let input = &mut { self.writes };
         let read_next = |_| {
@@ -356,7 +408,7 @@ impl<'a> Payload<'a> {
             version: self.version,
             writes: (0..self.write_count).map(read_next).collect(),
         };
-        let write_indices = std::iter::from_fn(|| Some(read_integer(input).ok()? as u32)).collect();
+        let write_indices = read_write_indices(input);
         LogFragment {
             entry,
             write_indices,
@@ -389,6 +441,9 @@ mod tests {
             let entry = LogEntry { position: 3, client_id: "client".into(), request_id, version: 7, writes };
             let expected = LogFragment { entry, write_indices };
             prop_assert!(pavane::encode(&expected).len() <= payload.count_fragment_bytes());
+            let mut encoded = Vec::new();
+            prop_assert_eq!(&payload.encode_entry(3, &mut encoded).1, &expected.write_indices);
+            prop_assert_eq!(encoded, pavane::encode(&expected.entry));
             prop_assert_eq!(payload.to_fragment(3), expected);
         }
     }

@@ -13,10 +13,13 @@ const TRIM_INTERVAL: u64 = 256;
 /// How much a shard keeps for retries.
 #[derive(Clone, Copy)]
 pub struct RetryLimits {
+    /// The most outcomes.
     pub outcome_window: u32,
+    /// The outcomes that are kept whatever their age.
     pub min_outcome_count: u32,
     /// The outcomes below this index are older than `outcome_retention`.
     pub expired_end: u64,
+    /// The most clients that keep a floor.
     pub idle_client_limit: u32,
 }
 
@@ -56,6 +59,7 @@ impl Store {
         self.contents.outcomes.queue.get_range()
     }
 
+    /// Returns the length of the queue of outcomes.
     pub fn count_outcomes(&self) -> usize {
         self.contents.outcomes.queue.get_length()
     }
@@ -80,6 +84,7 @@ impl Store {
         }
     }
 
+    /// Records that a condition of `commit` has failed.
     pub fn record_conflict(&mut self, commit: &Commit, content_hash: u64, limits: RetryLimits) {
         self.log_record(Record::AddConflict {
             index: self.get_outcome_range().end,

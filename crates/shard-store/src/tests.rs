@@ -478,3 +478,54 @@ fn malformed_changes_and_chunks_are_refused() {
     let error = Store::default().apply_chunk(&chunk).unwrap_err();
     assert!(error.to_string().contains("exceed the filter"), "{error}");
 }
+
+proptest! {
+    #[test]
+    fn compressed_changes_expand_to_the_original(operations in vec(generate_operation(), 0..40)) {
+        let mut store = Store::default();
+        for (operation, number) in operations.iter().zip(1..) {
+            apply_operation(&mut store, operation, number * number * 1000);
+        }
+        let (expected, mut compressed) = (store.changes.clone(), Vec::new());
+        store.take_changes(&mut compressed, None);
+        prop_assert!(compression::expand_changes(&compressed[1..]).unwrap() == expected);
+    }
+
+    #[test]
+    fn arbitrary_compressed_changes_never_panic(bytes in vec(prop_oneof![0..9u8, any::<u8>()], 0..80)) {
+        let result = compression::expand_changes(&bytes);
+        prop_assert!(result.is_ok() || !bytes.is_empty());
+    }
+}
+
+#[test]
+fn a_batched_put_logs_little_beyond_its_value() {
+    let mut store = Store::default();
+    for number in 1_000_000..1_000_030 {
+        let write = Write {
+            key: format!("directory/{:08}", number * 7_654_321 % 10_000_000).into(),
+            value: Some(vec![1; 256].into()),
+        };
+        let commit = Commit {
+            client_id: format!("application-{:05}", number * 4321 % 10_000).into(),
+            ..create_commit(0, number % 50, vec![write])
+        };
+        let append = Append::Single {
+            commit: &commit,
+            index: number,
+            version: number,
+            content_hash: Some(commit.hash_content()),
+        };
+        store.append_commit(
+            append,
+            RetryLimits {
+                outcome_window: 1 << 20,
+                ..LIMITS
+            },
+            |_| (),
+        );
+    }
+    let mut changes = Vec::new();
+    store.take_changes(&mut changes, None);
+    assert!(changes.len() <= 30 * (256 + 32), "{} bytes", changes.len());
+}

@@ -314,7 +314,10 @@ choreography! {
                 wait shards.(self.has_reached(&part))
                     timeout (self.grantor.participant.wait_timeout) else { break; }
             }
-            shards.(self.answer_query(&part, context)) -> gateway.replies: Option<Answer>
+            if shards.(self.begin_loading(&part, context)) {
+                wait shards.(self.has_loaded(&part)) timeout (self.grantor.participant.wait_timeout) else {}
+            }
+            shards.(self.answer_query(&part)) -> gateway.replies: Option<Answer>
                 until all or timeout (self.coordinator.get_reply_timeout(failures));
             gateway.{
                 if replies.is_complete() { failures.count_failure() } else { failures.count_missing_reply() }

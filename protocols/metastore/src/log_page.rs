@@ -6,14 +6,18 @@
 use pavane::borsh::{BorshDeserialize, BorshSerialize};
 use pavane::serde::{Deserialize, Deserializer, Serialize, Serializer};
 use pavane::{Schema, SchemaHasher, decode, encode_into};
-use std::{fmt, io, ops::Deref, sync::OnceLock};
-use two_phase_commit::{LogEntry, LogFragment, Page, PageLimit, Write};
+use std::ops::{Deref, Range};
+use std::{fmt, io, sync::OnceLock};
+use two_phase_commit::{LogEntry, PageLimit, Participant};
 
 /// A page ends at this limit. A reader without pipelining needs such pages to follow 200,000 commits per second.
 pub(crate) const PAGE_LIMIT: PageLimit = PageLimit {
     length: 16_384,
     byte_count: 4 << 20,
 };
+
+/// Fits one shard's share of the pages of a reader that follows the log.
+const INITIAL_PAGE_BYTES: usize = 32 << 10;
 
 /// Describes the part of one entry that a shard holds.
 #[pavane::data]
@@ -39,23 +43,27 @@ pub struct LogPage {
 type Part<'a> = (&'a Span, &'a [u8]);
 
 impl LogPage {
-    pub(crate) fn new(page: Page<LogFragment>) -> Self {
-        let mut bytes = Vec::new();
-        let spans = page.elements.into_iter().map(|fragment| {
-            let (start, writes) = (bytes.len(), &fragment.entry.writes);
-            encode_into(&fragment.entry, &mut bytes);
+    pub(crate) fn read_page(
+        participant: &Participant,
+        positions: Range<u64>,
+        limit: PageLimit,
+    ) -> Option<Self> {
+        let mut bytes = Vec::with_capacity(INITIAL_PAGE_BYTES);
+        let page = participant.convert_log(positions, limit, |position, payload| {
+            let start = bytes.len();
+            let (byte_count, write_indices) = payload.encode_entry(position, &mut bytes);
             Span {
-                position: fragment.entry.position,
+                position,
                 length: (bytes.len() - start) as u32,
-                byte_count: writes.iter().map(Write::count_bytes).sum::<usize>() as u32,
-                write_indices: fragment.write_indices,
+                byte_count: byte_count as u32,
+                write_indices,
             }
-        });
-        Self {
-            spans: spans.collect(),
+        })?;
+        Some(Self {
+            spans: page.elements,
             bytes,
             is_truncated: page.is_truncated,
-        }
+        })
     }
 
     /// Returns the position from which fragments may be missing, if the page is truncated.

@@ -270,16 +270,33 @@ impl Shard {
         }
     }
 
+    /// Returns whether the query is for a part of the log that must first be loaded from the disk.
+    pub(crate) fn begin_loading(&mut self, part: &ShardQuery, context: &mut Context) -> bool {
+        if let Query::Log { from, length } = part.query
+            && self.has_reached(part).is_ready()
+        {
+            (self.grantor.participant).request_log(
+                from..from + length as u64,
+                part.byte_limit,
+                context,
+            );
+        }
+        !self.has_loaded(part).is_ready()
+    }
+
+    pub(crate) fn has_loaded(&self, part: &ShardQuery) -> Condition {
+        let Query::Log { from, length } = part.query else {
+            return Condition::Ready;
+        };
+        (self.grantor.participant).has_loaded_log(from..from + length as u64, part.byte_limit)
+    }
+
     /// Returns `None` if this shard cannot serve the query's cut. A newer cut will do.
-    pub(crate) fn answer_query(
-        &mut self,
-        part: &ShardQuery,
-        context: &mut Context,
-    ) -> Option<Answer> {
+    pub(crate) fn answer_query(&self, part: &ShardQuery) -> Option<Answer> {
         if !self.has_reached(part).is_ready() {
             return None;
         }
-        let participant = &mut self.grantor.participant;
+        let participant = &self.grantor.participant;
         let get_limit = |length| PageLimit {
             length,
             byte_count: part.byte_limit,
@@ -324,10 +341,8 @@ impl Shard {
                 )))
             }
             &Query::Log { from, length } => {
-                participant.apply_slices(context);
-                let page = LogPage::new(
-                    participant.read_log(from..from + length as u64, get_limit(length))?,
-                );
+                let page =
+                    LogPage::read_page(participant, from..from + length as u64, get_limit(length))?;
                 Some(match page.describe_first_fragment() {
                     Some((position, byte_count))
                         if byte_count > part.byte_limit && part.extension.is_none() =>

@@ -84,7 +84,26 @@ impl Sequencer {
     pub(crate) fn handle_report(&mut self, source: Member, report: &Report) {
         if self.is_current(source, report.session) {
             self.batch.add_report(&self.ledger, source, report);
+            self.raise_log_start(report.log_start);
         }
+    }
+
+    fn raise_log_start(&mut self, position: u64) {
+        if position > (*self.log_start).max(1) {
+            self.log_start.set(position);
+        }
+    }
+
+    pub(crate) fn get_required_bytes(&self) -> u64 {
+        self.retained_bytes.min(self.min_retained_bytes)
+    }
+
+    pub(crate) fn get_snapshot(&self) -> crate::Snapshot {
+        let mut snapshot = self.ledger.get_snapshot();
+        if self.retained_bytes > self.min_retained_bytes {
+            snapshot.first_position = (*self.log_start).clamp(1, snapshot.first_position);
+        }
+        snapshot
     }
 
     pub(crate) fn has_current_votes(&self, transaction: &Transaction) -> bool {
@@ -320,6 +339,7 @@ impl Sequencer {
         let batch = Batch::from_applied_cuts(differing.map_values(|_, _| u64::MAX));
         self.ledger
             .apply_change(batch.build_cut(&self.ledger, 0, 0));
+        self.raise_log_start(self.ledger.get_first_position());
     }
 
     pub(crate) fn get_health(&self, context: &Context) -> Health {

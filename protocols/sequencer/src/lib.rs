@@ -38,6 +38,11 @@ use health::format_members;
 use pavane::prelude::*;
 use std::collections::{BTreeMap, VecDeque};
 
+/// The default of `retained_bytes`.
+pub const RETAINED_BYTES: u64 = 2 << 30;
+/// The default of `min_retained_bytes`.
+pub const MIN_RETAINED_BYTES: u64 = 256 << 20;
+
 /// The time between two attempts to open a session.
 const CLAIM_INTERVAL: Duration = Duration::from_millis(100);
 /// The longest wait for one message of such an attempt.
@@ -52,6 +57,8 @@ choreography! {
         durable ledger: Logged<Ledger>,
         /// The latest session of each source.
         durable sessions: Cell<Sessions>,
+        /// The position from which every source can serve the log, according to their reports.
+        durable log_start: Cell<u64>,
         /// [`Recovery::id`].
         recovery_id: u64,
         /// [`Recovery::restore_time_ms`].
@@ -66,8 +73,10 @@ choreography! {
         batch: Batch,
         /// The least time between two cuts.
         parameter cut_interval: Duration = Duration::ZERO,
-        /// The least number of bytes of the global log that sources retain.
-        parameter retained_bytes: u64 = 256 << 20,
+        /// The bytes of the global log that sources must retain whatever their age. They may keep more.
+        parameter min_retained_bytes: u64 = MIN_RETAINED_BYTES,
+        /// If this is less than `min_retained_bytes`, it replaces that, and no more of the log is served.
+        parameter retained_bytes: u64 = RETAINED_BYTES,
         /// Skips the comparison of histories. Off by default, because an old disk would then go unnoticed.
         /// Scenarios turn it on where the restart of a plain role stands for a failover, after which
         /// nothing is compared either (journal/lost-history.md).
@@ -104,6 +113,8 @@ choreography! {
         inbox: VecDeque<Slice>,
         /// The length of the local log.
         progress: Progress,
+        /// The number of positions before the one from which this source can serve the log.
+        dropped_count: u64,
         /// The abort floor that was requested and has not yet arrived in a slice, or 0.
         requested_floor: u64,
         /// Whether the sequencer has yet to be told of a change.
@@ -163,7 +174,8 @@ choreography! {
         when (self.batch.is_cut_needed()) interval (self.cut_interval)
     {
         let batch: Batch = sequencer.(std::mem::take(&mut self.batch));
-        let cut: Cut = sequencer.(batch.build_cut(&self.ledger, self.retained_bytes, self.sessions.version_offset));
+        let cut: Cut =
+            sequencer.(batch.build_cut(&self.ledger, self.get_required_bytes(), self.sessions.version_offset));
         sequencer.{ self.ledger.apply_change(cut.clone()); }
 
         let subscribers: [Subscriber] = sequencer.(context.list_members::<Subscriber>());
@@ -216,7 +228,7 @@ choreography! {
     procedure fetch_snapshot() -> Option<Snapshot> at subscriber: Subscriber {
         let sequencer: Sequencer = subscriber.(context.get_single_member::<Sequencer>());
         subscriber.(()) -> sequencer._: () when (self.is_serving());
-        sequencer.(self.ledger.get_snapshot()) -> subscriber.snapshot: Snapshot
+        sequencer.(self.get_snapshot()) -> subscriber.snapshot: Snapshot
             timeout (self.cut_timeout) else
         {
             return subscriber.(None);

@@ -43,6 +43,17 @@ impl Source {
         self.is_report_due |= progress.count > self.get_covered_count();
     }
 
+    /// Sets the position from which this source can serve the log.
+    pub fn set_log_start(&mut self, position: u64) {
+        self.is_report_due |= position - 1 > self.dropped_count;
+        self.dropped_count = position - 1;
+    }
+
+    /// Notes that a reader was sent here for `position`. If that is dropped, a report was lost.
+    pub fn observe_reader(&mut self, position: u64) {
+        self.is_report_due |= position <= self.dropped_count;
+    }
+
     /// Asks the sequencer to abort every undecided transaction up to `base_cut`. A later slice
     /// either commits it or has a higher abort floor.
     pub fn request_abort(&mut self, base_cut: u64) {
@@ -173,6 +184,7 @@ impl Source {
             progress: self.progress,
             applied_cut: self.applied.cut,
             abort_floor: self.requested_floor,
+            log_start: self.dropped_count + 1,
         }
     }
 

@@ -25,6 +25,8 @@ pub struct Report {
     pub applied_cut: u64,
     /// Asks the sequencer to refuse the source's transactions with a lower base cut.
     pub abort_floor: u64,
+    /// The position from which the source can serve the log.
+    pub log_start: u64,
 }
 
 /// Identifies one attempt of a transaction, together with its subscriber.

@@ -9,6 +9,7 @@
 
 mod backoff;
 mod batch;
+mod global_log;
 mod locks;
 mod participant;
 mod reads;
@@ -26,7 +27,7 @@ pub use reply::{Reply, convert_verdict};
 pub use scenarios::{describe_system, list_scenarios, nodes};
 pub use shard_store::{
     Action, Attempt, ByteString, ClientId, Commit, Condition, Header, Item, Key, LogEntry,
-    LogFragment, Outcome, Part, Store, Value, Write, json_integer,
+    LogFragment, Outcome, Part, Payload, Store, Value, Write, json_integer,
 };
 pub use transaction::Plan;
 pub use undo::UndoQueue;
@@ -35,6 +36,7 @@ use participant::{OUTCOME_MARK_COUNT, Obstacle};
 use pavane::prelude::*;
 use reads::get_required_count;
 use sequencer::{SessionId, Transaction, TransactionId, Verdict};
+use shard_store::{Archive, ArchiveReader, ArchiveWriter};
 use std::collections::{BTreeSet, VecDeque};
 use transaction::{Retries, Tally, Vote};
 
@@ -64,6 +66,12 @@ choreography! {
         durable store: Store,
         /// Versions and the length of the log.
         durable counters: Cell<Counters>,
+        /// The index of the older commits of the global log, which are in the group's own log.
+        durable archive: Archive,
+        /// Present if this shard adds to `archive`.
+        archive_writer: Option<ArchiveWriter>,
+        /// The parts of `archive` that readers have asked for.
+        archive_reader: ArchiveReader,
         /// The locks of the undecided parts.
         locks: Locks,
         /// The commits on this shard alone that were prepared since the start.
@@ -98,6 +106,12 @@ choreography! {
         parameter outcome_window: u32 = 1 << 25,
         /// The clients that also keep the last of their dropped outcomes. Others keep only its request id.
         parameter idle_client_limit: u32 = 1 << 18,
+        /// The time for which the global log stays on disk.
+        parameter log_retention: Duration = Duration::from_secs(360),
+        /// The disk space of this shard's log beyond which its oldest commits are dropped earlier.
+        parameter retained_bytes: u64 = sequencer::RETAINED_BYTES,
+        /// The same as the sequencer's. The log stays on disk only if `retained_bytes` exceeds it.
+        parameter min_retained_bytes: u64 = sequencer::MIN_RETAINED_BYTES,
     }
 
     /// Rebuilds locks and timers.
@@ -276,6 +290,18 @@ choreography! {
         when (self.store.count_outcomes() > self.min_outcome_count as usize / 2)
     {
         participant.{ self.mark_outcomes(); }
+    }
+
+    /// Measures the age of the archive, and trims it.
+    on timer age_archive at participant: Participant every (Duration::from_secs(1))
+        when (self.archive_writer.is_some())
+    {
+        participant.{ self.age_archive(context); }
+    }
+
+    /// Decodes the old entries that the group's log has read from its disk.
+    on condition load_entries at participant: Participant when (context.has_supplied_entries()) {
+        participant.{ self.load_entries(context); }
     }
 
     /// Frees the entries that reads at a cut no longer need.

@@ -66,6 +66,7 @@ impl Participant {
             self.locks.acquire_locks(id, attempt);
             self.prepare_timers.set(id, self.prepare_timeout, context);
         }
+        self.open_archive(context);
     }
 
     /// Returns the number of entries that need positions before `entry` may be revealed.
@@ -400,12 +401,16 @@ impl Participant {
         let AppliedState {
             abort_floor,
             first_position,
+            cut,
             ..
         } = *self.source.applied;
         while let Some(slice) = self
             .source
             .take_slice(|id| self.store.get_parts().contains_key(&id))
         {
+            if let Some(writer) = &mut self.archive_writer {
+                writer.add_run(slice.run);
+            }
             for decision in slice.decisions {
                 self.end_part(decision.id, Some(decision), context);
             }
@@ -421,6 +426,9 @@ impl Participant {
         // No later slice commits what an earlier floor aborts, so the last floor stands for all.
         if self.source.applied.abort_floor > abort_floor {
             self.abort_parts_below(self.source.applied.abort_floor, context);
+        }
+        if self.source.applied.cut != cut {
+            self.update_archive(context);
         }
         if self.source.applied.first_position > first_position {
             let first_index = self.source.get_first_retained_index();

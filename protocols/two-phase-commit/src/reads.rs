@@ -1,12 +1,11 @@
 //! The local code of a [`Participant`] for reads: of the newest value, at a cut, and of the log.
 
 use crate::participant::TRANSACTION_APPLIED;
-use crate::{Coordinator, Item, Key, LogFragment, Mark, Participant, Value};
+use crate::{Coordinator, Item, Key, Mark, Participant, Value};
 use pavane::prelude::*;
 use sequencer::{Frontier, SessionId};
-use shard_store::{Entry, Payload};
+use shard_store::Entry;
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 /// A batch of reads ends after this many bytes of values.
 const BATCH_BYTES: usize = 1 << 20;
@@ -92,7 +91,7 @@ pub struct Page<T> {
 }
 
 impl<T> Page<T> {
-    fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self {
             elements: Vec::new(),
             is_truncated: false,
@@ -101,7 +100,7 @@ impl<T> Page<T> {
     }
 
     /// Adds an element of `byte_count` bytes, or returns false if the page is full.
-    fn add_element(
+    pub(crate) fn add_element(
         &mut self,
         limit: PageLimit,
         byte_count: usize,
@@ -253,41 +252,5 @@ impl Participant {
         });
         restored.all(add_entry);
         Some(page)
-    }
-
-    /// Returns this shard's share of the global log at `positions`, by position, or `None` if it is
-    /// no longer retained. The slices that cover `positions` must have been applied.
-    pub fn read_log(&self, positions: Range<u64>, limit: PageLimit) -> Option<Page<LogFragment>> {
-        if positions.start < self.source.applied.first_position {
-            return None;
-        }
-        let mut runs = self.source.iter_runs_from(positions.start).peekable();
-        let skipped_count = |position: u64| positions.start.saturating_sub(position);
-        let first_index = runs.peek().map_or(u64::MAX, |run| {
-            run.first_index + skipped_count(run.first_position)
-        });
-        let single_positions =
-            runs.flat_map(|run| run.first_position.max(positions.start)..run.get_end_position());
-        let mut singles = single_positions
-            .zip(self.store.iter_singles(first_index).map(|pair| pair.1))
-            .peekable();
-        let mut transactions = self.store.iter_transactions(positions.start).peekable();
-
-        let mut page = Page::new();
-        loop {
-            let transaction_position = transactions.peek().map_or(u64::MAX, |pair| pair.0);
-            let next = singles
-                .next_if(|pair| pair.0 < transaction_position)
-                .or_else(|| transactions.next());
-            let Some((position, payload)) = next.filter(|pair| pair.0 < positions.end) else {
-                return Some(page);
-            };
-            let payload = Payload::from_history(payload);
-            if !page.add_element(limit, payload.count_fragment_bytes(), || {
-                payload.to_fragment(position)
-            }) {
-                return Some(page);
-            }
-        }
     }
 }

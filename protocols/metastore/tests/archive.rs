@@ -1,0 +1,221 @@
+//! The part of the global log that replicated shards serve from their disks.
+
+use metastore::{CommitResponse, LogEntry, Write, commit, describe_system, nodes, read_log};
+use pavane::{Call, Refusal, RefusalKind};
+use pavane_core::{Member, Membership, ParameterValue};
+use pavane_simulation::{Records, Simulation};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// The nodes of two shards, and of the sequencer.
+const GROUPS: [Range<usize>; 3] = [0..3, 3..6, 6..9];
+const GATEWAY: usize = 9;
+
+struct Cluster {
+    simulation: Simulation,
+    expected: BTreeMap<u64, LogEntry>,
+}
+
+impl Cluster {
+    /// Starts a cluster that has about 40 commits in memory, and makes checkpoints all the time.
+    fn start(parameters: &[(&str, ParameterValue)]) -> Self {
+        let groups = [("shard", 3), ("shard", 3), ("sequencer", 3), ("gateway", 1)];
+        let membership = Membership::new(&describe_system(), &groups).unwrap();
+        let get_kind = |index| match index {
+            ..6 => nodes::shard(),
+            GATEWAY => nodes::gateway(),
+            _ => nodes::sequencer(),
+        };
+        let defaults = [("min_retained_bytes", 20_000), ("checkpoint_bytes", 20_000)]
+            .map(|(name, value)| (name, ParameterValue::Integer(value)));
+        let parameters = defaults.into_iter().chain(parameters.iter().copied());
+        let mut cluster = Self {
+            simulation: Simulation::start(membership, get_kind, parameters, 0),
+            expected: BTreeMap::new(),
+        };
+        cluster.run_for(2 * SECOND);
+        cluster
+    }
+
+    fn find_leader(&self, group_index: usize) -> Option<usize> {
+        GROUPS[group_index].clone().find(|&index| {
+            let node = self.simulation.machines[index].node.as_ref();
+            node.is_some_and(|node| node.get_leadership().is_some())
+        })
+    }
+
+    fn run_tick(&mut self) {
+        self.simulation.advance_clock();
+        for (_, message) in self.simulation.run_machines() {
+            let receiver = message.header.receiver;
+            let node_index = (receiver.get_node_index())
+                .or_else(|| self.find_leader(receiver.get_group_index()?));
+            if let Some(machine) = node_index.map(|index| &mut self.simulation.machines[index])
+                && machine.node.is_some()
+            {
+                machine.inbox.push_back(message);
+            }
+        }
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        (0..duration.as_millis()).for_each(|_| self.run_tick());
+    }
+
+    fn wait_for_response<C: Call>(&mut self, token: u64) -> Result<C::Response, Refusal> {
+        let deadline = self.simulation.now + 60 * SECOND;
+        while !self.simulation.responses.contains_key(&token) {
+            assert!(
+                self.simulation.now < deadline,
+                "`{}` has no response",
+                C::NAME
+            );
+            self.run_tick();
+        }
+        self.simulation.take_response::<C>(token).unwrap()
+    }
+
+    /// Commits puts, deletions and transactions, one in each tick. `interrupt` runs while some are undecided.
+    fn run_commits(&mut self, count: usize, interrupt: impl FnOnce(&mut Self)) {
+        let send_commit = |_| {
+            let number = self.simulation.allocate_number();
+            let create_write = |index| Write {
+                key: format!("key/{}", (number + index * 7) % 20).into(),
+                value: (!number.is_multiple_of(11)).then(|| format!("{number:300}").into()),
+            };
+            let request = commit::Request {
+                client_id: number.to_string().into(),
+                request_id: 1,
+                conditions: Vec::new(),
+                writes: (0..=number % 3).map(create_write).collect(),
+            };
+            self.run_tick();
+            (self.simulation.send_request(GATEWAY, &request), request)
+        };
+        let requests = Vec::from_iter((0..count).map(send_commit));
+        interrupt(self);
+        for (token, request) in requests {
+            let response = self.wait_for_response::<commit::Request>(token);
+            let Ok(CommitResponse::Committed { position, version }) = response else {
+                panic!("{response:?}");
+            };
+            let commit::Request {
+                client_id,
+                request_id,
+                writes,
+                ..
+            } = request;
+            self.expected.insert(
+                position,
+                LogEntry {
+                    position,
+                    client_id,
+                    request_id,
+                    version,
+                    writes,
+                },
+            );
+        }
+    }
+
+    /// Restarts a replica, and returns once it votes again.
+    fn restart_replica(&mut self, node_index: usize, is_disk_emptied: bool) {
+        self.simulation.kill_node(node_index);
+        if is_disk_emptied {
+            self.simulation.machines[node_index].replace_disk(Records::new());
+        }
+        self.simulation.start_node(node_index);
+        self.run_for(2 * SECOND);
+        assert_eq!(
+            self.simulation.get_node(node_index).get_voting(),
+            Some(true)
+        );
+        self.simulation
+            .get_node(GATEWAY)
+            .handle_leader_change(Member::from_group(node_index / 3));
+    }
+
+    fn read_page(&mut self, from: u64) -> Result<metastore::LogResponse, Refusal> {
+        let token = self
+            .simulation
+            .send_request(GATEWAY, &read_log::Request { from, limit: 333 });
+        self.wait_for_response::<read_log::Request>(token)
+    }
+
+    /// Verifies that exactly the log from its published start on is readable, and returns that start.
+    fn verify_log(&mut self) -> u64 {
+        let bounds = self.read_page(u64::MAX).unwrap();
+        assert_eq!(bounds.next_position, self.expected.len() as u64 + 1);
+        let mut position = bounds.first_position;
+        if position > 1 {
+            assert_eq!(
+                self.read_page(position - 1).unwrap_err().kind,
+                RefusalKind::Expired
+            );
+        }
+        while position < bounds.next_position {
+            let entries = self.read_page(position).unwrap().entries;
+            assert!(!entries.is_empty());
+            for entry in entries {
+                assert_eq!(entry, self.expected[&position]);
+                position += 1;
+            }
+        }
+        bounds.first_position
+    }
+
+    fn count_disk_bytes(&self) -> usize {
+        self.simulation.machines[0]
+            .copy_disk()
+            .values()
+            .map(|record| record.len())
+            .sum()
+    }
+}
+
+#[test]
+fn the_log_on_disk_survives_failovers_emptied_replicas_and_a_cold_restart() {
+    let mut cluster = Cluster::start(&[("min_outcome_count", ParameterValue::Integer(1))]);
+    for node_index in [0, 1, 2, 3, 4, 5, 6, 7, 8, 0] {
+        cluster.run_commits(1000, |cluster| {
+            cluster.restart_replica(node_index, node_index < 3)
+        });
+    }
+    let port = cluster.simulation.get_node(0).get_port().unwrap();
+    assert!(port.get_checkpoint_index() > 100, "no entry was compacted");
+    assert_eq!(cluster.verify_log(), 1);
+
+    (0..=GATEWAY).for_each(|node_index| cluster.simulation.restart_node(node_index));
+    cluster.run_for(3 * SECOND);
+    cluster.run_commits(100, |_| ());
+    assert_eq!(cluster.verify_log(), 1);
+}
+
+#[test]
+fn the_log_on_disk_is_limited_by_age_and_by_size() {
+    for limit in [
+        ("log_retention", ParameterValue::Duration(2 * SECOND)),
+        ("retained_bytes", ParameterValue::Integer(1 << 20)),
+    ] {
+        let mut cluster =
+            Cluster::start(&[limit, ("outcome_window", ParameterValue::Integer(256))]);
+        cluster.run_commits(5000, |_| ());
+        let disk_bytes = cluster.count_disk_bytes();
+        cluster.run_commits(15_300, |_| ());
+        assert!(cluster.count_disk_bytes() < 2 * disk_bytes);
+        let retained_count = 20_301 - cluster.verify_log();
+        assert!(
+            (500..5000).contains(&retained_count),
+            "{limit:?}: {retained_count}"
+        );
+
+        // Age never drops the last `min_retained_bytes`.
+        cluster.run_for(5 * SECOND);
+        let retained_count = 20_301 - cluster.verify_log();
+        assert_eq!(
+            (30..100).contains(&retained_count),
+            limit.0 == "log_retention",
+            "{retained_count}"
+        );
+    }
+}

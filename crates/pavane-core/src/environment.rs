@@ -94,6 +94,24 @@ pub(crate) struct Environment {
     scratch: Vec<u8>,
 }
 
+struct ArenaWriter<'a>(&'a mut BytesMut);
+
+impl io::Write for ArenaWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline(always)]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 impl Environment {
     pub fn new(config: NodeConfig) -> Self {
         Self {
@@ -159,6 +177,30 @@ impl Environment {
         self.take_payload()
     }
 
+    /// Like [`Self::encode_payload`], with one copy less, for a value that is mostly long slices.
+    #[inline]
+    pub fn encode_response<T: borsh::BorshSerialize + ?Sized>(&mut self, value: &T) -> Bytes {
+        if self.arena.capacity() < MAX_ARENA_PAYLOAD_BYTES {
+            self.renew_arena();
+        }
+        crate::encode_into(value, &mut ArenaWriter(&mut self.arena));
+        match self.arena.len() {
+            ..=MAX_ARENA_PAYLOAD_BYTES => self.arena.split().freeze(),
+            _ => std::mem::take(&mut self.arena).freeze(),
+        }
+    }
+
+    /// Returns to the start of the arena, which is likely in the cache, if no payload uses it.
+    pub fn reclaim_arena(&mut self) -> bool {
+        self.arena.try_reclaim(ARENA_BYTES)
+    }
+
+    fn renew_arena(&mut self) {
+        if !self.reclaim_arena() {
+            self.arena = BytesMut::with_capacity(ARENA_BYTES);
+        }
+    }
+
     fn take_payload(&mut self) -> Bytes {
         let length = self.scratch.len();
         if length == 0 {
@@ -167,8 +209,8 @@ impl Environment {
             let next_scratch = Vec::with_capacity(2 * MAX_ARENA_PAYLOAD_BYTES);
             return std::mem::replace(&mut self.scratch, next_scratch).into();
         }
-        if self.arena.capacity() < length && !self.arena.try_reclaim(ARENA_BYTES) {
-            self.arena = BytesMut::with_capacity(ARENA_BYTES);
+        if self.arena.capacity() < length {
+            self.renew_arena();
         }
         self.arena.extend_from_slice(&self.scratch);
         self.arena.split().freeze()

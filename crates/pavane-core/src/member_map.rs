@@ -22,7 +22,18 @@ impl<V> MemberMap<V> {
         }
     }
 
+    #[inline]
     fn find_index(&self, member: Member) -> Result<usize, usize> {
+        // The members of a family usually have consecutive ids.
+        if let Some(first) = self.entries.first()
+            && let index = member.to_bits().wrapping_sub(first.0.to_bits()) as usize
+            && self
+                .entries
+                .get(index)
+                .is_some_and(|entry| entry.0 == member)
+        {
+            return Ok(index);
+        }
         self.entries
             .binary_search_by_key(&member.to_bits(), |entry| entry.0.to_bits())
     }

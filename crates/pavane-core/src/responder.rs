@@ -31,6 +31,22 @@ impl<T: Data> Responder<T> {
         self.send_result(Ok(payload), context);
     }
 
+    /// Like [`Self::respond`], for a `view` that borrows its parts and has the encoding of a `T`. The
+    /// checker verifies that.
+    #[inline]
+    pub fn respond_with_view(self, view: &(impl BorshSerialize + ?Sized), context: &mut Context) {
+        if context.environment.is_checked()
+            && let Err(error) = crate::decode::<T>(&crate::encode(view))
+        {
+            panic!(
+                "the view does not have the encoding of `{}`: {error}",
+                std::any::type_name::<T>()
+            );
+        }
+        let payload = context.environment.encode_response(view);
+        self.send_result(Ok(payload), context);
+    }
+
     /// Sends `refusal` to the client, like `refuse`. It panics where [`Self::respond`] does.
     pub fn refuse(self, refusal: Refusal, context: &mut Context) {
         self.send_result(Err(refusal), context);

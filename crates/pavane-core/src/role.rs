@@ -80,6 +80,11 @@ pub trait RoleState: Any {
     /// Visits the name and the [bits](crate::Parameter::get_bits) of each parameter, in a fixed order.
     fn visit_parameters(&self, _visit: &mut dyn FnMut(&'static str, u128)) {}
 
+    /// Like [`Self::visit_fields`], but it may omit the volatile fields.
+    fn visit_durable_fields(&mut self, visit: &mut dyn FnMut(&'static str, Field)) {
+        self.visit_fields(visit);
+    }
+
     /// Adds the types of the durable fields, and the migrations of earlier ones.
     fn describe_fields(&self, _schema: &mut RoleSchema) {}
 }

@@ -12,11 +12,17 @@ use std::ffi::{c_int, c_long};
 
 use mimalloc::MiMalloc;
 
-/// The alignment of cached blocks, and the step between their sizes.
+/// The alignment of cached blocks, and the step between the sizes of small ones.
 const CLASS_BYTES: usize = 16;
-const CLASS_COUNT: usize = 64;
+const SMALL_CLASS_COUNT: usize = 64;
+/// The size of the largest small block, and the step between the sizes of larger ones.
+const LARGE_CLASS_BYTES: usize = SMALL_CLASS_COUNT * CLASS_BYTES;
+const MAX_BLOCK_BYTES: usize = 16 << 10;
+const CLASS_COUNT: usize = SMALL_CLASS_COUNT + MAX_BLOCK_BYTES / LARGE_CLASS_BYTES - 1;
 /// The size of the blocks in one stack.
 const MAX_STACK_BYTES: usize = 32 << 10;
+/// A stack then has an odd number of cache lines, so the stacks use different cache sets.
+const MAX_STACK_LENGTH: usize = 71;
 
 /// The allocator that `pavane build` links into node executables, and `pavane check` into the checker.
 pub struct Allocator;
@@ -35,11 +41,13 @@ impl Allocator {
     }
 }
 
-/// Each block starts with the address of the next one.
+/// The addresses are kept apart from the blocks, which have often left the cache when they are freed.
+#[repr(C)]
 struct Stack {
-    top: Cell<*mut u8>,
-    /// The size of the blocks that it can still take. It is 0 unless the thread has a [`StackGuard`].
-    spare_bytes: Cell<usize>,
+    length: Cell<u32>,
+    /// 0 unless the thread has a [`StackGuard`].
+    capacity: Cell<u32>,
+    blocks: [Cell<*mut u8>; MAX_STACK_LENGTH],
 }
 
 /// Enables the stacks of a thread, and empties them at its end. The stacks have no destructor
@@ -50,34 +58,34 @@ thread_local! {
     static STACKS: [Stack; CLASS_COUNT] = const {
         [const {
             Stack {
-                top: Cell::new(std::ptr::null_mut()),
-                spare_bytes: Cell::new(0),
+                length: Cell::new(0),
+                capacity: Cell::new(0),
+                blocks: [const { Cell::new(std::ptr::null_mut()) }; MAX_STACK_LENGTH],
             }
         }; CLASS_COUNT]
     };
     static GUARD: StackGuard = {
-        set_spare_bytes(MAX_STACK_BYTES);
+        set_capacities(MAX_STACK_BYTES);
         StackGuard
     };
 }
 
-fn set_spare_bytes(byte_count: usize) {
+fn set_capacities(byte_count: usize) {
     STACKS.with(|stacks| {
-        stacks
-            .iter()
-            .for_each(|stack| stack.spare_bytes.set(byte_count))
+        for (class, stack) in stacks.iter().enumerate() {
+            let capacity = byte_count / get_class_layout(class).size();
+            stack.capacity.set(capacity.min(MAX_STACK_LENGTH) as u32);
+        }
     });
 }
 
 #[inline]
 fn pop_block(class: usize) -> Option<*mut u8> {
     STACKS.with(|stacks| {
-        let (stack, size) = (&stacks[class], get_class_layout(class).size());
-        let block = Some(stack.top.get()).filter(|block| !block.is_null())?;
-        // SAFETY: `push_block` wrote the address.
-        stack.top.set(unsafe { block.cast::<*mut u8>().read() });
-        stack.spare_bytes.set(stack.spare_bytes.get() + size);
-        pavane_core::prefetch_range(stack.top.get(), 1);
+        let stack = &stacks[class];
+        let index = stack.length.get().wrapping_sub(1);
+        let block = stack.blocks.get(index as usize)?.get();
+        stack.length.set(index);
         Some(block)
     })
 }
@@ -89,12 +97,16 @@ fn pop_block(class: usize) -> Option<*mut u8> {
 #[inline]
 unsafe fn push_block(class: usize, block: *mut u8) -> bool {
     STACKS.with(|stacks| {
-        let (stack, size) = (&stacks[class], get_class_layout(class).size());
-        let Some(spare_bytes) = stack.spare_bytes.get().checked_sub(size) else {
+        let (stack, length) = (&stacks[class], stacks[class].length.get());
+        let Some(element) = stack
+            .blocks
+            .get(length as usize)
+            .filter(|_| length < stack.capacity.get())
+        else {
             return false;
         };
-        unsafe { block.cast::<*mut u8>().write(stack.top.replace(block)) };
-        stack.spare_bytes.set(spare_bytes);
+        element.set(block);
+        stack.length.set(length + 1);
         true
     })
 }
@@ -117,20 +129,30 @@ impl Drop for StackGuard {
                 unsafe { MiMalloc.dealloc(block, get_class_layout(class)) };
             }
         }
-        set_spare_bytes(0);
+        set_capacities(0);
     }
 }
 
 #[inline]
 fn find_class(layout: Layout) -> Option<usize> {
-    let class = layout.size().wrapping_sub(1) / CLASS_BYTES;
-    (class < CLASS_COUNT && layout.align() <= CLASS_BYTES).then_some(class)
+    match layout.size().wrapping_sub(1) {
+        _ if layout.align() > CLASS_BYTES => None,
+        offset if offset < LARGE_CLASS_BYTES => Some(offset / CLASS_BYTES),
+        offset if offset < MAX_BLOCK_BYTES => {
+            Some(SMALL_CLASS_COUNT - 1 + offset / LARGE_CLASS_BYTES)
+        }
+        _ => None,
+    }
 }
 
 #[inline]
 fn get_class_layout(class: usize) -> Layout {
+    let size = match class.checked_sub(SMALL_CLASS_COUNT) {
+        None => (class + 1) * CLASS_BYTES,
+        Some(large_class) => (large_class + 2) * LARGE_CLASS_BYTES,
+    };
     // SAFETY: the alignment is a power of two, and the size is small.
-    unsafe { Layout::from_size_align_unchecked((class + 1) * CLASS_BYTES, CLASS_BYTES) }
+    unsafe { Layout::from_size_align_unchecked(size, CLASS_BYTES) }
 }
 
 // SAFETY: every block comes from `MiMalloc`, with the layout of its class if it has one, and so
@@ -187,7 +209,7 @@ mod tests {
         /// Each block is filled with its index, so an overlap or a short copy changes a byte.
         #[test]
         fn blocks_are_aligned_and_keep_their_contents(
-            operations in prop::collection::vec((0..64_u8, 1..1500_usize, 0..7_u32, any::<bool>()), 0..500),
+            operations in prop::collection::vec((0..64_u8, prop_oneof![1..1500_usize, 1..20_000_usize], 0..7_u32, any::<bool>()), 0..200),
         ) {
             let mut blocks = [None::<(*mut u8, Layout)>; 64];
             let is_filled = |block: *mut u8, length, byte| {

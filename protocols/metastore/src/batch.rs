@@ -127,24 +127,31 @@ impl Gateway {
         let mut awaited_count = u64::MAX;
         for _ in 0..requests.reads.len() {
             let (index, responder) = requests.reads.pop_front()?;
-            let reading = reply.readings.get_mut(index);
-            if let Some(Some(reading)) = &reading
-                && reading.required_count > covered_count
-            {
-                awaited_count = awaited_count.min(reading.required_count);
-                requests.reads.push_back((index, responder));
-                continue;
+            let key = &requests.batch.keys[index];
+            match reply.readings.get(index) {
+                Some(Some(reading)) if reading.required_count > covered_count => {
+                    awaited_count = awaited_count.min(reading.required_count);
+                    requests.reads.push_back((index, responder));
+                }
+                Some(Some(reading)) => {
+                    let range = reading.value.as_ref();
+                    let value =
+                        range.map(|range| &reply.values[range.start as usize..range.end as usize]);
+                    let items = [(key, value, reading.version)];
+                    self.read_backlog.remove_request(&[shard_index]);
+                    responder.respond_with_view(&items[..], context);
+                }
+                _ => requests.retries.push(Retry::Read(key.clone(), responder)),
             }
-            let key = std::mem::take(&mut requests.batch.keys[index]);
-            match reading.and_then(Option::take) {
-                Some(reading) => self.answer_read(
-                    shard_index,
-                    Some(reading.into_item(key)),
-                    responder,
-                    context,
-                ),
-                None => requests.retries.push(Retry::Read(key, responder)),
-            }
+        }
+        if requests.reads.is_empty() {
+            // The next reply reuses these blocks while they are in the cache.
+            (
+                requests.reads,
+                requests.batch.keys,
+                reply.readings,
+                reply.values,
+            ) = Default::default();
         }
         for _ in 0..requests.commits.len() {
             let (index, responder) = requests.commits.pop_front()?;
@@ -158,7 +165,7 @@ impl Gateway {
                     if let Some(outcome) =
                         self.coordinator.find_outcome(shard, reply.session, receipt) =>
                 {
-                    self.answer_commit(shard_index, outcome, responder, context);
+                    self.answer_commit(&[shard_index], outcome, responder, context);
                     continue;
                 }
                 // It met a lock, which is no failure.
@@ -188,15 +195,15 @@ impl Gateway {
         }
     }
 
-    /// Ends a request that [`Batches::queue_commit`] took.
+    /// Ends a commit on the shards at `shard_indices`.
     pub(crate) fn answer_commit(
         &mut self,
-        shard_index: usize,
+        shard_indices: &[usize],
         outcome: Outcome,
         responder: Responder<CommitResponse>,
         context: &mut Context,
     ) {
-        self.commit_backlog.remove_request(&[shard_index]);
+        self.commit_backlog.remove_request(shard_indices);
         match convert_outcome(outcome) {
             Ok(response) => responder.respond(&response, context),
             Err(refusal) => responder.refuse(refusal, context),

@@ -60,7 +60,7 @@ impl Gateway {
         let mut retries = Vec::new();
         for ((commit, responder), verdict) in commits.into_iter().zip(verdicts) {
             match convert_verdict(verdict) {
-                Some(outcome) => self.answer_commit(shard_index, outcome, responder, context),
+                Some(outcome) => self.answer_commit(&[shard_index], outcome, responder, context),
                 None => retries.push(Retry::Commit(
                     Box::new(Attempt::create_retry(commit)),
                     responder,

@@ -36,7 +36,7 @@ use limits::{refuse_as_invalid, validate_key, validate_transfer};
 use pavane::prelude::*;
 use query::{Answer, Answers, Extension, Query, ShardQuery, clamp_length};
 use query_pacer::{Cost, QueryPacer, Ticket};
-use responses::{convert_lease_outcome, convert_outcome, refuse_as_unavailable};
+use responses::{convert_lease_outcome, refuse_as_unavailable};
 use routing::{ReadRoute, Route, find_shard, plan_commit};
 use sequencer::{Snapshot, Transaction, Verdict};
 use std::collections::BTreeMap;
@@ -125,26 +125,16 @@ choreography! {
             }
             Ok(Route::SeveralShards(indices, commit)) => {
                 let shard_indices: Vec<usize> = gateway.(indices);
-                let outcome: Outcome = call run_transaction(commit) at gateway;
-                gateway.{ self.commit_backlog.remove_request(&shard_indices); }
-                match gateway.(convert_outcome(outcome)) {
-                    Ok(response) => { return gateway.(response); }
-                    Err(refusal) => { refuse gateway.(refusal); }
+                let ids: RequestIds = gateway.((commit.hash_content(), commit.request_id, commit.client_id.clone()));
+                if gateway.(!self.transactions.begin_transaction(&ids)) {
+                    // A retry shares the outcome of the running request with its ids and content.
+                    defer gateway.(|responder| self.transactions.join_transaction(&ids, (shard_indices, responder)));
                 }
+                let outcome: Outcome =
+                    call two_phase_commit::commit_across_shards(plan_commit(commit, context)) at gateway;
+                defer gateway.(|responder| self.end_transaction(&ids, (shard_indices, responder), outcome, context));
             }
         }
-    }
-
-    /// Runs a commit on several shards, or shares the outcome of a running request with its ids and content.
-    procedure run_transaction(commit: Commit) -> Outcome at gateway: Gateway {
-        let ids: RequestIds = gateway.((commit.client_id.clone(), commit.request_id, commit.hash_content()));
-        if gateway.(self.transactions.add_request(&ids)) {
-            let outcome: Outcome =
-                call two_phase_commit::commit_across_shards(plan_commit(commit, context)) at gateway;
-            gateway.{ self.transactions.set_outcome(&ids, outcome, context); }
-        }
-        wait gateway.(self.transactions.has_outcome(&ids));
-        return gateway.(self.transactions.take_outcome(&ids));
     }
 
     /// Returns the items of `keys` from one point of the log, which is not before the request.
@@ -242,7 +232,7 @@ choreography! {
     {
         let outcome: Outcome =
             call two_phase_commit::commit_on_shard(context.get_member_at::<Shard>(shard_index), attempt) at gateway;
-        gateway.{ self.answer_commit(shard_index, outcome, responder, context); }
+        gateway.{ self.answer_commit(&[shard_index], outcome, responder, context); }
     }
 
     // Reads at a cut, which may involve every shard.

@@ -3,69 +3,54 @@
 //! Each would otherwise take the locks by itself, even after the commit has its outcome, so retries
 //! would lengthen the delay that causes them (journal/contention.md).
 
+use crate::{CommitResponse, Gateway};
 use pavane::prelude::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 use two_phase_commit::{ClientId, Outcome};
 
-const FINISHED: Signal = Signal::new("transactions.finished");
+/// A content hash, a request id and a client id. Most comparisons end at the first.
+pub type RequestIds = (u64, u64, ClientId);
 
-/// A client id, a request id and a content hash.
-pub type RequestIds = (ClientId, u64, u64);
-
-#[pavane::data]
-#[derive(Default)]
-struct Record {
-    /// The requests that have yet to take the outcome.
-    request_count: usize,
-    outcome: Option<Outcome>,
-}
+/// The indices of a request's shards, and its responder.
+type Request = (Vec<usize>, Responder<CommitResponse>);
 
 /// The commits on several shards that one gateway runs.
 #[pavane::data]
 #[derive(Default)]
 pub struct Transactions {
-    records: BTreeMap<RequestIds, Record>,
+    joined_requests: BTreeMap<RequestIds, Vec<Request>>,
 }
 
 impl Transactions {
-    /// Counts a request, and returns whether it is the first with `ids`, which must run the commit.
-    pub(crate) fn add_request(&mut self, ids: &RequestIds) -> bool {
-        let record = self.records.entry(ids.clone()).or_default();
-        record.request_count += 1;
-        record.request_count == 1
+    /// Returns whether no commit with `ids` was running, so that the caller must run it.
+    pub(crate) fn begin_transaction(&mut self, ids: &RequestIds) -> bool {
+        let entry = self.joined_requests.entry(ids.clone());
+        let is_first = matches!(entry, Entry::Vacant(_));
+        entry.or_default();
+        is_first
     }
 
-    pub(crate) fn set_outcome(
+    pub(crate) fn join_transaction(&mut self, ids: &RequestIds, request: Request) {
+        let requests = self.joined_requests.get_mut(ids);
+        requests.expect("the transaction runs").push(request);
+    }
+}
+
+impl Gateway {
+    /// Answers the `request` that ran a transaction, and those that joined it.
+    pub(crate) fn end_transaction(
         &mut self,
         ids: &RequestIds,
+        request: Request,
         outcome: Outcome,
         context: &mut Context,
     ) {
-        self.get_record_mut(ids).outcome = Some(outcome);
-        context.notify(FINISHED.with(ids));
-    }
-
-    /// Holds once [`Self::take_outcome`] may be called.
-    pub(crate) fn has_outcome(&self, ids: &RequestIds) -> Condition {
-        FINISHED
-            .with(ids)
-            .until(self.records[ids].outcome.is_some())
-    }
-
-    /// Returns the outcome to one request, and forgets it after the last.
-    pub(crate) fn take_outcome(&mut self, ids: &RequestIds) -> Outcome {
-        let record = self.get_record_mut(ids);
-        let outcome = record.outcome.expect("has_outcome held");
-        record.request_count -= 1;
-        if record.request_count == 0 {
-            self.records.remove(ids);
+        let joined_requests = self.transactions.joined_requests.remove(ids);
+        for (shard_indices, responder) in [request]
+            .into_iter()
+            .chain(joined_requests.expect("the transaction runs"))
+        {
+            self.answer_commit(&shard_indices, outcome, responder, context);
         }
-        outcome
-    }
-
-    fn get_record_mut(&mut self, ids: &RequestIds) -> &mut Record {
-        self.records
-            .get_mut(ids)
-            .expect("add_request added the record")
     }
 }

@@ -9,6 +9,10 @@ use crate::{
 };
 use pavane::prelude::*;
 use sequencer::{SessionId, Transaction};
+use std::ops::Range;
+
+/// Sizes the first allocation of [`BatchReply::values`].
+const EXPECTED_VALUE_BYTES: usize = 512;
 
 /// Independent operations on one shard.
 #[pavane::data]
@@ -59,7 +63,9 @@ pub struct BatchReply {
     /// The session to which its indices and counts belong.
     pub session: SessionId,
     /// One for each key.
-    pub readings: Vec<Option<Reading>>,
+    pub readings: Vec<Option<Reading<Range<u32>>>>,
+    /// The values of `readings`, which therefore need no allocation of their own.
+    pub values: Vec<u8>,
     /// One for each commit.
     pub receipts: Vec<Option<Receipt>>,
     /// One for each receipt with [`Reply::Prepared`], to be passed to `sequencer::decide`.
@@ -75,7 +81,12 @@ impl Participant {
         if self.source.has_urgent_slice() {
             self.apply_slices(context);
         }
-        let readings = self.read_current_keys(&batch.keys, Mark::LATEST);
+        let mut values = Vec::with_capacity(batch.keys.len() * EXPECTED_VALUE_BYTES);
+        let readings = self.read_current_keys_with(&batch.keys, Mark::LATEST, |value| {
+            let start = values.len() as u32;
+            values.extend_from_slice(value);
+            start..values.len() as u32
+        });
         let is_incomplete = readings.iter().any(Option::is_none);
         let read_mark = is_incomplete.then(|| self.locks.mark_read(&batch.keys, Mark::LATEST));
         let mut prepared = Vec::new();
@@ -83,6 +94,7 @@ impl Participant {
         let receipts = commits.map(|commit| self.try_commit(commit, &mut prepared, context));
         BatchReply {
             readings,
+            values,
             receipts: receipts.collect(),
             session: self.source.get_session_id(),
             prepared,

@@ -21,11 +21,13 @@ pub struct KeyQuery {
     pub is_retry: bool,
 }
 
-/// The newest value of a key.
+/// The newest value of a key. `V` is the value, or its location.
 #[pavane::data]
-pub struct Reading {
-    value: Option<Value>,
-    version: Option<u64>,
+pub struct Reading<V = Value> {
+    /// The value.
+    pub value: Option<V>,
+    /// Its version.
+    pub version: Option<u64>,
     /// It may be revealed once this many entries of the shard's log have positions.
     pub required_count: u64,
 }
@@ -166,11 +168,11 @@ impl Participant {
         readings
     }
 
-    fn create_reading(&self, key: &[u8]) -> Reading {
+    fn create_reading<V>(&self, key: &[u8], copy_value: impl FnOnce(&[u8]) -> V) -> Reading<V> {
         let entry = self.store.get_entry(key);
         let count = self.get_required_count(entry);
         Reading {
-            value: entry.get_version().map(|_| entry.value.into()),
+            value: entry.get_version().map(|_| copy_value(entry.value)),
             version: entry.get_version(),
             required_count: if count > self.source.get_covered_count() {
                 count
@@ -183,13 +185,26 @@ impl Participant {
     /// Reads the newest value of each key without waiting. A key has no reading if a write that had
     /// committed at `mark` may be missing, or if the values before it exceed 1 MiB.
     pub(crate) fn read_current_keys(&self, keys: &[Key], mark: Mark) -> Vec<Option<Reading>> {
+        self.read_current_keys_with(keys, mark, |value| value.into())
+    }
+
+    /// Like [`Self::read_current_keys`], with `copy_value` to store each value.
+    pub(crate) fn read_current_keys_with<V>(
+        &self,
+        keys: &[Key],
+        mark: Mark,
+        mut copy_value: impl FnMut(&[u8]) -> V,
+    ) -> Vec<Option<Reading<V>>> {
         let (is_serving, mut byte_count) = (self.source.is_serving(), 0);
         let read_key = |key: &Key| {
             let is_readable =
                 is_serving && byte_count <= BATCH_BYTES && self.locks.is_current(key, mark);
-            let reading = is_readable.then(|| self.create_reading(key))?;
-            byte_count += reading.value.as_ref().map_or(0, |value| value.len());
-            Some(reading)
+            is_readable.then(|| {
+                self.create_reading(key, |value| {
+                    byte_count += value.len();
+                    copy_value(value)
+                })
+            })
         };
         keys.iter().map(read_key).collect()
     }

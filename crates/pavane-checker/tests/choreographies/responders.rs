@@ -21,6 +21,10 @@ choreography! {
         defer front.(|responder| self.requests.push((value, responder)));
     }
 
+    on request get_pair(length: usize) -> (u32, u8, u8) at front: Front {
+        defer front.(|responder| responder.respond_with_view(&[7_u8; 3][..length], context));
+    }
+
     on condition answer at front: Front when (!self.requests.is_empty()) {
         front.{
             for (value, responder) in self.requests.drain(..) {
@@ -68,4 +72,16 @@ fn a_second_response_is_a_violation() {
     let scenario = create_scenario().set_parameter("response_count", 2);
     let text = assert_fails(describe_system(), scenario, ViolationKind::Panic);
     assert!(text.contains("answers a request a second time"), "{text}");
+}
+
+#[test]
+fn a_view_must_have_the_encoding_of_the_result() {
+    let create_scenario = |length| {
+        Scenario::new("view")
+            .add_nodes(nodes::front(), 1)
+            .add_request("front", get_pair::Request { length })
+    };
+    assert_passes(describe_system(), create_scenario(2));
+    let text = assert_fails(describe_system(), create_scenario(3), ViolationKind::Panic);
+    assert!(text.contains("does not have the encoding of"), "{text}");
 }

@@ -71,6 +71,16 @@ pub(super) fn emit_role(
         .fields
         .iter()
         .map(|field| emit_visit(&name_text, field));
+    let durable_visits = role.fields.iter().map(|field| {
+        let name = &field.name;
+        match field.kind {
+            FieldKind::Durable => emit_visit(&name_text, field),
+            FieldKind::Include => {
+                code!(pavane_core::RoleState::visit_durable_fields(&mut self.#name, visit);)
+            }
+            _ => TokenStream::new(),
+        }
+    });
     let (family, ordered_impl) = match role.cardinality {
         Cardinality::Single => (code!(Single), None),
         Cardinality::Family => (code!(Unordered), None),
@@ -123,6 +133,11 @@ pub(super) fn emit_role(
             fn visit_parameters(&self, visit: &mut dyn FnMut(&'static str, u128)) {
                 #(#parameter_visits)*
                 #(pavane_core::RoleState::visit_parameters(&self.#included_names, visit);)*
+            }
+
+            #[allow(unused_variables)]
+            fn visit_durable_fields(&mut self, visit: &mut dyn FnMut(&'static str, pavane_core::Field)) {
+                #(#durable_visits)*
             }
 
             #describe_fields

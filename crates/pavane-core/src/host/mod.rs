@@ -118,11 +118,7 @@ struct AllFields<'a> {
 
 impl DurableFields for AllFields<'_> {
     fn visit_durable(&mut self, visit: &mut dyn FnMut(&'static str, &mut dyn Durable)) {
-        self.role.state.visit_fields(&mut |name, field| {
-            if let Field::Durable(field) = field {
-                visit(name, field);
-            }
-        });
+        self.role.state.visit_durable(visit);
         visit("Node.frames", self.stored_frames);
         self.channels.visit_durable(visit);
     }

@@ -133,8 +133,12 @@ impl Host {
         for index in 0..self.triggers.len() {
             let is_timer = matches!(self.triggers[index].info.kind, TriggerKind::Timer(_));
             for _ in 0..if is_timer { TIMER_BATCH_SIZE } else { 1 } {
+                // A trigger that cannot start before another one needs no evaluation of its guard.
                 let deadline = self
-                    .get_trigger_deadline(surroundings, index)
+                    .get_earliest_start(index)
+                    .filter(|&time| {
+                        time < next_deadline && self.is_trigger_enabled(surroundings, index)
+                    })
                     .unwrap_or(Duration::MAX);
                 if deadline > surroundings.environment.now {
                     next_deadline = next_deadline.min(deadline);

@@ -3,10 +3,10 @@
 use super::step::FrameStart;
 use super::{Host, Surroundings};
 use crate::{
-    FrameId, HeaderExpression, Output, PartInfo, Refusal, RefusalKind, TriggerInfo, TriggerKind,
-    Wake,
+    Context, FrameId, HeaderExpression, Output, PartInfo, Refusal, RefusalKind, TriggerInfo,
+    TriggerKind, Wake,
 };
-use std::{io, time::Duration};
+use std::{any::Any, io, time::Duration};
 
 pub(super) struct Trigger {
     pub part: &'static PartInfo,
@@ -51,7 +51,7 @@ impl Host {
         &mut self,
         surroundings: &mut Surroundings,
         index: usize,
-        expression: HeaderExpression<T>,
+        expression: impl FnOnce(&dyn Any, &Context) -> T,
     ) -> T {
         let part = self.triggers[index].part;
         let frame = FrameId {
@@ -84,17 +84,38 @@ impl Host {
         surroundings: &mut Surroundings,
         index: usize,
     ) -> Option<Duration> {
+        self.get_earliest_start(index)
+            .filter(|_| self.is_trigger_enabled(surroundings, index))
+    }
+
+    /// Like [`Self::get_trigger_deadline`], whatever the trigger's guard and limit.
+    #[inline]
+    pub(super) fn get_earliest_start(&mut self, index: usize) -> Option<Duration> {
         let trigger = &self.triggers[index];
-        let deadline = match trigger.info.kind {
-            TriggerKind::Start | TriggerKind::Request(_) => return None,
-            _ if self.is_trigger_suspended(trigger.part) => return None,
-            TriggerKind::Condition(_) | TriggerKind::Periodic(_) => trigger.next_start,
+        match trigger.info.kind {
+            TriggerKind::Start | TriggerKind::Request(_) => None,
+            TriggerKind::Condition(_) | TriggerKind::Periodic(_) => Some(trigger.next_start),
             TriggerKind::Timer(get_source) => {
-                get_source(self.role.get_role(trigger.part)).get_deadline()?
+                get_source(self.role.get_role(trigger.part)).get_deadline()
             }
-        };
-        (self.is_below_limit(surroundings, index) && self.is_guard_true(surroundings, index))
-            .then_some(deadline)
+        }
+    }
+
+    pub(super) fn is_trigger_enabled(
+        &mut self,
+        surroundings: &mut Surroundings,
+        index: usize,
+    ) -> bool {
+        let Trigger {
+            part,
+            info,
+            running_count,
+            ..
+        } = self.triggers[index];
+        !self.is_trigger_suspended(part)
+            && self.evaluate_header(surroundings, index, |role, context| {
+                running_count < (info.limit)(role, context) && (info.guard)(role, context)
+            })
     }
 
     /// Lists the arguments of at most `limit` instances that the enabled trigger at `index` can start.

@@ -265,6 +265,7 @@ impl Node {
         let disconnected_peers = &mut self.environment.hints.disconnected_peers;
         disconnected_peers.retain(|&peer| peer != message.header.sender);
         let (host_index, part) = self.find_target(&message)?;
+        self.environment.reclaim_arena();
         self.run_input(host_index, |host, surroundings| {
             match (part, &message.header.delivery) {
                 (Some(part), _) => host.handle_message(surroundings, part, message),

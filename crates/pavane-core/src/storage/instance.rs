@@ -1,7 +1,7 @@
 //! A role's fields, with the knowledge of which values their log describes.
 
 use super::verification::Verifier;
-use crate::{Field, RoleId, RoleSchema, RoleState};
+use crate::{Durable, Field, RoleId, RoleSchema, RoleState};
 use std::{any::Any, rc::Rc};
 
 pub(crate) struct RoleInstance {
@@ -11,6 +11,8 @@ pub(crate) struct RoleInstance {
     /// For each field, the token of the value that it held at the last visit.
     tokens: Vec<u64>,
     last_token: u64,
+    /// The indices of the durable fields among all.
+    durable_indices: Vec<usize>,
     /// One for each field in the checker, and otherwise none.
     verifiers: Vec<Verifier>,
     /// The initial values of the parameters in the checker, whose states omit them.
@@ -26,6 +28,7 @@ impl RoleInstance {
             state,
             tokens: Vec::new(),
             last_token: 0,
+            durable_indices: Vec::new(),
             verifiers: Vec::new(),
             parameter_bits: Vec::new(),
             is_unverified: true,
@@ -67,7 +70,11 @@ impl RoleInstance {
 
     fn bind_fields(&mut self) {
         self.tokens.clear();
+        self.durable_indices.clear();
         self.state.visit_fields(&mut |_, field| {
+            if matches!(field, Field::Durable(_)) {
+                self.durable_indices.push(self.tokens.len());
+            }
             self.last_token += 1;
             self.tokens.push(self.last_token);
             if let Field::Durable(field) = field
@@ -90,13 +97,33 @@ impl RoleInstance {
 
     /// Like [`RoleState::visit_fields`]. A durable field that holds another value has changes.
     pub fn visit_fields(&mut self, visit: &mut dyn FnMut(&'static str, Field)) {
-        let (mut tokens, mut verifiers) = (self.tokens.iter_mut(), self.verifiers.iter_mut());
-        self.state.visit_fields(&mut |name, field| {
-            let token = tokens.next().expect("a role has a fixed list of fields");
-            let verifier = verifiers.next();
+        self.visit_with(|state, visit| state.visit_fields(visit), visit);
+    }
+
+    /// Like [`Self::visit_fields`], for the durable fields.
+    pub fn visit_durable(&mut self, visit: &mut dyn FnMut(&'static str, &mut dyn Durable)) {
+        self.visit_with(
+            |state, visit| state.visit_durable_fields(visit),
+            |name, field| {
+                if let Field::Durable(field) = field {
+                    visit(name, field);
+                }
+            },
+        );
+    }
+
+    fn visit_with(
+        &mut self,
+        traverse: impl FnOnce(&mut dyn RoleState, &mut dyn FnMut(&'static str, Field)),
+        mut visit: impl FnMut(&'static str, Field),
+    ) {
+        let mut indices = self.durable_indices.iter();
+        traverse(&mut *self.state, &mut |name, field| {
             let Field::Durable(field) = field else {
                 return visit(name, field);
             };
+            let index = *indices.next().expect("a role has a fixed list of fields");
+            let (token, verifier) = (&mut self.tokens[index], self.verifiers.get_mut(index));
             if let Some(binding) = field.get_binding()
                 && binding.token != *token
             {

@@ -315,10 +315,11 @@ choreography! {
     procedure read_keys(shard: Member, query: KeyQuery) -> Option<Vec<Option<Item>>> at coordinator: Coordinator {
         let participant: Participant = coordinator.(shard);
         coordinator.(query) -> participant.query: KeyQuery;
+        wait participant.(self.source.can_serve()) timeout (self.wait_timeout) else {}
 
         // A prepared write may already be acknowledged. Those after the mark can follow the reads.
         let mark: Mark = participant.(self.locks.mark_read(&query.keys, query.mark));
-        wait participant.(self.can_read(&query.keys, mark)) timeout (self.wait_timeout) else {}
+        wait participant.(self.locks.are_current(&query.keys, mark)) timeout (self.wait_timeout) else {}
         let readings: Vec<Option<Reading>> = participant.(self.read_current_keys(&query.keys, mark));
 
         // A value is revealed only once it has a position.

@@ -10,8 +10,12 @@ use sequencer::TransactionId;
 use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// With an id, that transaction has released its locks. Without, any lock or reservation has ended.
+/// For the id of a holder.
 const RELEASED: Signal = Signal::new("locks.released");
+/// For the hash of a key. Its level exceeds the marks at which the key is current.
+const CURRENT: Signal = Signal::new("locks.current");
+/// For the first mark of a waiter.
+const UNRESERVED: Signal = Signal::new("locks.unreserved");
 
 /// A waiter keeps new writers from the keys of its conditions only after this many waits. On a hot
 /// key the first wait ends with the expected version applied, and the second with a conflict.
@@ -82,7 +86,7 @@ pub struct Mark(u64);
 
 impl Mark {
     /// Follows all parts.
-    pub const LATEST: Self = Self(u64::MAX);
+    pub const LATEST: Self = Self(u64::MAX - 1);
 }
 
 /// What an attempt must wait for.
@@ -138,6 +142,8 @@ pub struct Locks {
     next_mark: Mark,
     /// The highest mark of a holder that has committed.
     committed_mark: Mark,
+    /// The hashes of the keys whose writers may have a waiter, each with the highest such mark.
+    awaited_keys: BTreeMap<u64, Mark>,
 }
 
 impl Locks {
@@ -171,12 +177,38 @@ impl Locks {
             .expect("the transaction holds locks");
         for lock in iter_locks(commit) {
             self.claims.remove(&(lock, mark, id));
+            if lock.1 == Mode::Write {
+                self.notify_key(lock.0, context);
+            }
         }
         if is_committed {
             self.committed_mark = self.committed_mark.max(mark);
         }
         context.notify(RELEASED.with(&id));
-        context.notify(RELEASED);
+    }
+
+    fn notify_key(&mut self, hash: u64, context: &mut Context) {
+        if let Some(&mark) = self.awaited_keys.get(&hash) {
+            let end = self.get_current_end(hash);
+            context.notify_level(CURRENT.with(&hash), end.0);
+            if end > mark {
+                self.awaited_keys.remove(&hash);
+            }
+        }
+    }
+
+    /// Wakes the waiters for which a commit on another key suffices. Call it after each slice.
+    pub(crate) fn notify_awaited_keys(&mut self, context: &mut Context) {
+        for hash in Vec::from_iter(self.awaited_keys.keys().copied()) {
+            self.notify_key(hash, context);
+        }
+    }
+
+    fn add_awaited_key(&mut self, key: &[u8], mark: Mark) {
+        if !self.is_current(key, mark) {
+            let highest = self.awaited_keys.entry(xxh3_64(key)).or_default();
+            *highest = mark.max(*highest);
+        }
     }
 
     /// Whether an undecided transaction writes a key that `commit` writes.
@@ -193,28 +225,44 @@ impl Locks {
 
     /// Returns the mark for a read of `keys`, which may already have `mark` from this or an earlier leader.
     pub(crate) fn mark_read(&mut self, keys: &[Key], mark: Mark) -> Mark {
-        if mark < self.next_mark || self.are_current(keys, mark).is_ready() {
+        if self.are_current(keys, mark).is_ready() {
+            return mark;
+        }
+        let mark = if mark < self.next_mark {
             mark
         } else {
             self.take_mark()
-        }
+        };
+        keys.iter().for_each(|key| self.add_awaited_key(key, mark));
+        mark
     }
 
     /// Whether the shard has applied every write of `key` that had committed at `mark`.
     pub(crate) fn is_current(&self, key: &[u8], mark: Mark) -> bool {
-        self.claims.is_empty() || self.is_hash_current(xxh3_64(key), mark)
+        self.claims.is_empty() || self.is_hash_current(xxh3_64(key), mark).is_ready()
     }
 
-    /// A part that was prepared after `mark` committed after it, and slices apply in order. So on a
+    /// Returns the first mark at which the key with `hash` is not current.
+    ///
+    /// A part that was prepared after a mark committed after it, and slices apply in order. So on a
     /// busy shard no read waits for a transaction whose coordinator is slow or lost.
-    fn is_hash_current(&self, hash: u64, mark: Mark) -> bool {
+    fn get_current_end(&self, hash: u64) -> Mark {
         let first_writer = self.iter_holders((hash, Mode::Write)).next();
-        self.committed_mark > mark || first_writer.is_none_or(|writer| writer.0 > mark)
+        first_writer.map_or(Mark(u64::MAX), |writer| writer.0.max(self.committed_mark))
     }
 
-    /// Holds once [`Self::is_current`] does for all `keys`.
+    fn is_hash_current(&self, hash: u64, mark: Mark) -> Condition {
+        CURRENT
+            .with(&hash)
+            .until_level(self.get_current_end(hash).0, mark.0 + 1)
+    }
+
+    /// Holds once [`Self::is_current`] does for all `keys`, for which [`Self::mark_read`] returned `mark`.
     pub(crate) fn are_current(&self, keys: &[Key], mark: Mark) -> Condition {
-        RELEASED.until(keys.iter().all(|key| self.is_current(key, mark)))
+        let key = keys.iter().find(|key| !self.is_current(key, mark));
+        key.map_or(Condition::Ready, |key| {
+            self.is_hash_current(xxh3_64(key), mark)
+        })
     }
 
     /// Returns an undecided attempt with the ids of `attempt`.
@@ -274,10 +322,10 @@ impl Locks {
     pub fn is_released(&self, blocker: Blocker, waiter: Waiter) -> Condition {
         match blocker.cause {
             Cause::Holder(id) => RELEASED.with(&id).until(!self.holders.contains_key(&id)),
-            Cause::Writers(hash) => RELEASED.until(self.is_hash_current(hash, waiter.last_mark)),
-            Cause::Reservation(lock, mark) => {
-                RELEASED.until(!self.reservations.contains_key(&(lock, mark)))
-            }
+            Cause::Writers(hash) => self.is_hash_current(hash, waiter.last_mark),
+            Cause::Reservation(lock, mark) => UNRESERVED
+                .with(&mark.0)
+                .until(!self.reservations.contains_key(&(lock, mark))),
         }
     }
 
@@ -286,6 +334,9 @@ impl Locks {
         waiter.wait_count += 1;
         waiter.last_mark = self.take_mark();
         waiter.first_mark = waiter.first_mark.min(waiter.last_mark);
+        for condition in &attempt.commit.conditions {
+            self.add_awaited_key(&condition.key, waiter.last_mark);
+        }
         let locks = iter_key_locks(&attempt.commit)
             .filter(|lock| lock.1 == Mode::Write || waiter.wait_count > UNRESERVED_WAIT_COUNT);
         self.reservations
@@ -298,7 +349,7 @@ impl Locks {
             for lock in iter_key_locks(&attempt.commit) {
                 self.reservations.remove(&(lock, waiter.first_mark));
             }
-            context.notify(RELEASED);
+            context.notify(UNRESERVED.with(&waiter.first_mark.0));
         }
     }
 

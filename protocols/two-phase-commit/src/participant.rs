@@ -414,6 +414,7 @@ impl Participant {
             for decision in slice.decisions {
                 self.end_part(decision.id, Some(decision), context);
             }
+            self.locks.notify_awaited_keys(context);
             let uncovered_count =
                 (self.counters.progress.count - slice.run.get_end_index()) as usize;
             self.uncovered_versions.drain(

@@ -147,14 +147,6 @@ impl Participant {
         self.get_required_count(self.store.get_entry(key))
     }
 
-    /// Holds once each of `keys` can be read.
-    pub(crate) fn can_read(&self, keys: &[Key], mark: Mark) -> Condition {
-        match self.source.can_serve() {
-            Condition::Ready => self.locks.are_current(keys, mark),
-            condition => condition,
-        }
-    }
-
     /// Clears the required counts that this shard knows to be covered.
     pub(crate) fn confirm_coverage(
         &self,

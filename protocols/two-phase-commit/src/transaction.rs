@@ -79,7 +79,7 @@ impl Join for Vote {
 pub struct Plan {
     pub(crate) home: Member,
     /// Each shard's part, and the index of each of its writes in the whole commit.
-    parts: MemberMap<(Commit, Vec<u32>)>,
+    parts: MemberMap<Box<(Commit, Vec<u32>)>>,
     byte_count: u64,
     content_hash: u64,
 }
@@ -87,23 +87,21 @@ pub struct Plan {
 impl Plan {
     /// Splits `commit` by the shard of each key. `home` records the outcome: it must be the same in
     /// every retry, and hold one of the keys.
-    pub fn new(commit: Commit, home: Member, find_shard: impl Fn(&[u8]) -> Member) -> Self {
-        let shards: MemberSet = commit.iter_keys().map(|key| find_shard(key)).collect();
-        let mut parts = shards.map_members(|_| (commit.clone_ids(), Vec::new()));
+    pub fn new(mut commit: Commit, home: Member, find_shard: impl Fn(&[u8]) -> Member) -> Self {
         let (byte_count, content_hash) = (commit.count_log_bytes(), commit.hash_content());
-        for condition in commit.conditions {
-            let (part, _) = parts
-                .get_mut(find_shard(&condition.key))
-                .expect("every key has a shard");
+        let mut parts = MemberMap::<Box<(Commit, Vec<u32>)>>::new();
+        for condition in std::mem::take(&mut commit.conditions) {
+            let (part, _) = &mut **parts.get_or_default(find_shard(&condition.key));
             part.conditions.push(condition);
         }
-        for (write, index) in commit.writes.into_iter().zip(0..) {
-            let (part, write_indices) = parts
-                .get_mut(find_shard(&write.key))
-                .expect("every key has a shard");
+        for (write, index) in std::mem::take(&mut commit.writes).into_iter().zip(0..) {
+            let (part, write_indices) = &mut **parts.get_or_default(find_shard(&write.key));
             part.writes.push(write);
             write_indices.push(index);
         }
+        parts.merge(&parts.map_values(|_, _| ()), |part, ()| {
+            (part.0.client_id, part.0.request_id) = (commit.client_id.clone(), commit.request_id);
+        });
         Self {
             home,
             parts,
@@ -120,7 +118,7 @@ impl Plan {
         let hashes = parts.map_values(|_, part| part.hash_content());
         Self {
             home,
-            parts: parts.map_values(|_, part| (part.clone(), Vec::new())),
+            parts: parts.map_values(|_, part| Box::new((part.clone(), Vec::new()))),
             byte_count: byte_counts.list_sorted_values().into_iter().sum(),
             content_hash: combine_hashes(hashes.list_sorted_values().into_iter().copied()),
         }
@@ -137,7 +135,7 @@ impl Plan {
     }
 
     pub(crate) fn create_prepare(&self, shard: Member, header: Header) -> Attempt {
-        let (commit, write_indices) = self.parts[shard].clone();
+        let (commit, write_indices) = (*self.parts[shard]).clone();
         Attempt::new(
             commit,
             Action::Prepare(Part {

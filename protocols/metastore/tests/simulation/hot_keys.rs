@@ -1,7 +1,7 @@
 //! Open-loop load on hot keys, in simulated time. `--nocapture` prints the latencies, and
 //! `PAVANE_LOAD_FACTOR` multiplies the rates.
 
-use crate::cluster::{Cluster, SHARD_COUNT};
+use crate::cluster::{Cluster, SEQUENCER, SHARD_COUNT};
 use crate::{add_condition, create_put, find_key};
 use metastore::{
     CommitResponse, Condition, Key, LeaseResponse, Write, acquire_lease, commit,
@@ -348,4 +348,25 @@ fn overlapping_writers_do_not_starve_a_condition() {
         assert_ne!(response, CommitResponse::Conflict);
         load.verify_streams(&[10]);
     }
+}
+
+#[test]
+fn a_hot_key_recovers_from_the_restart_of_each_shard_and_the_sequencer() {
+    let mut load = Load::with_hot_key();
+    let streams = [
+        (Kind::Put(2), 1000),
+        (Kind::Put(1), 300),
+        (Kind::Read, 1000),
+    ];
+    load.set_streams(&streams);
+    for node_index in 0..=SEQUENCER {
+        load.run_for(ROUND * 10);
+        load.cluster.restart_node(node_index);
+    }
+    load.run_for(Duration::from_secs(3));
+    // Without a router, a request to a restarted node waits for `reply_timeout`.
+    load.verify_streams(&[170; 3]);
+    load.set_streams(&streams);
+    load.run_for(ROUND * 10);
+    load.verify_streams(&[2, 2, 5]);
 }

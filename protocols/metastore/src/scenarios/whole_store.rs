@@ -13,9 +13,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let second_transaction = create_commit(3, &[], &[1, 0]);
     vec![
         add_requests(create_whole_store("whole-store", 5, 1)),
-        create_whole_store("transaction-with-failover", 3, 1),
+        add_dependent_read(create_whole_store("transaction-with-failover", 3, 1)),
         add_requests(create_whole_store("three-replicas", 3, 1)).set_suite(Suite::Nightly),
-        create_whole_store("three-failovers", 3, 3).set_suite(Suite::Nightly),
+        add_dependent_read(create_whole_store("three-failovers", 3, 3)).set_suite(Suite::Nightly),
         add_requests(create_whole_store("two-failovers", 3, 2)).set_suite(Suite::Nightly),
         add_requests(create_whole_store("two-transactions", 3, 0))
             .add_request("gateway", second_transaction)
@@ -28,9 +28,19 @@ fn create_transaction() -> commit::Request {
     create_commit(1, &[0], &[0, 1])
 }
 
-/// Adds a write that conflicts with the transaction, and a read.
+/// Adds a cross-shard transaction, and then a read that must see it.
+fn add_dependent_read(scenario: Scenario) -> Scenario {
+    scenario.add_client(
+        Client::new()
+            .send("gateway", create_transaction())
+            .send("gateway", create_read(&[1])),
+    )
+}
+
+/// Adds a cross-shard transaction, a write that conflicts with it, and a read.
 fn add_requests(scenario: Scenario) -> Scenario {
     scenario
+        .add_request("gateway", create_transaction())
         .add_request("gateway", create_commit(2, &[], &[0]))
         .add_request("gateway", create_read(&[1]))
         .expect_response(
@@ -39,13 +49,12 @@ fn add_requests(scenario: Scenario) -> Scenario {
         )
 }
 
-/// Creates groups that each have a leader, and a client with one cross-shard transaction.
+/// Creates groups that each have a leader.
 fn create_groups(name: &str, shard_size: usize, timeout_limit: u64) -> Scenario {
     let scenario = configure_log(create_store(name, timeout_limit))
         .add_groups(nodes::shard(), SHARD_COUNT, shard_size)
         .add_nodes(nodes::sequencer(), SEQUENCER_SIZE)
         .add_nodes(nodes::gateway(), 1)
-        .add_request("gateway", create_transaction())
         .add_setup(bootstrap_log(Target::group("sequencer", 0)));
     (0..SHARD_COUNT).fold(scenario, |scenario, index| {
         scenario.add_setup(bootstrap_log(Target::group("shard", index)))

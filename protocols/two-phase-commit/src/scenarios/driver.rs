@@ -72,10 +72,11 @@ choreography! {
     }
 
     /// The same without a client, whose history would multiply the states of a large scenario.
+    /// The second is conditional, so it dies at the first and waits for the later ones.
     on timer contend at driver: Driver every (Duration::from_secs(1)) limit (8) {
         driver.{ *self.transaction_count += 1; }
         let number: u64 = driver.(*self.transaction_count);
-        let plan: Plan = driver.(self.plan_update(Update::new(number, false), context));
+        let plan: Plan = driver.(self.plan_update(Update::new(number, number == 2), context));
         let outcome: Outcome = call crate::commit_across_shards(plan) at driver;
         if let Outcome::Committed { position, .. } = driver.(outcome) {
             driver.{ self.acknowledged.insert((position, number)); }

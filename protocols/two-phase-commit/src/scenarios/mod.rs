@@ -183,6 +183,17 @@ fn list_larger_scenarios() -> Vec<Scenario> {
                 ..gate
             },
         ),
+        create_client_scenario(
+            "retries-12",
+            12,
+            2,
+            Bounds {
+                transactions: 2,
+                timeouts: 1,
+                ..gate
+            },
+        )
+        .set_suite(Suite::Nightly),
         create_scenario("busy-retry", 2, 1, 2)
             .add_request("driver", create_transaction(1, false))
             .add_request("driver", create_transaction(2, true))
@@ -239,10 +250,33 @@ struct Bounds {
 
 /// Transactions that all write one key on every shard.
 fn create_contended_scenario(name: &str, shard_count: usize, bounds: Bounds) -> Scenario {
-    create_scenario(name, shard_count, 1, 1)
-        .set_engine(Engine::Decoupled)
-        .allow_unexercised("linearizability")
+    add_faults(create_nodes(name, shard_count, 1, 1), bounds)
         .limit_starts("contend", bounds.transactions)
+}
+
+/// The same transactions from clients, of which the first then reads. Each makes up to `attempt_count` attempts.
+fn create_client_scenario(
+    name: &str,
+    shard_count: usize,
+    attempt_count: u64,
+    bounds: Bounds,
+) -> Scenario {
+    let reader = Client::new()
+        .send("driver", create_transaction(1, false))
+        .send("driver", get::Request {});
+    let scenario = add_faults(
+        create_scenario(name, shard_count, attempt_count, attempt_count),
+        bounds,
+    );
+    (2..=bounds.transactions as u64).fold(
+        scenario.add_client(reader).allow_losses(0),
+        |scenario, number| scenario.add_request("driver", create_transaction(number, number == 2)),
+    )
+}
+
+fn add_faults(scenario: Scenario, bounds: Bounds) -> Scenario {
+    scenario
+        .set_engine(Engine::Decoupled)
         .limit_timeouts(bounds.timeouts)
         .limit_starts("expire_part", bounds.expiries)
         .allow_restarts_per_node("driver", bounds.role_restarts, INTACT)
@@ -352,15 +386,7 @@ fn is_atomic(left: &View, right: &View) -> bool {
     })
 }
 
-fn create_scenario(
-    name: &str,
-    shard_count: usize,
-    timeout_limit: u64,
-    busy_limit: u64,
-) -> Scenario {
-    let apply_update = |model: &mut Model, update: Update, outcome: Option<&Outcome>| {
-        model.apply_commit(&update.to_commit(), outcome.copied())
-    };
+fn create_nodes(name: &str, shard_count: usize, timeout_limit: u64, busy_limit: u64) -> Scenario {
     Scenario::new(name)
         // The restart of a plain role stands for a failover.
         .set_parameter("trusts_disks", true)
@@ -380,18 +406,29 @@ fn create_scenario(
                 parts.len() <= 1 || parts.values().all(|part| part.commit.conditions.is_empty())
             })
         })
-        .require_linearizability(
-            SequentialModel::new(Model::default())
-                .add_operation(move |model, request: &transact::Request, outcome| {
-                    apply_update(model, request.update, outcome)
-                })
-                .add_operation(move |model, request: &put::Request, outcome| {
-                    apply_update(model, request.update, outcome)
-                })
-                .add_operation(|model, _: &get::Request, item| {
-                    item.is_none_or(|item| model.has_item(item))
-                }),
-        )
+}
+
+fn create_scenario(
+    name: &str,
+    shard_count: usize,
+    timeout_limit: u64,
+    busy_limit: u64,
+) -> Scenario {
+    let apply_update = |model: &mut Model, update: Update, outcome: Option<&Outcome>| {
+        model.apply_commit(&update.to_commit(), outcome.copied())
+    };
+    create_nodes(name, shard_count, timeout_limit, busy_limit).require_linearizability(
+        SequentialModel::new(Model::default())
+            .add_operation(move |model, request: &transact::Request, outcome| {
+                apply_update(model, request.update, outcome)
+            })
+            .add_operation(move |model, request: &put::Request, outcome| {
+                apply_update(model, request.update, outcome)
+            })
+            .add_operation(|model, _: &get::Request, item| {
+                item.is_none_or(|item| model.has_item(item))
+            }),
+    )
 }
 
 #[cfg(test)]

@@ -57,6 +57,12 @@ impl Coordinator {
     }
 }
 
+/// Returns the age of a transaction that starts at `base_cut`. Each shard makes it one cut older, so a
+/// wide transaction waits for the narrow ones that it meets instead of starting again (journal/hot-keys.md).
+pub(crate) fn compute_start_cut(base_cut: u64, shard_count: usize) -> u64 {
+    base_cut + MAX_WIDTH.saturating_sub(shard_count) as u64
+}
+
 /// Returns the attempts with a busy lock that a transaction on `shard_count` shards may make.
 pub(crate) fn scale_busy_limit(busy_limit: u32, shard_count: usize) -> u32 {
     let width = shard_count.clamp(MIN_WIDTH, MAX_WIDTH);

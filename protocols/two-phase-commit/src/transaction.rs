@@ -1,6 +1,6 @@
 //! How a coordinator splits a commit over several shards, and combines their votes.
 
-use crate::backoff::{compute_max_backoff, scale_busy_limit};
+use crate::backoff::{compute_max_backoff, compute_start_cut, scale_busy_limit};
 use crate::{Action, Attempt, Commit, Coordinator, Failures, Header, Outcome, Part};
 use pavane::prelude::*;
 use sequencer::{Progress, SessionId, Transaction};
@@ -201,7 +201,9 @@ impl Coordinator {
                 .allocate_transaction_id(plan.parts[plan.home].0.hash_ids(), context),
             coordinator: context.get_member(),
             base_cut,
-            start_cut: *retries.start_cut.get_or_insert(base_cut),
+            start_cut: *retries
+                .start_cut
+                .get_or_insert(compute_start_cut(base_cut, plan.parts.len())),
         }
     }
 }

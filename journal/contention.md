@@ -70,7 +70,7 @@ In `mostly-transactions.toml` it raised their p99 from 134 to 168 ms. A longer b
 in 12 s, but only because the backlog outlasted the run. Eight attempts without a longer backoff committed no more than before.
 
 **A third of these transactions is still refused.** Locks cannot serve that rate. Unconditional writers would have to share a
-key, ordered by their cut, and for that the sequencer would have to assign versions. That was not built.
+key, ordered by their cut, and for that the sequencer would have to assign versions. [hot-keys.md](hot-keys.md) describes that design.
 
 ## The leases that did not expire
 

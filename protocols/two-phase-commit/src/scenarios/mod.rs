@@ -124,6 +124,14 @@ fn list_hot_key_scenarios() -> Vec<Scenario> {
         create_scenario("writer-and-condition", 2, 1, 1)
             .add_client(write_and_read(1))
             .add_request("driver", create_transaction(2, true)),
+        create_scenario("read-past-writer", 1, 1, 1)
+            .add_request("driver", create_transaction(1, false))
+            .add_request("driver", create_transaction(2, false))
+            .add_client(
+                Client::new()
+                    .send("driver", get::Request {})
+                    .send("driver", get::Request {}),
+            ),
         create_scenario("aborted-writer", 1, 1, 1)
             .add_client(write_and_read(1))
             .add_request("driver", create_transaction(2, false))

@@ -47,7 +47,19 @@ pub struct Checker {
 impl Checker {
     /// Creates a checker, with one scenario for each size of each of `scenarios`.
     pub fn new(package: &str, system: System, scenarios: &[Scenario]) -> Self {
-        let scenarios = scenarios.iter().flat_map(Scenario::expand_sizes).collect();
+        let mut scenarios = Vec::from_iter(scenarios.iter().flat_map(Scenario::expand_sizes));
+        let mut checks = Vec::from_iter(
+            scenarios
+                .iter_mut()
+                .flat_map(|scenario| &mut scenario.view_checks),
+        );
+        checks.sort_by(|left, right| left.name.cmp(&right.name));
+        for equals in checks.chunk_by_mut(|left, right| left.name == right.name) {
+            let is_shared = equals.len() > 1;
+            equals
+                .iter_mut()
+                .for_each(|check| check.is_shared = is_shared);
+        }
         Self {
             package: package.to_owned(),
             system,

@@ -209,10 +209,9 @@ fn list_unexercised_invariants<'a>(
                 _ => has_nodes_with_view(property, 1),
             };
             let name = check.name.as_str();
-            // A list of sizes may begin with one node.
-            let needs_pair = check.kind.is_pairwise()
-                && scenario.name == scenario.base_name
-                && engine != Engine::Decoupled;
+            // Scenarios of several sizes share invariants, and the smallest may have one node.
+            let needs_pair =
+                check.kind.is_pairwise() && !check.is_shared && engine != Engine::Decoupled;
             if has_view && needs_pair && !has_nodes_with_view(property, 2) {
                 return Some((
                     name,

@@ -79,6 +79,8 @@ pub(crate) struct ViewCheck {
     pub kind: ViewPropertyKind,
     pub get_view: ViewFunction,
     pub holds: ViewPredicate,
+    /// Whether another scenario of the package has a property of this name.
+    pub is_shared: bool,
 }
 
 /// A `sometimes` property.
@@ -209,6 +211,7 @@ impl Scenario {
         self.view_checks.push(ViewCheck {
             name: name.to_owned(),
             kind,
+            is_shared: false,
             get_view: Arc::new(move |node| get_view(node).map(|view| encode(&view))),
             holds: Arc::new(move |views| holds(&Vec::from_iter(views.iter().map(decode_view)))),
         });

@@ -30,6 +30,7 @@ const MAX_GROWTH_FACTOR: f64 = 16.0;
 /// A leader's longest interval, as a multiple of that of other nodes. A request passes it once, and
 /// its batches cost syncs.
 const LEADER_INTERVAL_FACTOR: u32 = 6;
+const READS_PER_INTERVAL: u32 = 2;
 /// The rounds whose median is the typical duration.
 const ROUND_SAMPLE_COUNT: usize = 15;
 /// The shortest duration of a round rises by this fraction in a second, so that it follows a new path.
@@ -94,6 +95,11 @@ impl Pacer {
 
     pub fn get_interval(&self) -> Duration {
         self.interval
+    }
+
+    /// Reading more often than writing costs few calls, because the other side's writes bound the reads.
+    pub fn get_read_interval(&self) -> Duration {
+        self.interval / READS_PER_INTERVAL
     }
 
     /// Returns the median time from the start of a batch's replication to its commit.

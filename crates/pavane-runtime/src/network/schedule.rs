@@ -1,8 +1,8 @@
-//! Chooses when a loaded node writes to the leaders of other groups. It performs no I/O.
+//! Chooses when a node writes to the leaders of other groups. It performs no I/O.
 //!
 //! A leader that takes one batch in each interval answers nothing before its next batch, so what
 //! reaches it earlier only costs both sides a socket call. It announces that time, and its peers
-//! hold their output until shortly before it (journal/batch-schedule.md).
+//! write once, shortly before it (journal/batch-schedule.md).
 
 use std::time::Duration;
 
@@ -12,6 +12,10 @@ use pavane_core::BatchSchedule;
 
 /// The estimate of a clock offset moves toward a higher sample by the inverse of this.
 const OFFSET_SMOOTHING: i64 = 128;
+/// An announcement comes with the answers to the last batch, and so may be too late for the next one.
+const PREDICTED_BATCH_COUNT: u32 = 3;
+/// The deadlines within this time share a turn.
+const MIN_TURN_INTERVAL: Duration = Duration::from_micros(500);
 
 /// A leader's [`BatchSchedule`], in microseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,7 +53,20 @@ struct Leader {
     /// On this node's clock.
     schedule: BatchSchedule,
     lead_time: Duration,
+    /// The deadline for which the output was last released.
+    served_deadline: Duration,
     is_held: bool,
+    is_due: bool,
+}
+
+impl Leader {
+    /// Returns the latest time for a write that reaches the next batch that has had none.
+    fn find_deadline(&self) -> Option<Duration> {
+        let BatchSchedule { next_time, period } = self.schedule;
+        (0..PREDICTED_BATCH_COUNT)
+            .map(|index| (next_time + period * index).saturating_sub(self.lead_time))
+            .find(|&deadline| deadline > self.served_deadline + period / 2)
+    }
 }
 
 #[derive(Default)]
@@ -80,6 +97,8 @@ impl Schedules {
                 offset_us: sample_us,
                 schedule: BatchSchedule::default(),
                 lead_time: Duration::ZERO,
+                served_deadline: Duration::ZERO,
+                is_due: false,
                 is_held: previous.any(|(_, leader)| leader.is_held),
             };
             self.leaders.insert(node_index, leader);
@@ -96,31 +115,30 @@ impl Schedules {
         };
     }
 
-    /// Holds the output to each leader for which a turn after `turn_interval` is still in time, and
-    /// calls `report(group_index, is_held)` for each change. A node that is not loaded holds nothing.
+    /// Holds the output to each leader that has announced a batch, except in the last turn that is in
+    /// time for that batch. Calls `report(group_index, is_held)` for each change.
     pub fn update_holds(
         &mut self,
         now: Duration,
         turn_interval: Duration,
         mut report: impl FnMut(usize, bool),
     ) {
+        let turn_interval = turn_interval.max(MIN_TURN_INTERVAL);
         let gap = now - std::mem::replace(&mut self.last_update, now);
         self.longest_gap = gap.min(3 * turn_interval).max(self.longest_gap * 7 / 8);
         let next_turn = now + turn_interval.max(self.longest_gap);
         self.next_deadline = None;
         for leader in self.leaders.values_mut() {
-            let schedule = &mut leader.schedule;
-            if schedule.next_time <= now {
-                // The announcement of this batch comes only with the answers to the last one.
-                schedule.next_time += std::mem::take(&mut schedule.period);
-            }
-            let deadline = schedule.next_time.saturating_sub(leader.lead_time);
-            let is_held = !turn_interval.is_zero() && next_turn < deadline;
-            if is_held {
+            let deadline = leader.find_deadline();
+            let held_until = deadline.filter(|&deadline| next_turn < deadline);
+            leader.is_due = deadline != held_until;
+            if let Some(deadline) = held_until {
                 self.next_deadline = Some(self.next_deadline.unwrap_or(deadline).min(deadline));
+            } else if let Some(deadline) = deadline {
+                leader.served_deadline = deadline.max(now);
             }
-            if std::mem::replace(&mut leader.is_held, is_held) != is_held {
-                report(leader.group_index, is_held);
+            if std::mem::replace(&mut leader.is_held, held_until.is_some()) != leader.is_held {
+                report(leader.group_index, leader.is_held);
             }
         }
     }
@@ -128,6 +146,12 @@ impl Schedules {
     pub fn is_held(&self, node_index: usize) -> bool {
         let leader = self.leaders.get(&node_index);
         leader.is_some_and(|leader| leader.is_held)
+    }
+
+    /// Whether this turn is the last one before a batch of the leader at `node_index`.
+    pub fn is_due(&self, node_index: usize) -> bool {
+        let leader = self.leaders.get(&node_index);
+        leader.is_some_and(|leader| leader.is_due)
     }
 
     /// Returns the latest time for the next [`Self::update_holds`].
@@ -171,12 +195,19 @@ mod tests {
     }
 
     #[test]
-    fn hold_ends_before_the_batch_and_repeats_once_with_a_period() {
+    fn hold_ends_for_one_turn_before_each_predicted_batch() {
         let mut schedules = Schedules::default();
         announce(&mut schedules, 1, 0, 0, 0);
         assert_eq!(list_changes(&mut schedules, 0), [(0, true), (16, false)]);
         announce(&mut schedules, 1, 100, 100, 20);
-        let expected = [(100, true), (116, false), (120, true), (136, false)];
+        let expected = [
+            (100, true),
+            (116, false),
+            (117, true),
+            (136, false),
+            (137, true),
+            (156, false),
+        ];
         assert_eq!(list_changes(&mut schedules, 100), expected);
     }
 
@@ -211,10 +242,13 @@ mod tests {
     }
 
     #[test]
-    fn node_without_load_holds_nothing() {
+    fn announcement_of_a_served_batch_causes_no_second_write() {
         let mut schedules = Schedules::default();
         announce(&mut schedules, 1, 0, 0, 20);
-        schedules.update_holds(from_ms(0), Duration::ZERO, |_, _| {});
-        assert!(!schedules.is_held(1));
+        schedules.update_holds(from_ms(16), from_ms(1), |_, _| {});
+        assert!(schedules.is_due(1));
+        announce(&mut schedules, 1, 1, 17, 20);
+        schedules.update_holds(from_ms(17), from_ms(1), |_, _| {});
+        assert!(schedules.is_held(1));
     }
 }

@@ -26,7 +26,7 @@ impl Server {
         self.node.set_batch_interval(interval);
         connections.schedules.update_holds(
             self.start_time.elapsed(),
-            interval,
+            connections.pacer.get_read_interval(),
             |group_index, is_held| self.node.set_group_held(group_index, is_held),
         );
     }
@@ -66,6 +66,6 @@ impl Server {
     /// Returns how long before its next batch this leader asks its peers to write.
     pub(super) fn get_lead_time(&self) -> Duration {
         let pacer = &self.connections.pacer;
-        pacer.get_typical_round().min(pacer.get_interval() / 3)
+        pacer.get_typical_round().min(pacer.get_interval() / 2)
     }
 }

@@ -22,9 +22,14 @@ impl Connections {
             else {
                 return false;
             };
-            let is_held = matches!(connection.protocol, Protocol::Peer(index)
-                if !ignore_pacing && self.schedules.is_held(index));
-            if (is_held || !is_due) && connection.channel.get_queued_bytes() < UNPACED_OUTPUT_BYTES
+            let (is_held, is_batch_due) = match connection.protocol {
+                Protocol::Peer(index) if !ignore_pacing => {
+                    (self.schedules.is_held(index), self.schedules.is_due(index))
+                }
+                _ => (false, false),
+            };
+            if (is_held || !(is_due || is_batch_due))
+                && connection.channel.get_queued_bytes() < UNPACED_OUTPUT_BYTES
             {
                 self.is_flush_pending |= !is_held;
                 return true;

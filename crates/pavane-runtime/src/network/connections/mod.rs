@@ -250,7 +250,7 @@ impl Connections {
             self.call_counts.reads += 1;
             if !connection.is_urgent {
                 self.pacer.record_call();
-                self.next_paced_read = self.now + self.pacer.get_interval();
+                self.next_paced_read = self.now + self.pacer.get_read_interval();
             } else if let Protocol::Peer(node_index) = connection.protocol {
                 self.surplus.record_input(node_index);
             }

@@ -71,7 +71,10 @@ pub use program::{
 pub use recovery::Recovery;
 pub use request::{Call, Refusal, RefusalKind, RequestInfo};
 pub use responder::Responder;
-pub use role::{Family, Field, Ordered, Protocol, ProtocolInfo, Role, RoleInfo, RoleState};
+pub use role::{
+    DefaultGauges, Family, Field, Gauge, Gauges, Ordered, Protocol, ProtocolInfo, Role, RoleInfo,
+    RoleState,
+};
 pub use schema::{
     OpaqueType, RoleSchema, Schema, SchemaHash, SchemaHasher, StorageConflict, StorageDescription,
     TypeProbe, convert_stored,

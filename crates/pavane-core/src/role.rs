@@ -87,7 +87,31 @@ pub trait RoleState: Any {
 
     /// Adds the types of the durable fields, and the migrations of earlier ones.
     fn describe_fields(&self, _schema: &mut RoleSchema) {}
+
+    /// Appends the [`Gauges`] of the roles that have any.
+    fn collect_gauges(&self, _gauges: &mut Vec<Gauge>) {}
 }
+
+/// The name of a metric, in snake case, and its value.
+pub type Gauge = (&'static str, u64);
+
+/// Implement it for a role to publish numbers in the node's status and metrics. Only such a request
+/// calls it, so it costs the role's steps nothing, and the checker ignores it.
+pub trait Gauges {
+    /// Returns the current values. If roles of one node use the same name, their values are added.
+    fn list_gauges(&self) -> Vec<Gauge>;
+}
+
+/// Generated code calls `self.list_gauges()` with this trait in scope. Method resolution tries
+/// [`Gauges`] first, because this implementation needs a further reference.
+#[doc(hidden)]
+pub trait DefaultGauges {
+    fn list_gauges(&self) -> Vec<Gauge> {
+        Vec::new()
+    }
+}
+
+impl<R: RoleState> DefaultGauges for &R {}
 
 /// A role of a choreography.
 pub trait Role: RoleState + Sized {

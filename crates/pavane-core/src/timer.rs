@@ -31,6 +31,11 @@ impl<K: Ord + Clone> Timers<K> {
         self.deadlines.contains_key(key)
     }
 
+    /// Returns the number of armed keys.
+    pub fn count_keys(&self) -> usize {
+        self.deadlines.len()
+    }
+
     fn set_deadline(&mut self, key: K, deadline: Duration) {
         self.cancel(&key);
         self.deadlines.insert(key.clone(), deadline);

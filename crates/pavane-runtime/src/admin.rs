@@ -61,6 +61,9 @@ pub struct NodeStatus {
     /// The durable instances that have panicked, and await `pavane cluster resolve`.
     #[serde(default)]
     pub suspended_instances: Vec<crate::SuspendedInstance>,
+    /// What its roles publish through [`pavane_core::Gauges`].
+    #[serde(default)]
+    pub gauges: std::collections::BTreeMap<String, u64>,
 }
 
 /// The frames that are blocked at one statement.

@@ -40,11 +40,11 @@
 #[doc(inline)]
 pub use pavane_checker as checker;
 pub use pavane_core::{
-    BootNonce, Call, Cell, Changeable, Condition, Context, Data, Durable, Event, Join, Joined,
-    Logged, Max, Member, MemberMap, MemberSet, Min, NodeKind, Ordered, PHASE_COUNT, Port, Recovery,
-    Refusal, RefusalKind, Replies, Responder, Role, Schema, SchemaHasher, Sequence, Signal,
-    SpillSequence, System, Table, Timer, Timers, borsh, bytes, convert_stored, decode, encode,
-    encode_into, prefetch_range, prefetch_value, read_slice, serde, write_slice,
+    BootNonce, Call, Cell, Changeable, Condition, Context, Data, Durable, Event, Gauge, Gauges,
+    Join, Joined, Logged, Max, Member, MemberMap, MemberSet, Min, NodeKind, Ordered, PHASE_COUNT,
+    Port, Recovery, Refusal, RefusalKind, Replies, Responder, Role, Schema, SchemaHasher, Sequence,
+    Signal, SpillSequence, System, Table, Timer, Timers, borsh, bytes, convert_stored, decode,
+    encode, encode_into, prefetch_range, prefetch_value, read_slice, serde, write_slice,
 };
 pub use pavane_macros::*;
 #[doc(inline)]

@@ -128,6 +128,13 @@ impl KeyTable {
         }
     }
 
+    pub fn count_keys(&self) -> usize {
+        self.partitions
+            .iter()
+            .map(|partition| partition.handle_count)
+            .sum()
+    }
+
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
     }

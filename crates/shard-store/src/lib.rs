@@ -131,6 +131,15 @@ impl Store {
         self.contents.table.get_entry(key)
     }
 
+    pub fn count_keys(&self) -> usize {
+        self.contents.table.count_keys()
+    }
+
+    /// Returns the total length of the keys and values.
+    pub fn get_item_bytes(&self) -> usize {
+        self.contents.table.get_byte_count()
+    }
+
     /// Overlaps the cache misses of coming lookups of `keys`, and of running `commits`.
     pub fn prefetch_batch(&self, keys: &[Key], commits: &[Commit]) {
         let Outcomes { queue, clients, .. } = &self.contents.outcomes;

@@ -13,7 +13,7 @@ const MIN_BUCKET_COUNT: usize = 4;
 #[derive(Clone, Default)]
 pub struct Partition {
     buckets: Box<[u64]>,
-    handle_count: usize,
+    pub handle_count: usize,
 }
 
 /// Returns the highest bits of `hash` or of a bucket, but never 0.

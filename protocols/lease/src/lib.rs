@@ -4,6 +4,7 @@
 //! are commits that are conditional on that version, and so is a fenced write. Timers decide only
 //! when a lease expires: no wrong clock lets two tokens be valid at one position of the log.
 
+mod gauges;
 mod grantor;
 mod holder;
 mod record;

@@ -14,6 +14,7 @@
 mod batch;
 mod comparison;
 mod contact;
+mod gauges;
 mod health;
 mod ledger;
 mod proposals;

@@ -9,6 +9,7 @@
 
 mod backoff;
 mod batch;
+mod gauges;
 mod global_log;
 mod locks;
 mod participant;

@@ -461,3 +461,23 @@ fn certificates_and_a_host_change_while_the_cluster_serves() {
     machines.commit_keys(10);
     machines.verify_keys();
 }
+
+#[test]
+fn status_has_the_gauges_of_roles_and_the_leaders_of_each_machine() {
+    let machines = Machines::start("");
+    let status: Value =
+        serde_json::from_str(&machines.run_pavane(OPERATOR, "status --wait --json")).unwrap();
+    let counts = status["leaders_by_machine"].as_object().unwrap();
+    assert!(counts.keys().eq(["m1", "m2", "m3"]));
+    assert_eq!(counts.values().filter_map(Value::as_u64).sum::<u64>(), 3);
+    let sum_gauge = |name: &str| -> u64 {
+        let nodes = status["nodes"].as_array().unwrap().iter();
+        let leaders = nodes.filter(|node| node["is_leader"] == true);
+        leaders
+            .filter_map(|node| node["gauges"][name].as_u64())
+            .sum()
+    };
+    assert_eq!(sum_gauge("keys"), 40);
+    assert_eq!(sum_gauge("global_log_next_position"), 41);
+    assert!(sum_gauge("log_last_index") > 40);
+}

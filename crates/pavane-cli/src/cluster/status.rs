@@ -1,6 +1,6 @@
 //! Queries the nodes, and explains why a node or group does not serve.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,6 +50,7 @@ pub struct NodeReport {
     problem: Option<String>,
     stuck_instances: Vec<StuckInstance>,
     pub suspended_instances: Vec<SuspendedInstance>,
+    gauges: BTreeMap<String, u64>,
     /// The hashes of the build and of the placement, if the node has answered.
     #[serde(skip)]
     pub deployment_hashes: Option<[String; 2]>,
@@ -76,6 +77,7 @@ impl NodeReport {
             problem: None,
             stuck_instances: Vec::new(),
             suspended_instances: Vec::new(),
+            gauges: BTreeMap::new(),
             deployment_hashes: None,
         }
     }
@@ -96,6 +98,7 @@ impl NodeReport {
         self.term = status.term;
         self.deployment_hashes = Some([status.build_hash, status.placement_hash]);
         self.problem = status.problem;
+        self.gauges = status.gauges;
         self.stuck_instances = status.stuck_instances;
         self.suspended_instances = status.suspended_instances;
     }
@@ -297,26 +300,49 @@ fn format_row(report: &NodeReport) -> [String; 6] {
     ]
 }
 
+/// Returns the number of groups that each machine with a replica leads.
+fn count_leaders(reports: &[NodeReport]) -> BTreeMap<&str, usize> {
+    let mut counts = BTreeMap::new();
+    for report in reports {
+        if let (Some(machine), Some(is_leader)) = (report.machine.as_deref(), report.is_leader) {
+            *counts.entry(machine).or_default() += usize::from(is_leader);
+        }
+    }
+    counts
+}
+
 pub fn print_status(survey: Survey, as_json: bool) -> Result<()> {
     #[derive(Serialize)]
     struct ClusterReport<'a> {
         is_serving: bool,
         problems: &'a [String],
         nodes: &'a [NodeReport],
+        leaders_by_machine: BTreeMap<&'a str, usize>,
     }
 
     let (problems, reports) = (survey.list_problems(), survey.reports);
+    let leaders_by_machine = count_leaders(&reports);
     if as_json {
         return print_json(&ClusterReport {
             is_serving: problems.is_empty(),
             problems: &problems,
             nodes: &reports,
+            leaders_by_machine,
         });
     }
     let mut rows =
         vec![["NODE", "STATE", "REPLICA", "PID", "ADDRESS", "MACHINE"].map(String::from)];
     rows.extend(reports.iter().map(format_row));
     print_table(&rows)?;
+    if leaders_by_machine.len() > 1 {
+        let counts = leaders_by_machine
+            .iter()
+            .map(|(machine, count)| format!("{machine} {count}"));
+        print_line(format_args!(
+            "\nleaders by machine: {}",
+            Vec::from_iter(counts).join(", ")
+        ))?;
+    }
     let serving_count = reports
         .iter()
         .filter(|report| report.state == NodeState::Serving)

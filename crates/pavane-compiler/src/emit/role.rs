@@ -121,6 +121,13 @@ pub(super) fn emit_role(
                     #(.or_else(|| pavane_core::RoleState::find_role(&mut self.#included_names, id)))*
             }
 
+            fn collect_gauges(&self, gauges: &mut ::std::vec::Vec<pavane_core::Gauge>) {
+                #[allow(unused_imports)]
+                use pavane_core::{DefaultGauges as _, Gauges as _};
+                gauges.extend(self.list_gauges());
+                #(pavane_core::RoleState::collect_gauges(&self.#included_names, gauges);)*
+            }
+
             fn list_roles<'a>(&'a self, roles: &mut ::std::vec::Vec<&'a dyn ::core::any::Any>) {
                 roles.push(self);
                 #(pavane_core::RoleState::list_roles(&self.#included_names, roles);)*

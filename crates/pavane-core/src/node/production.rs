@@ -229,6 +229,19 @@ impl Node {
             .flat_map(move |host| host.list_frames_before(time_seconds))
     }
 
+    /// Returns the [`crate::Gauges`] of all roles.
+    pub fn list_gauges(&self) -> std::collections::BTreeMap<&'static str, u64> {
+        let (mut gauges, mut totals) = (Vec::new(), std::collections::BTreeMap::new());
+        for host in self.list_hosts() {
+            host.role.state.collect_gauges(&mut gauges);
+        }
+        for (name, value) in gauges {
+            let total = totals.entry(name).or_default();
+            *total = value.saturating_add(*total);
+        }
+        totals
+    }
+
     /// Returns what the roles last passed to `Context::set_voting`.
     pub fn get_voting(&self) -> Option<bool> {
         self.environment.is_voting

@@ -91,6 +91,10 @@ impl RoleInstance {
         self.state.find_role(id)
     }
 
+    pub fn collect_gauges(&self, gauges: &mut Vec<crate::Gauge>) {
+        self.state.collect_gauges(gauges);
+    }
+
     pub fn list_roles<'a>(&'a self, roles: &mut Vec<&'a dyn Any>) {
         self.state.list_roles(roles);
     }

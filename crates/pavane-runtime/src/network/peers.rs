@@ -375,3 +375,60 @@ pub(crate) fn resolve_addresses(address: &str) -> io::Result<Vec<SocketAddr>> {
         false => Ok(addresses),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::time::Instant;
+
+    use socket2::{Domain, Socket, Type};
+
+    use super::*;
+    use crate::config::{ClusterDirectory, Settings, Topology};
+    use crate::network::Share;
+
+    #[test]
+    fn backlog_reaches_the_second_address_of_a_host() {
+        let directory = tempfile::tempdir().unwrap();
+        let topology =
+            Topology::parse("[[group]]\nkind = 'a'\ncount = 2", "a.toml".as_ref()).unwrap();
+        let manifest = ClusterDirectory::new(directory.path())
+            .apply_topology(&topology)
+            .unwrap();
+        let (any_port, waker) = (SocketAddr::from(([127, 0, 0, 1], 0)), Waker::new().unwrap());
+        let share = Share::new(&manifest, &manifest.nodes[0], 1);
+        let mut connections =
+            Connections::listen(any_port, None, waker.clone(), &Settings::default(), share)
+                .unwrap();
+        let mut peers = Peers::new(&manifest, 0, 0..1, None, waker);
+
+        let refusing = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        refusing.bind(&any_port.into()).unwrap();
+        let listener = TcpListener::bind(any_port).unwrap();
+        let addresses = vec![
+            refusing.local_addr().unwrap().as_socket().unwrap(),
+            listener.local_addr().unwrap(),
+        ];
+        peers.send_packet(&mut connections, 1, &Packet::Probe, &[]);
+        peers.attempts.clear();
+        peers.resolutions.0.send((1, Ok(addresses))).unwrap();
+
+        let start_time = Instant::now();
+        while peers.peers[&1].outgoing.is_none() {
+            let now = 2 * STARTUP_PERIOD + start_time.elapsed();
+            peers.connect_peers(&mut connections, now);
+            connections
+                .wait_for_events(now, Some(now + MIN_RETRY_INTERVAL), None)
+                .unwrap();
+            connections.handle_events(now);
+            while let Some((id, _)) = connections.take_readable(false) {
+                peers.complete_connect(&mut connections, id, 1);
+            }
+            while let Some(closure) = connections.take_closure() {
+                peers.handle_closure(closure, now);
+            }
+            assert_eq!(peers.take_failed_peer(), None);
+        }
+        listener.accept().unwrap();
+    }
+}

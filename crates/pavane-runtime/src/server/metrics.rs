@@ -68,9 +68,12 @@ pub(super) struct Metrics {
     pub probe_count: u64,
     pub leadership_change_count: u64,
     pub log_bytes: u64,
+    /// The end of the write-ahead log when the node started.
+    pub initial_log_offset: u64,
     pub sync_durations: Histogram,
     pub turn_durations: Histogram,
     pub queue_durations: Histogram,
+    pub round_durations: Histogram,
 }
 
 #[derive(Default)]
@@ -171,6 +174,19 @@ impl Server {
                 limits.output_bytes as f64,
             ),
             (
+                "wal_retained_bytes",
+                "Bytes of the write-ahead log that compaction has not freed",
+                (metrics.initial_log_offset + metrics.log_bytes)
+                    .saturating_sub(self.node.get_retained_offset()) as f64,
+            ),
+            (
+                "applied_index",
+                "The last entry that the replicated role has applied",
+                self.node
+                    .get_port()
+                    .map_or(0, |port| port.get_applied_index()) as f64,
+            ),
+            (
                 "flush_interval_seconds",
                 "The current pacing interval",
                 self.connections.get_flush_interval().as_secs_f64(),
@@ -211,6 +227,11 @@ impl Server {
                 limits.eviction_count,
             ),
             (
+                "round_bypasses_total",
+                "Late rounds that were sent to the surplus followers at once",
+                self.connections.surplus.bypass_count,
+            ),
+            (
                 "leader_probes_total",
                 "Probes sent to find leaders",
                 metrics.probe_count,
@@ -244,6 +265,11 @@ impl Server {
                 &metrics.queue_durations,
             ),
             (
+                "round_seconds",
+                "Time from taking a batch of the replicated role to its commit",
+                &metrics.round_durations,
+            ),
+            (
                 "turn_seconds",
                 "Time from a wakeup of the event loop to its next wait",
                 &metrics.turn_durations,
@@ -251,6 +277,11 @@ impl Server {
         ] {
             output.add_family(name, "histogram", help);
             output.add_histogram(name, &[], histogram);
+        }
+
+        for (name, value) in self.node.list_gauges() {
+            output.add_family(name, "gauge", "Published by a role");
+            output.add_sample(name, &[], value);
         }
 
         let list_procedures = || {

@@ -41,6 +41,9 @@ impl Server {
         {
             pacer.record_round(self.now.saturating_sub(start_time));
             surplus.commit_round();
+            self.metrics
+                .round_durations
+                .record_duration(self.now.saturating_sub(start_time));
         }
         if counts.taken_count != previous.taken_count {
             let now = *self.rounds.start_time.insert(self.start_time.elapsed());

@@ -95,6 +95,10 @@ impl Server {
             recovery_ms = recovery_start.elapsed().as_millis(),
             "listening"
         );
+        let metrics = super::Metrics {
+            initial_log_offset: writer.get_end_offset(),
+            ..Default::default()
+        };
         Ok(Self {
             storage: Storage::spawn(writer, history, control.waker.clone())?,
             suspension_file,
@@ -124,7 +128,7 @@ impl Server {
             settings,
             control,
             connections,
-            metrics: Default::default(),
+            metrics,
             events: None,
             local_packets: Default::default(),
             leadership: None,

@@ -64,6 +64,12 @@ impl Server {
                 .iter()
                 .map(|info| info.name.to_owned())
                 .collect(),
+            gauges: self
+                .node
+                .list_gauges()
+                .into_iter()
+                .map(|(name, value)| (name.to_owned(), value))
+                .collect(),
             frame_count: self.node.count_frames(),
             stuck_instances: self.list_stuck_instances(),
             suspended_instances: self.suspension_file.suspensions.list_instances(),

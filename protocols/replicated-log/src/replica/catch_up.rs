@@ -75,6 +75,14 @@ impl Backlog {
 }
 
 impl Replica {
+    /// Returns how far the log is behind the newest append that it had to defer.
+    pub(super) fn count_missing_entries(&self) -> u64 {
+        let end = self.backlog.appends.back().map_or(0, |append| {
+            append.previous.index + append.entries.len() as u64
+        });
+        end.saturating_sub(self.get_last().index)
+    }
+
     /// Handles an append whose previous entry is missing.
     pub(super) fn defer_append(&mut self, append: Append) {
         if self.catch_up == CatchUp::Idle {

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod election;
+mod gauges;
 mod log;
 mod recovery;
 mod rejoin;

@@ -1,0 +1,15 @@
+//! What the roles publish in the node's status and metrics.
+
+use crate::Replica;
+use pavane::{Gauge, Gauges};
+
+impl Gauges for Replica {
+    fn list_gauges(&self) -> Vec<Gauge> {
+        vec![
+            ("log_first_index", self.get_base().index + 1),
+            ("log_last_index", self.get_last().index),
+            ("log_commit_index", self.commit_index),
+            ("log_lag_entries", self.count_missing_entries()),
+        ]
+    }
+}

@@ -29,7 +29,11 @@ fn create_put(request_id: u64) -> commit::Request {
 #[tokio::test]
 async fn five_times_the_request_limit_is_served_up_to_it_and_refused_without_effect() {
     let mut topology = load_topology("single");
-    let parameters = topology["parameters"].as_table_mut().unwrap();
+    let parameters = topology
+        .entry("parameters")
+        .or_insert(toml::Table::new().into())
+        .as_table_mut()
+        .unwrap();
     parameters.insert("request_limit".into(), (REQUEST_LIMIT as i64).into());
     let cluster = Cluster::start_topology(topology);
     let gateways = Gateways::load(cluster.get_directory()).unwrap();

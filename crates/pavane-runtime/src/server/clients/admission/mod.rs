@@ -29,7 +29,7 @@ const MIN_TOTAL_WINDOW: u64 = 1024;
 /// A queue is overload once it has stood for this multiple of `max_queue_delay`.
 const GRACE_FACTOR: u32 = 15;
 /// Overload ends after this multiple of `max_queue_delay` without a standing queue.
-const RECOVERY_FACTOR: u32 = 5;
+const RECOVERY_FACTOR: u32 = 15;
 /// A stall extends the grace by this multiple of itself, in which its backlog drains at a
 /// utilization of 80%.
 const STALL_FACTOR: u32 = 4;
@@ -213,7 +213,7 @@ impl<T: Copy> Admission<T> {
     }
 
     pub fn get_next_deadline(&self) -> Option<Duration> {
-        if self.is_runnable {
+        if self.is_runnable && self.queued_count > 0 {
             return Some(Duration::ZERO);
         }
         (self.queued_count > 0).then(|| self.update_time + UPDATE_INTERVAL)

@@ -130,7 +130,7 @@ fn overload_keeps_the_throughput_and_bounds_the_latency() {
             "a client below its share is served"
         );
 
-        simulation.run_steps(2000, &[1; 6], 0..0);
+        simulation.run_steps(4000, &[1; 6], 0..0);
         assert!(!simulation.admission.is_overloaded());
     }
 }
@@ -166,6 +166,25 @@ fn busy_clients_beside_light_ones_are_not_delayed() {
         let outcomes = Simulation::new(4).run_steps(2000, &rates, 0..0);
         assert_eq!(outcomes[0].get_max_millis(), SERVICE_MILLIS.into());
     }
+}
+
+#[test]
+fn turn_that_ends_with_the_last_queued_request_leaves_no_deadline() {
+    let mut admission = Simulation::new(1).admission;
+    let request = Request {
+        destination: (),
+        procedure_index: 0,
+        byte_count: 0,
+        arrival_time: Duration::ZERO,
+    };
+    admission.begin_read(false);
+    assert_eq!(admission.add_request(0, request, &[]), None);
+    assert!(
+        admission
+            .take_request(Duration::ZERO, &mut Vec::new())
+            .is_some()
+    );
+    assert_eq!(admission.get_next_deadline(), None);
 }
 
 #[test]

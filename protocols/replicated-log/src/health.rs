@@ -23,6 +23,13 @@ const BACKOFF_RESET_TICKS: u32 = BALANCE_TICKS << (MAX_BACKOFF_EXPONENT + 1);
 /// After this many leaders have failed in turn, the cause is presumed to be the load.
 const MAX_BACKOFF_PEER_COUNT: usize = 2;
 
+/// The time for which a leader's baseline follows its metrics, after its term began or its load rose.
+const LEARNING_TICKS: u32 = 16;
+/// The load has risen if it exceeds the baseline's by a quarter and by this many outputs in a tick.
+const LOAD_MARGIN: u32 = 16;
+/// Afterwards the baseline follows with this time constant.
+const BASELINE_TICKS: u32 = 256;
+
 /// How slow a node is. No metric includes the time that the node spends on its own work.
 #[pavane::data]
 #[derive(Copy, Default)]
@@ -111,6 +118,13 @@ fn convert_to_microseconds(duration: Duration) -> u32 {
 #[derive(Default)]
 pub struct Health {
     metrics: Metrics,
+    /// What this leader's own traffic costs its machine, which idle followers do not pay.
+    baseline: Metrics,
+    /// The outputs of the role in one tick at `baseline`.
+    baseline_load: u32,
+    learning_ticks: u32,
+    output_count: u32,
+    loads: Samples,
     round_trips: Samples,
     syncs: Samples,
     steals: Samples,
@@ -148,6 +162,54 @@ impl Health {
                 .retransmissions
                 .add_sample(pressure.retransmission_permille),
         };
+    }
+
+    fn update_baseline(&mut self, output_count: u32) {
+        let previous_count = std::mem::replace(&mut self.output_count, output_count);
+        let load = self
+            .loads
+            .add_sample(output_count.wrapping_sub(previous_count));
+        if self.role_ticks == 0 {
+            self.baseline = Metrics::default();
+        }
+        if self.role_ticks == 0
+            || load.saturating_sub(self.baseline_load) > self.baseline_load / 4 + LOAD_MARGIN
+        {
+            self.learning_ticks = LEARNING_TICKS;
+        }
+        self.learning_ticks = self.learning_ticks.saturating_sub(1);
+        let (baseline, metrics) = (&mut self.baseline, self.metrics);
+        for (average, value) in [
+            (&mut self.baseline_load, load),
+            (&mut baseline.round_trip_us, metrics.round_trip_us),
+            (
+                &mut baseline.contention_permille,
+                metrics.contention_permille,
+            ),
+            (
+                &mut baseline.retransmission_permille,
+                metrics.retransmission_permille,
+            ),
+        ] {
+            let step = average.abs_diff(value).div_ceil(BASELINE_TICKS);
+            *average = match value > *average {
+                true if self.learning_ticks > 0 => value,
+                true => *average + average.abs_diff(value) / BASELINE_TICKS,
+                false => *average - step,
+            };
+        }
+    }
+
+    /// Whether this leader is slower both than the sender of `report` and than its own baseline.
+    fn is_slower_leader_than(&self, report: &HealthReport) -> bool {
+        let (other, baseline) = (report.metrics, self.baseline);
+        self.metrics.is_slower_than(&Metrics {
+            round_trip_us: other.round_trip_us.max(baseline.round_trip_us),
+            contention_permille: other.contention_permille.max(baseline.contention_permille),
+            retransmission_permille: (other.retransmission_permille)
+                .max(baseline.retransmission_permille),
+            ..other
+        })
     }
 
     fn advance_tick(&mut self, is_leader: bool) {
@@ -189,7 +251,22 @@ impl Health {
     }
 
     /// A leader that resigns without being slow gets no backoff.
-    pub(crate) fn record_resignation(&mut self) {
+    pub(crate) fn record_resignation(&mut self, context: &mut Context) {
+        let reason = match self.slow_probe_count {
+            _ if context.is_stopping() => "stopping",
+            0 => "balance",
+            _ => "slow",
+        };
+        let peers = self
+            .reports
+            .map_values(|_, (report, _)| format!("rank {}: {:?}", report.rank, report.metrics));
+        context.log_notice(format!(
+            "transferring leadership: reason={reason} own={:?} baseline={:?} load={} peers={:?}",
+            self.metrics,
+            self.baseline,
+            self.baseline_load,
+            peers.list_sorted_values()
+        ));
         self.is_leader &= self.slow_probe_count > 0;
         self.is_transfer_due = false;
     }
@@ -197,7 +274,7 @@ impl Health {
     /// Whether the sender of `report` should lead instead of this node, whose rank is `own_rank`.
     fn is_better_leader(&self, report: &HealthReport, own_rank: u32) -> bool {
         let is_faster = self.slow_probe_count >= SLOW_PROBE_COUNT
-            && self.metrics.is_slower_than(&report.metrics)
+            && self.is_slower_leader_than(report)
             && self.count_reports(|report| report.is_in_backoff) < MAX_BACKOFF_PEER_COUNT;
         let restores_balance = self.role_ticks >= BALANCE_TICKS
             && report.rank < own_rank
@@ -217,6 +294,7 @@ impl Leader {
         let (rank, health) = (self.get_rank(context), &mut self.health);
         health.sample_machine(self.health_interval, context);
         health.advance_tick(context.get_port().is_running());
+        health.update_baseline(context.get_output_count());
         health.ticks_until_probe = health.ticks_until_probe.saturating_sub(1);
         let mut metrics = health.metrics;
         if !health.is_leader {
@@ -248,8 +326,7 @@ impl Leader {
             .round_trips
             .add_sample(convert_to_microseconds(round_trip));
         if health.is_leader {
-            let faster_count =
-                health.count_reports(|report| health.metrics.is_slower_than(&report.metrics));
+            let faster_count = health.count_reports(|report| health.is_slower_leader_than(report));
             // Silent followers may have stalled since their reports.
             let is_slow = is_answered && 2 * faster_count > health.reports.len();
             health.slow_probe_count = if is_slow {

@@ -179,7 +179,7 @@ impl Leader {
     pub(crate) fn resign(&mut self, context: &mut Context) -> VoteRequest {
         let state = std::mem::take(self.get_state());
         self.end_term(context);
-        self.health.record_resignation();
+        self.health.record_resignation(context);
         VoteRequest {
             ballot: Ballot {
                 term: state.term + 1,

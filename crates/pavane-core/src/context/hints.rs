@@ -22,6 +22,7 @@ pub(crate) struct Hints {
     pub busy_time: Duration,
     /// When the node last started a write.
     pub write_time: Duration,
+    pub notice: Option<String>,
     pub pressure: MachinePressure,
     /// The nodes of this group whose connection has failed since their last message.
     pub disconnected_peers: Vec<Member>,
@@ -82,6 +83,16 @@ impl Context<'_> {
         let environment = &self.environment;
         let end_time = environment.hints.write_time + environment.sync_delay;
         self.get_sync_delay() * u32::from(environment.now.saturating_sub(end_time) <= max_age)
+    }
+
+    /// Returns the number of outputs in all batches of this node's replicated role. It wraps around.
+    pub fn get_output_count(&self) -> u32 {
+        self.read_number(self.get_port().batch_counts.output_count as u32, 1000)
+    }
+
+    /// Writes `text` to the node's log. Of several in one turn of the event loop, only the last is written.
+    pub fn log_notice(&mut self, text: String) {
+        self.environment.hints.notice = Some(text);
     }
 
     /// Returns the pressure on this node's machine. It is zero if the whole group is on one machine.

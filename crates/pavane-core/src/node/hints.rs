@@ -37,6 +37,11 @@ impl Node {
         }
     }
 
+    /// Takes the last argument of `Context::log_notice`.
+    pub fn take_notice(&mut self) -> Option<String> {
+        self.environment.hints.notice.take()
+    }
+
     /// Whether the replicated role runs here, and another node of the group may be reachable.
     pub fn can_transfer_role(&self) -> bool {
         let environment = &self.environment;

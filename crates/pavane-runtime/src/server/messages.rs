@@ -89,6 +89,9 @@ impl Server {
     }
 
     pub(super) fn update_leadership(&mut self) {
+        if let Some(notice) = self.node.take_notice() {
+            tracing::info!(node = %self.entry.name, "{notice}");
+        }
         let leadership = self.node.get_leadership();
         if std::mem::replace(&mut self.leadership, leadership) == leadership {
             return;

@@ -130,6 +130,7 @@ fn stopping_leader_skips_dead_silent_and_stopping_replicas() {
 fn slow_leader_transfers_within_two_seconds_and_returns_when_healthy() {
     for (slowdown, node_count) in SLOWDOWNS.into_iter().zip([5, 5, 3, 5, 3]) {
         let mut cluster = start_ranked_group(node_count);
+        run_load(&mut cluster, 3 * SECOND);
         apply_slowdown(&mut cluster, 0, slowdown);
         let downtime = run_load(&mut cluster, 1500 * TICK);
         println!("{slowdown:?}: no leader for {downtime:?}");
@@ -143,6 +144,19 @@ fn slow_leader_transfers_within_two_seconds_and_returns_when_healthy() {
             .set_machine_pressure(MachinePressure::default());
         assert!(wait_for_new_leader(&mut cluster, 2, 25 * SECOND) >= 10 * SECOND);
         assert_eq!(cluster.find_leader(), Some((3, 0)), "{slowdown:?}");
+    }
+}
+
+#[test]
+fn slowness_that_begins_with_the_leaders_load_causes_no_transfer() {
+    for slowdown in [Delay, Contention, Loss] {
+        let mut cluster = start_ranked_group(5);
+        apply_slowdown(&mut cluster, 0, slowdown);
+        assert_eq!(
+            run_load(&mut cluster, 6 * SECOND),
+            Duration::ZERO,
+            "{slowdown:?}"
+        );
     }
 }
 
@@ -223,7 +237,7 @@ fn slowness_that_follows_the_leadership_causes_few_transfers() {
         for index in 0..5 {
             let node = cluster.get_node(index);
             node.set_machine_pressure(MachinePressure {
-                contention_permille: node.get_leadership().map_or(0, |_| 500),
+                steal_permille: node.get_leadership().map_or(0, |_| 500),
                 ..MachinePressure::default()
             });
         }

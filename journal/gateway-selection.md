@@ -55,3 +55,16 @@ every waiting frame, and most requests have no frame of their own. A refusal of 
 Each process needs every key's version to verify its answers, and used to read all 10 million keys. Now each writes or reads its
 share, and they exchange about 6 bytes for each key. Replaying the preload from the log would need no exchange, but the reader
 would have to keep up with 2.5 GB of values before the log drops them.
+
+## On a cluster
+
+8 shards, 5 gateways, the reference mix at 10,000 commits a second with 10,000 leases of 6 s. Single runs of 10 s on a 32-core EPYC
+virtual machine with a load average of 60, so the latencies say little. No commit failed, and no lease was lost.
+
+| Fault | Hedges | Retries | Moves | Worst commit, ms |
+|---|---|---|---|---|
+| None | 698 | 0 | 1 | 255 |
+| Two gateways cut off outbound | 882 | 8,375 | 5 | 729 |
+| Two gateways killed | 161 | 751 | 4 | 600 |
+| One gateway paused | 376 | 1,123 | 2 | 568 |
+| The sequencer's leader killed, then a shard's | 407 | 0 | 0 | 700 |

@@ -8,6 +8,8 @@ use two_phase_commit::Key;
 
 /// The first acquisitions and the releases are spread over this time.
 const START_SPREAD: Duration = Duration::from_millis(200);
+/// So many leases are handed off together, and share their wakeups and packets.
+const GROUP_LENGTH: usize = 16;
 
 /// How a storage node treats a lease.
 #[pavane::data]
@@ -15,6 +17,10 @@ const START_SPREAD: Duration = Duration::from_millis(200);
 pub struct Policy {
     ttl_ms: u64,
     handoff_interval_ms: Option<u64>,
+    /// The index of the node that it was assigned to, and of its group there.
+    group: (usize, usize),
+    /// Whether its handoff starts that of its group.
+    is_first: bool,
 }
 
 /// A change of the storage nodes' leases.
@@ -54,6 +60,8 @@ impl Instruction {
             Policy {
                 ttl_ms,
                 handoff_interval_ms,
+                group: (0, 0),
+                is_first: true,
             },
         ))
     }
@@ -118,8 +126,25 @@ impl Storage {
         let due_keys = match instruction {
             Instruction::Assign(keys, policy) => {
                 self.is_releasing = false;
-                self.policies
-                    .extend(keys.iter().map(|key| (key.clone(), policy)));
+                let node_index = context.get_index::<Storage>(context.get_member());
+                for key in &keys {
+                    let count = self.policies.len();
+                    let (group, is_first) = match self.policies.get(key) {
+                        Some(earlier) => (earlier.group, earlier.is_first),
+                        None => (
+                            (node_index, count / GROUP_LENGTH),
+                            count.is_multiple_of(GROUP_LENGTH),
+                        ),
+                    };
+                    self.policies.insert(
+                        key.clone(),
+                        Policy {
+                            group,
+                            is_first,
+                            ..policy
+                        },
+                    );
+                }
                 keys
             }
             Instruction::Release => {
@@ -158,6 +183,22 @@ impl Storage {
             .get(key)
             .copied()
             .filter(|_| !self.is_releasing);
+        if let Some(first) = policy.filter(|policy| policy.is_first && token.is_some()) {
+            let expected = Policy {
+                is_first: false,
+                ..first
+            };
+            for (other, _) in self
+                .policies
+                .iter()
+                .filter(|(_, policy)| **policy == expected)
+            {
+                if self.rotation_timers.is_set(other) {
+                    self.rotation_timers
+                        .set(other.clone(), Duration::ZERO, context);
+                }
+            }
+        }
         let mut create_transfer = |holder: Option<Member>, ttl_ms| {
             self.request_count += 1;
             let name = format_holder_name(context.get_member(), context);
@@ -181,6 +222,7 @@ impl Storage {
                 Some(Policy {
                     ttl_ms,
                     handoff_interval_ms: Some(_),
+                    ..
                 }),
             ) => Rotation::HandOff(create_transfer(Some(get_successor(context)), ttl_ms)),
             (Some(_), None) => Rotation::Release(create_transfer(None, 0)),
@@ -204,6 +246,14 @@ impl Storage {
         ) {
             (true, ..) => START_SPREAD,
             (false, false, _) => Duration::from_millis(policy.ttl_ms) / 4,
+            // The first lease of its group ends this delay, unless a failure has separated them.
+            (false, true, Some(interval_ms)) if !policy.is_first => {
+                return self.rotation_timers.set(
+                    key,
+                    Duration::from_millis(interval_ms) * 3 / 2,
+                    context,
+                );
+            }
             (false, true, Some(interval_ms)) => Duration::from_millis(interval_ms),
             (false, true, None) => return,
         };

@@ -66,7 +66,7 @@ const PRELOAD_CLIENT_COUNT: usize = 4;
 const STORE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// How long the storage nodes may take to report after the load. A fault may have stopped some.
-const LEASE_REPORT_TIMEOUT: Duration = Duration::from_secs(20);
+const LEASE_REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The settings of a run that are not part of its workload.
 #[derive(Clone, Debug, clap::Args)]

@@ -170,6 +170,18 @@ fn failing_gateway_costs_no_commit() {
 }
 
 #[test]
+fn leases_of_a_dead_storage_node_are_reported_as_expired() {
+    let cluster = Cluster::start("small");
+    let workload_path = get_protocol_path("workloads/file-system.toml");
+    let arguments = "--rate 50 --duration 8 --fault 0:kill:storage-0";
+    let report = wait_for_report(spawn_bench(&cluster, &workload_path, arguments));
+    assert!(
+        report["expired_lease_count"].as_u64() > Some(0) && report["lease_error"].is_string(),
+        "{report:#}"
+    );
+}
+
+#[test]
 fn scans_of_large_groups_verify() {
     let cluster = Cluster::start("small");
     let original =

@@ -39,3 +39,13 @@ includes the [determinism checks](determinism.md), which were not timed alone.
 | `rejoin-3` | decoupled | 4.83 to 5.54 | 6.04 to 6.31 |
 
 The cost grows with the distinct node steps, not with the global states.
+
+## Reducing the cost
+
+None of these changes omits a distinct test. Same machine, under load.
+
+| Change | Gain |
+|---|---|
+| Permutations that agree on the nodes of a call run once | `transaction-with-failover`: from 3.4 to 3.7 processor seconds, to 1.3 to 1.8. `whole-store`: from 198 to 150, in one run each |
+| The cached node is boxed, and short inputs are hashed in one call | Samples of `restarts-3`: `memmove` from 11% to 6%, hashing from 4% to below 1%. Not timed alone |
+| The run on renamed members counts as the second run of a step | One run fewer for each stateful step. With the previous row, `catch-up-3` and `rejoin-3` showed no gain in time, but their protocol had changed too |

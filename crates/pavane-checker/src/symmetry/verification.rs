@@ -4,6 +4,7 @@
 //! call of user code is therefore repeated on renamed arguments, and must give the renamed result.
 //! Otherwise the search stops, and starts again without symmetry (journal/verified-symmetry.md).
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash};
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -113,7 +114,7 @@ impl SymmetryVerifier {
     }
 
     /// Repeats `call`, which is the last one of this thread, and returns whether it is symmetric.
-    /// Returns `None` for a call outside the sample.
+    /// Returns `None` for a call outside the sample, or without interchangeable nodes.
     pub fn test_call(
         &self,
         transitions: &Transitions,
@@ -131,6 +132,12 @@ impl SymmetryVerifier {
             false if (key as u64).is_multiple_of(self.sample_interval) => &self.permutations[..1],
             false => return None,
         };
+        // Permutations that agree on the nodes of the call are the same test.
+        let nodes = call.list_nodes();
+        let mut images = BTreeSet::from([Vec::from_iter(nodes.iter().copied())]);
+        let permutations = Vec::from_iter(permutations.iter().filter(|permutation| {
+            images.insert(nodes.iter().map(|&node| permutation[node]).collect())
+        }));
         let is_symmetric = |permutation: &Vec<usize>| {
             let commutes = |machine: &dyn Machine| {
                 Renaming {
@@ -141,10 +148,8 @@ impl SymmetryVerifier {
             };
             transitions.run_guarded(key.rotate_left(64), commutes) == Ok(true)
         };
-        self.asymmetry
-            .get()
-            .is_none()
-            .then(|| permutations.iter().all(is_symmetric))
+        (self.asymmetry.get().is_none() && !permutations.is_empty())
+            .then(|| permutations.into_iter().all(is_symmetric))
     }
 
     /// Stops the search, because `call` is not symmetric.
@@ -157,6 +162,43 @@ impl SymmetryVerifier {
 }
 
 impl CompletedCall<'_> {
+    /// Lists the nodes that occur in the arguments or the result.
+    fn list_nodes(&self) -> BTreeSet<usize> {
+        let (state, values): (_, Vec<&[u8]>) = match *self {
+            Self::Inspection(state, info) => (
+                Some(state),
+                info.views.iter().flatten().map(Vec::as_slice).collect(),
+            ),
+            Self::Classification(state, message, _) => (Some(state), vec![message]),
+            Self::Step(state, input, outcomes) => {
+                let results = outcomes.iter().flat_map(|outcome| {
+                    outcome
+                        .messages
+                        .iter()
+                        .chain(&outcome.events)
+                        .chain([&outcome.state])
+                });
+                let message = match input {
+                    NodeInput::Message(message) => Some(message),
+                    NodeInput::Action(_) => None,
+                };
+                (
+                    Some(state),
+                    results.map(Vec::as_slice).chain(message).collect(),
+                )
+            }
+            Self::Observation(observer, event, outcome) => {
+                (None, vec![observer, event, &outcome.observer])
+            }
+            Self::Predicate(_, views, _) => (None, views.to_vec()),
+        };
+        let values = values.into_iter().chain(state.map(|state| state.bytes));
+        let nodes = values
+            .flat_map(find_members)
+            .filter_map(|(_, member)| member.get_node_index());
+        nodes.chain(state.map(|state| state.node)).collect()
+    }
+
     /// Hashes what the checker knows of the path that the call took through the code.
     fn hash_path(&self) -> u64 {
         let path = match self {

@@ -32,12 +32,13 @@ enum Text {
 }
 
 struct Transcoder<'a, const IS_COMPRESSING: bool> {
-    whole_input: &'a [u8],
     input: &'a [u8],
     output: &'a mut Vec<u8>,
     integers: [u64; 6],
-    /// Ranges of the uncompressed bytes.
-    texts: [Range<usize>; 4],
+    /// The previous texts while compressing.
+    texts: [&'a [u8]; 4],
+    /// Their ranges in `output` while expanding.
+    ranges: [Range<usize>; 4],
 }
 
 /// Appends the compressed form of `changes`, which this build has encoded.
@@ -56,11 +57,11 @@ pub fn expand_changes(input: &[u8]) -> io::Result<Vec<u8>> {
 impl<'a, const IS_COMPRESSING: bool> Transcoder<'a, IS_COMPRESSING> {
     fn convert_changes(input: &'a [u8], output: &'a mut Vec<u8>) -> io::Result<()> {
         let mut transcoder = Self {
-            whole_input: input,
             input,
             output,
             integers: Default::default(),
             texts: Default::default(),
+            ranges: Default::default(),
         };
         while !transcoder.input.is_empty() {
             transcoder.convert_record()?;
@@ -199,26 +200,23 @@ impl<'a, const IS_COMPRESSING: bool> Transcoder<'a, IS_COMPRESSING> {
 
     #[inline]
     fn convert_text(&mut self, kind: Text, length: u64) -> io::Result<()> {
-        let previous = self.texts[kind as usize].clone();
-        let start = if IS_COMPRESSING {
+        if IS_COMPRESSING {
             let bytes = read_bytes(length, &mut self.input)?;
-            let shared_length = count_shared_bytes(&self.whole_input[previous], bytes).min(0xFF);
+            let previous = std::mem::replace(&mut self.texts[kind as usize], bytes);
+            let shared_length = count_shared_bytes(previous, bytes).min(0xFF);
             self.output.push(shared_length as u8);
             self.output.extend_from_slice(&bytes[shared_length..]);
-            bytes.as_ptr().addr() - self.whole_input.as_ptr().addr()
-        } else {
-            let shared_length = usize::from(u8::deserialize(&mut self.input)?);
-            if shared_length > previous.len().min(length as usize) {
-                return Err(io::Error::other(format!(
-                    "a shared prefix of {shared_length} bytes is too long"
-                )));
-            }
-            let start = self.output.len();
-            (self.output).extend_from_within(previous.start..previous.start + shared_length);
-            self.copy_bytes(length - shared_length as u64)?;
-            start
-        };
-        self.texts[kind as usize] = start..start + length as usize;
+            return Ok(());
+        }
+        let (previous, start) = (self.ranges[kind as usize].clone(), self.output.len());
+        let shared_length = usize::from(u8::deserialize(&mut self.input)?);
+        if shared_length > previous.len().min(length as usize) {
+            let message = format!("a shared prefix of {shared_length} bytes is too long");
+            return Err(io::Error::other(message));
+        }
+        (self.output).extend_from_within(previous.start..previous.start + shared_length);
+        self.copy_bytes(length - shared_length as u64)?;
+        self.ranges[kind as usize] = start..self.output.len();
         Ok(())
     }
 }

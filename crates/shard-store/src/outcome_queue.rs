@@ -195,6 +195,10 @@ impl OutcomeQueue {
     fn rehash_elements(&mut self) {
         let start = self.tables[0].end;
         let end = self.range.end.min(start.saturating_add(REHASH_STEP_COUNT));
+        for index in end..self.range.end.min(end.saturating_add(REHASH_STEP_COUNT)) {
+            let table = &self.tables[0];
+            prefetch_value(&table.heads[table.find_bucket(self.get_element(index).key)]);
+        }
         for index in start..end {
             let bucket = self.tables[0].find_bucket(self.get_element(index).key);
             let head = &mut self.tables[0].heads[bucket];

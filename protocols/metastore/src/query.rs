@@ -28,11 +28,11 @@ const MAX_LOG_DIVISOR: usize = 8;
 
 // Estimates of the processor time at a gateway.
 const SHARD_COST_NS: u64 = 2_000;
-const ITEM_COST_NS: u64 = 300;
-const LOG_ENTRY_COST_NS: u64 = 100;
+const ITEM_COST_NS: u64 = 800;
+const LOG_ENTRY_COST_NS: u64 = 300;
 const KIB_COST_NS: u64 = 500;
 /// A first pass that costs more is in [`Lane::Long`].
-const MAX_SHORT_COST_NS: u64 = 500_000;
+const MAX_SHORT_COST_NS: u64 = 1_000_000;
 
 /// What is read.
 #[pavane::data]

@@ -7,7 +7,7 @@ use pavane::prelude::*;
 
 const TURN: Signal = Signal::new("query_pacer.turn");
 /// A cheaper query is not paced.
-const MIN_PACED_COST_NS: u64 = 100_000;
+const MIN_PACED_COST_NS: u64 = 250_000;
 /// A lane starts queries at once until they have earned a pause of this length.
 const MIN_PAUSE_NS: u64 = 2_000_000;
 /// A query that would wait longer is refused.
@@ -41,9 +41,8 @@ impl Cost {
     fn compute_pause_ns(self) -> u64 {
         self.duration_ns
             * match self.lane {
-                Lane::Short => 2,
+                Lane::Short | Lane::Log => 2,
                 Lane::Long => 8,
-                Lane::Log => 3,
             }
     }
 }

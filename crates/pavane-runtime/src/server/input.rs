@@ -28,6 +28,7 @@ impl Server {
         let mut buffer = std::mem::take(&mut self.input_buffer);
         let mut is_over_budget = false;
         self.clients.admission.update_limits(self.now);
+        self.handle_conversions();
         while let Some((id, queue_delay)) = self.connections.take_readable(is_over_budget) {
             self.clients.begin_read(self.now, queue_delay);
             if let Err(error) = self.read_connection(id, &mut buffer) {

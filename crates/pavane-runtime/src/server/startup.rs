@@ -110,7 +110,7 @@ impl Server {
                 control.waker.clone(),
             ),
             router: Router::new(settings.probe_timeout),
-            clients: Clients::new(node.list_requests(), &settings),
+            clients: Clients::new(node.list_requests(), &settings, control.waker.clone()),
             node_names: settings.allow_fault_injection.then(|| {
                 manifest
                     .nodes

@@ -51,6 +51,34 @@ pub async fn http_follows_the_standard() {
     }
 }
 
+pub async fn large_http_bodies_keep_their_order() {
+    let cluster = Cluster::start("", &[FRONT]).await;
+    let long_text = format!("\"{}\"", "x".repeat(1 << 20));
+    let requests = [&long_text, "\"a\"", &long_text[1..], &long_text].map(|text| {
+        let body = format!("{{\"text\":{text}}}");
+        format!(
+            "POST /v1/echo HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}",
+            body.len()
+        )
+    });
+    let output = cluster
+        .exchange_bytes(FRONT, requests.concat().as_bytes())
+        .await;
+    let responses = Vec::from_iter(output.split("HTTP/1.1 ").skip(1));
+    assert_eq!(responses.len(), requests.len());
+    for (response, expected) in
+        responses
+            .iter()
+            .zip([&long_text, "\"a\"", "invalid parameters", &long_text])
+    {
+        assert!(response.contains(expected), "{response:.200}");
+    }
+    assert_eq!(
+        cluster.read_metric(FRONT, "pavane_pending_requests").await,
+        0.0
+    );
+}
+
 pub async fn incomplete_requests_time_out_but_running_ones_do_not() {
     let cluster = Cluster::start("", &[FRONT]).await;
     let front = cluster.connect_client(FRONT).await;

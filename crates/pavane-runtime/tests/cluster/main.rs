@@ -35,6 +35,7 @@ fn main() {
     let trials = list_trials![
         connections::{
             http_follows_the_standard,
+            large_http_bodies_keep_their_order,
             incomplete_requests_time_out_but_running_ones_do_not,
             idle_connections_leave_descriptors_for_clients_peers_and_the_log,
             incomplete_requests_share_a_bound,

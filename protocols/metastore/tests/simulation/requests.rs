@@ -397,7 +397,7 @@ fn concurrent_long_scans_are_spread_over_time_and_delay_no_short_one() {
     assert!(byte_counts.iter().max().unwrap() * 20 < byte_counts.iter().sum());
 
     // Those that would wait for seconds are refused.
-    let tokens = [(); 600].map(|()| cluster.send_request(&create_scan(65_536)));
+    let tokens = [(); 300].map(|()| cluster.send_request(&create_scan(65_536)));
     cluster.run_for(Duration::from_millis(300));
     let responses = tokens.map(|token| cluster.take_response::<scan::Request>(token));
     let kinds = Vec::from_iter(
@@ -405,7 +405,7 @@ fn concurrent_long_scans_are_spread_over_time_and_delay_no_short_one() {
             .into_iter()
             .filter_map(|response| Some(response?.err()?.kind)),
     );
-    assert!((100..300).contains(&kinds.len()), "{}", kinds.len());
+    assert!((100..200).contains(&kinds.len()), "{}", kinds.len());
     assert!(kinds.iter().all(|&kind| kind == RefusalKind::Overloaded));
 }
 

@@ -1,21 +1,22 @@
 //! Client requests, typed and HTTP: their admission, and the delivery of their responses.
 
 mod admission;
+mod converter;
 mod routes;
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use hyper::StatusCode;
 use pavane_core::{Refusal, RefusalKind, RequestInfo, Slots, prefetch_value};
 
 use self::admission::{Admission, Decision};
-use self::routes::send_http_response;
+use self::converter::{Conversion, Converter};
+use self::routes::{format_result, send_json_result};
 use super::Server;
 use super::metrics::ProcedureMetrics;
 use crate::config::Settings;
-use crate::network::http::{HttpError, JSON_CONTENT_TYPE, create_response};
-use crate::network::{Connection, ConnectionId, Connections, Protocol};
+use crate::network::http::HttpError;
+use crate::network::{Connection, ConnectionId, Connections, Protocol, Waker};
 use crate::wire::{
     MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, Packet, ProcedureId, WireError, decode_packet,
     encode_packet,
@@ -70,11 +71,12 @@ pub(super) struct Clients {
     is_saturated: bool,
     /// Reused, so that shedding a request allocates nothing.
     shed_packet: Packet,
+    converter: Converter,
     max_queue_bytes: usize,
 }
 
 impl Clients {
-    pub fn new(requests: &[RequestInfo], settings: &Settings) -> Self {
+    pub fn new(requests: &[RequestInfo], settings: &Settings, waker: Waker) -> Self {
         let create_procedure = |&info: &RequestInfo| Procedure {
             info,
             metrics: Default::default(),
@@ -88,6 +90,7 @@ impl Clients {
             admission: Admission::new(requests.len(), settings.max_queue_delay),
             arrival_time: Duration::ZERO,
             is_saturated: false,
+            converter: Converter::new(waker),
             shed_packet: Packet::Refusal {
                 id: 0,
                 refusal: create_shed_refusal(),
@@ -97,7 +100,7 @@ impl Clients {
     }
 
     pub fn get_pending_count(&self) -> usize {
-        self.pending.len() + self.admission.get_queued_count()
+        self.pending.len() + self.admission.get_queued_count() + self.converter.queued_count
     }
 
     /// Begins the requests of a connection that has been readable for `queue_delay`.
@@ -200,6 +203,25 @@ impl Clients {
             }
             Ok(payload) if payload.len() > MAX_PAYLOAD_BYTES => {
                 Err(create_refusal("it exceeds 256 MiB"))
+            }
+            Ok(payload)
+                if payload.len() >= converter::MIN_INPUT_BYTES
+                    && matches!(request.destination.format, ReplyFormat::Http) =>
+            {
+                let conversion = Conversion {
+                    connection: request.destination.connection,
+                    procedure_index: request.procedure_index,
+                    is_request: false,
+                    input_bytes: payload.len(),
+                };
+                let info = procedure.info;
+                match self
+                    .converter
+                    .queue_conversion(conversion, move || format_result(&info, &payload))
+                {
+                    Ok(()) => return,
+                    Err(refusal) => Err(refusal),
+                }
             }
             result => result,
         };
@@ -307,24 +329,10 @@ impl Procedure {
         connection: ConnectionId,
         result: Result<Bytes, Refusal>,
     ) {
-        let json = result.map_err(HttpError::from).and_then(|payload| {
-            (self.info.format_json_response)(&payload).map_err(|error| {
-                let message = format!(
-                    "the result of `{}` has no JSON form: {error}",
-                    self.info.name
-                );
-                HttpError(
-                    StatusCode::INTERNAL_SERVER_ERROR,
-                    Refusal::new(RefusalKind::Unknown, message),
-                )
-            })
-        });
-        let response = json.map(|json| create_response(JSON_CONTENT_TYPE, json));
-        send_http_response(
-            connections,
-            connection,
-            response.unwrap_or_else(HttpError::into_response),
-        );
+        let json = result
+            .map_err(HttpError::from)
+            .and_then(|payload| format_result(&self.info, &payload));
+        send_json_result(connections, connection, json);
     }
 }
 

@@ -1,8 +1,12 @@
 //! Routes HTTP requests to procedures and to the administrative requests, and sends their results.
 
+use std::time::Duration;
+
 use hyper::StatusCode;
 use hyper::header::{ALLOW, HeaderValue};
+use pavane_core::{Refusal, RefusalKind, RequestInfo};
 
+use super::converter::{self, Conversion, ConversionResult};
 use super::{ReplyFormat, parse_json};
 use crate::admin::AdminRequest;
 use crate::network::http::{HttpError, JSON_CONTENT_TYPE, Request, Response, create_response};
@@ -26,11 +30,38 @@ impl Route {
     }
 }
 
-pub(super) fn send_http_response(
+fn parse_parameters(info: &RequestInfo, body: &[u8]) -> ConversionResult {
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    (info.parse_json_request)(if body.is_empty() { b"{}" } else { body }).map_err(|error| {
+        let message = format!("invalid parameters of `{}`: {error}", info.name);
+        HttpError::new(StatusCode::BAD_REQUEST, message)
+    })
+}
+
+pub(super) fn format_result(info: &RequestInfo, payload: &[u8]) -> ConversionResult {
+    (info.format_json_response)(payload).map_err(|error| {
+        let message = format!("the result of `{}` has no JSON form: {error}", info.name);
+        HttpError(
+            StatusCode::INTERNAL_SERVER_ERROR,
+            Refusal::new(RefusalKind::Unknown, message),
+        )
+    })
+}
+
+pub(super) fn send_json_result(
     connections: &mut Connections,
     id: ConnectionId,
-    response: Response,
+    json: ConversionResult,
 ) {
+    let response = json.map(|json| create_response(JSON_CONTENT_TYPE, json));
+    send_http_response(
+        connections,
+        id,
+        response.unwrap_or_else(HttpError::into_response),
+    );
+}
+
+fn send_http_response(connections: &mut Connections, id: ConnectionId, response: Response) {
     let Some(connection) = connections.find_connection(id) else {
         return;
     };
@@ -57,12 +88,65 @@ impl Server {
         };
         if let Some(request) = session.receive_request(input, connection.channel.get_output()) {
             connection.has_new_request = true;
-            if let Some(result) = self.handle_http_request(id, &request).transpose() {
+            if let Some(result) = self.handle_http_request(id, request).transpose() {
                 let response = result.unwrap_or_else(HttpError::into_response);
                 send_http_response(&mut self.connections, id, response);
             }
         } else if session.is_closed() {
             self.connections.finish_connection(id, false);
+        }
+    }
+
+    fn receive_body(
+        &mut self,
+        id: ConnectionId,
+        procedure_index: usize,
+        body: Vec<u8>,
+    ) -> Result<(), HttpError> {
+        let info = self.clients.procedures[procedure_index].info;
+        if body.len() < converter::MIN_INPUT_BYTES {
+            self.receive_request(
+                id,
+                ReplyFormat::Http,
+                procedure_index,
+                &parse_parameters(&info, &body)?,
+            );
+        } else if let Some(connection) = self.connections.find_connection(id) {
+            let conversion = Conversion {
+                connection: id,
+                procedure_index,
+                is_request: true,
+                input_bytes: body.len(),
+            };
+            let result = self
+                .clients
+                .converter
+                .queue_conversion(conversion, move || parse_parameters(&info, &body));
+            let metrics = &mut self.clients.procedures[procedure_index].metrics;
+            result.inspect_err(|refusal| metrics.record_outcome(Some(refusal.kind)))?;
+            connection.pending_count += 1;
+        }
+        Ok(())
+    }
+
+    /// Continues the requests whose parameters or results have been converted.
+    pub(in crate::server) fn handle_conversions(&mut self) {
+        while let Some((conversion, result)) = self.clients.converter.take_result() {
+            let (id, index) = (conversion.connection, conversion.procedure_index);
+            if let (true, Ok(payload)) = (conversion.is_request, &result) {
+                if let Some(connection) = self.connections.find_connection(id) {
+                    connection.pending_count -= 1;
+                    self.clients.begin_read(self.now, Duration::ZERO);
+                    self.receive_request(id, ReplyFormat::Http, index, payload);
+                    // This clears `has_new_request`, which would exempt the next read from its timeout.
+                    self.connections.record_input(id, false, 0);
+                }
+                continue;
+            }
+            let refusal = result.as_ref().err().map(|error| error.1.kind);
+            if self.clients.procedures[index].end_request(&mut self.connections, id, refusal) {
+                send_json_result(&mut self.connections, id, result);
+            }
         }
     }
 
@@ -88,7 +172,7 @@ impl Server {
     fn handle_http_request(
         &mut self,
         connection: ConnectionId,
-        request: &Request,
+        request: Request,
     ) -> Result<Option<Response>, HttpError> {
         let (method, path, body) = (request.method(), request.uri().path(), request.body());
         let route = self.find_route(path)?;
@@ -112,14 +196,7 @@ impl Server {
                 return Ok(Some(create_response(metrics::CONTENT_TYPE, text.into())));
             }
             Route::Procedure(index) => {
-                let info = &self.clients.procedures[index].info;
-                let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-                let payload = (info.parse_json_request)(if body.is_empty() { b"{}" } else { body })
-                    .map_err(|error| {
-                        let message = format!("invalid parameters of `{}`: {error}", info.name);
-                        HttpError::new(StatusCode::BAD_REQUEST, message)
-                    })?;
-                self.receive_request(connection, ReplyFormat::Http, index, &payload);
+                self.receive_body(connection, index, request.into_body())?;
                 return Ok(None);
             }
         };

@@ -107,6 +107,9 @@ impl Context<'_> {
     }
 }
 
+/// A table of tokens up to this length never shrinks.
+const MIN_SHRINK_LENGTH: usize = 1024;
+
 /// The tokens of one procedure's requests, by instance counter.
 #[derive(Default)]
 struct Tokens {
@@ -121,9 +124,20 @@ struct Tokens {
 impl Tokens {
     #[inline]
     fn add_token(&mut self, counter: u64, token: u64) {
-        if self.count >= self.recent.len() / 2 {
-            self.grow_table();
+        let length = self.recent.len();
+        if self.count >= length / 2 {
+            self.resize_table((2 * length).max(8));
+        } else if counter as usize & (length - 1) == 0
+            && length > MIN_SHRINK_LENGTH.max(8 * self.count)
+        {
+            // The table would otherwise stay larger than the cache after one stall.
+            self.resize_table(length / 2);
         }
+        self.insert_token(counter, token);
+    }
+
+    #[inline]
+    fn insert_token(&mut self, counter: u64, token: u64) {
         self.count += 1;
         let index = counter as usize & (self.recent.len() - 1);
         if let Some((counter, token)) = self.recent[index].replace((counter, token)) {
@@ -132,11 +146,11 @@ impl Tokens {
     }
 
     #[cold]
-    fn grow_table(&mut self) {
+    fn resize_table(&mut self, length: usize) {
         let previous = std::mem::take(self);
-        self.recent = vec![None; (2 * previous.recent.len()).max(8)];
+        self.recent = vec![None; length];
         for (counter, token) in previous.iter_tokens() {
-            self.add_token(counter, token);
+            self.insert_token(counter, token);
         }
     }
 
@@ -224,6 +238,22 @@ impl DeferredRequests {
 mod tests {
     use super::*;
     use proptest::prelude::*;
+
+    #[test]
+    fn table_shrinks_after_a_burst_and_keeps_an_old_token() {
+        let mut tokens = Tokens::default();
+        (0..5_000).for_each(|counter| tokens.add_token(counter, counter));
+        for counter in 1..50_000 {
+            if counter >= 5_000 {
+                tokens.add_token(counter, counter);
+            }
+            assert_eq!(tokens.take_token(counter), Some(counter));
+        }
+        assert_eq!(
+            (tokens.recent.len(), tokens.take_token(0)),
+            (MIN_SHRINK_LENGTH, Some(0))
+        );
+    }
 
     proptest! {
         #[test]

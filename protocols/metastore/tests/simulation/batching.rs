@@ -1,9 +1,11 @@
-//! When a gateway sends its batches.
+//! When a gateway sends its batches, and answers their requests.
 
+use crate::cluster::{Cluster, GATEWAYS, SEQUENCER};
 use crate::create_put;
 use metastore::{describe_system, nodes, read};
 use pavane::{Call, encode};
-use pavane_core::{Membership, Mode, Node, NodeConfig};
+use pavane_core::{Membership, Message, Mode, Node, NodeConfig};
+use pavane_simulation::Simulation;
 use std::sync::Arc;
 
 /// Starts the gateway of a cluster whose only shard is the group at index 0.
@@ -64,4 +66,39 @@ fn requests_of_several_turns_share_a_message_while_the_shard_is_held() {
     }
     gateway.set_group_held(0, false);
     assert_eq!(end_turn(&mut gateway), 1);
+}
+
+/// Runs `cluster` for 20 ticks, and returns the sequencer's messages instead of delivering them.
+fn withhold_cuts(cluster: &mut Cluster) -> Vec<Message> {
+    let mut messages = Vec::new();
+    for _ in 0..20 {
+        cluster.run_tick();
+        let withheld = cluster.messages.extract_if(.., |_, message| {
+            message.header.sender.get_node_index() == Some(SEQUENCER)
+        });
+        messages.extend(withheld.map(|entry| entry.1));
+    }
+    messages
+}
+
+#[test]
+fn a_read_waits_for_the_cut_of_its_value_but_not_for_that_of_its_batch() {
+    let (mut cluster, gateway) = (Cluster::start(0, &[]), GATEWAYS[0]);
+    Simulation::send_request(&mut cluster, gateway, &create_put(1, &[("{tag}a", "1")]));
+    let mut first_cut = withhold_cuts(&mut cluster);
+    first_cut.retain(|message| message.header.receiver.get_node_index() == Some(gateway));
+
+    let keys = vec!["{tag}a".into()];
+    let tokens = [
+        Simulation::send_request(&mut cluster, gateway, &read::Request { keys }),
+        Simulation::send_request(&mut cluster, gateway, &create_put(2, &[("{tag}b", "2")])),
+    ];
+    for (messages, expected) in [(Vec::new(), [false, false]), (first_cut, [true, false])] {
+        cluster.machines[gateway].inbox.extend(messages);
+        withhold_cuts(&mut cluster);
+        assert_eq!(
+            tokens.map(|token| cluster.responses.contains_key(&token)),
+            expected
+        );
+    }
 }

@@ -76,5 +76,4 @@ Pinning the gateway to a core of its own made it no cheaper.
 
 ## What remains
 
-The profile is flat. Estimated from it, and not built: sorted queues instead of heaps for waits (3% of a gateway),
-and a filter in front of the B-tree of locks (2% of a leader).
+[deferred-responses.md](deferred-responses.md) continues this work.

@@ -1,5 +1,5 @@
 //! Runs one gateway of the fleet, 64 unreplicated shards and the sequencer without I/O, so that
-//! Callgrind can count the instructions of a request (journal/request-cost.md).
+//! Callgrind can count the instructions of a request (journal/deferred-responses.md).
 //!
 //! ```text
 //! cargo build --release -p metastore --example request_cost

@@ -104,6 +104,7 @@ fn classify_entry(entry: Entry) -> (u8, usize) {
 }
 
 impl Arena {
+    #[inline]
     fn get_slot(&self, handle: Handle) -> &[u8] {
         let (page_index, offset) = handle.locate_slot();
         let page = &self.classes[usize::from(handle.class)].pages[page_index];
@@ -114,6 +115,7 @@ impl Arena {
         }
     }
 
+    #[inline]
     fn get_slot_mut(&mut self, handle: Handle) -> &mut [u8] {
         let (page_index, offset) = handle.locate_slot();
         let page = &mut self.classes[usize::from(handle.class)].pages[page_index];
@@ -124,6 +126,7 @@ impl Arena {
         }
     }
 
+    #[inline]
     pub fn get_entry(&self, handle: Handle) -> Entry<'_> {
         let (header, rest) = self
             .get_slot(handle)

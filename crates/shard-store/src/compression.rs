@@ -161,13 +161,13 @@ impl<'a, const IS_COMPRESSING: bool> Transcoder<'a, IS_COMPRESSING> {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn copy_bytes(&mut self, length: u64) -> io::Result<()> {
         (self.output).extend_from_slice(read_bytes(length, &mut self.input)?);
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn copy_integer(&mut self) -> io::Result<u64> {
         let value = read_integer(&mut self.input)?;
         write_integer(value, self.output);
@@ -175,7 +175,7 @@ impl<'a, const IS_COMPRESSING: bool> Transcoder<'a, IS_COMPRESSING> {
     }
 
     /// A difference has the ZigZag encoding of Protocol Buffers.
-    #[inline]
+    #[inline(always)]
     fn convert_integer(&mut self, kind: Integer) -> io::Result<()> {
         let (read, previous) = (
             read_integer(&mut self.input)?,
@@ -192,13 +192,13 @@ impl<'a, const IS_COMPRESSING: bool> Transcoder<'a, IS_COMPRESSING> {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn convert_string(&mut self, kind: Text) -> io::Result<()> {
         let length = self.copy_integer()?;
         self.convert_text(kind, length)
     }
 
-    #[inline]
+    #[inline(always)]
     fn convert_text(&mut self, kind: Text, length: u64) -> io::Result<()> {
         if IS_COMPRESSING {
             let bytes = read_bytes(length, &mut self.input)?;

@@ -76,11 +76,18 @@ impl<'a> Cursor<'a> {
     }
 }
 
+#[inline]
 pub fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
-    left.iter()
-        .zip(right)
-        .take_while(|(left, right)| left == right)
-        .count()
+    let mut count = 0;
+    for (&left, &right) in left.as_chunks().0.iter().zip(right.as_chunks().0) {
+        let difference = u64::from_le_bytes(left) ^ u64::from_le_bytes(right);
+        count += difference.trailing_zeros() as usize / 8;
+        if difference != 0 {
+            return count;
+        }
+    }
+    let pairs = left[count..].iter().zip(&right[count..]);
+    count + pairs.take_while(|(left, right)| left == right).count()
 }
 
 fn encode_key(key: &[u8], shared_length: usize, output: &mut Vec<u8>) {

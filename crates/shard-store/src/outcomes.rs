@@ -33,6 +33,7 @@ pub const CLASS_COUNT: usize = 8;
 pub type ClientKey = u64;
 
 /// It is part of the stored format.
+#[inline]
 pub fn hash_client_id(client_id: &[u8]) -> u64 {
     xxh3_64_with_seed(client_id, 2)
 }

@@ -102,8 +102,18 @@ pub struct Payload<'a> {
     writes: &'a [u8],
 }
 
-#[inline]
-pub fn write_integer(mut value: u64, output: &mut Vec<u8>) {
+#[inline(always)]
+pub fn write_integer(value: u64, output: &mut Vec<u8>) {
+    let (low, middle) = (value as u8 | 0x80, (value >> 7) as u8);
+    match value {
+        ..0x80 => output.push(value as u8),
+        0x80..0x4000 => output.extend([low, middle]),
+        0x4000..0x20_0000 => output.extend([low, middle | 0x80, (value >> 14) as u8]),
+        _ => write_long_integer(value, output),
+    }
+}
+
+fn write_long_integer(mut value: u64, output: &mut Vec<u8>) {
     while value >= 0x80 {
         output.push(value as u8 | 0x80);
         value >>= 7;
@@ -113,13 +123,18 @@ pub fn write_integer(mut value: u64, output: &mut Vec<u8>) {
 
 #[inline(always)]
 pub fn read_integer(input: &mut &[u8]) -> io::Result<u64> {
-    match **input {
-        [byte @ ..0x80, ref rest @ ..] => {
-            *input = rest;
-            Ok(byte.into())
-        }
-        _ => read_long_integer(input),
-    }
+    let get_bits = |byte: u8, index: u32| u64::from(byte & 0x7F) << (7 * index);
+    let (value, rest) = match **input {
+        [low @ ..0x80, ref rest @ ..] => (low.into(), rest),
+        [low, high @ ..0x80, ref rest @ ..] => (get_bits(low, 0) | get_bits(high, 1), rest),
+        [low, middle, high @ ..0x80, ref rest @ ..] => (
+            get_bits(low, 0) | get_bits(middle, 1) | get_bits(high, 2),
+            rest,
+        ),
+        _ => return read_long_integer(input),
+    };
+    *input = rest;
+    Ok(value)
 }
 
 fn read_long_integer(input: &mut &[u8]) -> io::Result<u64> {

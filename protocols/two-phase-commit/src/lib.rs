@@ -9,6 +9,7 @@
 
 mod backoff;
 mod batch;
+mod claims;
 mod gauges;
 mod global_log;
 mod locks;
@@ -90,7 +91,7 @@ choreography! {
         /// The watched keys that were written. The including role removes them.
         changed_keys: BTreeSet<Key>,
         /// The ends of the queue of outcomes at the latest runs of `age_outcomes`, from the newest.
-        outcome_marks: VecDeque<u64>,
+        durable outcome_marks: Cell<VecDeque<u64>>,
         /// The time after which the abort of an undecided transaction is requested. A slow disk
         /// extends it up to fourfold.
         parameter prepare_timeout: Duration = Duration::from_millis(500),
@@ -286,7 +287,7 @@ choreography! {
         participant.{ self.request_abort(id); }
     }
 
-    /// Measures the age of outcomes. Later commits drop the expired ones. A new leader starts again.
+    /// Measures the age of outcomes. Later commits drop the expired ones.
     on timer age_outcomes at participant: Participant every (self.outcome_retention / OUTCOME_MARK_COUNT)
         when (self.store.count_outcomes() > self.min_outcome_count as usize / 2)
     {

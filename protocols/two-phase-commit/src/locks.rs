@@ -4,10 +4,11 @@
 //! may have a condition on it. Only a write and a condition exclude each other. Locks are on hashes
 //! of keys; a collision only causes a needless wait.
 
+use crate::claims::Claims;
 use crate::{Attempt, Commit, Key};
 use pavane::prelude::*;
 use sequencer::TransactionId;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// For the id of a holder.
@@ -23,14 +24,14 @@ const UNRESERVED_WAIT_COUNT: u32 = 2;
 
 #[pavane::data]
 #[derive(Copy, PartialOrd, Ord)]
-enum Mode {
+pub(crate) enum Mode {
     Write,
     Condition,
     /// On the ids of a request, so that a shard prepares one of its attempts at a time.
     Request,
 }
 
-type Lock = (u64, Mode);
+pub(crate) type Lock = (u64, Mode);
 
 fn iter_key_locks(commit: &Commit) -> impl Iterator<Item = Lock> {
     let writes = commit
@@ -134,7 +135,7 @@ impl Default for Waiter {
 #[derive(Default)]
 pub struct Locks {
     /// Each held lock, with `next_mark` at the prepare of its holder.
-    claims: BTreeSet<(Lock, Mark, TransactionId)>,
+    claims: Claims,
     holders: BTreeMap<TransactionId, (Mark, Rank)>,
     /// The locks that waiters need, by [`Waiter::first_mark`]. Later attempts do not take conflicting
     /// ones, so overlapping holders cannot starve a waiter.
@@ -147,20 +148,11 @@ pub struct Locks {
 }
 
 impl Locks {
-    /// Iterates over the holders of `lock`, by their marks.
-    fn iter_holders(&self, lock: Lock) -> impl Iterator<Item = (Mark, TransactionId)> {
-        let claims = self
-            .claims
-            .range((lock, Mark::default(), TransactionId::default())..);
-        claims
-            .take_while(move |claim| claim.0 == lock)
-            .map(|claim| (claim.1, claim.2))
-    }
-
     pub(crate) fn acquire_locks(&mut self, id: TransactionId, attempt: &Attempt) {
         let mark = self.next_mark;
-        self.claims
-            .extend(iter_locks(&attempt.commit).map(|lock| (lock, mark, id)));
+        for lock in iter_locks(&attempt.commit) {
+            self.claims.insert_claim((lock, mark, id));
+        }
         self.holders.insert(id, (mark, attempt.into()));
     }
 
@@ -176,7 +168,7 @@ impl Locks {
             .remove(&id)
             .expect("the transaction holds locks");
         for lock in iter_locks(commit) {
-            self.claims.remove(&(lock, mark, id));
+            self.claims.remove_claim((lock, mark, id));
             if lock.1 == Mode::Write {
                 self.notify_key(lock.0, context);
             }
@@ -247,7 +239,7 @@ impl Locks {
     /// A part that was prepared after a mark committed after it, and slices apply in order. So on a
     /// busy shard no read waits for a transaction whose coordinator is slow or lost.
     fn get_current_end(&self, hash: u64) -> Mark {
-        let first_writer = self.iter_holders((hash, Mode::Write)).next();
+        let first_writer = self.claims.iter_holders((hash, Mode::Write)).next();
         first_writer.map_or(Mark(u64::MAX), |writer| writer.0.max(self.committed_mark))
     }
 
@@ -275,7 +267,7 @@ impl Locks {
     }
 
     fn iter_blocking_holders(&self, lock: Lock, rank: Rank) -> impl Iterator<Item = Blocker> {
-        self.iter_holders(lock).map(move |(_, id)| Blocker {
+        self.claims.iter_holders(lock).map(move |(_, id)| Blocker {
             cause: if lock.1 == Mode::Write {
                 Cause::Writers(lock.0)
             } else {

@@ -252,9 +252,10 @@ impl Participant {
     }
 
     pub(crate) fn mark_outcomes(&mut self) {
-        self.outcome_marks.truncate(OUTCOME_MARK_COUNT as usize);
-        self.outcome_marks
-            .push_front(self.store.get_outcome_range().end);
+        let mut marks = (*self.outcome_marks).clone();
+        marks.truncate(OUTCOME_MARK_COUNT as usize);
+        marks.push_front(self.store.get_outcome_range().end);
+        self.outcome_marks.set(marks);
     }
 
     fn get_retry_limits(&self) -> RetryLimits {

@@ -54,29 +54,25 @@ impl UndoQueue {
         self.elements.push_back((location, byte_count));
         self.byte_count += byte_count;
         while self.byte_count > BYTE_LIMIT {
-            self.drop_oldest();
+            self.drop_oldest(1);
         }
     }
 
     /// Drops the elements that were queued before the previous call.
     pub(crate) fn expire_elements(&mut self) {
-        while self.old_count > 0 {
-            self.drop_oldest();
-        }
+        self.drop_oldest(self.old_count);
         self.old_count = self.elements.len();
     }
 
-    fn drop_oldest(&mut self) {
-        let (location, byte_count) = self
-            .elements
-            .pop_front()
-            .expect("the counts match the elements");
-        self.entries.drop_prefix(self.entries.start + 1);
-        self.byte_count -= byte_count;
-        self.old_count = self.old_count.saturating_sub(1);
-        match location {
-            Location::Index(index) => self.min_count = index + 1,
-            Location::Position(position) => self.min_transaction_position = position,
+    fn drop_oldest(&mut self, count: usize) {
+        self.entries.drop_prefix(self.entries.start + count as u64);
+        self.old_count = self.old_count.saturating_sub(count);
+        for (location, byte_count) in self.elements.drain(..count) {
+            self.byte_count -= byte_count;
+            match location {
+                Location::Index(index) => self.min_count = index + 1,
+                Location::Position(position) => self.min_transaction_position = position,
+            }
         }
     }
 

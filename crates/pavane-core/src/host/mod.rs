@@ -234,7 +234,6 @@ impl Host {
         self.is_running = false;
         self.refuse_held_requests();
         self.clear_volatile_state();
-        self.storage.abort_pass();
         self.restore_defaults(|_, field| matches!(field, Field::Volatile(_)));
     }
 

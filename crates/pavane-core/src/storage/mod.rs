@@ -184,11 +184,6 @@ impl Storage {
         self.staged_sections.clear();
     }
 
-    /// Forgets the pass that is being written, because another node writes the next records.
-    pub fn abort_pass(&mut self) {
-        self.pass = None;
-    }
-
     /// Counts bytes that make the log longer without changing this role.
     pub fn count_logged_bytes(&mut self, byte_count: usize, settings: &Settings) {
         // Without passes the counter would only distinguish equivalent states in the checker.

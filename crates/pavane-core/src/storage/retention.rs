@@ -11,9 +11,6 @@ use crate::settings::Settings;
 const RETAINED_INTERVAL_FACTOR: u64 = 4;
 /// One interval takes at most this fraction of the free space, so that a whole cycle fits.
 const FREE_SPACE_DIVISOR: u64 = 6;
-/// A pass is due once the phased fields have grown by this fraction. No phase then holds most of
-/// the elements, so the log can be freed gradually.
-const GROWTH_DIVISOR: u64 = 3;
 /// With less free space than this, or than the phased fields take, no entry is retained.
 const MIN_RESERVED_BYTES: u64 = 64 << 20;
 
@@ -65,8 +62,9 @@ impl Retention {
     /// Returns the bytes of changes between the starts of two phased passes.
     pub(super) fn get_interval_bytes(&self, checkpoint_index: u64, settings: &Settings) -> u64 {
         let is_retained = (self.requested_index).is_some_and(|index| index <= checkpoint_index);
-        let grown_bytes = self.phased_bytes.saturating_sub(self.pass_phased_bytes);
-        let factor = match is_retained && grown_bytes < self.pass_phased_bytes / GROWTH_DIVISOR {
+        // No phase gets more than half of the elements, so that the log can be freed gradually.
+        let has_doubled = self.phased_bytes >= 2 * self.pass_phased_bytes;
+        let factor = match is_retained && !has_doubled {
             true => RETAINED_INTERVAL_FACTOR,
             false => 1,
         };

@@ -39,7 +39,7 @@ def main() -> None:
 
     with tempfile.TemporaryDirectory(prefix="cluster-", dir=cluster.ROOT / "target") as name:
         source = ["--executables", options.executables] if options.executables else cluster.PACKAGE
-        topology = ["--topology", Path(options.topology).resolve(), "--data-dir", name]
+        topology = [f"--topology={Path(options.topology).resolve()}", f"--data-dir={name}"]
         load = [f"--workload={Path(options.workload).resolve()}", f"--duration={options.duration}"]
         try:
             cluster.run_pavane("cluster", "up", *source, *topology)

@@ -39,6 +39,7 @@ a batch holds what arrived since the last one, as in the fleet.
 The last row includes the shared log, no inode write (`f`) and no sync at all (`n`). So no arrangement of syncs removes
 the stall. The host appears to cache about 13 GB and to write back about 400 MiB/s. The fleet's state is 15 GB, so
 its logs cannot be recycled within that. It must log at most about 400 bytes for each commit and replica.
+With the compressed changes and rarer passes of `ac91c1a`, three shards logged 330 to 335 in their first 300,000 commits.
 The preload writes 17 GB in 14 s: with a pause of only 2 s after it, two of six fleet runs were limited from their start.
 
 ## What a sync costs

@@ -145,18 +145,18 @@ fn save_node_seeds() {
 }
 
 fn save_wal_seed() {
-    // The first sequence, its offset, the retained offset and the end sequence.
-    let manifest = encode(&[0_u64, 0, 0, 2]);
-    let encode_block = |offset: u64, payload_bytes: u32, block_index: u32, body: &[u8]| {
-        [&encode(&(offset, payload_bytes, 1_u32, block_index)), body].concat()
+    // The first sequence, its offset, the retained offset, the end sequence and the checkpoint.
+    let manifest = encode(&[0_u64, 0, 0, 2, 2, 4042]);
+    let encode_block = |offset: u64, payload_bytes: u32, sector_index: u32, body: &[u8]| {
+        [&encode(&(offset, payload_bytes, 1_u32, sector_index)), body].concat()
     };
     let long_record_end = [&[0; 8][..], &4040_u32.to_le_bytes()].concat();
     let elements = [
         (0, manifest),
-        (0, encode_block(0, 2, 1, b"ab\x02\0\0\0")),
-        (0, encode_block(2, 4040, 2, b"long")),
-        (0, encode_block(2, 4040, 2, &long_record_end)),
-        (1, encode_block(4042, 1, 1, b"c\x01\0\0\0")),
+        (0, encode_block(0, 2, 8, b"ab\x02\0\0\0")),
+        (0, encode_block(2, 4040, 16, b"long")),
+        (0, encode_block(2, 4040, 16, &long_record_end)),
+        (1, encode_block(4042, 1, 8, b"c\x01\0\0\0")),
     ];
     save_elements("wal", elements);
 }

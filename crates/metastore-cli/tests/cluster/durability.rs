@@ -173,9 +173,10 @@ fn replica_with_damage_before_its_checkpoint_rejoins_without_an_operator() {
     let cluster = Cluster::start_topology(topology);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let client = cluster.create_client();
+    let random_bytes: Vec<u8> = (0..60_000 + VALUE_COUNT).map(|_| rand::random()).collect();
     let create_write = |index: usize| Write {
         key: format!("key{index}").into(),
-        value: Some(format!("{index:06}").repeat(10_000).into()),
+        value: Some(random_bytes[index..][..60_000].to_vec().into()),
     };
     for indices in Vec::from_iter(0..VALUE_COUNT).chunks(5) {
         let (client_id, request_id) = client.allocate_identity();

@@ -59,6 +59,7 @@ In simulated time, with rounds of 18 ms (`cargo test -p metastore --test simulat
 
 On real processes (`small.toml`, data in memory, a 32-core AMD EPYC at a load average of 70, one run each), `hot-key.toml` committed 24,547 of
 25,000 a second, and the rest were conflicts. On that machine's shared disk, where 3,000 a second already had a p99 of 513 ms, it was overloaded and committed 12,136.
+`fenced-zipf.toml` on 200,000 keys, at 8,000 commits and 80,000 reads a second in memory, had no refusal and a commit p99 of 51 ms.
 
 ## The collapse after a failover
 
@@ -75,5 +76,5 @@ wrapper frame, took the gateway from 41,900 to 35,700. Prepares still have a mes
 
 ## Checking
 
-Concurrent writers and batched proposals took `contention-12` from 136,727 to 354,585 states. Clients with a history cost more. On 12
+Concurrent writers and batched proposals took `contention-12` from 136,727 to 354,585 states, or 277,727 with one condition. Clients with a history cost more. On 12
 shards with restarts, two transactions with retries and a read take 72,693 states (`retries-12`); three without retries had not finished at 1.1 million.

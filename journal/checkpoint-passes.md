@@ -77,6 +77,8 @@ to 4: a long pass now lengthens the retained log.
 Together with shorter commits, the fleet's writes at 206,000 commits a second fell from about 1,200 to 690 MB/s, and the preload
 of 10 million keys from 33 to 15 s. The two changes were not measured apart; the commits shrank by 12%.
 
-A weakness remains. In a fault run with a cold restart every 48 s, the replicas that were inspected freed no segment. The likely
+A weakness remained. In a fault run with a cold restart every 48 s, the replicas that were inspected freed no segment. The likely
 cause is that the pass of phase 0 lasts until the retained history turns over, about 55 s at that load, and that each new leader
-begins it again. Logging the cursor with each chunk would let it resume; that was not built.
+begins it again. Each record of a pass now ends with its cursor, and whoever applied that record continues from it.
+The first version had a bug that loses data: a leader noted that a pass was phased only when it applied its start, not when it
+wrote it. If its successor ended the pass, it took one phase for a whole checkpoint. Writer and applier must keep the same state.

@@ -10,16 +10,23 @@ use std::{io, time::Duration};
 pub type Records = BTreeMap<u64, Bytes>;
 
 #[derive(Clone, Default)]
-struct SharedDisk(Arc<Mutex<Records>>);
+struct SharedDisk {
+    records: Arc<Mutex<Records>>,
+    free_bytes: Arc<Mutex<Option<u64>>>,
+}
 
 impl Disk for SharedDisk {
     fn read(&self, offset: u64, length: usize) -> io::Result<Bytes> {
-        let records = self.0.lock().unwrap();
+        let records = self.records.lock().unwrap();
         let (start, record) = records
             .range(..=offset)
             .next_back()
             .ok_or(io::ErrorKind::NotFound)?;
         Ok(record.slice((offset - start) as usize..).slice(..length))
+    }
+
+    fn get_free_bytes(&self) -> Option<u64> {
+        *self.free_bytes.lock().unwrap()
     }
 }
 
@@ -49,12 +56,12 @@ pub struct Machine {
 impl Machine {
     /// Returns the synced records.
     pub fn copy_disk(&self) -> Records {
-        self.disk.0.lock().unwrap().clone()
+        self.disk.records.lock().unwrap().clone()
     }
 
     /// Replaces the synced records, while the process is down.
     pub fn replace_disk(&mut self, records: Records) {
-        *self.disk.0.lock().unwrap() = records;
+        *self.disk.records.lock().unwrap() = records;
         self.checkpoint_offset = 0;
     }
 
@@ -62,6 +69,11 @@ impl Machine {
     pub fn get_sync_delay(&self, now: Duration) -> Duration {
         let pending_duration = (now - self.sync_start) * u32::from(self.write.is_some());
         self.last_sync_duration.max(pending_duration)
+    }
+
+    /// Sets the free space that the disk reports.
+    pub fn set_free_bytes(&mut self, byte_count: u64) {
+        *self.disk.free_bytes.lock().unwrap() = Some(byte_count);
     }
 
     /// Whether a record is being synced.
@@ -101,7 +113,7 @@ impl Machine {
         if let Some((_, offset, record)) = self.write.take_if(|write| write.0 <= now) {
             self.last_sync_duration = now - self.sync_start;
             node.handle_synced(offset + record.len() as u64);
-            let mut records = self.disk.0.lock().unwrap();
+            let mut records = self.disk.records.lock().unwrap();
             records.insert(offset, record);
             self.checkpoint_offset = node.get_checkpoint_offset();
             while records

@@ -219,3 +219,18 @@ fn the_log_on_disk_is_limited_by_age_and_by_size() {
         );
     }
 }
+
+#[test]
+fn a_full_disk_shortens_the_log_and_its_published_start() {
+    let mut cluster = Cluster::start(&[("outcome_window", ParameterValue::Integer(256))]);
+    cluster.run_commits(3000, |_| ());
+    assert_eq!(cluster.verify_log(), 1);
+    let disk_bytes = cluster.count_disk_bytes();
+    for machine in &mut cluster.simulation.machines[GROUPS[0].clone()] {
+        machine.set_free_bytes(1 << 20);
+    }
+    cluster.run_commits(1000, |_| ());
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.count_disk_bytes() < disk_bytes / 2);
+    assert!((2000..3980).contains(&cluster.verify_log()));
+}

@@ -2,7 +2,7 @@
 
 use crate::{Grant, Holder, Terms, Transfer, get_lease_key};
 use pavane::prelude::*;
-use two_phase_commit::{Commit, Condition, Key, Outcome, Plan, Write};
+use two_phase_commit::{ClientId, Commit, Condition, Key, Outcome, Plan, Write};
 
 const DATA_KEY: &str = "data";
 
@@ -134,10 +134,15 @@ fn create_transfer(
     }
 }
 
+/// Returns the client id of the writes under `token`.
+pub fn get_writer_id(token: u64) -> ClientId {
+    format!("write-{token}").into()
+}
+
 /// The write goes to every data shard, and its condition to the shard of the lease.
 fn plan_write(token: u64, request_id: u64, context: &Context) -> Plan {
     let ids = Commit {
-        client_id: format!("write-{token}").into(),
+        client_id: get_writer_id(token),
         request_id,
         conditions: Vec::new(),
         writes: Vec::new(),

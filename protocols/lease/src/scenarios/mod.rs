@@ -6,9 +6,10 @@ mod driver;
 pub use driver::{describe_system, nodes};
 
 use crate::{Grant, Grantor, Holder, LEASE_PREFIX};
-use driver::{FencedWrite, StaleToken, take_lease};
+use driver::{FencedWrite, StaleToken, get_writer_id, take_lease};
 use pavane::checker::prelude::*;
 use std::collections::BTreeSet;
+use two_phase_commit::PageLimit;
 
 const INTACT: &[Disk] = &[Disk::Intact];
 
@@ -159,6 +160,25 @@ fn check_token_order(uses: &mut TokenUses, observation: &Observation) -> Result<
     ))
 }
 
+/// In the log of the lease's shard, a transfer writes the lease and a fenced write writes nothing.
+/// Unlike [`check_token_order`], this sees expiries and releases, which grant no token.
+fn are_writes_fenced(grantor: &Grantor) -> bool {
+    let limit = PageLimit {
+        length: usize::MAX,
+        byte_count: usize::MAX,
+    };
+    let page = grantor.participant.read_log(1..u64::MAX, limit);
+    let mut writer_id = None;
+    let mut fragments = page.into_iter().flat_map(|page| page.elements);
+    fragments.all(|fragment| match fragment.entry.writes.first() {
+        Some(write) => {
+            writer_id = (write.value.is_some()).then(|| get_writer_id(fragment.entry.version));
+            true
+        }
+        None => writer_id == Some(fragment.entry.client_id),
+    })
+}
+
 /// Starts with the lease held by one user.
 fn create_scenario(name: &str, user_count: usize) -> Scenario {
     create_cluster(name, user_count, 1)
@@ -185,6 +205,9 @@ fn create_services(name: &str, data_shard_count: usize, user_kind: &str) -> Scen
             take_lease::Request { request_id: 1 },
         ))
         .add_monitor("tokens only increase along the log", check_token_order)
+        .add_node_invariant("a write commits only under the current token", |node| {
+            node.get_role::<Grantor>().is_none_or(are_writes_fenced)
+        })
         .add_node_invariant("a shard watches its leases", |node| {
             node.get_role::<Grantor>().is_none_or(|grantor| {
                 let mut keys = grantor

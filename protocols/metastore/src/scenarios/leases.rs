@@ -1,6 +1,6 @@
 //! The lease requests of gateways, and the storage nodes.
 
-use super::{create_long_key, create_plain_store};
+use super::{add_plain_nodes, create_long_key, create_scenario, lease_model};
 use crate::{
     Key, LeaseResponse, Storage, acquire_lease, assign_leases, get_holder_statistics, get_lease,
     hand_off_lease, nodes, release_assigned_leases, release_lease, renew_lease,
@@ -65,9 +65,14 @@ fn count_token_uses(count: &mut u8, observation: &Observation) -> Result<(), Str
     }
 }
 
+/// Creates a store whose lease requests must be linearizable.
+fn create_lease_store(name: &str) -> Scenario {
+    add_plain_nodes(create_scenario(name, 1), 1)
+        .require_linearizability(lease_model::create_model())
+}
+
 fn create_fleet(name: &str, handoff_interval_ms: Option<u64>) -> Scenario {
-    create_plain_store(name, 1, 1)
-        .allow_unexercised("linearizability")
+    create_lease_store(name)
         .add_nodes(nodes::storage(), 2)
         .add_setup(Setup::request(
             "gateway",
@@ -75,8 +80,10 @@ fn create_fleet(name: &str, handoff_interval_ms: Option<u64>) -> Scenario {
         ))
         .add_client(
             Client::new()
+                .send("gateway", get_lease::Request { name: NAME.into() })
                 .send("gateway", release_assigned_leases::Request {})
-                .send("gateway", get_holder_statistics::Request {}),
+                .send("gateway", get_holder_statistics::Request {})
+                .send("gateway", get_lease::Request { name: NAME.into() }),
         )
         .limit_starts("rotate_lease", 3)
         .add_monitor(
@@ -126,8 +133,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         )
         .send("gateway", create_assignment(0, None));
     vec![
-        create_plain_store("lease-requests", 1, 1)
-            .allow_unexercised("linearizability")
+        create_lease_store("lease-requests")
             .add_setup(Setup::request("gateway", create_acquisition(NAME.into())))
             .add_request("gateway", create_handoff(NAME.into()))
             .add_request("gateway", create_release(NAME.into()))
@@ -144,10 +150,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
             )
             .limit_timeouts(1)
             .add_monitor("a token is given up once", count_token_uses),
-        create_plain_store("renewal-at-old-shard", 1, 1)
+        create_lease_store("renewal-at-old-shard")
             // Only a disk that holds the position of the first token could renew it.
             .limit_starts("expire_inbox", 1)
-            .allow_unexercised("linearizability")
             .set_parameter("trusts_disks", false)
             .add_setup(Setup::request("gateway", create_acquisition(NAME.into())))
             .add_client(
@@ -172,18 +177,20 @@ pub fn list_scenarios() -> Vec<Scenario> {
                     _ => Ok(()),
                 },
             ),
-        create_plain_store("lease-contention", 1, 1)
-            .allow_unexercised("linearizability")
+        create_lease_store("lease-contention")
             .add_nodes(nodes::storage(), 1)
-            .add_request("gateway", create_acquisition(NAME.into()))
+            .add_client(
+                Client::new()
+                    .send("gateway", create_acquisition(NAME.into()))
+                    .send("gateway", get_lease::Request { name: NAME.into() }),
+            )
             .add_request("gateway", create_assignment(1, None))
             .limit_starts("rotate_lease", 1)
             .expect_response(
                 "a storage node is first",
                 |_: &acquire_lease::Request, response| *response == LeaseResponse::Conflict,
             ),
-        create_plain_store("lease-refusals", 1, 1)
-            .allow_unexercised("linearizability")
+        create_lease_store("lease-refusals")
             .add_client(invalid_requests)
             .add_monitor(
                 "an invalid acquisition is refused",

@@ -2,6 +2,7 @@
 
 mod fleet;
 mod hot_keys;
+mod lease_model;
 mod leases;
 mod whole_store;
 
@@ -324,14 +325,21 @@ fn create_store(name: &str, timeout_limit: u64) -> Scenario {
         .add_operation(|model, request: &read_log::Request, response| {
             response.is_none_or(|response| model.has_log(request.from, &response.entries))
         });
+    create_scenario(name, timeout_limit).require_linearizability(model)
+}
+
+fn create_scenario(name: &str, timeout_limit: u64) -> Scenario {
     Scenario::new(name)
         .set_parameter("timeout_limit", timeout_limit)
         .set_parameter("busy_limit", 1)
-        .require_linearizability(model)
 }
 
 fn create_plain_store(name: &str, gateway_count: usize, timeout_limit: u64) -> Scenario {
-    create_store(name, timeout_limit)
+    add_plain_nodes(create_store(name, timeout_limit), gateway_count)
+}
+
+fn add_plain_nodes(scenario: Scenario, gateway_count: usize) -> Scenario {
+    scenario
         .add_groups(nodes::shard(), SHARD_COUNT, 1)
         .add_nodes(nodes::sequencer(), 1)
         .add_nodes(nodes::gateway(), gateway_count)

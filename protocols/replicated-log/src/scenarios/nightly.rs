@@ -31,6 +31,10 @@ fn list_sizes() -> Vec<Scenario> {
     scenarios.push(create_scenario("elections-and-restarts", 13, Bounds {
         use_pre_vote: false, can_all_restart: true, ..MANY_ELECTIONS
     }));
+    // A replica with an empty disk needs a catch-up before it can request its admission.
+    scenarios.push(create_scenario("empty-rejoin", 13, Bounds {
+        elections: 1, disks: &[Disk::Empty], catch_ups: 1, ..RESTARTS
+    }));
     for size in [13, 14] {
         let cold = Bounds { writes: 1, can_all_restart: true, disks: &[Disk::Intact], ..NONE };
         // The even size also checks the log with `use_pre_vote` turned off.

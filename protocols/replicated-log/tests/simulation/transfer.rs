@@ -148,6 +148,30 @@ fn slow_leader_transfers_within_two_seconds_and_returns_when_healthy() {
 }
 
 #[test]
+fn one_slow_disk_delays_only_the_write_that_meets_the_transfer() {
+    for (slow_index, expected_term) in [(0, 2), (1, 1)] {
+        let mut cluster = start_ranked_group(3);
+        cluster.machines[slow_index].sync_latency = SECOND;
+        let mut long_latencies = Vec::new();
+        for _ in 0..1000 {
+            let start = cluster.now;
+            cluster.run_until(5 * SECOND, |cluster| {
+                cluster.find_leader().is_some_and(|(_, leader)| {
+                    let token = send_write(cluster, leader);
+                    cluster.run_until(5 * SECOND, |cluster| cluster.responses.contains_key(&token));
+                    cluster.take_response::<write::Request>(token) == Some(Ok(()))
+                })
+            });
+            long_latencies.extend(Some(cluster.now - start).filter(|&time| time >= 10 * TICK));
+        }
+        println!("slow node {slow_index}: {long_latencies:?}");
+        assert_eq!(cluster.find_leader().unwrap().0, expected_term);
+        assert!((long_latencies.len() as u64) < expected_term);
+        assert!(long_latencies.iter().all(|&time| time <= 30 * TICK));
+    }
+}
+
+#[test]
 fn slowness_that_begins_with_the_leaders_load_causes_no_transfer() {
     for slowdown in [Delay, Contention, Loss] {
         let mut cluster = start_ranked_group(5);

@@ -131,6 +131,7 @@ impl Store {
         self.contents.table.get_entry(key)
     }
 
+    /// Returns the number of keys that have a value.
     pub fn count_keys(&self) -> usize {
         self.contents.table.count_keys()
     }

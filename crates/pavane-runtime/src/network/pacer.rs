@@ -70,6 +70,8 @@ pub(crate) struct Pacer {
     share: Share,
     max_interval: Duration,
     window: Window,
+    /// Whether the last window served one client at a time.
+    is_sequential: bool,
     budget_interval: Duration,
     interval: Duration,
     /// The durations of the latest rounds, oldest first.
@@ -85,6 +87,7 @@ impl Pacer {
             share,
             max_interval,
             window: Window::default(),
+            is_sequential: true,
             budget_interval: Duration::ZERO,
             interval: Duration::ZERO,
             round_durations: Default::default(),
@@ -100,6 +103,14 @@ impl Pacer {
     /// Reading more often than writing costs few calls, because the other side's writes bound the reads.
     pub fn get_read_interval(&self) -> Duration {
         self.interval / READS_PER_INTERVAL
+    }
+
+    /// Returns the time between a loaded leader's rounds, or zero if it serves one client at a time.
+    pub fn get_round_period(&self) -> Duration {
+        match self.is_sequential {
+            true => self.interval,
+            false => self.interval.max(self.typical_round),
+        }
     }
 
     /// Returns the median time from the start of a batch's replication to its commit.
@@ -138,7 +149,9 @@ impl Pacer {
             false => interval.min(max_interval),
         };
         let (round_count, message_count) = (self.window.round_count, self.window.message_count);
-        if f64::from(message_count) < f64::from(round_count) * MIN_ROUND_MESSAGE_COUNT {
+        self.is_sequential =
+            f64::from(message_count) < f64::from(round_count) * MIN_ROUND_MESSAGE_COUNT;
+        if self.is_sequential {
             self.budget_interval = bound(self.budget_interval / 2);
             self.interval = self.budget_interval;
         } else {

@@ -67,7 +67,7 @@ impl Connections {
         }
         if has_flushed {
             self.surplus
-                .record_flush(self.now, self.pacer.get_interval());
+                .record_flush(self.now, self.pacer.get_round_period());
         }
     }
 

@@ -94,13 +94,13 @@ impl Context<'_> {
     }
 
     /// Tells the runtime that the log, which is taking a batch of the replicated role, takes the next
-    /// one after `interval` at the earliest. Until then, loaded peers hold their messages to the role.
+    /// one after `align_interval(interval)` at the earliest. Until then, loaded peers hold their messages to the role.
     pub fn announce_batch_interval(&mut self, interval: Duration) {
-        let now = self.environment.now;
+        let (now, delay) = (self.environment.now, self.align_interval(interval));
         let schedule = &mut self.environment.pacing.schedule;
         let was_idle = now > schedule.next_time.saturating_add(interval / 2);
         *schedule = BatchSchedule {
-            next_time: now.saturating_add(interval),
+            next_time: now.saturating_add(delay),
             period: if was_idle { Duration::ZERO } else { interval },
         };
     }

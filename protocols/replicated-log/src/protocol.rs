@@ -282,7 +282,7 @@ choreography! {
 
     /// Replicates what the role did since the last batch. A batch of reads has no entry.
     on condition append_batch at leader: Leader when (self.can_append(context) && !context.get_port().is_paused())
-        limit (64) interval (self.get_batch_interval(context))
+        limit (64) interval (context.align_interval(self.get_batch_interval(context)))
     {
         let append: Append = leader.(self.take_batch(context));
         call replicate(append) at leader;

@@ -31,8 +31,12 @@ const MAX_GROWTH_FACTOR: f64 = 16.0;
 /// its batches cost syncs.
 const LEADER_INTERVAL_FACTOR: u32 = 6;
 const READS_PER_INTERVAL: u32 = 2;
+/// The ratio of two adjacent intervals. An interval falls by at most one step in a window.
+const STEP_FACTOR: f64 = 0.8;
+/// A window of this length resets the interval.
+const IDLE_TIME: Duration = Duration::from_secs(1);
 /// The rounds whose median is the typical duration.
-const ROUND_SAMPLE_COUNT: usize = 15;
+const ROUND_SAMPLE_COUNT: usize = 9;
 /// The shortest duration of a round rises by this fraction in a second, so that it follows a new path.
 const BASE_DRIFT_RATE: f64 = 0.02;
 
@@ -79,6 +83,19 @@ pub(crate) struct Pacer {
     typical_round: Duration,
     /// The duration of a round that does not queue.
     base_round: Option<Duration>,
+}
+
+/// Rounds to a whole number of steps below `max_interval`, so that the leaders of a machine mostly
+/// have one period, over which their phases are spread evenly.
+fn round_interval(interval: Duration, max_interval: Duration) -> Duration {
+    if interval.is_zero() || interval >= max_interval {
+        return interval;
+    }
+    let step_count = interval
+        .div_duration_f64(max_interval)
+        .log(STEP_FACTOR)
+        .round();
+    max_interval.mul_f64(STEP_FACTOR.powf(step_count))
 }
 
 impl Pacer {
@@ -156,7 +173,12 @@ impl Pacer {
             self.interval = self.budget_interval;
         } else {
             self.budget_interval = bound(self.compute_budget_term(elapsed));
-            self.interval = bound(self.budget_interval.max(self.compute_congestion_term()));
+            let floor = match elapsed < IDLE_TIME {
+                true => self.interval.mul_f64(STEP_FACTOR),
+                false => Duration::ZERO,
+            };
+            let target = self.budget_interval.max(self.compute_congestion_term());
+            self.interval = bound(round_interval(target.max(floor), max_interval));
         }
         let drift = 1.0 + BASE_DRIFT_RATE * elapsed.as_secs_f64();
         self.base_round =
@@ -178,8 +200,8 @@ impl Pacer {
         let load = machine_load.max(call_rate / THREAD_CALL_RATE);
         if load <= 1.0 {
             // A stall looks like idleness, and the backlog after it needs the interval most.
-            let floor = if elapsed < Duration::from_secs(1) {
-                0.75
+            let floor = if elapsed < IDLE_TIME {
+                STEP_FACTOR
             } else {
                 0.0
             };
@@ -291,7 +313,7 @@ mod tests {
     fn leaders_that_share_a_machine_take_fewer_batches() {
         assert_eq!(simulate_rounds(&mut create_pacer(32.0, 1.0), 12, 1_000), 0);
         let interval_us = simulate_rounds(&mut create_pacer(0.5, 64.0), 12, 1_000);
-        assert!((9_000..11_000).contains(&interval_us), "{interval_us}");
+        assert!((9_000..12_000).contains(&interval_us), "{interval_us}");
     }
 
     #[test]

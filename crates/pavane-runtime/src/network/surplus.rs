@@ -11,12 +11,12 @@ use std::time::Duration;
 /// The output to the surplus is held for this many batch intervals.
 const HOLD_INTERVAL_COUNT: u32 = 8;
 /// Well below any election timeout.
-const MAX_HOLD: Duration = Duration::from_millis(60);
+const MAX_HOLD: Duration = Duration::from_millis(100);
 /// A round is late after this multiple of the typical duration.
 const LATE_ROUND_FACTOR: u32 = 2;
-/// One in this many rounds may be bypassed, so that a slowdown of all replicas adds few syncs.
-const BYPASS_COST: u32 = 5;
-const MAX_BYPASS_CREDIT: u32 = 4 * BYPASS_COST;
+/// One in this many rounds may be bypassed in vain, so that a slowdown of all replicas adds few syncs.
+const BYPASS_COST: u32 = 50;
+const MAX_BYPASS_CREDIT: u32 = 2 * BYPASS_COST;
 
 struct Follower {
     node_index: usize,
@@ -48,6 +48,7 @@ impl SurplusReplicas {
             })
             .collect();
         self.needed_count = None;
+        self.bypass_credit = MAX_BYPASS_CREDIT;
     }
 
     pub fn stop_leading(&mut self) {
@@ -77,6 +78,13 @@ impl SurplusReplicas {
             .iter()
             .filter(|follower| follower.has_answered)
             .count();
+        if self
+            .followers
+            .iter()
+            .any(|follower| !follower.is_surplus && !follower.has_answered)
+        {
+            self.bypass_credit = self.bypass_credit.max(BYPASS_COST);
+        }
         let needed_count = answer_count.min(self.needed_count.unwrap_or(usize::MAX));
         self.needed_count = Some(needed_count);
         self.followers
@@ -160,7 +168,7 @@ mod tests {
     fn only_the_needed_followers_get_every_round() {
         assert_eq!(
             run_rounds(&mut create_leader(), 0..60, 10, &[]),
-            ([60, 60, 10, 10], Duration::ZERO)
+            ([60, 60, 8, 8], Duration::ZERO)
         );
     }
 
@@ -174,18 +182,18 @@ mod tests {
         );
         assert_eq!(
             run_rounds(&mut surplus, 8..68, 10, &[1]),
-            ([9, 60, 60, 9], Duration::ZERO)
+            ([7, 60, 60, 7], Duration::ZERO)
         );
     }
 
     #[test]
-    fn slowdown_of_all_followers_bypasses_a_fifth_of_the_rounds() {
+    fn slowdown_of_all_followers_bypasses_few_rounds() {
         let mut surplus = create_leader();
         for start in (0..100).map(|round| Duration::from_millis(10 * round)) {
             surplus.begin_round(start, ROUND);
             surplus.record_flush(start + 3 * ROUND, Duration::from_millis(10));
         }
-        assert_eq!(surplus.bypass_count, 20);
+        assert_eq!(surplus.bypass_count, 3);
     }
 
     #[test]

@@ -35,7 +35,7 @@ choreography! {
         expiry_timers: Timers<Key>,
     }
 
-    /// Batches the renewals of holders. Each role that includes a [`Coordinator`] must include it too.
+    /// Batches the renewals of holders. Each role that includes a `Coordinator` must include it too.
     role Relay[] {
         /// The rounds that still take renewals, by their delay in milliseconds.
         open_rounds: BTreeMap<u64, OpenRound>,

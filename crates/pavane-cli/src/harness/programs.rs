@@ -45,8 +45,18 @@ impl Harness<'_> {
         )
     }
 
+    /// Returns the arguments of cargo for executables that never call the checker, which a workspace may
+    /// optimize for its tests. Other profiles share the checker's build with `pavane check`.
+    fn list_node_arguments() -> [String; 1] {
+        ["--config=profile.dev.package.pavane-checker.opt-level=0".to_owned()]
+    }
+
     fn describe_system(&self) -> Result<Description> {
-        let artifacts = self.build_program("describe", DESCRIBE_SOURCE.to_owned(), &[])?;
+        let artifacts = self.build_program(
+            "describe",
+            DESCRIBE_SOURCE.to_owned(),
+            &Self::list_node_arguments(),
+        )?;
         let path = &artifacts.executables["describe"];
         let create_message =
             || format!("cannot read the description that {} prints", path.display());
@@ -82,7 +92,10 @@ pub fn build_nodes(
         (format!("node-{kind}"), format_main(&call) + ALLOCATOR)
     };
     let built_paths = harness
-        .build_programs(&kinds.iter().map(create_source).collect(), &[])?
+        .build_programs(
+            &kinds.iter().map(create_source).collect(),
+            &Harness::list_node_arguments(),
+        )?
         .executables;
     let mut paths = BTreeMap::new();
     for kind in kinds {

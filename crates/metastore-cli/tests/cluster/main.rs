@@ -5,6 +5,8 @@ mod client_errors;
 mod commands;
 mod contact;
 mod durability;
+#[path = "../executables/mod.rs"]
+mod executables;
 mod http;
 mod leadership;
 mod leases;

@@ -1,11 +1,10 @@
 //! Starts and operates clusters through the `pavane` and `metastore` commands.
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{Command, Output};
-use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use metastore::compute_shard_index;
@@ -13,42 +12,12 @@ use metastore_cli::{Gateways, StoreClient};
 use serde_json::Value;
 use tempfile::TempDir;
 
+use crate::executables::{METASTORE_PATH, PAVANE_PATH, PROFILE};
+
 /// The shard count of `small.toml`.
 pub const SHARD_COUNT: usize = 4;
-const METASTORE_PATH: &str = env!("CARGO_BIN_EXE_metastore");
-const PROFILE: &str = if cfg!(debug_assertions) {
-    "dev"
-} else {
-    "release"
-};
 /// Generous, since it only bounds a failing test.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
-
-/// Cargo builds only this package's executables for its tests.
-static PAVANE_PATH: LazyLock<PathBuf> = LazyLock::new(|| {
-    let arguments = [
-        "build",
-        "--quiet",
-        "--package",
-        "pavane-cli",
-        "--profile",
-        PROFILE,
-    ];
-    // Build scripts watch the package variables of a test, and would rebuild their dependents.
-    let variables = std::env::vars_os().filter(|(name, _)| {
-        let name = name.to_string_lossy();
-        !name.starts_with("CARGO_PKG_") && !name.starts_with("CARGO_MANIFEST_")
-    });
-    expect_success(
-        Command::new(env!("CARGO"))
-            .args(arguments)
-            .env_clear()
-            .envs(variables)
-            .output()
-            .unwrap(),
-    );
-    Path::new(METASTORE_PATH).with_file_name("pavane")
-});
 
 pub fn get_protocol_path(relative_path: &str) -> String {
     format!(
@@ -86,10 +55,25 @@ pub fn list_keys_by_shard(prefix: &str) -> [String; SHARD_COUNT] {
     })
 }
 
+/// A cluster has about 20 processes, so one runs for each 8 cores, even across test processes.
+fn acquire_cluster_lock() -> File {
+    let lock_count = (std::thread::available_parallelism().unwrap().get() / 8).max(1);
+    loop {
+        for index in 0..lock_count {
+            let directory = env!("CARGO_TARGET_TMPDIR");
+            let file = File::create(format!("{directory}/metastore-cluster-{index}.lock")).unwrap();
+            match file.try_lock() {
+                Err(TryLockError::WouldBlock) => {}
+                result => return result.map(|()| file).unwrap(),
+            }
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
 /// A running cluster, which is stopped and deleted on drop.
 pub struct Cluster {
     directory: TempDir,
-    /// One cluster has about 20 processes, so tests take turns, even across test processes.
     _lock: File,
 }
 
@@ -106,14 +90,8 @@ impl Cluster {
 
     /// Returns a cluster whose directory is empty.
     pub fn create_empty() -> Self {
-        let lock = File::create(concat!(
-            env!("CARGO_TARGET_TMPDIR"),
-            "/metastore-cluster.lock"
-        ))
-        .unwrap();
-        lock.lock().unwrap();
         Self {
-            _lock: lock,
+            _lock: acquire_cluster_lock(),
             directory: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
         }
     }

@@ -58,7 +58,7 @@ fn write_files(path: &Path, data: &[u8]) {
         }
         let segment = segments.last_mut().unwrap();
         let header = BatchHeader::deserialize(&mut element).unwrap_or_default();
-        let sector_count = 8 - usize::from(tag >> 3 & 7);
+        let sector_count = 8 - (tag >> 3 & 7);
         let mut block = create_block(segment.len(), sector_count, header, element);
         match tag >> 1 & 3 {
             1 => block[sector_count * SECTOR_BYTES / 2..].fill(0),

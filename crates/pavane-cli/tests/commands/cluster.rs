@@ -110,8 +110,8 @@ fn failed_start_names_its_cause() {
             "local.toml:11: unknown parameter `write_timout`",
         ),
         (
-            "\"120s\"",
-            "true",
+            "write_timeout = \"120s\"",
+            "write_timeout = true",
             "local.toml:11: parameter `write_timeout` has another type",
         ),
     ] {

@@ -1,10 +1,11 @@
 //! Runs a cluster through `pavane cluster`, with `disk_shim.c` loaded into every node.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex};
 
 use serde::Deserialize;
 use tempfile::TempDir;
@@ -77,6 +78,8 @@ pub struct Cluster {
     tls_config: Option<Arc<rustls::ClientConfig>>,
     /// The nodes as they were before their first start.
     pub nodes: Vec<Node>,
+    /// The address of each node in the latest status. A move changes it.
+    addresses: Mutex<BTreeMap<String, SocketAddr>>,
     /// Whether the recording clients alone can fill a gateway's `request_limit`.
     pub has_low_request_limit: bool,
 }
@@ -89,6 +92,7 @@ impl Cluster {
             directory: tempfile::tempdir_in(parent_directory).unwrap(),
             tls_config: None,
             nodes: Vec::new(),
+            addresses: Mutex::default(),
             has_low_request_limit: false,
         };
         let directory = cluster.get_directory().to_owned();
@@ -145,7 +149,8 @@ impl Cluster {
     }
 
     pub fn create_connection(&self, node: &Node) -> Connection {
-        Connection::new(node.http_address, self.tls_config.clone())
+        let address = self.addresses.lock().unwrap()[&node.name];
+        Connection::new(address, self.tls_config.clone())
     }
 
     pub fn list_gateways(&self) -> Vec<&Node> {
@@ -180,7 +185,12 @@ impl Cluster {
     pub fn query_status(&self, arguments: &[&str]) -> Vec<Node> {
         let output = run_command(self.create_command("status").arg("--json").args(arguments));
         let mut status: serde_json::Value = serde_json::from_str(&output).unwrap();
-        serde_json::from_value(status["nodes"].take()).unwrap()
+        let nodes: Vec<Node> = serde_json::from_value(status["nodes"].take()).unwrap();
+        let addresses = nodes
+            .iter()
+            .map(|node| (node.name.clone(), node.http_address));
+        self.addresses.lock().unwrap().extend(addresses);
+        nodes
     }
 }
 

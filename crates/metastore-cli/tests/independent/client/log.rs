@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use rand::Rng;
 use serde::Deserialize;
 use serde_json::json;
 
@@ -83,6 +84,16 @@ impl Client<'_> {
             }
             Err(failure) => failure == Failure::Expired,
         }
+    }
+
+    /// Reads a page at any retained position, which a leader may have to load from its disk.
+    pub fn read_random_log_page(&mut self) {
+        let positions = self.get_log_bounds();
+        let from = self.random.random_range(positions.start..=positions.end);
+        self.run.retry_until_success("read_log", |timeout| {
+            let result = self.read_log_page(0, from..from + 200, timeout);
+            matches!(result, Ok(_) | Err(Failure::Expired)).then_some(())
+        });
     }
 
     pub fn read_retained_log(&mut self) {

@@ -2,6 +2,7 @@
 
 mod crashes;
 mod disk;
+mod operations;
 mod partitions;
 
 use std::collections::BTreeSet;
@@ -52,13 +53,21 @@ pub enum Fault {
     ColdRestart,
     /// The same, and the targets return with empty disks.
     ColdRestartWithDiskLoss,
+    /// Restarts the targets one at a time with SIGTERM, so that a leader transfers its leadership.
+    RollingRestart,
+    /// Stops every node with SIGTERM, and starts it again.
+    Shutdown,
+    /// Moves one target of each group to a new port.
+    Move,
+    /// A `RollingRestart` and a `Kill`, while many transactions write the same keys at once.
+    HotKeys,
 }
 
 /// Each cycle starts with these. After the loss of a commit the store may stop answering, so the fault
 /// that proves such a loss comes before the other power losses.
 const FIRST_FAULTS: [Fault; 2] = [Fault::ColdRestart, Fault::PowerLossAfterPut];
 /// The other faults of a cycle, which run in random order.
-const SHUFFLED_FAULTS: [Fault; 17] = [
+const SHUFFLED_FAULTS: [Fault; 21] = [
     Fault::Kill,
     Fault::Pause,
     Fault::Partition,
@@ -76,6 +85,10 @@ const SHUFFLED_FAULTS: [Fault; 17] = [
     Fault::PowerLoss("shard"),
     Fault::PowerLoss("sequencer"),
     Fault::ColdRestartWithDiskLoss,
+    Fault::RollingRestart,
+    Fault::Shutdown,
+    Fault::Move,
+    Fault::HotKeys,
 ];
 
 pub struct Nemesis<'a> {
@@ -166,11 +179,19 @@ impl<'a> Nemesis<'a> {
             Fault::ColdRestart | Fault::ColdRestartWithDiskLoss => {
                 self.run_cold_restart(fault, &targets);
             }
+            Fault::RollingRestart => self.run.cluster.apply_action("restart", targets),
+            Fault::Shutdown => {
+                self.run.cluster.apply_action("down", []);
+                self.run.cluster.apply_action("up", []);
+            }
+            Fault::Move => self.run_move(targets),
+            Fault::HotKeys => self.run_hot_keys(&targets),
         }
         // The reads go first, since a commit could hide that an earlier one was lost.
         self.run_probes(Client::read_at_all_gateways);
         self.commit_on_all_shards();
         self.run_probes(Client::read_at_all_gateways);
+        self.run_probes(|probe, _| probe.read_random_log_page());
     }
 
     /// Returns up to [`MAX_TARGET_GROUP_COUNT`] of the groups of `nodes`, in random order.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rcgen::{
@@ -23,6 +23,8 @@ use crate::config::{ConfigError, write_file_atomically};
 
 const AUTHORITIES_FILE: &str = "ca.pem";
 const AUTHORITY_KEY_FILE: &str = "ca.key";
+/// Holds all new files until each is written, so that a crash cannot separate a key from its certificate.
+const PENDING_FILE: &str = "pending.json";
 const FILE_NAMES: [&str; 6] = [
     AUTHORITIES_FILE,
     AUTHORITY_KEY_FILE,
@@ -59,11 +61,20 @@ fn create_authority_parameters(key: &KeyPair) -> CertificateParams {
 }
 
 impl Certificates {
-    /// Reads the files that `directory` has and this user may read.
+    /// Reads the files that `directory` has and this user may read, after it completes an interrupted [`Self::save`].
     pub fn load(directory: &Path) -> Result<Self, ConfigError> {
         let lock = File::open(directory).map_err(|error| ConfigError::from_io(directory, error))?;
         // A file system without locks is usable, as long as no renewal is in progress.
         _ = lock.lock_shared();
+        let pending_path = directory.join(PENDING_FILE);
+        if pending_path.exists()
+            && lock.lock().is_ok()
+            && let Ok(bytes) = fs::read(&pending_path)
+        {
+            serde_json::from_slice::<Self>(&bytes)
+                .map_err(|error| ConfigError::from_message(&pending_path, error))?
+                .write_pending_files(directory)?;
+        }
         let read_file = |name: &str| {
             Some((
                 name.to_owned(),
@@ -84,15 +95,28 @@ impl Certificates {
             handle.lock().map(|()| handle)
         };
         let _lock = lock_directory().map_err(|error| ConfigError::from_io(directory, error))?;
-        for name in FILE_NAMES {
-            let path = directory.join(name);
-            if let Some(text) = self.0.get(name)
-                && fs::read_to_string(&path).ok().as_ref() != Some(text)
-            {
-                write_file_atomically(&path, text.as_bytes(), 0o600)?;
-            }
+        if self.list_changed_files(directory).next().is_none() {
+            return Ok(());
         }
-        Ok(())
+        let bytes = serde_json::to_vec(self).expect("the file names are strings");
+        write_file_atomically(&directory.join(PENDING_FILE), &bytes, 0o600)?;
+        self.write_pending_files(directory)
+    }
+
+    fn list_changed_files(&self, directory: &Path) -> impl Iterator<Item = (PathBuf, &String)> {
+        (FILE_NAMES.into_iter())
+            .filter_map(|name| Some((directory.join(name), self.0.get(name)?)))
+            .filter(|(path, text)| fs::read_to_string(path).ok().as_ref() != Some(text))
+    }
+
+    /// The caller has locked `directory`.
+    fn write_pending_files(&self, directory: &Path) -> Result<(), ConfigError> {
+        for (path, text) in self.list_changed_files(directory) {
+            write_file_atomically(&path, text.as_bytes(), 0o600)?;
+        }
+        (fs::remove_file(directory.join(PENDING_FILE)))
+            .and_then(|()| File::open(directory)?.sync_all())
+            .map_err(|error| ConfigError::from_io(directory, error))
     }
 
     fn parse_file<T: PemObject>(&self, name: &str) -> Result<Vec<T>, String> {

@@ -42,8 +42,8 @@ pub struct NodeDescription {
     pub placement: Placement,
     /// Its build.
     pub build: BuildDescription,
-    /// Whether its write-ahead log was empty when the process started.
-    pub has_started_empty: bool,
+    /// Whether the replica has not voted since a start with an empty directory.
+    pub has_incomplete_log: bool,
     /// The result of [`ControlRequest::CheckStorage`].
     pub storage_conflicts: Vec<StorageConflict>,
 }

@@ -81,11 +81,7 @@ pub(crate) fn recover_node(
             starts_at_checkpoint,
         );
         node.set_disk(Box::new(disk));
-        let is_log_empty = writer.get_end_offset() == 0;
-        let recovery = history.describe_recovery(is_log_empty);
-        if !is_log_empty {
-            history.mark_stored()?;
-        }
+        let recovery = history.record_start(writer.get_end_offset() == 0)?;
         // A log decides itself whether its other replicas still have the data.
         let has_lost_data = recovery.has_lost_disk
             && !recovery.accepts_loss
@@ -155,6 +151,8 @@ pub(crate) struct Storage {
     /// The record that the next poll writes on the calling thread.
     inline_append: Option<Append>,
     is_writing: bool,
+    /// Whether the node was a voting replica when its changes were last taken.
+    was_voting: bool,
     /// The start of the latest record.
     write_start: Instant,
     last_duration: Duration,
@@ -183,6 +181,7 @@ impl Storage {
             thread: Some(thread),
             inline_append: None,
             is_writing: false,
+            was_voting: false,
             write_start: Instant::now(),
             last_duration: Duration::ZERO,
         })
@@ -195,15 +194,28 @@ impl Storage {
             Some(append) => append.write_record(&self.writer)?,
             None => match self.completions.try_recv() {
                 Ok(result) => result?,
-                Err(mpsc::TryRecvError::Empty) => return Ok(None),
+                Err(mpsc::TryRecvError::Empty) => return self.record_voting().map(|()| None),
                 Err(mpsc::TryRecvError::Disconnected) => return Err(NodeError::Panicked),
             },
         };
         self.is_writing = false;
         self.last_duration = completion.duration;
         self.history.mark_stored()?;
+        self.record_voting()?;
         node.handle_synced(completion.end_offset);
         Ok(Some(completion))
+    }
+
+    fn record_voting(&mut self) -> Result<(), NodeError> {
+        if self.was_voting && !self.is_writing {
+            self.history.mark_voting()?;
+        }
+        Ok(())
+    }
+
+    /// See [`DiskHistory::is_incomplete`].
+    pub fn is_incomplete(&self) -> bool {
+        self.history.is_incomplete()
     }
 
     /// Starts writing the changes of `node`, unless a record is in progress. A record of at most
@@ -212,6 +224,7 @@ impl Storage {
         if self.is_writing {
             return;
         }
+        self.was_voting = node.get_voting() == Some(true) && node.get_port().is_some();
         // Read before `take_write`, so that they depend on synced records only.
         let retained_offset = node.get_retained_offset();
         let checkpoint_offset = node.get_checkpoint_offset();

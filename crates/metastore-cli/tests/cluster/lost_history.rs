@@ -363,3 +363,19 @@ fn backup_under_load_is_consistent_and_no_restore_repeats_a_token() {
         last_version = store.write_keys("discarded");
     }
 }
+
+#[test]
+fn directories_that_are_copied_back_by_hand_repeat_no_token() {
+    let store = Store::start();
+    store.write_keys("copied");
+    store.restart_nodes("", |name| store.copy_node(name, "nodes", "old"));
+    store.wait_for_service();
+    for _ in 0..2 {
+        let version = store.write_keys("discarded");
+        store.restart_nodes("", |name| store.copy_node(name, "old", "nodes"));
+        store.wait_for_service();
+        assert_eq!(store.read_values(), ["copied"; 4]);
+        let token = store.acquire_lease("");
+        assert!(token > version, "token {token} follows version {version}");
+    }
+}

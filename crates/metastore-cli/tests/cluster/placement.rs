@@ -481,3 +481,100 @@ fn status_has_the_gauges_of_roles_and_the_leaders_of_each_machine() {
     assert_eq!(sum_gauge("global_log_next_position"), 41);
     assert!(sum_gauge("log_last_index") > 40);
 }
+
+impl Machines {
+    fn stop_machines(&self, names: &[&str]) {
+        for name in names {
+            self.run_pavane(name, "down");
+        }
+    }
+
+    /// Starts machines 1 to 3 in `directories`, expects the groups to refuse, and stops them.
+    fn expect_lost_data(&self, directories: [&str; 3]) {
+        for (directory, machine) in directories.iter().zip(["m1", "m2", "m3"]) {
+            self.distribute_files(directory);
+            self.run_pavane(directory, &format!("up --machine {machine}"));
+        }
+        wait_until(|| {
+            assert_ne!(self.get_fields("state")["shard-0-0"], "serving");
+            let problem = self.get_fields("problem")["shard-0-0"].to_string();
+            problem.contains("its stored data is lost")
+        });
+        self.stop_machines(&directories);
+    }
+}
+
+#[test]
+fn exchanged_disks_and_hosts_without_the_moved_data_start_no_new_store() {
+    let machines = Machines::start("");
+    machines.stop_machines(&["m1", "m2", "m3"]);
+    machines.expect_refusal("m3", "up", "pass --machine");
+    machines.expect_lost_data(["m2", "m3", "m1"]);
+
+    let path = machines.get_path("topology.toml");
+    fs::write(
+        &path,
+        format_topology(&[1, 2, 3]).replace("127.0.0.", "127.0.1."),
+    )
+    .unwrap();
+    let mut command = machines.create_command(OPERATOR, "init --data-moved");
+    command
+        .arg("--topology")
+        .arg(path)
+        .arg("--executables")
+        .arg(machines.get_path("operator/bin"));
+    expect_success(command.output().unwrap());
+    machines.expect_lost_data(["m4", "m5", "m6"]);
+
+    machines.start_machines(&["m1", "m2", "m3"]);
+    machines.verify_keys();
+}
+
+#[test]
+fn backups_on_the_wrong_machines_start_no_new_store() {
+    let machines = Machines::start("");
+    machines.stop_machines(&["m1", "m2", "m3"]);
+    for (source, destination) in [("m1", "m5"), ("m2", "m6"), ("m3", "m4")] {
+        let backup_path = machines.get_path(&format!("backup-{source}"));
+        for (machine, action) in [(source, "backup"), (destination, "restore")] {
+            let mut command = machines.create_command(machine, action);
+            expect_success(command.arg(&backup_path).output().unwrap());
+        }
+    }
+    machines.expect_lost_data(["m4", "m5", "m6"]);
+}
+
+#[test]
+fn emptied_disk_is_not_trusted_after_a_second_restart() {
+    let machines = Machines::start("");
+    expect_success(machines.run_init(&format_topology(&[1, 2, 3, 4])));
+    machines.distribute_files("m4");
+    machines.stop_machines(&["m2"]);
+    machines.commit_keys(10);
+    machines.stop_machines(&["m1", "m3"]);
+    fs::remove_dir_all(machines.get_path("m1/nodes")).unwrap();
+    machines.run_pavane("m2", "up --machine m2");
+    for _ in 0..2 {
+        machines.run_pavane("m1", "up --machine m1");
+        machines.expect_refusal("m4", "replace m3 --trust-disks", "run with stored data");
+        machines.stop_machines(&["m1"]);
+    }
+    machines.start_machines(&["m1", "m3"]);
+    machines.verify_keys();
+}
+
+#[test]
+fn renewal_that_ends_between_a_certificate_and_its_key_is_completed() {
+    let machines = Machines::start("tls = true\n");
+    // The nodes of m3 cannot create this temporary file, and so write only node.pem.
+    let temporary_path = machines.get_path("m3/tls/node.key.tmp");
+    fs::create_dir(&temporary_path).unwrap();
+    machines.expect_refusal(OPERATOR, "certificates renew", "did not install");
+    machines.stop_machines(&["m3"]);
+    fs::remove_dir(&temporary_path).unwrap();
+    machines.expect_refusal(OPERATOR, "certificates install", "pass --skip-unreachable");
+    machines.run_pavane(OPERATOR, "certificates install --skip-unreachable");
+    machines.run_pavane("m3", "up --machine m3");
+    machines.run_pavane(OPERATOR, "status --wait");
+    machines.verify_keys();
+}

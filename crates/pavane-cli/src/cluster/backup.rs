@@ -17,6 +17,7 @@ use crate::output::{format_count, print_line};
 const FORMAT_VERSION: u32 = 1;
 /// Written last, so that an interrupted backup has none.
 const INDEX_NAME: &str = "backup.json";
+const STAGING_NAME: &str = "restoring";
 /// What a machine needs besides the manifest and its nodes' directories.
 const INSTALLED_DIRECTORIES: [&str; 2] = ["bin", "tls"];
 
@@ -204,8 +205,11 @@ pub fn restore_backup(directory: ClusterDirectory, backup_path: &Path) -> Result
     let root = &directory.get_root().to_owned();
     create_private_directory(root)?;
     let _lock = lock_directory(root)?;
+    // An interrupted restore leaves it behind.
+    _ = fs::remove_dir_all(root.join(STAGING_NAME));
     let staging_directory = tempfile::Builder::new()
-        .prefix("restoring-")
+        .prefix(STAGING_NAME)
+        .rand_bytes(0)
         .tempdir_in(root)?;
     let staging = ClusterDirectory::new(staging_directory.path());
     update_file(

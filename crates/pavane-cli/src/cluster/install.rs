@@ -114,7 +114,7 @@ impl InstallArguments {
         let mut previous = Cluster::find(&directory)?;
         let survey = previous.as_mut().map(survey_stored_cluster).transpose()?;
         let previous_manifest = previous.as_ref().map(|cluster| &cluster.manifest);
-        let manifest = match topology {
+        let mut manifest = match topology {
             Some(mut topology) => {
                 let descriptions = build.descriptions.values();
                 topology.scalable_kinds = descriptions
@@ -135,7 +135,14 @@ impl InstallArguments {
                     || previous.list_answering_nodes(survey).is_empty(),
                 "nodes with and without TLS cannot connect; run `pavane cluster down` before `tls` changes"
             );
-            relocation::verify_new_addresses(previous, survey, &manifest, &build, self.data_moved)?;
+            let moved_names = relocation::verify_new_addresses(
+                previous,
+                survey,
+                &manifest,
+                &build,
+                self.data_moved,
+            )?;
+            manifest.nodes_with_moved_data.extend(moved_names);
             certificates::cover_new_hosts(previous, &manifest, &build)?;
         }
 
@@ -146,6 +153,7 @@ impl InstallArguments {
                 != Manifest {
                     nodes,
                     machines,
+                    nodes_with_moved_data: manifest.nodes_with_moved_data.clone(),
                     ..previous.clone()
                 }
         });

@@ -371,6 +371,9 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
         } => {
             let cluster = install.install_cluster(directory.resolve_directory()?)?;
             let nodes = cluster.select_local_nodes(machine.as_deref())?;
+            if machine.is_none() {
+                start::verify_implicit_machines(&cluster, &nodes)?;
+            }
             // The other machines may be started later, so their groups cannot be awaited.
             let is_whole_cluster = nodes.len() == cluster.manifest.nodes.len();
             let goal = if is_whole_cluster {

@@ -48,14 +48,15 @@ fn can_copy_data(build: &Build, replicas: &[NodeReport]) -> bool {
 }
 
 /// Verifies that the new addresses in `manifest` cost no group its majority, and no node its data.
-/// `survey` describes the nodes of `previous`.
+/// `survey` describes the nodes of `previous`. Returns the nodes whose data the operator has moved.
 pub fn verify_new_addresses(
     previous: &Cluster,
     survey: &Survey,
     manifest: &Manifest,
     build: &Build,
     is_data_moved: bool,
-) -> Result<()> {
+) -> Result<BTreeSet<String>> {
+    let mut moved_names = BTreeSet::new();
     let (mut changed_names, mut empty_names) = (BTreeSet::new(), BTreeSet::new());
     let pairs = previous.manifest.nodes.iter().zip(&manifest.nodes);
     for (old, new) in pairs {
@@ -66,9 +67,14 @@ pub fn verify_new_addresses(
             || previous.directory.get_node_directory(&new.name).exists() && new.is_local();
         let is_other_host =
             old.get_host() != new.get_host() || old.machine.is_some() != new.machine.is_some();
-        if is_other_host && has_stored_data(build, &new.kind) && !is_data_moved && !has_local_data()
-        {
-            empty_names.insert(&new.name);
+        if is_other_host && has_stored_data(build, &new.kind) {
+            if is_data_moved {
+                // A node of an unknown build may store nothing, and would then refuse to serve.
+                let has_log = new.group.is_some() || build.descriptions.contains_key(&new.kind);
+                moved_names.extend(has_log.then(|| new.name.clone()));
+            } else if !has_local_data() {
+                empty_names.insert(&new.name);
+            }
         }
     }
     for replicas in survey.reports.chunk_by(is_same_group) {
@@ -82,12 +88,12 @@ pub fn verify_new_addresses(
             ensure!(
                 can_copy_data(build, replicas) && verify_majorities(replicas, is_empty).is_ok(),
                 "the topology gives node `{0}` another host, and no voting majority can supply its data there; \
-                 pass --data-moved if that host has nodes/{0}, or if the cluster has never run",
+                 pass --data-moved if that host has nodes/{0}. If the cluster has never run, delete its directory instead",
                 replica.name
             );
         }
     }
-    Ok(())
+    Ok(moved_names)
 }
 
 /// Verifies that a majority of `replicas` answer and have stored data, and that `name` is not voting.
@@ -107,7 +113,7 @@ fn verify_surviving_disks(cluster: &Cluster, replicas: &[NodeReport], name: &str
     let disk_count = (replicas.iter().zip(responses))
         .filter(|(replica, response)| {
             replica.counts_in_quorums()
-                || response.as_ref().is_ok_and(|node| !node.has_started_empty)
+                || response.as_ref().is_ok_and(|node| !node.has_incomplete_log)
         })
         .count();
     ensure!(
@@ -142,7 +148,7 @@ impl MoveArguments {
             );
             ensure!(
                 !has_stored_data(&build, kind) || can_copy_data(&build, replicas),
-                "node `{name}` has the only copy of its data; stop it, copy nodes/{name} to the new host, \
+                "node `{name}` has the only copy of its data; stop it, move nodes/{name} to the new host, \
                  change its machine's `host`, and run `pavane cluster init --data-moved`"
             );
             if let Err(error) = verify_majorities(replicas, is_moved) {

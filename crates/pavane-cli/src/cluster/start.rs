@@ -1,5 +1,6 @@
 //! Starts nodes and waits for them.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::net::TcpListener;
@@ -52,6 +53,33 @@ fn verify_file_limit(cluster: &Cluster) -> Result<()> {
          raise it with `ulimit -n` as root, `nofile` in /etc/security/limits.conf, or `LimitNOFILE` in a systemd unit",
         format_count(node_count, "node")
     );
+    Ok(())
+}
+
+/// Several machines may share this host and have a directory each. Verifies that `nodes` has no replica
+/// which took part in its group's bootstrap from another directory, and would start empty in this one.
+pub fn verify_implicit_machines(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
+    let mut stored_machines = BTreeSet::new();
+    let mut bootstrapped_groups = BTreeSet::new();
+    for node in nodes {
+        let marker = cluster.directory.load_storage_marker(&node.name)?;
+        if marker.is_some() || cluster.directory.get_node_directory(&node.name).exists() {
+            stored_machines.insert(&node.machine);
+        }
+        if marker.is_some_and(|marker| marker.has_voted) {
+            bootstrapped_groups.insert(&node.group);
+        }
+    }
+    for node in nodes {
+        ensure!(
+            node.generation > 0
+                || stored_machines.contains(&node.machine)
+                || !bootstrapped_groups.contains(&node.group),
+            "{} has the data of other machines than that of node `{}`; pass --machine",
+            cluster.directory.get_root().display(),
+            node.name
+        );
+    }
     Ok(())
 }
 

@@ -1,6 +1,6 @@
 //! The resolved form of a topology, which every node and client of a cluster reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::{ToSocketAddrs, UdpSocket};
 
@@ -113,6 +113,9 @@ pub struct Manifest {
     /// The machines, including those without a node.
     #[serde(default)]
     pub machines: Vec<MachineSpec>,
+    /// The nodes whose data the operator has copied to another host. They never start as new ones.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub nodes_with_moved_data: BTreeSet<String>,
     /// The nodes. Those of one group are adjacent. Stored data refers to nodes by index, so the list
     /// only grows, at its end.
     pub nodes: Vec<NodeEntry>,
@@ -145,6 +148,9 @@ impl Manifest {
                 .map(|spec| (spec.kind.clone(), spec.runtime.clone()))
                 .collect(),
             machines: topology.machines.clone(),
+            nodes_with_moved_data: previous
+                .map(|manifest| manifest.nodes_with_moved_data.clone())
+                .unwrap_or_default(),
             nodes,
         })
     }

@@ -24,8 +24,12 @@ struct Versioned<T> {
 pub struct StorageMarker {
     /// The cluster of the data.
     pub cluster_id: ClusterId,
-    /// The time of the last [`RestoreMarker`] with which the node stored data, or 0.
+    /// The time of the last [`RestoreMarker`] or copied directory with which the node stored data, or 0.
     pub restore_time_ms: u64,
+    /// Identifies the directory of the node's last start. A copy of it has another stamp.
+    pub start_stamp: Option<u64>,
+    /// Whether the node has ever voted, which implies that its group was bootstrapped.
+    pub has_voted: bool,
 }
 
 /// States that an operator has restored a node's directory, or has accepted it as it is.

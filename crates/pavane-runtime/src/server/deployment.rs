@@ -23,7 +23,6 @@ pub(super) struct Deployment {
     pub placement: Placement,
     pub build: BuildDescription,
     pub certificates: Option<Certificates>,
-    has_started_empty: bool,
     /// The reason for which the node must exit.
     pub failure: Option<ConfigError>,
 }
@@ -84,18 +83,12 @@ impl Deployment {
             build: BuildDescription::new(system, kind),
             certificates: manifest.tls.then(load_certificates).transpose()?,
             manifest,
-            has_started_empty: false,
             failure: None,
         })
     }
 
     /// Records the placement in the directory of `node`, which this process has locked.
-    pub fn record_start(
-        &mut self,
-        node: &NodeEntry,
-        is_log_empty: bool,
-    ) -> Result<(), ConfigError> {
-        self.has_started_empty = is_log_empty;
+    pub fn record_start(&mut self, node: &NodeEntry) -> Result<(), ConfigError> {
         if self.build.has_durable_state {
             self.directory
                 .save_manifest_copy(&node.name, &self.manifest)?;
@@ -220,7 +213,7 @@ impl Server {
         let description = NodeDescription {
             placement: self.deployment.placement.clone(),
             build: self.deployment.build.clone(),
-            has_started_empty: self.deployment.has_started_empty,
+            has_incomplete_log: self.storage.is_incomplete(),
             storage_conflicts,
         };
         Ok(serde_json::to_vec(&description)

@@ -50,7 +50,7 @@ impl Server {
             node: entry.name.clone(),
         };
         let path = directory.get_node_directory(name);
-        let mut history = DiskHistory::load(directory, &entry, manifest.cluster_id)?;
+        let mut history = DiskHistory::load(directory, &entry, &manifest)?;
         let suspension_file = SuspensionFile::load(&path)?;
         let sharing_count = (manifest.nodes.iter())
             .filter(|other| other.group.is_some() && other.get_host() == entry.get_host())
@@ -86,7 +86,7 @@ impl Server {
                 address: entry.address.clone(),
                 error,
             })?;
-        deployment.record_start(&entry, writer.get_end_offset() == 0)?;
+        deployment.record_start(&entry)?;
         tracing::info!(
             node = %entry.name,
             address = %entry.address,

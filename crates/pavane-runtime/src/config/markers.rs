@@ -29,6 +29,7 @@ pub struct StorageMarker {
     /// Identifies the directory of the node's last start. A copy of it has another stamp.
     pub start_stamp: Option<u64>,
     /// Whether the node has ever voted, which implies that its group was bootstrapped.
+    #[serde(default)]
     pub has_voted: bool,
 }
 

@@ -21,8 +21,13 @@ fn list_transfers(size: usize) -> [Scenario; 3] {
 #[rustfmt::skip]
 pub fn list_scenarios() -> Vec<Scenario> {
     let mut scenarios = vec![
-        create_scenario("ranked-bootstrap", 3, Bounds { has_leader: false, recoveries: 1, elections: 1, writes: 1, ..NONE })
+        create_scenario("ranked-election", 3, Bounds { has_leader: false, recoveries: 1, elections: 1, writes: 1, ..NONE })
             .set_parameter("election_rank", u64::from(PLACEMENT_RANK)),
+        create_scenario("ranked-bootstrap", 3, Bounds { has_leader: false, recoveries: 1, ..NONE })
+            .set_parameter("election_rank", u64::from(PLACEMENT_RANK))
+            .set_engine(Engine::Stateful)
+            .require_progress(&["recover"])
+            .add_progress_goal("a replica leads", |node| node.get_leadership().map(|_| ()), |leaders| !leaders.is_empty()),
         create_scenario("probe", 3, Bounds { writes: 0, ..TRANSFER })
             .set_parameter("Leader.election_rank", u64::from(PLACEMENT_RANK))
             .limit_starts("probe_group", 1)

@@ -14,6 +14,8 @@ const CONNECT_INTERVAL: Duration = Duration::from_millis(100);
 /// The longest wait for the other processes. It covers their preload.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(3600);
 const MAX_MESSAGE_BYTES: u64 = 16 << 30;
+/// Process 0's answer to a greeting. The log relay of a previous run sends zeros or nothing.
+const GREETING_RESPONSE: u8 = 1;
 
 /// The connections of one process to the others.
 pub enum Group {
@@ -65,11 +67,9 @@ impl Group {
             let accept_member = async {
                 let (mut stream, _) = listener.accept().await?;
                 stream.set_nodelay(true)?;
-                anyhow::Ok((
-                    stream.read_u32_le().await?,
-                    stream.read_u64_le().await?,
-                    stream,
-                ))
+                let (index, actual) = (stream.read_u32_le().await?, stream.read_u64_le().await?);
+                stream.write_u8(GREETING_RESPONSE).await?;
+                anyhow::Ok((index, actual, stream))
             };
             let (index, actual, stream) = (timeout(STORE_TIMEOUT, accept_member).await)
                 .with_context(|| format!("process {} did not connect", missing + 1))??;
@@ -86,20 +86,33 @@ impl Group {
         Ok(Self::Coordinator(streams.into_iter().flatten().collect()))
     }
 
+    /// Retries while process 0 of a previous run still listens at `address`.
     pub async fn join_coordinator(
         address: &str,
         process_index: u32,
         process_count: u32,
         fingerprint: u64,
     ) -> Result<Self> {
-        let mut stream = connect_to_process(address).await?;
-        stream.set_nodelay(true)?;
-        stream.write_u32_le(process_index).await?;
-        stream.write_u64_le(fingerprint).await?;
-        Ok(Self::Member {
-            stream,
-            process_count,
-        })
+        let join = async {
+            loop {
+                let mut stream = connect_to_process(address).await?;
+                let send_greeting = async {
+                    stream.set_nodelay(true)?;
+                    stream.write_u32_le(process_index).await?;
+                    stream.write_u64_le(fingerprint).await?;
+                    stream.read_u8().await
+                };
+                if let Ok(GREETING_RESPONSE) = send_greeting.await {
+                    return Ok(Self::Member {
+                        stream,
+                        process_count,
+                    });
+                }
+                sleep(CONNECT_INTERVAL).await;
+            }
+        };
+        (timeout(STORE_TIMEOUT + CONNECT_INTERVAL * 2, join).await)
+            .with_context(|| format!("process 0 did not answer within {STORE_TIMEOUT:?}"))?
     }
 
     /// Waits until every process has called this, and returns their messages in index order.
@@ -142,5 +155,27 @@ impl Group {
 
     pub async fn wait_for_all(&mut self) -> Result<()> {
         self.exchange_messages(Vec::new()).await.map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn member_joins_after_the_previous_coordinator_closes_its_connection() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let run_coordinator = async {
+            drop(listener.accept().await?);
+            let mut group = Group::accept_members(&listener, 2, 7).await?;
+            group.exchange_numbers(10).await
+        };
+        let run_member = async {
+            let mut group = Group::join_coordinator(&address, 1, 2, 7).await?;
+            group.exchange_numbers(11).await
+        };
+        let numbers = tokio::try_join!(run_coordinator, run_member).unwrap();
+        assert_eq!(numbers, (vec![10, 11], vec![10, 11]));
     }
 }

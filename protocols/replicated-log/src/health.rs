@@ -25,7 +25,8 @@ const MAX_BACKOFF_PEER_COUNT: usize = 2;
 
 /// The time for which a leader's baseline follows its metrics, after its term began or its load rose.
 const LEARNING_TICKS: u32 = 16;
-/// The load has risen if it exceeds the baseline's by a quarter and by this many outputs in a tick.
+/// The load has risen if it exceeds twice the baseline's by this many outputs in a tick. A smaller
+/// rise may be the retries that a slowdown causes.
 const LOAD_MARGIN: u32 = 16;
 /// Afterwards the baseline follows with this time constant.
 const BASELINE_TICKS: u32 = 256;
@@ -51,7 +52,7 @@ impl Metrics {
         let rows = [
             (round_trip_us, other.round_trip_us, 200, 4_000),
             (self.sync_us, other.sync_us, 300, 8_000),
-            (self.steal_permille, other.steal_permille, 200, 100),
+            (self.steal_permille, other.steal_permille, 200, 200),
             (
                 self.contention_permille,
                 other.contention_permille,
@@ -172,9 +173,7 @@ impl Health {
         if self.role_ticks == 0 {
             self.baseline = Metrics::default();
         }
-        if self.role_ticks == 0
-            || load.saturating_sub(self.baseline_load) > self.baseline_load / 4 + LOAD_MARGIN
-        {
+        if self.role_ticks == 0 || load.saturating_sub(LOAD_MARGIN) / 2 > self.baseline_load {
             self.learning_ticks = LEARNING_TICKS;
         }
         self.learning_ticks = self.learning_ticks.saturating_sub(1);

@@ -185,6 +185,32 @@ fn slowness_that_begins_with_the_leaders_load_causes_no_transfer() {
 }
 
 #[test]
+fn slowdown_that_causes_retries_is_not_learned_as_the_baseline() {
+    let mut cluster = start_ranked_group(5);
+    run_load(&mut cluster, 3 * SECOND);
+    apply_slowdown(&mut cluster, 0, Delay);
+    for tick in 0..1500 {
+        if let Some((_, leader)) = cluster.find_leader() {
+            for _ in 0..1 + tick % 2 {
+                send_write(&mut cluster, leader);
+            }
+        }
+        cluster.run_tick();
+    }
+    assert_eq!(cluster.find_leader(), Some((2, 1)));
+}
+
+#[test]
+fn ordinary_steal_of_a_shared_host_causes_no_transfer() {
+    let mut cluster = start_ranked_group(5);
+    cluster.get_node(0).set_machine_pressure(MachinePressure {
+        steal_permille: 180,
+        ..MachinePressure::default()
+    });
+    assert_stable_leader(&mut cluster, 4 * SECOND);
+}
+
+#[test]
 fn slow_leader_skips_a_slow_successor() {
     let mut cluster = start_ranked_group(5);
     apply_slowdown(&mut cluster, 1, Disk);

@@ -89,7 +89,8 @@ choreography! {
         let coordinator: Coordinator = user.(context.get_single_member::<Coordinator>());
         user.((self.get_grant().token, self.write_count)) -> coordinator.write: (u64, u64);
         call commit_write(write.0, write.1) at coordinator;
-        coordinator.(()) -> user._: ();
+        // The timeout keeps the checker from abandoning this receive, which would overlap two writes.
+        coordinator.(()) -> user._: () timeout (Duration::from_secs(60)) else {}
     }
 
     procedure commit_write(token: u64, request_id: u64) at coordinator: Coordinator {

@@ -33,7 +33,7 @@ fn list_sizes() -> Vec<Scenario> {
     }));
     // A replica with an empty disk needs a catch-up before it can request its admission.
     scenarios.push(create_scenario("empty-rejoin", 13, Bounds {
-        elections: 1, disks: &[Disk::Empty], catch_ups: 1, ..RESTARTS
+        disks: &[Disk::Empty], catch_ups: 1, ..RESTARTS
     }));
     for size in [13, 14] {
         let cold = Bounds { writes: 1, can_all_restart: true, disks: &[Disk::Intact], ..NONE };

@@ -25,8 +25,8 @@ const MAX_BACKOFF_PEER_COUNT: usize = 2;
 
 /// The time for which a leader's baseline follows its metrics, after its term began or its load rose.
 const LEARNING_TICKS: u32 = 16;
-/// The load has risen if it exceeds twice the baseline's by this many outputs in a tick. A smaller
-/// rise may be the retries that a slowdown causes.
+/// The load has risen if it exceeds four times the baseline's by this many outputs in a tick. A smaller
+/// rise may be the retries and smaller batches that a slowdown causes.
 const LOAD_MARGIN: u32 = 16;
 /// Afterwards the baseline follows with this time constant.
 const BASELINE_TICKS: u32 = 256;
@@ -173,7 +173,7 @@ impl Health {
         if self.role_ticks == 0 {
             self.baseline = Metrics::default();
         }
-        if self.role_ticks == 0 || load.saturating_sub(LOAD_MARGIN) / 2 > self.baseline_load {
+        if self.role_ticks == 0 || load.saturating_sub(LOAD_MARGIN) / 4 > self.baseline_load {
             self.learning_ticks = LEARNING_TICKS;
         }
         self.learning_ticks = self.learning_ticks.saturating_sub(1);

@@ -191,7 +191,7 @@ fn slowdown_that_causes_retries_is_not_learned_as_the_baseline() {
     apply_slowdown(&mut cluster, 0, Delay);
     for tick in 0..1500 {
         if let Some((_, leader)) = cluster.find_leader() {
-            for _ in 0..1 + tick % 2 {
+            for _ in 0..2 + tick % 2 {
                 send_write(&mut cluster, leader);
             }
         }

@@ -545,6 +545,49 @@ fn backups_on_the_wrong_machines_start_no_new_store() {
 }
 
 #[test]
+fn group_on_old_copies_overwrites_no_directory_that_is_put_back() {
+    const NAMES: [&str; 3] = ["m1", "m2", "m3"];
+
+    let machines = Machines::start("");
+    let get_replica_path =
+        |index: usize| machines.get_path(&format!("{}/nodes/shard-0-{index}", NAMES[index]));
+    let get_copy_path = |label: &str, index: usize| machines.get_path(&format!("{label}-{index}"));
+    let restore_copy = |label, index| {
+        fs::remove_dir_all(get_replica_path(index)).unwrap();
+        fs::rename(get_copy_path(label, index), get_replica_path(index)).unwrap();
+    };
+    for label in ["old", "current"] {
+        machines.start_machines(&NAMES);
+        machines.commit_keys(10);
+        machines.stop_machines(&NAMES);
+        (0..3).for_each(|index| copy_path(&get_replica_path(index), &get_copy_path(label, index)));
+    }
+    for (index, name) in NAMES.iter().enumerate() {
+        restore_copy("old", index);
+        machines.run_pavane(name, &format!("up --machine {name}"));
+    }
+    let is_behind = |name: &&str| {
+        machines.get_fields("is_leader")[name] == true
+            && (machines.get_fields("problem")[name].to_string())
+                .contains("is behind the sequencer")
+    };
+    wait_until(|| {
+        ["shard-0-0", "shard-0-1", "shard-0-2"]
+            .iter()
+            .all(|name| machines.get_fields("is_voting")[name] == true)
+    });
+    machines.stop_machines(&["m3"]);
+    wait_until(|| ["shard-0-0", "shard-0-1"].iter().any(is_behind));
+    restore_copy("current", 2);
+    machines.expect_refusal("m3", "up --machine m3", "would overwrite");
+
+    machines.stop_machines(&NAMES);
+    (0..2).for_each(|index| restore_copy("current", index));
+    machines.start_machines(&NAMES);
+    machines.verify_keys();
+}
+
+#[test]
 fn emptied_disk_is_not_trusted_after_a_second_restart() {
     let machines = Machines::start("");
     expect_success(machines.run_init(&format_topology(&[1, 2, 3, 4])));

@@ -47,7 +47,7 @@ pub struct NodeReport {
     machine: Option<String>,
     domain: Option<String>,
     log_path: PathBuf,
-    problem: Option<String>,
+    pub problem: Option<String>,
     stuck_instances: Vec<StuckInstance>,
     pub suspended_instances: Vec<SuspendedInstance>,
     gauges: BTreeMap<String, u64>,

@@ -56,6 +56,15 @@ fn get_unix_time_ms() -> u64 {
         .as_millis() as u64
 }
 
+impl ClusterDirectory {
+    /// Returns whether the node called `name` has stored data other than that of its last start here.
+    pub fn has_copied_data(&self, name: &str) -> Result<bool, ConfigError> {
+        let stamp = read_start_stamp(&self.get_node_directory(name).join(START_FILE));
+        let marker = self.load_storage_marker(name)?;
+        Ok(stamp.is_some() && stamp != marker.and_then(|marker| marker.start_stamp))
+    }
+}
+
 impl DiskHistory {
     pub fn load(
         directory: &ClusterDirectory,

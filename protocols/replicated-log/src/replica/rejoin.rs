@@ -61,7 +61,7 @@ impl Replica {
             ),
             (false, false) if *self.has_lost_log && !self.accepts_loss => Some(
                 "its stored data is lost, and no leader has supplied a copy. A group is bootstrapped only once: \
-                 if all of its data directories are empty, put one back, or run `pavane cluster restore` or \
+                 if all of its data directories are empty, put all back, or run `pavane cluster restore` or \
                  `pavane cluster accept-loss`",
             ),
             (false, false) => Some(

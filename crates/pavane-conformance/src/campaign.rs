@@ -41,6 +41,7 @@ pub fn compare_programs(package: &Package, arguments: &Arguments) -> Result<bool
         generate_round(),
         planted.as_ref().map(|value| value.get_name()),
     );
+    let mut has_passed = false;
     while !round.is_empty() {
         let result;
         (round, result) = std::thread::scope(|scope| {
@@ -58,12 +59,19 @@ pub fn compare_programs(package: &Package, arguments: &Arguments) -> Result<bool
             reports.push(report);
         }
         eprintln!("checked {} of {} programs", reports.len(), arguments.count);
+        has_passed = print_totals(&reports);
     }
+    println!("programs refused by the compiler: {refused_count}");
+    Ok(has_passed && panic_count == 0)
+}
+
+/// Returns whether `reports` pass. It runs after each round, so an interrupted run keeps its counts.
+fn print_totals(reports: &[Report]) -> bool {
     let (mut counts, mut verdict_counts) = (
         Counts::default(),
         BTreeMap::<OutcomeKind, [usize; 3]>::new(),
     );
-    for report in &reports {
+    for report in reports {
         counts.add_all(&report.counts);
         for (kind, verdict) in &report.verdicts {
             let index = match verdict {
@@ -80,12 +88,8 @@ pub fn compare_programs(package: &Package, arguments: &Arguments) -> Result<bool
         .count();
     println!(
         "last seed: {}",
-        reports
-            .iter()
-            .map(|report| report.seed)
-            .fold(arguments.first_seed, u64::max)
+        reports.iter().map(|report| report.seed).fold(0, u64::max)
     );
-    println!("programs refused by the compiler: {refused_count}");
     println!(
         "programs compared: {}\n  with a failure: {failure_count}",
         reports.len()
@@ -106,5 +110,5 @@ pub fn compare_programs(package: &Package, arguments: &Arguments) -> Result<bool
     if !missing.is_empty() {
         println!("mechanisms that never acted: {missing:?}");
     }
-    Ok(failure_count + panic_count == 0 && missing.is_empty())
+    failure_count == 0 && missing.is_empty()
 }

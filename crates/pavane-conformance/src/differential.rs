@@ -20,7 +20,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 /// The number of runs of each program.
 pub const RUN_COUNT: u64 = 8;
@@ -33,6 +34,9 @@ const DEPOSED_STATE_LIMIT: u64 = 20_000;
 
 /// The same for the search without pruning, which the first run of each program also gets.
 const UNPRUNED_STATE_LIMIT: u64 = 200;
+
+/// The time after which a search of the full run is undecided. One state can take thousands of steps.
+const SEARCH_TIME_LIMIT: Duration = Duration::from_secs(3);
 
 /// A program with at most this many lines gets two concurrent requests in some runs.
 const SMALL_LINE_COUNT: usize = 40;
@@ -82,7 +86,7 @@ pub enum OutcomeKind {
 pub enum Verdict {
     /// The checker reaches the outcome.
     Reached,
-    /// The search stopped at its limit of states.
+    /// The search stopped at its limit of states or time.
     Undecided,
     /// A complete search missed the outcome, or reported another violation, or a node panicked.
     Failed(String),
@@ -120,6 +124,7 @@ pub struct Subject {
     system: System,
     kinds: [NodeKind; 3],
     create_client: Box<dyn Fn(Target) -> Client>,
+    search_time_limit: Duration,
 }
 
 /// The part of a member's state that is compared.
@@ -157,6 +162,7 @@ impl Subject {
             system,
             kinds,
             create_client,
+            search_time_limit: Duration::MAX,
         }
     }
 
@@ -415,7 +421,16 @@ impl Subject {
         // The programs are deterministic, so no step is repeated.
         let transitions = Transitions::with_watchdog(machine, Arc::default(), 0);
 
-        let exploration = check_machine(&transitions, Engine::Stateful, &options);
+        let (progress, time_limit) = (&options.progress, self.search_time_limit);
+        let exploration = std::thread::scope(|scope| {
+            // The end of the search drops the sender, which wakes the thread.
+            let (_sender, receiver) = mpsc::channel::<()>();
+            scope.spawn(move || {
+                _ = receiver.recv_timeout(time_limit);
+                progress.request_stop("the time limit was reached");
+            });
+            check_machine(&transitions, Engine::Stateful, &options)
+        });
         report.state_count += exploration.state_count;
         match exploration.counterexample.map(|found| found.violation) {
             Some(violation) if is_expected(kind, &violation) => Verdict::Reached,
@@ -475,7 +490,8 @@ pub fn print_reports(subjects: Vec<Subject>) {
         clap::ValueEnum::from_str(&name, false).expect("the argument names a planted difference")
     };
     let planted = std::env::args().nth(1).map(parse_name);
-    for subject in subjects {
+    for mut subject in subjects {
+        subject.search_time_limit = SEARCH_TIME_LIMIT;
         let report = serde_json::to_string(&subject.compare_runs(0..RUN_COUNT, planted));
         println!("{}", report.expect("a report has a JSON form"));
     }

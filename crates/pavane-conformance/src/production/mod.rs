@@ -23,6 +23,9 @@ pub const MEMBER_COUNT: usize = NODE_COUNT as usize;
 /// A cluster has settled once no frame has run for this long.
 const SETTLING_TIME: Duration = Duration::from_secs(20);
 
+/// The number of ticks with a running frame after which a run counts as a livelock.
+const ACTIVE_TICK_LIMIT: usize = 5_000;
+
 /// What a run consists of. Its schedule follows from `seed`.
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
@@ -86,11 +89,15 @@ impl Cluster {
     /// Runs `plan`. `kinds` holds `peer` and, for a replicated plan, `replica` and `majority`.
     ///
     /// # Panics
-    /// If a node does.
+    /// If a node does, or the cluster does not settle.
     pub fn run_plan(system: &System, kinds: &[NodeKind], plan: &Plan) -> Self {
         let mut cluster = Self::start(system, kinds, plan);
         loop {
             cluster.run_tick();
+            assert!(
+                cluster.active_tick_count < ACTIVE_TICK_LIMIT,
+                "frames still run after {ACTIVE_TICK_LIMIT} ticks of {plan:?}"
+            );
             let deadlines = [
                 cluster.simulation.get_next_deadline(),
                 cluster.network.get_next_deadline(),

@@ -18,6 +18,8 @@ struct Segment {
     first_number: u64,
     last_number: u64,
     bytes: Vec<u8>,
+    /// Whether `bytes` was allocated with [`SEGMENT_BYTES`], and not shrunk.
+    is_reusable: bool,
 }
 
 /// Payloads are packed into segments, so that an append is one copy and trimming frees few blocks.
@@ -93,6 +95,7 @@ impl History {
                 .filter(|full| full.bytes.len() < SEGMENT_BYTES * 7 / 8)
             {
                 full.bytes.shrink_to_fit();
+                full.is_reusable = false;
             }
             let capacity = if self.segments.is_empty() {
                 length
@@ -106,6 +109,7 @@ impl History {
                 first_number: number,
                 last_number: number,
                 bytes,
+                is_reusable: capacity == SEGMENT_BYTES,
             });
         }
         let segment = self.segments.back_mut().expect("a segment has room");
@@ -119,11 +123,15 @@ impl History {
     /// Drops the payloads below `start`.
     pub fn drop_prefix(&mut self, start: u64) {
         self.start = self.start.max(start);
-        while let Some(Segment { mut bytes, .. }) = self
+        while let Some(Segment {
+            mut bytes,
+            is_reusable,
+            ..
+        }) = self
             .segments
             .pop_front_if(|segment| segment.last_number < self.start)
         {
-            if bytes.capacity() == SEGMENT_BYTES {
+            if is_reusable {
                 bytes.clear();
                 self.spare_buffers.push(bytes);
             }
@@ -186,6 +194,7 @@ impl History {
         }
         if let Some((first_number, last_number)) = numbers {
             self.segments.push_front(Segment {
+                is_reusable: false,
                 first_number,
                 last_number,
                 bytes: bytes[..length].to_vec(),

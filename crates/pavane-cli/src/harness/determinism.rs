@@ -35,6 +35,25 @@ const DEFECTS: [(&str, &[&str]); 4] = [
     ),
 ];
 
+/// The checker decodes these before each step, which resets their capacity and their layout.
+const COLLECTION_TYPES: [&str; 8] = [
+    "BinaryHeap",
+    "BytesMut",
+    "HashMap",
+    "HashSet",
+    "SmallVec",
+    "String",
+    "Vec",
+    "VecDeque",
+];
+/// The methods of those types whose results depend on earlier allocations.
+const ALLOCATION_METHODS: [&str; 4] = [
+    "capacity",
+    "spare_capacity_mut",
+    "as_slices",
+    "as_mut_slices",
+];
+
 /// The checker cannot see a change of these behind a pointer, or in the step that initializes them.
 const MUTABLE_TYPES: [&str; 5] = ["Mutex<", "RwLock<", "Atomic", "OnceLock<", "DashMap<"];
 /// Types that are constant behind a shared reference if their parameters are.
@@ -84,9 +103,30 @@ fn find_mutable_lazy_static(mir: &str) -> Option<&str> {
     found.map(|(name, _)| name)
 }
 
+/// Returns the last name of the path at the end of `code`, such as `Vec` for `Vec::<Option<u8>>`.
+fn find_last_name(code: &str) -> Option<&str> {
+    let mut depth = 0;
+    let path = code.trim_end_matches(|character| {
+        depth += i32::from(character == '>') - i32::from(character == '<');
+        depth > 0 || matches!(character, '<' | ':')
+    });
+    list_identifiers(path).last()
+}
+
+fn reads_allocation(code: &str) -> bool {
+    code.match_indices("::").any(|(offset, _)| {
+        let method = list_identifiers(&code[offset + 2..]).next();
+        method.is_some_and(|method| ALLOCATION_METHODS.contains(&method))
+            && find_last_name(&code[..offset]).is_some_and(|name| COLLECTION_TYPES.contains(&name))
+    })
+}
+
 fn find_defect(line: &str) -> Option<&'static str> {
     // The rest of the line is in a string literal.
     let code = line.split('"').next()?;
+    if reads_allocation(code) {
+        return Some("reads the capacity or the layout of a collection");
+    }
     // A method of the user may be named `addr` too.
     let is_match = |fragment: &&str| {
         code.contains(fragment)
@@ -119,4 +159,23 @@ pub fn check_determinism(crate_name: &str, path: &Path) -> Result<()> {
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_capacity_of_a_collection_is_a_defect() {
+        for (line, is_defect) in [
+            ("_0 = Vec::<Option<u8>>::capacity(copy _1)", true),
+            ("_0 = std::string::String::capacity(copy _1)", true),
+            ("_0 = VecDeque::<u8>::as_slices(copy _1)", true),
+            ("_0 = map(move _2, Vec::<u8>::capacity)", true),
+            ("_0 = Vec::<u8>::with_capacity(copy _1)", false),
+            ("_0 = Pool::<Vec<u8>>::capacity(copy _1)", false),
+        ] {
+            assert_eq!(find_defect(line).is_some(), is_defect, "{line}");
+        }
+    }
 }

@@ -94,6 +94,7 @@ fn local_code_is_deterministic_checked_for_overflow_and_limited() {
             "reads the identity of its thread",
         ),
         ("std::env::vars().count() as u64", "reads the environment"),
+        ("vec![count].capacity() as u64", "reads the capacity"),
     ] {
         let source = HELPER_SOURCE.replace("count - 1", expression);
         fs::write(project.directory.join("helper/src/lib.rs"), source).unwrap();

@@ -64,3 +64,21 @@ Single runs on a 32-core machine under heavy other load, so only the state count
 
 The first three rows passed with a failover, before lost client requests were added. The default abandonment
 changed no count that was compared, since those protocols give their receives timeouts.
+
+## Hints, gauges and recovery ids
+
+An independent model read the later additions to the node, and found these false passes.
+
+| Cause | Change |
+|---|---|
+| All flags of a step had one value, so `is_stopping() != is_disconnected(m)` never held. Rank 1 of 3 never occurred, since 3/7 of 2 is 0 | Flags and ranks vary independently. Durations still vary together, because a probe of the log reads three; that is a printed bound |
+| A panic in `list_gauges` ends a node, and the checker never called it | It runs in every state |
+| `poll_payload` was never `Pending` | It is such a flag |
+| Reads of archived entries never ran | A printed bound |
+| `Recovery::id` was a `u64` with one order | `RecoveryId` has equality only |
+
+The log's `Epoch` derived its order from that id, which hid a bug. An admission told a replica the epoch but not its term. If the
+others then restarted from old disks, they could recover in the same or a lower term with that replica's vote, and it kept the old
+epoch. As a later leader it would have repeated a recovery id. This schedule is from reading; the checker shows only its first
+half, an epoch above the replica's term. A replica now adopts the term with the epoch.
+The join of votes also took the greater of two session ids of one shard, and now names neither.

@@ -59,6 +59,11 @@ response, enforces `limit`, and refuses the requests of a deposed leader. The ch
 requests by token, and reports one without a response as a deadlock. The type is `Clone`, because
 `#[pavane::data]` requires that and decoding would copy it anyway.
 
+**A sweep finds dropped responders.** Such a request had no answer, and counted toward `limit` for ever. `Drop` cannot tell, since
+responders are cloned and encoded, and a plain timeout would end long polls. A sweep searches the encoding of the role for the
+responders of old requests, and refuses those that it misses twice. A role without an old request encodes nothing, and durable
+fields are encoded only after a record has held a responder. The pause of a large role with long polls was not measured.
+
 The reference semantics and the random programs do not cover `defer`. It is projected exactly like `refuse`.
 
 **A batch waits for the least count that any of its requests needs**, and repeats. A read of an unsequenced value

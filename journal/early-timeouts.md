@@ -27,3 +27,9 @@ projected code and explores this. The reference semantics follows one path, and 
   generator gives them `#[await_labels]`.
 - A timeout inside a call or `par` block belongs to a child frame that does not exist yet. The parent waits for that duration and
   then starts the child, so the handler runs after twice the duration. Starting the child at once would run code of an unknown arm.
+
+## Callees in another block
+
+A macro cannot see them, so a label still disabled their timeouts. Giving every such call an early timeout would change the
+machines of programs that have none. Each procedure instead exports three bits about each participant's first timeout, and a call
+behind a label asserts in a constant that they are clear. The bits pass through nested calls and `par` blocks.

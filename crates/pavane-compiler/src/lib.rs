@@ -78,6 +78,7 @@ pub fn compile_choreography(tokens: TokenStream, options: Options) -> Compilatio
             }
         }
         project::find_inner_timeouts(&mut procedures);
+        project::find_external_callees(&mut procedures);
         let mut projections = Vec::from_iter(
             procedures
                 .into_iter()

@@ -2,7 +2,7 @@
 
 use crate::ast;
 use proc_macro2::Span;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use syn::{Expr, Ident, Pat, Path, Type};
 
 macro_rules! define_ids {
@@ -60,6 +60,23 @@ pub(crate) struct Procedure {
     pub bodies: Vec<Body>,
     /// The first timeout of the acting name inside each call and `par` that has one.
     pub inner_timeouts: HashMap<ActionId, InnerTimeout>,
+    /// The callees of other choreographies at which each call and `par` can block first.
+    pub external_callees: HashMap<ActionId, ExternalCallees>,
+}
+
+/// By a callee's spelling and participant index: its path, and the [`timeout_flags`] that apply to
+/// the caller if the callee has them.
+pub(crate) type ExternalCallees = BTreeMap<(String, usize), (Path, u8)>;
+
+/// The bits of the constant that describes a participant's first timeout to other choreographies.
+pub(crate) mod timeout_flags {
+    /// Its first action has a timeout.
+    pub const IMMEDIATE: u8 = 1;
+    /// It first blocks at a receive with a timeout, from another participant.
+    pub const RECEIVE: u8 = 2;
+    /// That receive is its first action.
+    pub const IMMEDIATE_RECEIVE: u8 = 4;
+    pub const ALL: u8 = IMMEDIATE | RECEIVE | IMMEDIATE_RECEIVE;
 }
 
 /// A timeout that no blocking action precedes inside its call or `par` block.

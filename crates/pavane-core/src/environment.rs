@@ -4,7 +4,8 @@ use crate::context::EntryReads;
 use crate::context::hints::Hints;
 use crate::pacing::Pacing;
 use crate::settings::Settings;
-use crate::{Membership, Parameters, ProcedureInfo, TimingSample};
+use crate::timing::Hint;
+use crate::{Membership, Parameters, ProcedureInfo, Timing, TimingReads, TimingSample};
 use bytes::{Bytes, BytesMut};
 use std::{cell::Cell, io, sync::Arc, task::Poll, time::Duration};
 
@@ -87,8 +88,8 @@ pub(crate) struct Environment {
     pub choices: Vec<usize>,
     pub observations: Observations,
     pub is_tracing: bool,
-    pub timing_sample: TimingSample,
-    pub has_read_timing: Cell<bool>,
+    pub timing: Timing,
+    pub timing_reads: std::cell::RefCell<(TimingReads, Vec<(Hint, u64)>)>,
     draw_count: Cell<u64>,
     arena: BytesMut,
     scratch: Vec<u8>,
@@ -128,8 +129,8 @@ impl Environment {
             choices: Vec::new(),
             observations: Observations::default(),
             is_tracing: false,
-            timing_sample: TimingSample::default(),
-            has_read_timing: Cell::new(false),
+            timing: Timing::default(),
+            timing_reads: Default::default(),
             draw_count: Cell::new(0),
             arena: BytesMut::new(),
             scratch: Vec::new(),
@@ -157,9 +158,32 @@ impl Environment {
     /// and that local code can read must come from it there.
     pub fn read_timing_sample(&self) -> Option<TimingSample> {
         self.is_checked().then(|| {
-            self.has_read_timing.set(true);
-            self.timing_sample
+            self.timing_reads.borrow_mut().0.has_sample = true;
+            self.timing.sample
         })
+    }
+
+    /// Returns the index below `value_count` that replaces `hint` in the checker.
+    #[inline]
+    pub fn read_hint(&self, hint: Hint, value_count: u64) -> Option<u64> {
+        self.is_checked()
+            .then(|| self.select_hint_value(hint, value_count))
+    }
+
+    #[cold]
+    fn select_hint_value(&self, hint: Hint, value_count: u64) -> u64 {
+        let (reads, values) = &mut *self.timing_reads.borrow_mut();
+        if let Some(&(_, value)) = values.iter().find(|entry| entry.0 == hint) {
+            return value;
+        }
+        let weight = reads.combination_count.max(1);
+        let value = match self.timing.combination {
+            u64::MAX => value_count - 1,
+            combination => combination / weight % value_count,
+        };
+        reads.combination_count = weight.saturating_mul(value_count);
+        values.push((hint, value));
+        value
     }
 
     /// Returns a pseudorandom number below `bound`.

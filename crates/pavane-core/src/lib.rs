@@ -66,9 +66,9 @@ pub use prefetch::{prefetch_range, prefetch_value};
 pub use program::{
     Arrival, Frame, FrameDecoder, GatherStatus, HeaderExpression, PartInfo, PointInfo,
     ProcedureInfo, Readiness, SiteInfo, SiteKind, TriggerInfo, TriggerKind, Wait, Wake,
-    decode_frame,
+    decode_frame, merge_timeout_flags,
 };
-pub use recovery::Recovery;
+pub use recovery::{Recovery, RecoveryId};
 pub use request::{Call, Refusal, RefusalKind, RequestInfo};
 pub use responder::Responder;
 pub use role::{
@@ -85,5 +85,5 @@ pub use signal::{Condition, Signal};
 pub use slots::Slots;
 pub use system::{HostedRole, KindInfo, NodeKind, RoleProgram, System};
 pub use timer::{Timer, TimerSource, Timers};
-pub use timing::TimingSample;
+pub use timing::{Timing, TimingReads, TimingSample};
 pub use {borsh, bytes, serde};

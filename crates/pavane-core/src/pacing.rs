@@ -1,6 +1,7 @@
 //! When replicated roles take their batches. It changes only timing, so it is not part of the state.
 
-use crate::{Condition, Context, Member, Signal, TimingSample};
+use crate::timing::Hint;
+use crate::{Condition, Context, Member, Signal};
 use std::time::Duration;
 
 const BATCH_DUE: Signal = Signal::new("pacing.batch_due");
@@ -111,8 +112,8 @@ impl Context<'_> {
     /// It is a hint that only delays a step. The checker runs the step with both values, and a frame
     /// that blocks on it can continue at any time.
     pub fn is_batch_due(&self, member: Member) -> Condition {
-        if let Some(sample) = self.environment.read_timing_sample() {
-            return (sample == TimingSample::Minimum).into();
+        if let Some(index) = self.environment.read_hint(Hint::BatchDue(member), 2) {
+            return (index == 0).into();
         }
         let held_groups = &self.environment.pacing.held_groups;
         let is_held = |&index: &usize| held_groups.get(index) == Some(&true);

@@ -118,7 +118,7 @@ impl Port {
         self.host.services.nonce = term;
         self.is_start_pending = true;
         self.set_recovery(Recovery {
-            id: Recovery::derive_id(&term),
+            id: crate::RecoveryId::hash_parts(&term),
             ..Recovery::default()
         });
     }

@@ -284,3 +284,12 @@ impl PartInfo {
         [wire_id, self.id.add_schema(schema), self.id]
     }
 }
+
+/// Returns `own_flags` with each callee's flags under its mask. The compiler defines the bits.
+#[doc(hidden)]
+pub const fn merge_timeout_flags(own_flags: u8, callees: &[(u8, u8)]) -> u8 {
+    match callees {
+        [] => own_flags,
+        [(flags, mask), rest @ ..] => merge_timeout_flags(own_flags | (*flags & *mask), rest),
+    }
+}

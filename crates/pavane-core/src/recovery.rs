@@ -1,12 +1,39 @@
 //! What a starting role knows about the origin of its durable state.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::fmt;
+
+/// Identifies a [`Recovery`], or a value that is derived from some. The default identifies none.
+///
+/// It has equality only, since a later recovery need not have a greater value. `Debug` prints none.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryId(u64);
+
+impl RecoveryId {
+    /// Returns an id that depends on all of `parts`.
+    pub fn hash_parts(parts: &impl BorshSerialize) -> Self {
+        Self(Recovery::derive_id(parts))
+    }
+}
+
+impl fmt::Debug for RecoveryId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("RecoveryId")
+    }
+}
+
 /// The last occasion on which a role's durable state was read from disks that may be old copies or
 /// empty. For a role on the node's own disk, that is each start. For a replicated role, it is each
 /// start of its group without a running majority, and not a failover.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Recovery {
-    /// A hash that differs between all recoveries of one member.
-    pub id: u64,
+    /// Differs between all recoveries of one member, and has no order.
+    ///
+    /// ```compile_fail,E0369
+    /// let recovery = pavane_core::Recovery::default();
+    /// assert!(recovery.id <= recovery.id);
+    /// ```
+    pub id: RecoveryId,
     /// Whether the node's disk is empty, although the node has stored data before.
     pub has_lost_disk: bool,
     /// The Unix time at which an operator last restored the state or accepted its loss, or 0.
@@ -19,8 +46,9 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    /// Returns an id that depends on all of `parts`.
-    pub fn derive_id(parts: &impl borsh::BorshSerialize) -> u64 {
+    /// Returns a hash of `parts`, for the runtime's own files. Protocols use [`RecoveryId::hash_parts`].
+    #[doc(hidden)]
+    pub fn derive_id(parts: &impl BorshSerialize) -> u64 {
         xxhash_rust::xxh3::xxh3_64(&crate::encode(parts))
     }
 }

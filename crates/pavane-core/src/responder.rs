@@ -8,7 +8,8 @@ use std::{collections::BTreeMap, fmt, io, marker::PhantomData};
 /// Answers one request, whose result has the type `T`. The statement `defer` creates it.
 ///
 /// Exactly one of its methods must be called, by the role that received the request. It has no
-/// effect once that role has restarted or lost its leadership, which ends the request.
+/// effect once that role has restarted or lost its leadership, which ends the request. If the role
+/// no longer holds it, the node refuses the request within `Node.abandon_timeout`.
 #[must_use = "the client waits until `respond` or `refuse` is called"]
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Responder<T> {
@@ -70,10 +71,20 @@ impl<T: Data> Responder<T> {
         }
         let services = &mut *context.services;
         let Some(token) = services.deferred.take_token(self.part, self.counter) else {
-            panic!("`{name}` answers a request a second time, or one that another role received");
+            return assert!(
+                services.deferred.may_have_expired(self.part, self.counter),
+                "`{name}` answers a request a second time, or one that another role received"
+            );
         };
         services.outputs.push(Output::Response { token, result });
     }
+}
+
+/// Lists the part and the counter of each responder in `bytes` whose encoded origin is `origin`.
+pub(crate) fn list_responders(bytes: &[u8], origin: &[u8]) -> impl Iterator<Item = (PartId, u64)> {
+    memchr::memmem::find_iter(bytes, origin).filter_map(|offset| {
+        BorshDeserialize::deserialize(&mut &bytes[offset + origin.len()..]).ok()
+    })
 }
 
 impl<T> fmt::Debug for Responder<T> {
@@ -178,6 +189,8 @@ impl Tokens {
 #[derive(Default)]
 pub(crate) struct DeferredRequests {
     by_part: Vec<(PartId, Tokens)>,
+    /// The greatest counter of each part whose request a sweep has refused.
+    expired_counters: BTreeMap<PartId, u64>,
 }
 
 impl DeferredRequests {
@@ -205,6 +218,24 @@ impl DeferredRequests {
     pub fn count_requests(&self, part: PartId) -> usize {
         self.find_index(part)
             .map_or(0, |index| self.by_part[index].1.count)
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.by_part.iter().all(|entry| entry.1.count == 0)
+    }
+
+    /// Ends a pending request whose responder the role does not hold, and returns its token.
+    pub fn expire_request(&mut self, part: PartId, counter: u64) -> u64 {
+        let greatest = self.expired_counters.entry(part).or_default();
+        *greatest = counter.max(*greatest);
+        self.take_token(part, counter)
+            .expect("the request is pending")
+    }
+
+    /// The responder of an expired request can still return in a message.
+    fn may_have_expired(&self, part: PartId, counter: u64) -> bool {
+        Some(&counter) <= self.expired_counters.get(&part)
     }
 
     /// Lists the part, counter and token of each request, in ascending order.

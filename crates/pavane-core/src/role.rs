@@ -96,7 +96,7 @@ pub trait RoleState: Any {
 pub type Gauge = (&'static str, u64);
 
 /// Implement it for a role to publish numbers in the node's status and metrics. Only such a request
-/// calls it, so it costs the role's steps nothing, and the checker ignores it.
+/// calls it, so it costs the role's steps nothing. The checker calls it in every state.
 pub trait Gauges {
     /// Returns the current values. If roles of one node use the same name, their values are added.
     fn list_gauges(&self) -> Vec<Gauge>;

@@ -1,7 +1,9 @@
 //! The local code of the [`Leader`] role.
 
 use crate::Leader;
-use crate::messages::{Append, Ballot, Entry, Epoch, Generations, Position, Term, VoteRequest};
+use crate::messages::{
+    Admission, Append, Ballot, Entry, Epoch, Generations, Position, Term, VoteRequest,
+};
 use pavane::prelude::*;
 
 /// Until its first entry is committed, a leader sends heartbeats this many times as often: the
@@ -123,9 +125,10 @@ impl Leader {
     }
 
     /// Returns what a rejoining replica must know before it votes, once `entry` is committed.
-    pub(crate) fn create_admission(&self, entry: Position) -> Option<Min<(Position, Epoch)>> {
+    pub(crate) fn create_admission(&self, entry: Position) -> Option<Admission> {
         let epoch = self.state.as_ref()?.epoch;
-        self.has_committed(entry).then_some(Min((entry, epoch)))
+        self.has_committed(entry)
+            .then_some(Admission { entry, epoch })
     }
 
     fn get_state(&mut self) -> &mut LeaderState {

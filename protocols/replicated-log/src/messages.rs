@@ -85,12 +85,12 @@ pub struct Ballot {
 /// The terms from one `recover` to the next. Within an epoch, running processes vouch for every
 /// committed entry. Between two, only disks do, and all of them may be old copies.
 #[pavane::data]
-#[derive(Copy, Default, PartialOrd, Ord)]
+#[derive(Copy, Default)]
 pub struct Epoch {
     /// The first term.
     pub term: Term,
     /// Distinguishes epochs even if old disks repeat `term`.
-    pub id: u64,
+    pub id: RecoveryId,
     pub restore_time_ms: u64,
     pub accepts_loss: bool,
 }
@@ -104,6 +104,22 @@ impl From<Epoch> for Recovery {
             restore_time_ms: epoch.restore_time_ms,
             accepts_loss: epoch.accepts_loss,
         }
+    }
+}
+
+/// What a rejoining replica must know before it votes.
+#[pavane::data]
+#[derive(Copy)]
+pub struct Admission {
+    /// An entry that was created after the replica's restart, and committed without it.
+    pub entry: Position,
+    /// The epoch of the leader that created `entry`.
+    pub epoch: Epoch,
+}
+
+impl Join for Admission {
+    fn join(self, other: Self) -> Self {
+        std::cmp::min_by_key(self, other, |admission| admission.entry)
     }
 }
 

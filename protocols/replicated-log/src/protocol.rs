@@ -7,8 +7,8 @@
 use crate::health::{Health, HealthReport};
 use crate::leader::{LeaderState, Round};
 use crate::messages::{
-    Append, Ballot, Chunk, DiskReport, Elected, Epoch, Generations, Position, Pull, Term,
-    VoteRequest,
+    Admission, Append, Ballot, Chunk, DiskReport, Elected, Epoch, Generations, Position, Pull,
+    Term, VoteRequest,
 };
 use crate::replica::{Backlog, CatchUp, PLACEMENT_RANK, VotingStatus};
 use pavane::prelude::*;
@@ -38,7 +38,7 @@ choreography! {
         /// The latest epoch. A replica learns it by its vote in `recover`, or by its admission.
         epoch: Epoch,
         /// [`Recovery::id`] of this node.
-        boot_id: u64,
+        boot_id: RecoveryId,
         /// [`Recovery::restore_time_ms`] of this node.
         restore_time_ms: u64,
         /// [`Recovery::accepts_loss`] of this node.
@@ -346,10 +346,10 @@ choreography! {
         joiner.((*self.generations).clone()) -> leaders.generations: Generations when (self.state.is_some());
         let entry: Position = leaders.(self.request_entry(generations));
         wait leaders.(self.has_committed(entry) || self.get_term() != entry.term);
-        leaders.(self.create_admission(entry))? -> joiner.admission: join Min<(Position, Epoch)>
+        leaders.(self.create_admission(entry))? -> joiner.admission: join Admission
             until count(1) or timeout (self.quorum_timeout);
-        if let Some(Min((entry, epoch))) = joiner.(admission.into_value()) {
-            joiner.{ self.epoch = self.epoch.max(epoch); self.admit(entry, context); }
+        if let Some(Admission { entry, epoch }) = joiner.(admission.into_value()) {
+            joiner.{ self.observe_epoch(epoch); self.admit(entry, context); }
         }
     }
 

@@ -8,14 +8,14 @@ use crate::{
 };
 use pavane::prelude::*;
 
-const REMEDY: &str = "Put the current data directories back, or run `pavane cluster restore` or `pavane cluster accept-loss`";
+const REMEDY: &str = "Stop the whole group and put all of its current data directories back, or run `pavane cluster restore` or `pavane cluster accept-loss`";
 
 /// The latest session of each source.
 #[pavane::data]
 #[derive(Default)]
 pub struct Sessions {
     /// [`Recovery::id`] of the sequencer, once every source has confirmed its history.
-    recovery_id: u64,
+    recovery_id: RecoveryId,
     restore_time_ms: u64,
     /// A transaction's version exceeds its position by this much. No other entry's does by more.
     pub(crate) version_offset: u64,
@@ -185,7 +185,7 @@ impl Sequencer {
     fn create_record(&self, source: Member, claim: &Claim) -> SessionRecord {
         SessionRecord {
             session: Session {
-                id: Recovery::derive_id(&(self.recovery_id, claim.recovery_id)),
+                id: RecoveryId::hash_parts(&(self.recovery_id, claim.recovery_id)),
                 number: self
                     .get_record(source)
                     .session

@@ -61,7 +61,7 @@ choreography! {
         /// The position from which every source can serve the log, according to their reports.
         durable log_start: Cell<u64>,
         /// [`Recovery::id`].
-        recovery_id: u64,
+        recovery_id: RecoveryId,
         /// [`Recovery::restore_time_ms`].
         restore_time_ms: u64,
         /// [`Recovery::accepts_loss`].
@@ -97,7 +97,7 @@ choreography! {
         /// Whether the sequencer has recovered since it granted `session`.
         durable has_session_ended: Cell<bool>,
         /// [`Recovery::id`].
-        recovery_id: u64,
+        recovery_id: RecoveryId,
         /// The transactions that were undecided at the recovery, until a session is open.
         recovered_transactions: Vec<TransactionId>,
         /// The position of the last transaction in a slice, or 0.
@@ -184,7 +184,7 @@ choreography! {
         subscribers.{ self.handle_notice(&notice, context); }
 
         let sources: [Source] = sequencer.(cut.slices.list_members());
-        sequencer.(|source| (self.recovery_id, cut.slices[source].clone())) -> sources.update: (u64, Slice);
+        sequencer.(|source| (self.recovery_id, cut.slices[source].clone())) -> sources.update: (RecoveryId, Slice);
         sources.{ self.handle_slice(update.0, update.1, context); }
     }
 
@@ -197,7 +197,7 @@ choreography! {
         // A second name for the source, so that no frame waits for an answer that may not come.
         let receiver: Source = sequencer.(source);
         sequencer.(self.ledger.list_slices(source, request.1).map(|slices| (self.recovery_id, slices)))?
-            -> receiver.update: (u64, Vec<Slice>);
+            -> receiver.update: (RecoveryId, Vec<Slice>);
         receiver.{
             for slice in update.1 {
                 self.handle_slice(update.0, slice, context);
@@ -257,7 +257,7 @@ choreography! {
     /// Makes the sources claim new sessions. Any one of them may be the only witness of a lost cut.
     procedure end_sessions() at sequencer: Sequencer {
         let sources: [Source] = sequencer.(self.list_awaited_sources(context));
-        sequencer.(self.recovery_id) -> sources.recovery_id: u64
+        sequencer.(self.recovery_id) -> sources.recovery_id: RecoveryId
             when (self.has_session() && !self.has_session_with(recovery_id));
         sources.{ self.end_session(); }
     }

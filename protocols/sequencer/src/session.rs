@@ -13,7 +13,7 @@ const VERSIONS_PER_MILLISECOND: u64 = 2048;
 const SERVING: Signal = Signal::new("source.serving");
 
 /// Identifies a session. It never repeats for one source, whichever disks are restored.
-pub type SessionId = u64;
+pub type SessionId = RecoveryId;
 
 /// A period in which neither a source nor the sequencer can have lost a change.
 #[pavane::data]
@@ -23,9 +23,9 @@ pub struct Session {
     /// Counts the sessions of the source.
     pub(crate) number: u64,
     /// [`Recovery::id`] of the source.
-    pub(crate) source_recovery: u64,
+    pub(crate) source_recovery: RecoveryId,
     /// [`Recovery::id`] of the sequencer.
-    pub(crate) sequencer_recovery: u64,
+    pub(crate) sequencer_recovery: RecoveryId,
     /// The time of the cluster's last restore, or 0.
     pub(crate) restore_time_ms: u64,
 }
@@ -33,7 +33,7 @@ pub struct Session {
 /// What a source without a session has stored or received.
 #[pavane::data]
 pub struct Claim {
-    pub(crate) recovery_id: u64,
+    pub(crate) recovery_id: RecoveryId,
     pub(crate) last_session: Session,
     pub(crate) progress: Progress,
     /// The cut of its last slice.
@@ -76,7 +76,8 @@ impl Source {
 
     /// Returns this source's share of [`crate::Transaction::sessions`].
     pub fn list_vote_sessions(&self, context: &Context) -> MemberMap<SessionId> {
-        let entry = (self.session.id != 0).then(|| (context.get_member(), self.session.id));
+        let entry = (self.session.id != SessionId::default())
+            .then(|| (context.get_member(), self.session.id));
         entry.into_iter().collect()
     }
 
@@ -118,7 +119,7 @@ impl Source {
         !self.is_recovering() && !*self.has_session_ended
     }
 
-    pub(crate) fn has_session_with(&self, sequencer_recovery: u64) -> bool {
+    pub(crate) fn has_session_with(&self, sequencer_recovery: RecoveryId) -> bool {
         self.has_session() && self.session.sequencer_recovery == sequencer_recovery
     }
 

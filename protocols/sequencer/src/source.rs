@@ -192,7 +192,7 @@ impl Source {
     /// recovery of the sequencer may be one that it has lost.
     pub(crate) fn handle_slice(
         &mut self,
-        sequencer_recovery: u64,
+        sequencer_recovery: RecoveryId,
         slice: Slice,
         context: &mut Context,
     ) {

@@ -61,9 +61,14 @@ impl Join for Vote {
                 ..Self::new(tally)
             };
         }
-        self.sessions.merge(&other.sessions, |session, &other| {
-            *session = other.max(*session)
-        });
+        // Two sessions of one shard have no order. The sequencer aborts a transaction that names none.
+        let sessions = other
+            .sessions
+            .map_values(|shard, &id| match self.sessions.get(shard) {
+                Some(&own_id) if own_id != id => SessionId::default(),
+                _ => id,
+            });
+        self.sessions.merge(&sessions, |session, &id| *session = id);
         self.uncovered.merge(&other.uncovered, |progress, &other| {
             *progress = other.max(*progress)
         });

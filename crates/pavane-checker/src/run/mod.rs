@@ -190,6 +190,13 @@ impl Checker {
         let mut report = finding.report;
         report.name.clone_from(&scenario.name);
         report.contracts.clone_from(&scenario.contracts);
+        for (name, limit) in machine.timing_bounds.list_bounds() {
+            report.bounds.push(report::BoundReport {
+                name: name.into(),
+                limit,
+                cutoff_count: 0,
+            });
+        }
         report.client_count = scenario.clients.len();
         let save_trace = |suffix: &str, violation, steps, notes: &mut Vec<String>| {
             let trace = Trace {

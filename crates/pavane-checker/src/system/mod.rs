@@ -41,6 +41,7 @@ pub struct SystemMachine {
     clients: Vec<Vec<EncodedRequest>>,
     initial_state: Mutex<Option<InitialState>>,
     is_tracing: bool,
+    pub(crate) timing_bounds: timing::TimingBounds,
 }
 
 fn get_gather_key(frame: FrameId) -> u64 {
@@ -78,6 +79,7 @@ impl SystemMachine {
             clients,
             initial_state: Mutex::new(None),
             is_tracing: false,
+            timing_bounds: Default::default(),
         };
         for field in volatile_fields {
             let first_nodes = machine
@@ -168,9 +170,11 @@ impl SystemMachine {
     /// Describes `state` without its deposed leader.
     fn inspect_node(&self, index: usize, state: &[u8]) -> StateInfo {
         self.read_node(index, state, |header, node| {
-            node.set_timing_sample(Default::default());
+            node.set_timing(Default::default());
             let actions = self.list_actions(index, &header, node);
-            let timing_violation = timing::find_timing_dependence(node);
+            let timing_violation = timing::find_timing_dependence(node, &self.timing_bounds);
+            // A status request calls this in any state, so its panic would end the node.
+            node.list_gauges();
             let kind_name = self.plan.get_group(index).0.name;
             let view = NodeView::new(node, index, self.plan.layout.nodes[index].group, kind_name);
             let scenario = &self.scenario;

@@ -2,7 +2,7 @@
 
 use pavane_core::{
     Action, ActionKind, Delivery, FrameId, Member, Message, Node, Output,
-    Readiness as CoreReadiness, Refusal, RefusalKind, Rejection, TimingSample, encode,
+    Readiness as CoreReadiness, Refusal, RefusalKind, Rejection, Timing, TimingReads, encode,
 };
 
 use super::SystemMachine;
@@ -10,7 +10,7 @@ use super::describe::get_site_id;
 use super::encoding::{ClientRequest, Envelope, StateHeader, Transmission};
 use super::failover::{DeposedLeader, Leadership};
 use super::plan::get_procedure_key;
-use super::timing::enumerate_samples;
+use super::timing::enumerate_timings;
 use crate::machine::{NodeInput, Outcome, Readiness};
 use crate::scenario::{Disk, EncodedRequest, Goal, Observation, Occurrence};
 use crate::transitions::catch_panic;
@@ -30,8 +30,8 @@ enum Disconnection {
     BeforeResponse,
 }
 
-/// An outcome, the option counts of its choices, and whether it read a [`TimingSample`].
-type StepResult = (Outcome, Vec<usize>, bool);
+/// An outcome, the option counts of its choices, and what it read about timing.
+type StepResult = (Outcome, Vec<usize>, TimingReads);
 
 /// The step that is being built.
 struct StepBuilder<'a> {
@@ -88,10 +88,10 @@ impl SystemMachine {
 
     /// Returns the state of a node that starts with an empty disk, with the outputs of its start.
     pub(super) fn start_node(&self, index: usize) -> Vec<Outcome> {
-        enumerate_outcomes(|choices, sample| {
+        enumerate_outcomes(|choices, timing| {
             self.visit_scratch_node(index, |node| {
                 node.set_choices(choices);
-                node.set_timing_sample(sample);
+                node.set_timing(timing);
                 self.finish_step(index, StateHeader::default(), node, |step, node| {
                     step.boot_node(node, None)
                 })
@@ -159,10 +159,10 @@ impl SystemMachine {
         state: &[u8],
         input: impl Fn(&mut StepBuilder<'_>, &mut Node),
     ) -> Vec<Outcome> {
-        enumerate_outcomes(|choices, sample| {
+        enumerate_outcomes(|choices, timing| {
             self.modify_node(index, state, |header, node| {
                 node.set_choices(choices);
-                node.set_timing_sample(sample);
+                node.set_timing(timing);
                 self.finish_step(index, header, node, &input)
             })
         })
@@ -222,9 +222,10 @@ impl SystemMachine {
         );
         outcome.violation = result.err();
         outcome.activities = observations.activities;
-        let has_read_timing = node.has_read_timing();
-        node.set_timing_sample(TimingSample::default());
-        (outcome, observations.option_counts, has_read_timing)
+        let timing_reads = node.get_timing_reads();
+        self.timing_bounds.record_reads(timing_reads);
+        node.set_timing(Timing::default());
+        (outcome, observations.option_counts, timing_reads)
     }
 
     pub(super) fn classify_envelope(&self, index: usize, state: &[u8], bytes: &[u8]) -> Readiness {
@@ -324,16 +325,16 @@ fn list_frame_positions(node: &Node) -> Vec<(FrameId, Option<u32>)> {
         .collect()
 }
 
-/// Calls `run` with every sequence of choices, and with every timing sample if it reads one.
-fn enumerate_outcomes(mut run: impl FnMut(&[usize], TimingSample) -> StepResult) -> Vec<Outcome> {
-    enumerate_samples(|sample| {
-        let mut has_read_timing = false;
+/// Calls `run` with every sequence of choices, and with every timing that it can observe.
+fn enumerate_outcomes(mut run: impl FnMut(&[usize], Timing) -> StepResult) -> Vec<Outcome> {
+    enumerate_timings(|timing| {
+        let mut all_reads = TimingReads::default();
         let outcomes = enumerate_choices(|choices| {
-            let (outcome, option_counts, has_read) = run(choices, sample);
-            has_read_timing |= has_read;
+            let (outcome, option_counts, reads) = run(choices, timing);
+            all_reads.merge_reads(reads);
             (outcome, option_counts)
         });
-        (outcomes, has_read_timing)
+        (outcomes, all_reads)
     })
 }
 
@@ -360,9 +361,9 @@ fn enumerate_choices(mut run: impl FnMut(&[usize]) -> (Outcome, Vec<usize>)) -> 
 
 impl StepBuilder<'_> {
     fn run_action(&mut self, node: &mut Node, action: usize) {
-        let sample = node.set_timing_sample(TimingSample::default());
+        let timing = node.set_timing(Timing::default());
         let actions = self.machine.list_actions(self.index, &self.header, node);
-        node.set_timing_sample(sample);
+        node.set_timing(timing);
         match actions
             .get(action)
             .expect("the guards of a state are deterministic")

@@ -1,54 +1,133 @@
 //! Steps and conditions that read a value which depends on timing, such as `Context::draw_duration`.
 
-use pavane_core::{Node, TimingSample};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use pavane_core::{Node, Timing, TimingReads, TimingSample};
 
 use super::SystemMachine;
 use super::steps::NodeAction;
 use crate::machine::Outcome;
 use crate::violation::{Violation, ViolationKind};
 
-const FURTHER_SAMPLES: [TimingSample; 2] = [TimingSample::Maximum, TimingSample::Intermediate];
+const SAMPLES: [TimingSample; 3] = [
+    TimingSample::Minimum,
+    TimingSample::Maximum,
+    TimingSample::Intermediate,
+];
 
-/// Returns the distinct outcomes of `run` under all samples. It also returns whether it read one.
-pub(super) fn enumerate_samples(
-    mut run: impl FnMut(TimingSample) -> (Vec<Outcome>, bool),
-) -> Vec<Outcome> {
-    let (mut outcomes, has_read_timing) = run(TimingSample::Minimum);
-    let mut notes = Vec::new();
-    for sample in FURTHER_SAMPLES.into_iter().filter(|_| has_read_timing) {
-        for outcome in run(sample).0 {
-            if !outcomes.contains(&outcome) {
-                notes.push((
-                    outcomes.len(),
-                    format!("reads the timing sample {sample:?}"),
-                ));
-                outcomes.push(outcome);
+/// The greatest number of combinations of flags and ranks with which one step runs.
+const COMBINATION_LIMIT: u64 = 256;
+
+const BOUNDS: [(&str, u16); 3] = [
+    ("timing samples", SAMPLES.len() as u16),
+    ("hint combinations", COMBINATION_LIMIT as u16),
+    ("archived entries", 0),
+];
+
+/// Whether each of [`BOUNDS`] has applied to some step.
+#[derive(Default)]
+pub(crate) struct TimingBounds([AtomicBool; BOUNDS.len()]);
+
+impl TimingBounds {
+    pub(super) fn record_reads(&self, reads: TimingReads) {
+        let conditions = [
+            reads.has_sample,
+            reads.combination_count > COMBINATION_LIMIT,
+            reads.has_entries,
+        ];
+        for (flag, applies) in self.0.iter().zip(conditions) {
+            // The load keeps the cache line shared between the workers.
+            if applies && !flag.load(Ordering::Relaxed) {
+                flag.store(true, Ordering::Relaxed);
             }
         }
     }
+
+    /// Lists the name and the limit of each bound that has applied.
+    pub(crate) fn list_bounds(&self) -> impl Iterator<Item = (&'static str, u16)> {
+        let bounds = BOUNDS.into_iter().zip(&self.0);
+        bounds.filter_map(|(bound, flag)| flag.load(Ordering::Relaxed).then_some(bound))
+    }
+}
+
+/// Calls `run` with each timing that can change its result, the default first. It returns its reads.
+fn visit_timings(mut run: impl FnMut(Timing) -> TimingReads) {
+    let mut reads = TimingReads::default();
+    for sample in SAMPLES {
+        // A combination can lead to a further read, which raises the count.
+        for index in 0..COMBINATION_LIMIT {
+            let is_truncated =
+                index + 1 == COMBINATION_LIMIT && reads.combination_count > COMBINATION_LIMIT;
+            let combination = if is_truncated { u64::MAX } else { index };
+            reads.merge_reads(run(Timing {
+                sample,
+                combination,
+            }));
+            if index + 1 >= reads.combination_count {
+                break;
+            }
+        }
+        if !reads.has_sample {
+            break;
+        }
+    }
+}
+
+/// Returns the distinct outcomes of `run` under all timings.
+pub(super) fn enumerate_timings(
+    mut run: impl FnMut(Timing) -> (Vec<Outcome>, TimingReads),
+) -> Vec<Outcome> {
+    let (mut outcomes, mut notes) = (Vec::new(), Vec::new());
+    visit_timings(|timing| {
+        let (results, reads) = run(timing);
+        if timing == Timing::default() {
+            outcomes = results;
+            return reads;
+        }
+        for outcome in results {
+            if !outcomes.contains(&outcome) {
+                let Timing {
+                    sample,
+                    combination,
+                } = timing;
+                let note = format!(
+                    "reads the timing sample {sample:?} and hint combination {combination}"
+                );
+                notes.push((outcomes.len(), note));
+                outcomes.push(outcome);
+            }
+        }
+        reads
+    });
     for (index, note) in notes {
         outcomes[index].notes.push(note);
     }
     outcomes
 }
 
-/// Returns a violation if another sample enables a further action of `node`, whose actions were just
+/// Returns a violation if another timing enables a further action of `node`, whose actions were just
 /// listed. Timing may delay an action, since the search delays each one anyway.
-pub(super) fn find_timing_dependence(node: &mut Node) -> Option<Violation> {
-    if !node.has_read_timing() {
+pub(super) fn find_timing_dependence(node: &mut Node, bounds: &TimingBounds) -> Option<Violation> {
+    if node.get_timing_reads() == TimingReads::default() {
         return None;
     }
-    let mut list_actions = |sample| {
-        node.set_timing_sample(sample);
+    let (mut explored, mut further) = (None, None);
+    visit_timings(|timing| {
+        node.set_timing(timing);
         let actions = node.list_actions().into_iter().map(NodeAction::Core);
-        Vec::from_iter(actions.map(|action| SystemMachine::describe_node_action(&action)))
-    };
-    let further = FURTHER_SAMPLES.map(&mut list_actions).concat();
-    let explored = list_actions(TimingSample::Minimum);
-    let action = further.iter().find(|action| !explored.contains(action))?;
+        let mut actions = actions.map(|action| SystemMachine::describe_node_action(&action));
+        let explored = explored.get_or_insert_with(|| Vec::from_iter(&mut actions));
+        further = further
+            .take()
+            .or_else(|| actions.find(|action| !explored.contains(action)));
+        bounds.record_reads(node.get_timing_reads());
+        node.get_timing_reads()
+    });
+    node.set_timing(Timing::default());
     let message = format!(
-        "the condition of the step `{action}` depends on `draw_duration`, `get_sync_delay`, \
-         `align_interval` or `is_batch_due`, which may only delay a step"
+        "the condition of the step `{}` depends on a timing value of `context`, such as \
+         `get_sync_delay`, `get_rank` or a negated `is_stopping`, which may only delay a step",
+        further?
     );
     Some(Violation::new(ViolationKind::Nondeterminism, message))
 }

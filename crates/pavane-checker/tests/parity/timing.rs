@@ -12,7 +12,7 @@ const SECOND: Duration = Duration::from_secs(1);
 choreography! {
     protocol Timing;
 
-    role Peer { value: u8, durable last_token: Cell<Vec<u8>> }
+    role Peer[] { value: u8, durable last_token: Cell<Vec<u8>>, durable log: SpillSequence<()> }
 
     node peer { Peer }
 
@@ -40,12 +40,42 @@ choreography! {
         wait peer.(context.get_sync_delay() > SECOND);
     }
 
+    on request compare_hints(hint_index: u8) at peer: Peer {
+        peer.{
+            let peers = context.list_group();
+            assert!(match hint_index {
+                0 => context.get_rank() != Some(1),
+                1 => context.is_stopping() == context.is_disconnected(peer),
+                2 => context.is_stopping() == context.get_sync_delay().is_zero(),
+                3 => {
+                    let index = self.log.push((), vec![1].into());
+                    self.log.poll_payload(index, context).is_ready()
+                }
+                _ => peers.map_members(|member| context.is_disconnected(member)).count_values(|&flag| flag) != 1,
+            });
+        }
+    }
+
+    on request wait_for_mixed_hints() at peer: Peer {
+        wait peer.(context.is_stopping() && !context.is_disconnected(peer));
+    }
+
+    on request count_entries() at peer: Peer {
+        peer.{ assert!(context.get_entry_range().is_none()); }
+    }
+
     on request issue_token() at peer: Peer {
         peer.{
             let token = pavane::encode(&context.get_boot_nonce());
             assert!(token >= *self.last_token);
             self.last_token.set(token);
         }
+    }
+}
+
+impl pavane::Gauges for Peer {
+    fn list_gauges(&self) -> Vec<pavane::Gauge> {
+        vec![("ratio", 1000 / u64::from(u8::MAX - self.value))]
     }
 }
 
@@ -93,4 +123,37 @@ fn the_encoding_of_the_boot_nonce_does_not_grow() {
         .add_request("peer", issue_token::Request {})
         .allow_restarts("peer", 1, &[Disk::Intact]);
     assert_all_engines_fail(describe_system(), &scenario, ViolationKind::Panic);
+}
+
+#[test]
+fn flags_and_ranks_vary_independently() {
+    for hint_index in 0..5 {
+        let scenario = Scenario::new("hints")
+            .add_groups(nodes::peer(), 1, 3)
+            .add_request("peer", compare_hints::Request { hint_index });
+        assert_all_engines_fail(describe_system(), &scenario, ViolationKind::Panic);
+    }
+    let scenario = create_nodes()
+        .add_request("peer", wait_for_mixed_hints::Request {})
+        .allow_deadlock();
+    assert_all_engines_fail(describe_system(), &scenario, ViolationKind::Nondeterminism);
+}
+
+#[test]
+fn a_panic_of_a_gauge_is_a_violation() {
+    let scenario = create_nodes().add_request("peer", write_when_due::Request { value: u8::MAX });
+    assert_all_engines_fail(describe_system(), &scenario, ViolationKind::Panic);
+}
+
+#[test]
+fn the_report_prints_the_bounds_on_what_a_step_read() {
+    let texts = [
+        create_nodes().add_request("peer", pause::Request { is_random: true }),
+        create_nodes().add_request("peer", count_entries::Request {}),
+    ]
+    .map(|scenario| assert_passes(describe_system(), scenario).to_string());
+    let list_bounds = |text: String| {
+        ["timing samples <= 3", "archived entries <= 0"].map(|bound| text.contains(bound))
+    };
+    assert_eq!(texts.map(list_bounds), [[true, false], [false, true]]);
 }

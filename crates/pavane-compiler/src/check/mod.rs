@@ -44,6 +44,7 @@ pub(crate) fn check_procedure(
             regions: Vec::new(),
             has_returns: false,
             inner_timeouts: Default::default(),
+            external_callees: Default::default(),
             sites: Vec::new(),
             bodies: vec![Body::default()],
         },

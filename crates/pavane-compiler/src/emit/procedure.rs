@@ -5,8 +5,10 @@ use super::schema::emit_schema_hash;
 use super::type_check::{TypeChecks, emit_public_field, has_derived_encoding};
 use super::{emit_documented, emit_in_child_module};
 use crate::ast::{self, Trigger};
-use crate::program::{NameId, Procedure};
-use crate::project::{Fact, Local, Projection, list_results};
+use crate::program::{ExternalCallees, NameId, Procedure};
+use crate::project::{
+    Fact, Local, Projection, describe_conflict, describe_first_timeout, list_results,
+};
 use crate::source_text::format_tokens;
 use proc_macro2::TokenStream;
 use quote::ToTokens;
@@ -140,6 +142,20 @@ pub(super) fn list_encoded_types(projection: &Projection) -> impl Iterator<Item 
     BTreeMap::from_iter(by_spelling).into_values()
 }
 
+fn is_own_path(path: &syn::Path, name: &Ident) -> bool {
+    let idents = Vec::from_iter(path.segments.iter().map(|segment| &segment.ident));
+    matches!(idents[..], [module, last] if (module == "self" || module == "crate") && last == name)
+}
+
+/// Returns a constant expression for `own_flags` and the timeout flags that `callees` add.
+fn emit_timeout_flags(own_flags: u8, callees: &ExternalCallees) -> TokenStream {
+    let terms = callees.iter().map(|((_, index), (path, flags))| {
+        let constant = Ident::new(&format!("TIMEOUT_FLAGS_{index}"), super::locate_at(path));
+        code!(@path => (#path::#constant, #flags))
+    });
+    code!(pavane_core::merge_timeout_flags(#own_flags, &[#(#terms),*]))
+}
+
 /// Emits the code of one procedure.
 pub(super) struct ProcedureEmitter<'a> {
     pub projection: &'a Projection,
@@ -201,7 +217,7 @@ impl<'a> ProcedureEmitter<'a> {
         });
         let parts = (0..self.parts.len()).map(|index| PartEmitter::new(self, index).emit_part());
         let callee = matches!(procedure.header.trigger, Trigger::Call).then(|| self.emit_callee());
-        let info_static = &self.info_static;
+        let (info_static, assertions) = (&self.info_static, self.emit_timeout_assertions());
         code! {
             static #info_static: pavane_core::ProcedureInfo = pavane_core::ProcedureInfo {
                 protocol: #protocol,
@@ -217,7 +233,32 @@ impl<'a> ProcedureEmitter<'a> {
             #(#ids)*
             #(#parts)*
             #callee
+            #assertions
         }
+    }
+
+    /// Refuses each call of another choreography whose timeout a wait for a label would disable.
+    fn emit_timeout_assertions(&self) -> TokenStream {
+        let procedure = &self.projection.procedure;
+        let calls = self
+            .projection
+            .parts
+            .iter()
+            .flat_map(|part| &part.uncovered_calls);
+        let assertions = calls
+            .filter(|call| *call.1 != 0)
+            .map(|(&action, &refused_flags)| {
+                let mut callees = procedure.external_callees[&action].clone();
+                callees
+                    .values_mut()
+                    .for_each(|callee| callee.1 &= refused_flags);
+                let flags = emit_timeout_flags(0, &callees);
+                let reason = "it is inside a procedure of another `choreography!`";
+                let message = describe_conflict(procedure, (action, reason)).join("; ");
+                let location = Ident::new("call", procedure[procedure[action].site].span);
+                code!(@location => const _: () = ::core::assert!(#flags == 0, #message);)
+            });
+        assertions.collect()
     }
 
     /// Returns the statements that register the parts of `HostedRole`.
@@ -256,7 +297,12 @@ impl<'a> ProcedureEmitter<'a> {
             let (idents, types): (Vec<_>, Vec<_>) = parameters.map(|variable| (&variable.ident, &variable.ty)).unzip();
             let (role, info, start) = (&procedure[name].role, &emitter.items.info_static, emitter.emit_state(0));
             let (role_constant, function) = (create_ident(&format!("ROLE_{index}")), create_ident(&format!("create_frame_{index}")));
+            let (own_flags, mut callees) = describe_first_timeout(procedure, name);
+            // A path that names this procedure would make the constant cyclic.
+            callees.retain(|_, (path, _)| !is_own_path(path, &procedure.header.name));
+            let (flags_constant, flags) = (create_ident(&format!("TIMEOUT_FLAGS_{index}")), emit_timeout_flags(own_flags, &callees));
             code! {
+                pub const #flags_constant: u8 = #flags;
                 pub const #role_constant: pavane_core::RoleId = <#role as pavane_core::Role>::INFO.id;
 
                 pub fn #function(

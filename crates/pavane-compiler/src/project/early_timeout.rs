@@ -12,7 +12,7 @@ use super::machine::{Alternative, Builder, Local, Vertex, VertexKind, Wake};
 use super::signature::Signature;
 use super::view::END;
 use crate::diagnostic::Diagnostics;
-use crate::program::{ActionId, ActionKind, MessageId, Procedure};
+use crate::program::{ActionId, ActionKind, MessageId, Procedure, timeout_flags};
 use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::ops::Range;
 
@@ -43,7 +43,7 @@ impl Builder<'_> {
         alternatives: &[Alternative],
     ) -> Result<Option<EarlyTimeout>, Conflict> {
         let (procedure, graph) = (self.view.procedure, self.view.graph);
-        let (timeouts, indirect_actions) = self.list_later_timeouts(alternatives);
+        let (timeouts, indirect_actions, _) = self.list_later_timeouts(alternatives);
         let mut conditional = Vec::new();
         for timeout in timeouts {
             let action = timeout.target.action;
@@ -87,15 +87,31 @@ impl Builder<'_> {
         }
     }
 
+    /// Lists the statements with external callees behind the wait for `alternatives`, each with the
+    /// flags for which [`Self::find_early_timeout`] would cover or refuse a callee that it can see.
+    pub(super) fn list_uncovered_calls(&self, alternatives: &[Alternative]) -> Vec<(ActionId, u8)> {
+        if self.view.procedure.external_callees.is_empty() {
+            return Vec::new();
+        }
+        let mut calls = self.list_later_timeouts(alternatives).2;
+        for (action, flags) in &mut calls {
+            if self.find_unknown_arm(alternatives, *action).is_some() {
+                *flags &= timeout_flags::IMMEDIATE_RECEIVE;
+            }
+        }
+        calls
+    }
+
     /// Lists the timeouts that only the projection's messages precede. Also lists the receives with
     /// a timeout from a sender of those messages, which actions that do not block precede as well.
+    /// The third list has the statements whose external callees may belong to either.
     fn list_later_timeouts(
         &self,
         alternatives: &[Alternative],
-    ) -> (Vec<EarlyTimeout>, Vec<ActionId>) {
+    ) -> (Vec<EarlyTimeout>, Vec<ActionId>, Vec<(ActionId, u8)>) {
         let procedure = self.view.procedure;
         let (mut timeouts, mut indirect_actions) = (Vec::new(), Vec::new());
-        let mut visited = HashSet::new();
+        let (mut visited, mut external_calls) = (HashSet::new(), Vec::new());
         let starts = alternatives.iter().cloned();
         let mut pending = VecDeque::from_iter(starts.map(|target| (target, Vec::new(), false)));
         while let Some((target, mut skipped_messages, mut has_acted)) = pending.pop_front() {
@@ -119,6 +135,25 @@ impl Builder<'_> {
                 {
                     indirect_actions.push(target.action);
                 }
+                if let Some(sender) = first_sender
+                    && procedure.external_callees.contains_key(&target.action)
+                {
+                    let flags = match kind {
+                        _ if !has_acted => timeout_flags::ALL,
+                        ActionKind::Call(call) if call.participants.contains(&sender) => {
+                            timeout_flags::RECEIVE
+                        }
+                        ActionKind::Par(bodies)
+                            if bodies
+                                .iter()
+                                .any(|&body| procedure[body].participants.contains(&sender)) =>
+                        {
+                            timeout_flags::RECEIVE
+                        }
+                        _ => 0,
+                    };
+                    external_calls.push((target.action, flags));
+                }
                 continue;
             } else {
                 has_acted = true;
@@ -131,7 +166,7 @@ impl Builder<'_> {
                 }
             }
         }
-        (timeouts, indirect_actions)
+        (timeouts, indirect_actions, external_calls)
     }
 
     /// Returns the nodes of the outermost arm that contains `action` but not all `alternatives`.
@@ -304,11 +339,20 @@ pub(super) fn report_conflict(
     (action, reason): Conflict,
     diagnostics: &mut Diagnostics,
 ) {
+    let [message, hint] = describe_conflict(procedure, (action, reason));
+    diagnostics
+        .add_error(procedure[procedure[action].site].span, message)
+        .set_hint(hint);
+}
+
+/// Returns the message and the hint of the error.
+pub(crate) fn describe_conflict(procedure: &Procedure, (action, reason): Conflict) -> [String; 2] {
     let name = procedure.describe_name(procedure[action].name);
     let message = format!(
         "{name} first waits for a label or binding, and this timeout cannot cover that wait, because {reason}"
     );
-    diagnostics.add_error(procedure[procedure[action].site].span, message).set_hint(format!(
+    let hint = format!(
         "send the decision as a message with a timeout, and branch at the receiver; or put `#[{AWAIT_LABELS_ATTRIBUTE}]` before the procedure, to wait for labels without a timeout"
-    ));
+    );
+    [message, hint]
 }

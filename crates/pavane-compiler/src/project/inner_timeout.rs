@@ -7,7 +7,7 @@ use crate::program::{
 use crate::source_text::format_tokens;
 use std::ops::ControlFlow;
 
-/// Fills [`Procedure::inner_timeouts`]. Callees in other choreographies are not visible.
+/// Fills [`Procedure::inner_timeouts`]. `external_timeout` handles callees in other choreographies.
 pub(crate) fn find_inner_timeouts(procedures: &mut [Procedure]) {
     // Each round reaches one further level of nested calls, and no entry is ever replaced.
     let mut has_changed = true;
@@ -68,7 +68,7 @@ fn search_callee(caller: &Procedure, call: &Call, callee: &Procedure) -> Option<
 }
 
 /// Breaks at the first action of `name` that has a timeout, or that blocks without one.
-fn search_block(
+pub(super) fn search_block(
     procedure: &Procedure,
     block: &[Statement],
     name: NameId,

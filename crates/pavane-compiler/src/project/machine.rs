@@ -1,5 +1,6 @@
 //! The state machine of one name: its blocking states, and the operations between them.
 
+use super::UncoveredCalls;
 use super::budget::{Budget, VERTEX_STEP_COUNT};
 use super::choice::Inference;
 use super::early_timeout::{Conflict, EarlyTimeout, allows_early_timeouts, report_conflict};
@@ -103,7 +104,7 @@ pub(super) fn build_machine(
     inference: &Inference,
     budget: &mut Budget,
     diagnostics: &mut Diagnostics,
-) -> Option<Vec<Vertex>> {
+) -> Option<(Vec<Vertex>, UncoveredCalls)> {
     let mut actions = view
         .nodes
         .keys()
@@ -117,9 +118,11 @@ pub(super) fn build_machine(
             && actions.any(|action| {
                 view.procedure.has_deadline(action)
                     || view.procedure.get_timed_sender(action).is_some()
+                    || view.procedure.external_callees.contains_key(&action)
             }),
         early_timeouts: HashMap::new(),
         conflicts: BTreeSet::new(),
+        uncovered_calls: UncoveredCalls::new(),
     };
     if view.graph.scopes[&view.name].binder.is_none() {
         builder.get_vertex(VertexKind::State(State::Start), &[]);
@@ -140,7 +143,7 @@ pub(super) fn build_machine(
     for conflict in builder.conflicts {
         report_conflict(view.procedure, conflict, diagnostics);
     }
-    Some(builder.vertices)
+    Some((builder.vertices, builder.uncovered_calls))
 }
 
 pub(super) struct Builder<'a> {
@@ -149,6 +152,7 @@ pub(super) struct Builder<'a> {
     /// The early timeout of each state that has one.
     early_timeouts: HashMap<usize, EarlyTimeout>,
     conflicts: BTreeSet<Conflict>,
+    uncovered_calls: UncoveredCalls,
     inference: &'a Inference,
     vertices: Vec<Vertex>,
     indices: HashMap<VertexKind, usize>,
@@ -247,9 +251,12 @@ impl Builder<'_> {
         // A bound name has no frame in its initial state.
         if self.can_time_out_early && timeout.is_none() && target == vertex_count && target > 0 {
             match self.find_early_timeout(&alternatives) {
-                Ok(timeout) => self
-                    .early_timeouts
-                    .extend(timeout.map(|timeout| (target, timeout))),
+                Ok(Some(timeout)) => self.early_timeouts.extend([(target, timeout)]),
+                Ok(None) => {
+                    for (action, flags) in self.list_uncovered_calls(&alternatives) {
+                        *self.uncovered_calls.entry(action).or_default() |= flags;
+                    }
+                }
                 Err(conflict) => self.conflicts.extend([conflict]),
             }
         }

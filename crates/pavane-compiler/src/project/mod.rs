@@ -8,13 +8,14 @@
 //! | `sparse_loop` | Which names count only the parts of a loop in which they act |
 //! | `knowledge` | Which bindings and loop indices travel with which messages |
 //! | `machine`, `liveness` | Each name's states and steps, and the values that they hold |
-//! | `early_timeout`, `inner_timeout` | Which timeouts also bound the wait for a label |
+//! | `early_timeout`, `inner_timeout`, `external_timeout` | Which timeouts also bound the wait for a label |
 //! | `flow` | The structured code of each step |
 //! | `budget` | The limit on the work of these passes |
 
 mod budget;
 mod choice;
 mod early_timeout;
+mod external_timeout;
 mod fingerprint;
 mod flow;
 mod graph;
@@ -31,6 +32,8 @@ mod view;
 
 pub use budget::MAX_PROJECTION_STEP_COUNT;
 pub(crate) use choice::Means;
+pub(crate) use early_timeout::describe_conflict;
+pub(crate) use external_timeout::{describe_first_timeout, find_external_callees};
 pub(crate) use flow::{Flow, Instruction};
 pub(crate) use graph::{Graph, NodeKind};
 pub(crate) use inner_timeout::find_inner_timeouts;
@@ -77,7 +80,12 @@ pub(crate) struct Part {
     pub flows: BTreeMap<usize, Flow>,
     /// The messages that the part receives, by point index.
     pub messages: Vec<MessageId>,
+    pub uncovered_calls: UncoveredCalls,
 }
+
+/// The calls and `par` statements behind an unbounded wait for a label, each with the
+/// [`crate::program::timeout_flags`] that its external callees must not have.
+pub(crate) type UncoveredCalls = BTreeMap<ActionId, u8>;
 
 pub(crate) type Points = HashMap<MessageId, Point>;
 
@@ -246,7 +254,8 @@ fn project_body(
                     .push((name, means));
             }
         }
-        let mut vertices = machine::build_machine(&view, &inference, budget, diagnostics)?;
+        let (mut vertices, uncovered_calls) =
+            machine::build_machine(&view, &inference, budget, diagnostics)?;
         dataflow.compute_liveness(&mut vertices, name, &projection.points, budget, diagnostics)?;
         early_timeout::check_skipped_facts(procedure, &vertices, &projection.points, diagnostics);
         for (_, timeout) in early_timeout::list_early_timeouts(&vertices) {
@@ -264,6 +273,7 @@ fn project_body(
                 .collect(),
             vertices,
             messages,
+            uncovered_calls,
         };
         let mut states = std::mem::take(&mut part.states);
         states.sort_by_key(|&index| {

@@ -23,11 +23,18 @@ impl Context<'_> {
     /// Returns the indices of the committed entries that this node stores. The changes of this step
     /// go to the entry at its end, or a later one. It is `None` without a log, and in the checker.
     pub fn get_entry_range(&self) -> Option<Range<u64>> {
+        self.note_entry_read();
         self.environment.entry_reads.range.clone()
+    }
+
+    /// Makes the checker's report print that it explores no such read.
+    fn note_entry_read(&self) {
+        self.environment.timing_reads.borrow_mut().0.has_entries = true;
     }
 
     /// Asks the log for some entries from `index` on. It replaces the previous request.
     pub fn request_entries(&mut self, index: u64) {
+        self.note_entry_read();
         let reads = &mut self.environment.entry_reads;
         (reads.requested_index, reads.supplied) = (Some(index), None);
     }

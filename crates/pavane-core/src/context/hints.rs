@@ -1,6 +1,7 @@
 //! What the runtime observes about the process, its machine and its peers. A hint may be wrong, so
 //! it is not part of the state, and the checker tries several values in each step that reads one.
 
+use crate::timing::Hint;
 use crate::{Context, Member, TimingSample};
 use std::time::Duration;
 
@@ -29,10 +30,10 @@ pub(crate) struct Hints {
 }
 
 impl Context<'_> {
-    /// A guard may only delay a step, so the sample with which the checker lists steps gives true.
-    fn read_flag(&self, value: bool) -> bool {
-        let sample = self.environment.read_timing_sample();
-        sample.map_or(value, |sample| sample == TimingSample::Minimum)
+    /// A guard may only delay a step, so the timing with which the checker lists steps gives true.
+    fn read_flag(&self, hint: Hint, value: bool) -> bool {
+        let index = self.environment.read_hint(hint, 2);
+        index.map_or(value, |index| index == 0)
     }
 
     fn read_number(&self, value: u32, maximum: u32) -> u32 {
@@ -48,8 +49,8 @@ impl Context<'_> {
     /// each rank are spread over the machines and failure domains.
     pub fn get_rank(&self) -> Option<u32> {
         let environment = &self.environment;
-        let rank = (environment.hints.rank).or(environment.is_checked().then_some(0))?;
-        Some(self.read_number(rank, self.get_group_size() as u32 - 1))
+        let index = environment.read_hint(Hint::Rank, self.get_group_size() as u64);
+        index.map(|index| index as u32).or(environment.hints.rank)
     }
 
     /// Returns the number of nodes in this node's group.
@@ -60,12 +61,13 @@ impl Context<'_> {
 
     /// Whether this process was asked to stop.
     pub fn is_stopping(&self) -> bool {
-        self.read_flag(self.environment.hints.is_stopping)
+        self.read_flag(Hint::Stopping, self.environment.hints.is_stopping)
     }
 
     /// Whether the connection to `member`, a node of this group, has failed since its last message.
     pub fn is_disconnected(&self, member: Member) -> bool {
-        self.read_flag(self.environment.hints.disconnected_peers.contains(&member))
+        let peers = &self.environment.hints.disconnected_peers;
+        self.read_flag(Hint::Disconnected(member), peers.contains(&member))
     }
 
     /// Returns the total time for which this node has waited for input. The difference of two results

@@ -2,6 +2,7 @@
 
 use super::{Binding, Conversion};
 use crate::codec::read_slice;
+use crate::timing::Hint;
 use crate::{Context, Data, Disk, Durable, Sequence, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -71,7 +72,13 @@ impl<M> SpillSequence<M> {
     }
 
     /// Like [`Self::read_payload`], without blocking. After `Pending`, call it again in a later step.
+    /// The checker explores both results.
     pub fn poll_payload(&self, index: u64, context: &Context) -> Poll<Option<Bytes>> {
+        if self.get_payload_length(index) > Some(0)
+            && context.environment.read_hint(Hint::PayloadReady(index), 2) == Some(1)
+        {
+            return Poll::Pending;
+        }
         self.load_payload(index, context, |disk, offset, length| {
             disk.poll_read(offset, length)
         })

@@ -10,6 +10,7 @@ mod entry;
 mod flow;
 mod keepalive;
 mod outputs;
+mod responders;
 mod schedule;
 mod services;
 mod state;

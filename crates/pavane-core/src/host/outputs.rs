@@ -65,12 +65,13 @@ impl Host {
         offset: Option<u64>,
         foreign_bytes: usize,
     ) {
-        let settings = self.settings;
+        let (settings, start) = (self.settings, output.len());
         let (storage, mut fields) = self.split_storage();
         let markers =
             Some(storage.write_record(&mut fields, &settings, output, offset, foreign_bytes));
         let retained_offset = storage::get_retained_offset(&mut fields);
         self.has_changes = false;
+        self.note_stored_responders(&output[start..]);
         self.seal_batch(SealedBatch {
             markers,
             offset: offset.unwrap_or(0),

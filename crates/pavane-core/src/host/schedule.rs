@@ -83,6 +83,7 @@ impl Host {
             self.fire_due_triggers(surroundings),
             self.retransmit_if_due(surroundings),
             self.run_collector(surroundings),
+            self.sweep_responders_if_due(surroundings.environment.now),
         ];
         self.run_woken_frames(surroundings);
         if self.has_stepped {

@@ -1,6 +1,6 @@
 //! The part of a hosted role that a running step writes to.
 
-use super::{channels::Channels, waiters::Waiters};
+use super::{channels::Channels, responders::ResponderSweeps, waiters::Waiters};
 use crate::environment::Environment;
 use crate::responder::DeferredRequests;
 use crate::{Frame, FrameId, Lineage, Member, Message, Output, PartId, PartInfo, Refusal, RoleId};
@@ -87,6 +87,7 @@ pub(crate) struct Services {
     /// The client request of the running frame, until the frame defers it.
     pub token: Option<u64>,
     pub deferred: DeferredRequests,
+    pub(super) sweeps: ResponderSweeps,
     pub waiters: Waiters,
     /// `None` unless a durable frame runs on a node with channels.
     pub step_lineage: Option<StepLineage>,
@@ -112,6 +113,7 @@ impl Services {
             result: None,
             token: None,
             deferred: DeferredRequests::default(),
+            sweeps: ResponderSweeps::default(),
             waiters: Waiters::default(),
             step_lineage: None,
             role,

@@ -5,7 +5,7 @@
 
 use super::Node;
 use crate::{
-    Action, Message, Observations, PartId, Readiness, Rejection, TimingSample, encode_into,
+    Action, Message, Observations, PartId, Readiness, Rejection, Timing, TimingReads, encode_into,
 };
 use borsh::BorshDeserialize;
 use std::io;
@@ -39,16 +39,16 @@ impl Node {
         host.is_some_and(|host| host.find_excess(&message.header).is_some())
     }
 
-    /// Sets the values that depend on timing, and resets [`Node::has_read_timing`]. Returns the
-    /// previous sample.
-    pub fn set_timing_sample(&mut self, sample: TimingSample) -> TimingSample {
-        self.environment.has_read_timing.set(false);
-        std::mem::replace(&mut self.environment.timing_sample, sample)
+    /// Sets the values that depend on timing, and resets [`Node::get_timing_reads`]. Returns the
+    /// previous values.
+    pub fn set_timing(&mut self, timing: Timing) -> Timing {
+        self.environment.timing_reads.take();
+        std::mem::replace(&mut self.environment.timing, timing)
     }
 
-    /// Returns whether local code has read a value that depends on timing.
-    pub fn has_read_timing(&self) -> bool {
-        self.environment.has_read_timing.get()
+    /// Returns which values that depend on timing local code has read.
+    pub fn get_timing_reads(&self) -> TimingReads {
+        self.environment.timing_reads.borrow().0
     }
 
     /// Runs one action that [`Node::list_actions`] returned for the current state.

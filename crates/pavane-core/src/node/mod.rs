@@ -103,7 +103,7 @@ impl Node {
     /// Like [`Node::start`], with what the caller knows about the disk. The id of `recovery` is
     /// derived from `boot_nonce`.
     pub fn start_after_recovery(&mut self, boot_nonce: u64, recovery: Recovery) -> io::Result<()> {
-        let id = Recovery::derive_id(&boot_nonce);
+        let id = crate::RecoveryId::hash_parts(&boot_nonce);
         for host_index in 0..self.hosts.len() {
             let host = &mut self.hosts[host_index];
             if !host.storage.is_whole() {

@@ -12,7 +12,7 @@ pub use conversion::{Conversion, convert_stored};
 pub(crate) use role::{Mismatch, RetiredValue, StoredTypes};
 pub use role::{RoleSchema, StorageConflict, StorageDescription};
 
-use crate::{BootNonce, Data, decode, encode_into};
+use crate::{BootNonce, Data, RecoveryId, decode, encode_into};
 use crate::{Joined, Max, Member, MemberMap, MemberSet, Min, Refusal, RefusalKind, Replies};
 use graph::{Code, Kind, TypeGraph, TypeNode};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
@@ -358,7 +358,14 @@ macro_rules! implement_pointers {
 
 implement_leaves!(u8, u16, u32, u64, u128, usize, f32, bool);
 implement_leaves!(i8, i16, i32, i64, i128, isize, f64, ());
-implement_leaves!(BootNonce, Member, MemberSet, Refusal, RefusalKind);
+implement_leaves!(
+    BootNonce,
+    Member,
+    MemberSet,
+    RecoveryId,
+    Refusal,
+    RefusalKind
+);
 implement_tuples!(A B C D E F G H I J K L);
 implement_pointers!(Box<T>, Rc<T>, Arc<T>);
 implement_leaves!(String => String, "string");

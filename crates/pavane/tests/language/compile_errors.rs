@@ -92,3 +92,78 @@ fn a_constant_of_a_pattern_must_be_in_scope() {
         "procedure poll() at a: Peer with group: [Peer] { group.(1) -> a._: u32 until any(TERM); }";
     assert_one_error("", "", poll, "`TERM`");
 }
+
+#[test]
+fn a_label_cannot_disable_a_timeout_of_another_choreography() {
+    let label = "if a.(true) { return; }";
+    let cases = [
+        (
+            "",
+            format!("{label} call library::receive() at b with a;"),
+            true,
+        ),
+        (
+            "",
+            format!("{label} call middle::forward() at b with a;"),
+            true,
+        ),
+        ("", format!("{label} call wrap() at b with a;"), true),
+        ("", format!("{label} b.{{}} call wrap() at b with a;"), true),
+        (
+            "",
+            format!("{label} par {{ call wrap() at b with a; }} and {{ b.{{}} }}"),
+            true,
+        ),
+        ("", "if a.(true) { call wrap() at b with a; }".into(), true),
+        (
+            "",
+            format!("{label} call library::receive_untimed() at b with a;"),
+            false,
+        ),
+        ("", "call library::receive() at b with a;".into(), false),
+        (
+            "#[await_labels]",
+            format!("{label} call wrap() at b with a;"),
+            false,
+        ),
+    ];
+    let procedures = String::from_iter(cases.iter().enumerate().map(
+        |(index, (attribute, body, _))| {
+            format!(
+                "{attribute} procedure case_{index}() at a: Peer with b_{index}: Peer {{ {} }}\n",
+                body.replace(" b ", &format!(" b_{index} "))
+                    .replace(" b.", &format!(" b_{index}."))
+            )
+        },
+    ));
+    let errors = compile_source(&format!(
+        "use pavane::prelude::*;
+        pub mod library {{ use pavane::prelude::*; choreography! {{
+            protocol Library;
+            role Peer[] {{}}
+            procedure receive() at b: Peer with a: Peer {{
+                a.(1) -> b._: u32 timeout (Duration::from_secs(1)) else {{}}
+            }}
+            procedure receive_untimed() at b: Peer with a: Peer {{ a.(1) -> b._: u32; }}
+        }} }}
+        pub mod middle {{ use pavane::prelude::*; choreography! {{
+            protocol Middle;
+            use protocol crate::library::Library;
+            use role crate::library::Peer;
+            procedure forward() at b: Peer with a: Peer {{ call crate::library::receive() at b with a; }}
+        }} }}
+        choreography! {{
+            protocol Caller;
+            use protocol middle::Middle;
+            use role library::Peer;
+            procedure wrap() at b: Peer with a: Peer {{ call library::receive() at b with a; }}
+            {procedures}
+        }}"
+    ));
+    for (index, (_, body, is_refused)) in cases.iter().enumerate() {
+        let message = format!("`b_{index}` (role `Peer`) first waits for a label");
+        assert_eq!(errors.contains(&message), *is_refused, "{body}: {errors}");
+    }
+    let refused_count = cases.iter().filter(|case| case.2).count();
+    assert_eq!(errors.matches("error[").count(), refused_count, "{errors}");
+}

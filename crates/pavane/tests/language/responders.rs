@@ -1,12 +1,12 @@
 //! Requests that `defer` their responses, on production nodes.
 
-use crate::cluster::Cluster;
+use crate::cluster::{ABANDON_TIMEOUT, Cluster};
 use pavane::prelude::*;
 
 choreography! {
     protocol Watches;
 
-    role Server[] { durable watchers: Cell<Vec<Responder<u32>>> }
+    role Server[] { durable watchers: Cell<Vec<Responder<u32>>>, latest: Option<Responder<u32>> }
 
     node server { Server }
 
@@ -21,6 +21,21 @@ choreography! {
             }
         }
         defer server.(|responder| responder.refuse(Refusal::new(RefusalKind::Expired, "published"), context));
+    }
+
+    on request replace_latest() -> u32 at server: Server limit (2) {
+        defer server.(|responder| self.latest = Some(responder));
+    }
+
+    on request answer_late() -> u32 at server: Server {
+        let responder: Responder<u32> = server.(self.latest.take().unwrap());
+        sleep server.(3 * ABANDON_TIMEOUT);
+        let other: Server = server.(context.list_members::<Server>().exclude(server).get_single().unwrap());
+        server.(responder) -> other.copy: Responder<u32>;
+        other.(copy) -> server.returned: Responder<u32>
+            timeout (3 * ABANDON_TIMEOUT) else { return server.(0); }
+        server.{ returned.respond(&7, context); }
+        return server.(1);
     }
 
     on request forward() at server: Server {
@@ -53,6 +68,37 @@ fn a_deferred_request_has_no_frame_and_counts_toward_the_limit_until_its_respons
         ];
         assert_eq!(list_responses(&cluster), expected);
         cluster.responses.clear();
+    }
+}
+
+#[test]
+fn a_dropped_responder_refuses_its_request_and_frees_the_limit() {
+    let mut cluster = Cluster::start(describe_system(), nodes::server(), 1);
+    cluster.send_request(0, watch::Request {});
+    cluster.send_request(0, replace_latest::Request {});
+    for dropped_count in 1..=3 {
+        cluster.send_request(0, replace_latest::Request {});
+        cluster.run_for(ABANDON_TIMEOUT);
+        assert_eq!(
+            list_responses(&cluster),
+            vec![Err(RefusalKind::Unknown); dropped_count]
+        );
+    }
+    cluster.send_request(0, publish::Request {});
+    assert_eq!(list_responses(&cluster)[3], Ok(0));
+}
+
+#[test]
+fn a_frame_retains_its_responder_and_one_that_returns_too_late_has_no_effect() {
+    for (delay_seconds, expected) in [(1, Ok(7)), (40, Err(RefusalKind::Unknown))] {
+        let mut cluster = Cluster::start(describe_system(), nodes::server(), 2);
+        cluster.send_request(0, replace_latest::Request {});
+        cluster.send_request(0, answer_late::Request {});
+        for _ in 0..3 * ABANDON_TIMEOUT.as_secs() + delay_seconds {
+            cluster.advance_time(Duration::from_secs(1));
+        }
+        cluster.deliver_messages(|_| true);
+        assert_eq!(list_responses(&cluster), [expected, Ok(1)]);
     }
 }
 

@@ -227,7 +227,7 @@ impl Replica {
         }
         self.can_vote(ballot).then(|| {
             self.observe_term(ballot.term);
-            self.epoch = self.epoch.max(ballot.epoch);
+            self.observe_epoch(ballot.epoch);
             let timeout = self.apply_backoff(self.election_timeout);
             self.set_leader_timer(timeout, context);
             // The vote leaves only after a sync, and the candidate needs time to use it.

@@ -22,11 +22,20 @@ impl Replica {
         }
     }
 
+    /// Adopts `epoch` unless this replica knows a later one. It also adopts the epoch's term, so
+    /// that a recovery, which needs its vote, begins an epoch with a higher one.
+    pub(crate) fn observe_epoch(&mut self, epoch: Epoch) {
+        self.observe_term(epoch.term);
+        if epoch.term >= self.epoch.term {
+            self.epoch = epoch;
+        }
+    }
+
     /// Returns `ballot` with the epoch that begins if it is elected.
     pub(crate) fn begin_epoch(&mut self, ballot: Ballot, disks: DiskReport) -> Ballot {
         self.epoch = Epoch {
             term: ballot.term,
-            id: Recovery::derive_id(&(self.boot_id, ballot.term)),
+            id: RecoveryId::hash_parts(&(self.boot_id, ballot.term)),
             restore_time_ms: disks.restore_time_ms,
             accepts_loss: disks.accepts_loss,
         };

@@ -75,7 +75,10 @@ pub fn list_scenarios() -> Vec<Scenario> {
         }),
         create_scenario("rejoin", 3, Bounds {
             elections: 1, writes: 1, can_all_restart: true, rejoins: 1, catch_ups: 1, ..NONE
-        }),
+        })
+            .add_node_invariant("the next recovery begins a higher epoch", |node| {
+                node.get_role::<crate::Replica>().is_none_or(|replica| replica.epoch.term <= *replica.term)
+            }),
         create_scenario("lost-disk", 3, Bounds { recoveries: 1, writes: 1, reads: 1, restarts: 1, ..NONE }),
         create_scenario("catch-up", 3, Bounds { elections: 1, writes: 2, catch_ups: 1, ..NONE })
             .set_parameter("catch_up_buffer_bytes", 1 << 20)

@@ -1,0 +1,94 @@
+//! Refuses the deferred requests whose [`crate::Responder`] was dropped.
+//!
+//! A responder is data: it is cloned, and encoded into messages and stored frames, so its `Drop` says
+//! nothing. A sweep instead looks for it in the encoding of the role, once its request is old.
+
+use super::Host;
+use super::state::SavedEntry;
+use crate::responder::list_responders;
+use crate::{BootNonce, Field, Output, PartId, Refusal, RefusalKind, encode};
+use std::{collections::BTreeSet, time::Duration};
+
+/// The part and the instance counter of each request.
+type Requests = BTreeSet<(PartId, u64)>;
+
+#[derive(Default)]
+pub(super) struct ResponderSweeps {
+    next_time: Option<Duration>,
+    /// The requests that were pending in the last sweep. Only these are looked for.
+    pending: Requests,
+    /// The requests that it did not find. Their responders may have been in a message.
+    missing: Requests,
+    /// Whether a record of this start held a responder. Only then are durable fields encoded.
+    has_stored_responder: bool,
+}
+
+impl Host {
+    fn encode_boot_nonce(&self) -> Vec<u8> {
+        encode(&BootNonce::new(self.services.member, self.services.nonce))
+    }
+
+    pub(super) fn note_stored_responders(&mut self, record: &[u8]) {
+        if !self.services.deferred.is_empty() && !self.services.sweeps.has_stored_responder {
+            let origin = self.encode_boot_nonce();
+            self.services.sweeps.has_stored_responder =
+                list_responders(record, &origin).next().is_some();
+        }
+    }
+
+    /// Refuses each request that two consecutive sweeps miss. Returns when to call again.
+    #[inline]
+    pub(super) fn sweep_responders_if_due(&mut self, now: Duration) -> Duration {
+        let next_time = &mut self.services.sweeps.next_time;
+        if next_time.take_if(|time| *time <= now).is_some() {
+            self.sweep_responders();
+        }
+        let services = &mut self.services;
+        if services.sweeps.next_time.is_none() && !services.deferred.is_empty() {
+            services.sweeps.next_time = now.checked_add(self.settings.abandon_timeout / 3);
+        }
+        services.sweeps.next_time.unwrap_or(Duration::MAX)
+    }
+
+    #[cold]
+    fn sweep_responders(&mut self) {
+        let requests = self.services.deferred.list_requests();
+        let pending = Requests::from_iter(requests.iter().map(|request| (request.0, request.1)));
+        let mut missing = &pending & &self.services.sweeps.pending;
+        self.remove_referenced(&mut missing);
+        let services = &mut self.services;
+        for &(part, counter) in missing.intersection(&services.sweeps.missing) {
+            let message = "the `Responder` of this request was dropped";
+            services.outputs.push(Output::Response {
+                token: services.deferred.expire_request(part, counter),
+                result: Err(Refusal::new(RefusalKind::Unknown, message)),
+            });
+            self.has_stepped = true;
+        }
+        (services.sweeps.pending, services.sweeps.missing) = (pending, missing);
+    }
+
+    /// Removes the requests whose responder is in a field, a frame or a mailbox.
+    fn remove_referenced(&mut self, requests: &mut Requests) {
+        let origin = self.encode_boot_nonce();
+        let mut scan_value = |encode_value: &dyn Fn(&mut Vec<u8>)| {
+            if !requests.is_empty() {
+                let mut bytes = Vec::new();
+                encode_value(&mut bytes);
+                for request in list_responders(&bytes, &origin) {
+                    requests.remove(&request);
+                }
+            }
+        };
+        for (slot, _) in self.entries.slots.iter() {
+            scan_value(&|bytes| *bytes = encode(&SavedEntry::new(&self.entries, slot, false)));
+        }
+        let has_stored_responder = self.services.sweeps.has_stored_responder;
+        self.role.state.visit_fields(&mut |_, field| {
+            if has_stored_responder || matches!(field, Field::Volatile(_)) {
+                let value = field.into_value();
+                scan_value(&|bytes| value.encode_value(bytes));
+            }
+        });
+    }
+}

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Runs a suite of the shipped protocols, and prints the table of docs/nightly.md.
+"""Runs a suite of the shipped protocols, and prints the figures for docs/nightly.md.
 
 Each scenario has its own process, which gives its peak memory. Results are stored, so a second run
-resumes after the last finished scenario. The exit code is 1 unless every scenario has passed and
+repeats only the incomplete scenarios. The exit code is 1 unless every scenario has passed and
 every statement and branch of the shipped choreographies was reached.
 """
 
@@ -126,7 +126,8 @@ def main() -> int:
         command = create_command(arguments, package)
         for name in list_scenarios(command, arguments.suite):
             path = arguments.results / f"{package}.{name}.json"
-            if not path.exists() and re.search(arguments.match, path.stem):
+            is_complete = path.exists() and json.loads(path.read_text())["result"] != "incomplete"
+            if not is_complete and re.search(arguments.match, path.stem):
                 path.write_text(json.dumps(run_scenario(command + check_flags, name)))
             if path.exists():
                 reports.append((package, json.loads(path.read_text())))

@@ -1,4 +1,4 @@
-//! Transactions that contend for the keys of their conditions, on shards with slow rounds.
+//! Transactions that contend for keys, on shards with slow rounds.
 
 use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT};
 use crate::{create_put, find_key};
@@ -16,12 +16,18 @@ fn start_cluster(seed: u64, round: Duration, sync_latency: Duration) -> Cluster 
     cluster
 }
 
+type CommitFactory = fn(u64, &[String]) -> commit::Request;
+
+const COMMIT_FACTORIES: [CommitFactory; 2] = [create_unconditional_commit, create_exclusive_commit];
+
+fn create_unconditional_commit(request_id: u64, keys: &[String]) -> commit::Request {
+    let pairs = Vec::from_iter(keys.iter().map(|key| (key.as_str(), "value")));
+    create_put(request_id, &pairs)
+}
+
 /// Deletes `keys` if they are absent. It excludes all other writers of them, and never has a conflict.
 fn create_exclusive_commit(request_id: u64, keys: &[String]) -> commit::Request {
-    let mut request = create_put(
-        request_id,
-        &Vec::from_iter(keys.iter().map(|key| (key.as_str(), ""))),
-    );
+    let mut request = create_unconditional_commit(request_id, keys);
     for write in &mut request.writes {
         write.value = None;
         request.conditions.push(Condition {
@@ -32,12 +38,13 @@ fn create_exclusive_commit(request_id: u64, keys: &[String]) -> commit::Request 
     request
 }
 
-/// Locks the hot key on the first shard, and a key of its own on the second.
+/// Returns the hot key on the first shard, and a key of the request's own on the second.
+fn list_keys(request_id: u64) -> [String; 2] {
+    [find_key("hot", 0), find_key(&format!("{request_id}/"), 1)]
+}
+
 fn create_transaction(request_id: u64) -> commit::Request {
-    create_exclusive_commit(
-        request_id,
-        &[find_key("hot", 0), find_key(&format!("{request_id}/"), 1)],
-    )
+    create_exclusive_commit(request_id, &list_keys(request_id))
 }
 
 /// Sends `request`, and removes the gateway's messages to the first shard from the network.
@@ -92,12 +99,18 @@ fn a_released_key_goes_to_the_oldest_transaction() {
 
 #[test]
 fn retries_at_one_gateway_share_one_transaction() {
+    COMMIT_FACTORIES
+        .into_iter()
+        .for_each(check_shared_transaction);
+}
+
+fn check_shared_transaction(create_commit: CommitFactory) {
     let [single_count, repeated_count] = [1, 10].map(|request_count| {
         let mut cluster = start_cluster(0, SLOW_ROUND, SLOW_ROUND);
         cluster.isolated_nodes = vec![GATEWAYS[1]];
         let tokens = Vec::from_iter((0..request_count).map(|_| {
             cluster.run_for(ROUND);
-            cluster.send_request(&create_transaction(1))
+            cluster.send_request(&create_commit(1, &list_keys(1)))
         }));
         for token in tokens {
             assert_eq!(wait_for_position(&mut cluster, token), 1);
@@ -110,8 +123,14 @@ fn retries_at_one_gateway_share_one_transaction() {
 
 #[test]
 fn a_part_on_a_slow_disk_outlasts_prepare_timeout() {
+    COMMIT_FACTORIES
+        .into_iter()
+        .for_each(check_part_on_slow_disk);
+}
+
+fn check_part_on_slow_disk(create_commit: CommitFactory) {
     let mut cluster = start_cluster(0, Duration::from_millis(1), SLOW_ROUND);
-    let (token, messages) = withhold_prepare(&mut cluster, &create_transaction(1));
+    let (token, messages) = withhold_prepare(&mut cluster, &create_commit(1, &list_keys(1)));
     cluster.run_for(SLOW_ROUND * 6);
     cluster.machines[0].inbox.extend(messages);
     let start_time = cluster.now;
@@ -133,6 +152,12 @@ struct Client {
 
 #[test]
 fn clients_that_time_out_in_every_round_all_commit() {
+    COMMIT_FACTORIES
+        .into_iter()
+        .for_each(check_clients_with_timeouts);
+}
+
+fn check_clients_with_timeouts(create_commit: CommitFactory) {
     const CLIENT_COUNT: u32 = 4;
     const TIMEOUT: Duration = Duration::from_millis(200);
     // A transaction holds its keys for two rounds, so strict turns would take a fifth of this.
@@ -143,7 +168,7 @@ fn clients_that_time_out_in_every_round_all_commit() {
         let mut clients = Vec::from_iter((0..CLIENT_COUNT).map(|index| Client {
             request: commit::Request {
                 client_id: index.to_string().into(),
-                ..create_exclusive_commit(1, &keys)
+                ..create_commit(1, &keys)
             },
             start_time: Duration::ZERO,
             token: 0,

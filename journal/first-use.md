@@ -38,12 +38,24 @@ running the same steps side by side would have gained little.
 | Work | Arrangement |
 |---|---|
 | clippy and rustdoc; `cargo package` | A target directory each. They share no artifacts with the tests anyway |
-| Tests | Built once, then each executable runs as its own job. `cargo test` runs them one at a time |
-| Mutations, each a release build of a protocol | Up to six lanes, each in a copy of the release directory. A copy keeps the modification times, so a lane rebuilds no dependency |
+| Tests | `cargo test`, as the README gives it. It runs one executable at a time, so the store's tests run one cluster for each 8 cores |
+| Mutations, each a release build of a protocol | One lane for each protocol and one for the examples, each in a copy of the release directory. A copy keeps the modification times, so a lane rebuilds no dependency |
 | Searches and lints | Under `nice`, so that the fault tests keep their processor time |
 
 With many clusters on one machine, a test once failed because its node's port was taken between the choice and the
 start. Each cluster had begun its search for free ports at a random one, and a port looks free until its node listens.
 Clusters now take consecutive blocks from a counter. One network namespace for each test would need root.
 
-Below 8 cores everything runs in sequence, in one lane and without copies.
+Below 8 cores everything runs in sequence, without copies.
+
+An optimized build of the checker takes over two minutes of processor time, and the tests made three. `cargo build
+--package pavane-cli` resolved other features than the workspace's tests, so the store's tests now request a target of
+the workspace's build, which is fresh (0.2 s). Nodes of the `dev` profile no longer optimize the checker. Other profiles
+do: `pavane check` shares that build, and a node might link an unoptimized instance of a generic function from it.
+
+The mutations were first divided with `--partition`, so every lane linked every package's checker and compiled its first
+mutant in full. On a loaded machine no lane had reached its first mutation after 110 s, most of it spent waiting for
+cargo's lock on the package cache.
+
+Conformance must exit with 0. Accepting 3, for undecided instances, also accepted a checker that a signal had ended, and
+no quick scenario has an undecided instance.

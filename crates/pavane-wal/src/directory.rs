@@ -102,6 +102,15 @@ impl Directory {
         Recovery::open(self.locked.clone(), manifest, options, self.ring.clone())
     }
 
+    /// Completes the log from the ring at `ring_path` without reading it, so that a copy of a
+    /// directory that has not recovered since a power loss no longer depends on that ring.
+    pub fn replay_ring(&self, ring_path: &Path) -> Result<()> {
+        self.verify_unused()?;
+        Manifest::load(&self.locked)?.map_or(Ok(()), |manifest| {
+            replay_ring(ring_path, &self.locked.path, &manifest)
+        })
+    }
+
     /// Moves the log's files to a new subdirectory `corrupt-N` and returns its path. The next
     /// recovery finds an empty log, so call this only if peers hold the data.
     ///

@@ -379,3 +379,49 @@ fn directories_that_are_copied_back_by_hand_repeat_no_token() {
         assert!(token > version, "token {token} follows version {version}");
     }
 }
+
+#[test]
+fn backup_after_a_power_loss_includes_the_ring_and_restore_removes_it() {
+    let store = Store::start();
+    let root = store.cluster.get_directory();
+    let mut sector = None;
+    wait_until(|| {
+        store.cluster.run_pavane(&["down"]);
+        let mut command = store.cluster.create_pavane_command(&["up"]);
+        expect_success(command.env("PAVANE_FORCE_RING", "1").output().unwrap());
+        store.wait_for_service();
+        store.write_keys("first");
+        // A node that found another one joining the ring tries again.
+        std::thread::sleep(std::time::Duration::from_millis(600));
+        store.write_keys("last");
+        store.cluster.run_pavane(&["down"]);
+        let ring = std::fs::read(root.join("rings/0/records")).unwrap();
+        let page = (ring.chunks(4096)).rfind(|page| page[12..].starts_with(b"shard-0-0"));
+        sector = page.map(|page| page[512..1024].to_vec());
+        sector.is_some()
+    });
+    let mut entries = std::fs::read_dir(root.join("nodes/shard-0-0")).unwrap();
+    let find_sector = |path: PathBuf| {
+        let bytes = std::fs::read(&path).unwrap();
+        let index = (bytes.chunks(512)).position(|other| Some(other) == sector.as_deref())?;
+        Some((path, bytes, index))
+    };
+    let (path, expected, index) = entries
+        .find_map(|entry| find_sector(entry.unwrap().path()))
+        .unwrap();
+    let mut torn = expected.clone();
+    torn[index * 512..][..512].fill(0);
+    std::fs::write(&path, torn).unwrap();
+
+    let backup_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let backup_path = backup_directory.path().to_str().unwrap();
+    store.cluster.run_pavane(&["backup", backup_path]);
+    let copy_path = backup_directory
+        .path()
+        .join(path.strip_prefix(root).unwrap());
+    assert!(std::fs::read(copy_path).unwrap() == expected);
+    store.cluster.run_pavane(&["restore", backup_path]);
+    assert!(!root.join("rings").exists());
+    store.cluster.run_pavane(&["up"]);
+    assert_eq!(store.read_values(), ["last"; 4]);
+}

@@ -1,0 +1,39 @@
+# Group commit across processes
+
+## Problem
+
+[disk-syncs.md](disk-syncs.md) rejected a shared journal from a prototype on an idle machine. The real 1,000-node fleet
+saturates its virtual disk by request count: a sync took 6 ms, shorter rounds only raised that, and bytes were a fifth of
+the device's time.
+
+| At 200,000 commits a second | Own syncs, measured | With rings, by design |
+|---|---|---|
+| Syncs a second | 13,000 | At most 2,500 of five rings, and 650 of segments |
+| Requests in a sync | Data, inode, flush: 40,000 a second | For a ring, one sequential write and a flush |
+| Bytes | Once | Twice; the second copy overwrites the same 640 MiB |
+
+## Decisions
+
+The design is that of BookKeeper's journal, between processes. The alternatives below were reasoned about, not timed.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What a record holds | The batch's sectors. Replay writes them back, so the rule of one torn batch and the segment format stay | Logical records: recovery would have to accept many torn batches, and could no longer recognize corruption |
+| Reuse | 32 chunks, each pinned by a bit in its writers' slots. The cursor skips pinned chunks | A head and a tail: a process paused between its reservation and its write would stop the ring, or overwrite live records |
+| Who syncs | Any waiter, replaced after 20 ms | A daemon: one more process whose pause stops 64 replicas |
+| Detecting a power loss | No process holds the ring's lock. The first to join pins each record that is not known to be synced | A boot id: it misses a copied disk |
+| Write errors | A failed sync or a join makes every waiter sync its own segment | Trusting the next sync: Linux reports an error once to each descriptor, and not to later ones |
+
+The first batch of a segment is synced directly. Otherwise a record could start the prepared segment of an old copy, after a gap.
+Replay touches only the last segment that has a batch, because a log that resumed in a later segment has abandoned the rest of the earlier one.
+
+## Failures
+
+A rebuilt state began writing at chunk 0 without checking its pins, which overwrote the records of an owner that was still down.
+The test of that case found it. The cursor now counts free pages, so a zeroed one must first choose a chunk.
+
+## Costs
+
+- After a power loss, a node's directory is incomplete until it recovers. Deleting all rings at that moment loses acknowledged data without an error.
+- Each start reads the whole ring, up to 128 MiB, mostly from the page cache.
+- If an owner's segment sync fails and it dies before it marks its slot, a neighbour's sync can succeed and release the records. That replica then has an older or corrupt log.

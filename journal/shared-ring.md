@@ -27,6 +27,20 @@ The design is that of BookKeeper's journal, between processes. The alternatives 
 The first batch of a segment is synced directly. Otherwise a record could start the prepared segment of an old copy, after a gap.
 Replay touches only the last segment that has a batch, because a log that resumed in a later segment has abandoned the rest of the earlier one.
 
+## Result
+
+The fleet on one 32-core virtual machine, in runs of 10 s:
+
+| | Own syncs | Rings |
+|---|---|---|
+| Device requests a second | 39,000 | 8,500 |
+| Sync, ms | 5 to 9 | 3 |
+| Commit p99, ms | 160 to 403 | 62 to 73 |
+
+Rings added 150 reads and 60 discards a second. A buffered write that follows a direct one has to read their common page, so that
+page is now cached after the direct write; the effect is not measured. The discards are unexplained. A guess is that writeback
+splits a reserved segment's extents until they need a tree block, which is freed when they merge.
+
 ## Failures
 
 A rebuilt state began writing at chunk 0 without checking its pins, which overwrote the records of an owner that was still down.

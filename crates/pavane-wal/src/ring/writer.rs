@@ -197,28 +197,33 @@ impl RingWriter {
         }
         let mut progress = self.shared.lock_progress();
         progress.verify_healthy()?;
+        let buffered = progress.segment.clone().expect("set by the first batch");
+        // A write to a part of a page that is not cached would first read it from the disk.
+        buffer[batch_range.end..].as_flattened_mut().fill(0);
+        let write_buffered = |start_index: u32| {
+            let count = end_index.next_multiple_of(BLOCK_SECTOR_COUNT) - start_index;
+            let sectors =
+                &buffer[(1 + start_index - first_sector_index) as usize..][..count as usize];
+            (buffered
+                .file
+                .write_all_at(sectors.as_flattened(), get_position(start_index)))
+            .add_context("write", &segment.path)
+        };
         // Replay finds the active segment by its first batch.
-        let uses_ring = !is_first_batch && sector_count <= MAX_BATCH_SECTOR_COUNT;
-        let Some(member) = progress.member.clone().filter(|_| uses_ring) else {
+        let is_eligible = !is_first_batch && sector_count <= MAX_BATCH_SECTOR_COUNT;
+        let Some(member) = progress.member.clone().filter(|_| is_eligible) else {
             segment.write_sectors(first_sector_index, &buffer[batch_range])?;
             progress.written_sector_index = end_index;
+            let expects_ring = is_first_batch || progress.recent_mask != 0;
             drop(progress);
-            return self.shared.sync_segment();
+            self.shared.sync_segment()?;
+            if expects_ring && !is_eligible {
+                // Caches the page in which the next batch starts.
+                write_buffered(end_index - end_index % BLOCK_SECTOR_COUNT)?;
+            }
+            return Ok(());
         };
-
-        // A write that ends inside a page would first read that page from the disk.
-        buffer[batch_range.end..].as_flattened_mut().fill(0);
-        let padded_count = end_index.next_multiple_of(BLOCK_SECTOR_COUNT) - first_sector_index;
-        let file = &progress
-            .segment
-            .as_ref()
-            .expect("set by the first batch")
-            .file;
-        file.write_all_at(
-            buffer[1..][..padded_count as usize].as_flattened(),
-            get_position(first_sector_index),
-        )
-        .add_context("write", &segment.path)?;
+        write_buffered(first_sector_index)?;
         progress.written_sector_index = end_index;
 
         let header = RecordHeader {

@@ -46,6 +46,9 @@ splits a reserved segment's extents until they need a tree block, which is freed
 A rebuilt state began writing at chunk 0 without checking its pins, which overwrote the records of an owner that was still down.
 The test of that case found it. The cursor now counts free pages, so a zeroed one must first choose a chunk.
 
+The fault test first showed no wrong answer without the ring's sync: it rolled back only shards, and the store then refused to serve
+them. It now rolls back the sequencer too, and three of six mutated runs lost an acknowledged commit. The other three were still refused.
+
 ## Costs
 
 - After a power loss, a node's directory is incomplete until it recovers. Deleting all rings at that moment loses acknowledged data without an error.

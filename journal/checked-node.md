@@ -82,3 +82,5 @@ others then restarted from old disks, they could recover in the same or a lower 
 epoch. As a later leader it would have repeated a recovery id. This schedule is from reading; the checker shows only its first
 half, an epoch above the replica's term. A replica now adopts the term with the epoch.
 The join of votes also took the greater of two session ids of one shard, and now names neither.
+The first mutation for this survived `rejoin-3`, because a joiner needs an entry of its own term, and so a second epoch.
+`rejoin-after-recovery-3` has one, and also showed that a join of admissions by their entry alone is not commutative.

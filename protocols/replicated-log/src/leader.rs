@@ -127,8 +127,10 @@ impl Leader {
     /// Returns what a rejoining replica must know before it votes, once `entry` is committed.
     pub(crate) fn create_admission(&self, entry: Position) -> Option<Admission> {
         let epoch = self.state.as_ref()?.epoch;
-        self.has_committed(entry)
-            .then_some(Admission { entry, epoch })
+        self.has_committed(entry).then_some(Admission {
+            entry,
+            epoch: Some(epoch),
+        })
     }
 
     fn get_state(&mut self) -> &mut LeaderState {

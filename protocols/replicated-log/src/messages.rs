@@ -113,12 +113,19 @@ impl From<Epoch> for Recovery {
 pub struct Admission {
     /// An entry that was created after the replica's restart, and committed without it.
     pub entry: Position,
-    /// The epoch of the leader that created `entry`.
-    pub epoch: Epoch,
+    /// The epoch of the leader that created `entry`. It is `None` in the join of two epochs whose
+    /// old disks repeated `entry`, and then admits nobody.
+    pub epoch: Option<Epoch>,
 }
 
 impl Join for Admission {
     fn join(self, other: Self) -> Self {
+        if self.entry == other.entry && self.epoch != other.epoch {
+            return Self {
+                epoch: None,
+                ..self
+            };
+        }
         std::cmp::min_by_key(self, other, |admission| admission.entry)
     }
 }

@@ -348,7 +348,7 @@ choreography! {
         wait leaders.(self.has_committed(entry) || self.get_term() != entry.term);
         leaders.(self.create_admission(entry))? -> joiner.admission: join Admission
             until count(1) or timeout (self.quorum_timeout);
-        if let Some(Admission { entry, epoch }) = joiner.(admission.into_value()) {
+        if let Some(Admission { entry, epoch: Some(epoch) }) = joiner.(admission.into_value()) {
             joiner.{ self.observe_epoch(epoch); self.admit(entry, context); }
         }
     }

@@ -75,6 +75,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
         }),
         create_scenario("rejoin", 3, Bounds {
             elections: 1, writes: 1, can_all_restart: true, rejoins: 1, catch_ups: 1, ..NONE
+        }),
+        create_scenario("rejoin-after-recovery", 3, Bounds {
+            recoveries: 1, heartbeats: 1, can_all_restart: true, rejoins: 1, ..NONE
         })
             .add_node_invariant("the next recovery begins a higher epoch", |node| {
                 node.get_role::<crate::Replica>().is_none_or(|replica| replica.epoch.term <= *replica.term)

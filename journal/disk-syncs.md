@@ -61,7 +61,7 @@ Three runs of 4 s each, with 8 ms rounds: 27,000 appends a second and 500 MB/s o
 A shared log is the fastest sound design. With 10 ms rounds it gained 1 ms of p50 and 2 to 4 ms of p99. But a node's
 directory would no longer hold its data, so it could not be copied, restored or emptied. Hard links to shared
 segments would allow a copy, but restoring one in place would overwrite the neighbours' data. It exists only in the prototype.
-The fleet's mean sync is 5 to 6 ms, against 2 ms in the prototype, so the real gain could be larger. [shared-ring.md](shared-ring.md) continues from there.
+The fleet's mean sync is 5 to 6 ms, against 2 ms in the prototype, so the real gain could be larger. That difference is unexplained.
 
 ## Padding to sectors
 

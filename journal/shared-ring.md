@@ -54,3 +54,19 @@ them. It now rolls back the sequencer too, and three of six mutated runs lost an
 - After a power loss, a node's directory is incomplete until it recovers. Deleting all rings at that moment loses acknowledged data without an error.
 - Each start reads the whole ring, up to 128 MiB, mostly from the page cache.
 - If an owner's segment sync fails and it dies before it marks its slot, a neighbour's sync can succeed and release the records. That replica then has an older or corrupt log.
+
+## Removed after the runs at full size
+
+The ring is in the history at 0f47247, and is not in the product. With 10 million keys and 60 s at 206,000 offered, and a
+ring sync every 1 ms, the runs were in this order:
+
+| Build | Commit p50, p99 | Changes of leader | Cores that the host withheld |
+|---|---|---|---|
+| Without the ring | 37, 514 ms; 53 to 95 ms in each second after the fourth | 7 | 0.1 |
+| Ring | 50, 424 ms | 28 | 2.4 |
+| Ring, with 13 ms batches in two thirds of the time and no huge pages in the last 24 s | 106, 6,328 ms | 36 | 2.8 |
+
+The host withheld cores in both runs with the ring. A short run without it between them lost 1.4, so a neighbour may be the
+cause, but so may the host's work for 750 MB/s instead of 460. A gain at full size is therefore not shown, and the ring adds
+a directory whose deletion after a power loss loses acknowledged commits. It is still the best lead for the p99 on one
+machine ([pacing.md](pacing.md)): repeat these runs on a calm host, with a smaller ring.

@@ -7,10 +7,10 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use pavane_core::{Node, Write};
-use pavane_wal::{Directory, Options, RingOptions, Writer};
+use pavane_wal::{Directory, Identity, Options, Writer};
 
 use crate::NodeError;
-use crate::config::{ClusterDirectory, DiskHistory, Manifest, NodeEntry};
+use crate::config::DiskHistory;
 use crate::log_disk::{LogDisk, VERIFY_LOG_VARIABLE};
 use crate::network::Waker;
 
@@ -19,9 +19,6 @@ const SLOW_SYNC_DURATION: Duration = Duration::from_millis(20);
 
 /// The replayed bytes between two checks of the size of the process.
 const MEMORY_CHECK_BYTES: u64 = 4 << 20;
-
-/// Lets a test use rings in a cluster that is too small to gain from them.
-const FORCE_RING_VARIABLE: &str = "PAVANE_FORCE_RING";
 
 /// What a node does when its stored data is corrupt.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,34 +44,19 @@ impl OnCorruption {
     }
 }
 
-/// Returns the options of the ring of the replica `entry`.
-pub(crate) fn select_ring(
-    directory: &ClusterDirectory,
-    manifest: &Manifest,
-    entry: &NodeEntry,
-) -> Option<RingOptions> {
-    let path = directory.get_ring_directory(entry)?;
-    let log_count = (manifest.nodes.iter())
-        .filter(|other| other.get_host() == entry.get_host())
-        .filter(|other| directory.get_ring_directory(other).as_ref() == Some(&path))
-        .count();
-    let mut ring = RingOptions::new(path, log_count);
-    ring.is_used_for_appends |= std::env::var_os(FORCE_RING_VARIABLE).is_some();
-    Some(ring)
-}
-
-/// Replays `directory`, which is at `path`, into a node from `create_node`, and starts that
+/// Locks the data directory at `path`, replays it into a node from `create_node`, and starts that
 /// node.
 /// A node without a replicated role is not started if its data is lost, unless `allow_lost_disk`.
 pub(crate) fn recover_node(
     path: &Path,
-    directory: Directory,
+    identity: Identity,
     on_corruption: OnCorruption,
     allow_lost_disk: bool,
     sharing_count: usize,
     history: &mut DiskHistory,
     create_node: impl Fn() -> Node,
 ) -> Result<(Node, Writer), NodeError> {
+    let directory = Directory::lock(path, identity)?;
     let create_error = |error| NodeError::Recovery {
         path: path.to_owned(),
         error,

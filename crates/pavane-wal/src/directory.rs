@@ -8,9 +8,8 @@ use std::sync::Arc;
 
 use crate::error::IoContext;
 use crate::manifest::{MANIFEST_NAME, Manifest};
-use crate::ring::replay_ring;
 use crate::segment::parse_segment_sequence;
-use crate::{Error, Identity, Options, Recovery, Result, RingOptions};
+use crate::{Error, Identity, Options, Recovery, Result};
 
 /// Stored data is accessible to its owner only.
 pub(crate) const FILE_MODE: u32 = 0o600;
@@ -45,7 +44,6 @@ impl LockedDirectory {
 pub struct Directory {
     locked: Arc<LockedDirectory>,
     identity: Identity,
-    ring: Option<RingOptions>,
 }
 
 impl Directory {
@@ -62,19 +60,10 @@ impl Directory {
         Ok(Self {
             locked: Arc::new(LockedDirectory { path, handle }),
             identity,
-            ring: None,
         })
     }
 
-    /// Sets the ring through which this log shares syncs. After a power loss, a recovery without
-    /// that ring finds an older or a corrupt log.
-    pub fn set_ring(&mut self, mut ring: RingOptions) -> Result<()> {
-        ring.path = std::path::absolute(&ring.path).add_context("resolve", &ring.path)?;
-        self.ring = Some(ring);
-        Ok(())
-    }
-
-    /// Verifies the owner of the directory, replays its ring and starts reading its records.
+    /// Verifies the owner of the directory and starts reading its records.
     pub fn recover(&self, options: Options) -> Result<Recovery> {
         self.verify_unused()?;
         let manifest = match Manifest::load(&self.locked)? {
@@ -96,19 +85,7 @@ impl Directory {
                 expected: self.identity.clone(),
             });
         }
-        if let Some(ring) = &self.ring {
-            replay_ring(&ring.path, &self.locked.path, &manifest)?;
-        }
-        Recovery::open(self.locked.clone(), manifest, options, self.ring.clone())
-    }
-
-    /// Completes the log from the ring at `ring_path` without reading it, so that a copy of a
-    /// directory that has not recovered since a power loss no longer depends on that ring.
-    pub fn replay_ring(&self, ring_path: &Path) -> Result<()> {
-        self.verify_unused()?;
-        Manifest::load(&self.locked)?.map_or(Ok(()), |manifest| {
-            replay_ring(ring_path, &self.locked.path, &manifest)
-        })
+        Recovery::open(self.locked.clone(), manifest, options)
     }
 
     /// Moves the log's files to a new subdirectory `corrupt-N` and returns its path. The next
@@ -171,7 +148,7 @@ fn sync_directory(path: &Path) -> Result<()> {
 }
 
 /// Creates `path` and its missing ancestors, and syncs their entries.
-pub(crate) fn create_directory(path: &Path) -> Result<()> {
+fn create_directory(path: &Path) -> Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else {
         return Ok(());
     };

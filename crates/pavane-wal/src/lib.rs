@@ -21,7 +21,7 @@
 //! # Ok::<(), pavane_wal::Error>(())
 //! ```
 
-#![deny(unsafe_code)]
+#![forbid(unsafe_code)]
 #![warn(missing_docs)]
 
 mod batch;
@@ -34,7 +34,6 @@ mod manifest;
 mod options;
 mod reader;
 mod recovery;
-mod ring;
 mod search;
 mod segment;
 mod writer;
@@ -46,7 +45,6 @@ pub use manifest::Identity;
 pub use options::{Allocation, Options};
 pub use reader::Reader;
 pub use recovery::Recovery;
-pub use ring::RingOptions;
 pub use writer::Writer;
 
 /// The version of the manifest, segment and block formats.

@@ -1,7 +1,6 @@
 //! Recovery: streams the records, and distinguishes a torn tail from corruption.
 //!
-//! A batch is written only after the previous one is durable, in the segment or in the ring, which is
-//! replayed first. So a crash tears at most one. Every
+//! A batch is written only after the previous one was synced, so a crash tears at most one. Every
 //! valid block from that point on must therefore belong to a batch at the offset where the log
 //! ends. Writing resumes in a new segment, so a torn batch is never overwritten or completed.
 
@@ -15,7 +14,7 @@ use crate::directory::LockedDirectory;
 use crate::index::Index;
 use crate::manifest::{MANIFEST_NAME, Manifest};
 use crate::segment::{BlockReader, FIRST_DATA_SECTOR, Segment};
-use crate::{Error, Options, Result, RingOptions, Writer};
+use crate::{Error, Options, Result, Writer};
 
 /// The syncs of other nodes on the disk queue behind one such read of each recovering node.
 const READ_AHEAD_SECTOR_COUNT: u32 = 512;
@@ -110,7 +109,6 @@ pub struct Recovery {
     directory: Arc<LockedDirectory>,
     manifest: Manifest,
     options: Options,
-    ring: Option<RingOptions>,
     index: Index,
     next_sequence: u64,
     scan: Option<SegmentScan>,
@@ -124,14 +122,12 @@ impl Recovery {
         directory: Arc<LockedDirectory>,
         manifest: Manifest,
         options: Options,
-        ring: Option<RingOptions>,
     ) -> Result<Self> {
         let skipped_offsets = manifest.start.retained_offset..manifest.checkpoint.start;
         let mut recovery = Self {
             start_offset: skipped_offsets.start,
             directory,
             options,
-            ring,
             index: Index::new(manifest.start),
             next_sequence: manifest.start.sequence,
             manifest,
@@ -260,13 +256,7 @@ impl Recovery {
             self.manifest.end_sequence = end_sequence;
             self.manifest.store(&self.directory)?;
         }
-        Writer::new(
-            self.directory,
-            self.manifest,
-            self.index,
-            self.options,
-            self.ring,
-        )
+        Writer::new(self.directory, self.manifest, self.index, self.options)
     }
 }
 

@@ -36,7 +36,7 @@ fn encode_segment_header(version: u32, log_id: u64, sequence: u64) -> Vec<u8> {
     borsh::to_vec(&(*b"PAVANWAL", version, log_id, sequence)).expect("encoding to memory")
 }
 
-pub(crate) fn get_position(sector_index: u32) -> u64 {
+fn get_position(sector_index: u32) -> u64 {
     u64::from(sector_index) * SECTOR_BYTES as u64
 }
 

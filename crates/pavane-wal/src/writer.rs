@@ -10,9 +10,8 @@ use crate::directory::LockedDirectory;
 use crate::index::{Index, SharedIndex};
 use crate::maintenance::{Command, Maintenance};
 use crate::manifest::Manifest;
-use crate::ring::RingWriter;
 use crate::segment::{FIRST_DATA_SECTOR, Segment};
-use crate::{Allocation, Error, MAX_RECORD_BYTES, Options, Reader, Result, RingOptions};
+use crate::{Allocation, Error, MAX_RECORD_BYTES, Options, Reader, Result};
 
 const MAX_RETAINED_BUFFER_BYTES: usize = 4 << 20;
 /// Above this mean batch size, zeros cost more than the metadata update that they save
@@ -117,7 +116,6 @@ pub struct Writer {
     buffer: SectorBuffer,
     /// `None` until the first append, so that a node that never writes has no segment.
     active: Option<ActiveSegment>,
-    ring: Option<RingWriter>,
     maintenance: Maintenance,
     checkpoint_offset: u64,
     failure: Option<String>,
@@ -131,9 +129,7 @@ impl Writer {
         manifest: Manifest,
         index: Index,
         options: Options,
-        ring: Option<RingOptions>,
     ) -> Result<Self> {
-        let ring = ring.map(|ring| RingWriter::spawn(ring, &directory.path, manifest.log_id));
         let index = SharedIndex::new(index);
         Ok(Self {
             options,
@@ -141,7 +137,6 @@ impl Writer {
             index,
             buffer: SectorBuffer::default(),
             active: None,
-            ring: ring.transpose()?.flatten(),
             checkpoint_offset: manifest.checkpoint.start,
             maintenance: Maintenance::spawn(directory.clone(), manifest)?,
             failure: None,
@@ -213,20 +208,10 @@ impl Writer {
         header.first_sector_index = active.next_sector_index;
         let segment = &active.segment;
         let sector_count = sector_count.next_multiple_of(segment.alignment_sector_count);
-        if let Some(ring) = &self.ring {
-            // The batch starts at a page boundary, as a direct write requires.
-            let skipped_count = BLOCK_SECTOR_COUNT - 1;
-            let total_count = skipped_count + sector_count + RingWriter::EXTRA_SECTOR_COUNT;
-            let buffer = &mut self.buffer.get_sectors(total_count)[skipped_count as usize..];
-            let sectors = &mut buffer[1..][..sector_count as usize];
-            encode_batch(sectors, segment.salt, header, records);
-            ring.write_batch(segment, header.first_sector_index, buffer)?;
-        } else {
-            let sectors = self.buffer.get_sectors(sector_count);
-            encode_batch(sectors, segment.salt, header, records);
-            segment.write_sectors(header.first_sector_index, sectors)?;
-            segment.sync_data()?;
-        }
+        let sectors = self.buffer.get_sectors(sector_count);
+        encode_batch(sectors, segment.salt, header, records);
+        segment.write_sectors(header.first_sector_index, sectors)?;
+        segment.sync_data()?;
         active.next_sector_index += sector_count;
         (self.index.lock()).add_batch(segment.sequence, header, active.next_sector_index);
 

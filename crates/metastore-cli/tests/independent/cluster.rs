@@ -82,7 +82,6 @@ pub struct Cluster {
     addresses: Mutex<BTreeMap<String, SocketAddr>>,
     /// Whether the recording clients alone can fill a gateway's `request_limit`.
     pub has_low_request_limit: bool,
-    forces_ring: bool,
 }
 
 impl Cluster {
@@ -95,7 +94,6 @@ impl Cluster {
             nodes: Vec::new(),
             addresses: Mutex::default(),
             has_low_request_limit: false,
-            forces_ring: settings.forces_ring,
         };
         let directory = cluster.get_directory().to_owned();
         run_command(
@@ -178,7 +176,6 @@ impl Cluster {
         run_command(
             self.create_command(action)
                 .args(nodes.into_iter().map(|node| &node.name))
-                .envs(self.forces_ring.then_some(("PAVANE_FORCE_RING", "1")))
                 .env("LD_PRELOAD", self.get_directory().join("disk_shim.so"))
                 .env("DISK_SHIM_ROOT", self.get_directory()),
         );

@@ -1,9 +1,6 @@
 /* An LD_PRELOAD library that delays or fails a node's disk operations, and keeps an undo record for
  * each write that is not yet synced. After SIGKILL, nemesis/disk.rs applies the undo records, which
- * simulates a power loss. Directory entries are not tracked.
- *
- * Nodes also sync rings and each other's segments. The start times of those syncs are appended to
- * `disks/INODE.syncs`, and the modification time of an undo record is the end of its write. */
+ * simulates a power loss. Directory entries are not tracked. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -16,7 +13,6 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <time.h>
 #include <unistd.h>
 
 /* The file `control`, which the test writes. nemesis/disk.rs has the same layout. */
@@ -36,7 +32,6 @@ struct unsynced_write {
 
 static volatile struct control *control;
 static char node_directory[PATH_MAX / 2], shim_directory[PATH_MAX / 2];
-static char rings_directory[PATH_MAX / 2];
 /* Oldest first. A sync does not hold the mutex while it waits for the disk. */
 static struct unsynced_write *unsynced_writes;
 static uint64_t next_sequence;
@@ -56,7 +51,6 @@ __attribute__((constructor)) static void map_control_file(int argument_count, ch
         if (strcmp(arguments[index], "--node") != 0) continue;
         char path[PATH_MAX];
         snprintf(node_directory, sizeof node_directory, "%s/nodes/%s/", root, arguments[index + 1]);
-        snprintf(rings_directory, sizeof rings_directory, "%s/rings/", root);
         snprintf(shim_directory, sizeof shim_directory, "%s/disks/%s", root, arguments[index + 1]);
         snprintf(path, sizeof path, "%s/control", shim_directory);
         int descriptor = open(path, O_RDONLY | O_CLOEXEC);
@@ -66,48 +60,19 @@ __attribute__((constructor)) static void map_control_file(int argument_count, ch
     }
 }
 
-static int is_in_directory(int descriptor, const char *directory) {
-    char link_path[32], path[PATH_MAX] = {0};
-    snprintf(link_path, sizeof link_path, "/proc/self/fd/%d", descriptor);
-    return readlink(link_path, path, sizeof path - 1) > 0 &&
-           strncmp(path, directory, strlen(directory)) == 0;
-}
-
-/* Returns whether a fault is active and `descriptor` is a regular file of this node or of a ring. */
+/* Returns whether a fault is active and `descriptor` is a regular file of this node. */
 static int is_intercepted(int descriptor, struct stat *status) {
     if (!control || !control->is_active) return 0;
     if (fstat(descriptor, status) != 0 || !S_ISREG(status->st_mode)) return 0;
-    return is_in_directory(descriptor, node_directory) || is_in_directory(descriptor, rings_directory);
-}
-
-/* Syncs `descriptor`, and records the start time if other nodes may have written its file. */
-static int sync_and_record(int descriptor, long system_call, struct timespec start_time) {
-    if (syscall(system_call, descriptor) != 0) return -1;
-    struct stat status;
-    if (!control || is_in_directory(descriptor, node_directory) || fstat(descriptor, &status) != 0) return 0;
-    char path[PATH_MAX];
-    snprintf(path, sizeof path, "%s/../%lu.syncs", shim_directory, status.st_ino);
-    uint64_t nanoseconds = start_time.tv_sec * 1000000000ull + start_time.tv_nsec;
-    int syncs = open(path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
-    require_success(syncs >= 0 && syscall(SYS_write, syncs, &nanoseconds, 8) == 8, "recording a sync");
-    close(syncs);
-    return 0;
-}
-
-static void set_modification_time(const char *path, struct timespec time) {
-    /* The test deletes the record if it sets another fault. */
-    require_success(utimensat(AT_FDCWD, path, (struct timespec[]){time, time}, 0) == 0 || errno == ENOENT, "utimensat");
-}
-
-static struct timespec get_time(void) {
-    struct timespec time;
-    clock_gettime(CLOCK_REALTIME, &time);
-    return time;
+    char link_path[32], path[PATH_MAX] = {0};
+    snprintf(link_path, sizeof link_path, "/proc/self/fd/%d", descriptor);
+    return readlink(link_path, path, sizeof path - 1) > 0 &&
+           strncmp(path, node_directory, strlen(node_directory)) == 0;
 }
 
 /* Saves the bytes that a write replaces as `undo/SEQUENCE_INODE_OFFSET_FILELENGTH`. The hard link
  * `undo/INODE` finds the file after a rename, and prevents the reuse of its inode number. */
-static const char *save_undo_record(int descriptor, const struct stat *status, size_t length, off_t offset) {
+static void save_undo_record(int descriptor, const struct stat *status, size_t length, off_t offset) {
     char link_path[32], path[PATH_MAX];
     snprintf(link_path, sizeof link_path, "/proc/self/fd/%d", descriptor);
     snprintf(path, sizeof path, "%s/undo/%lu", shim_directory, status->st_ino);
@@ -132,13 +97,11 @@ static const char *save_undo_record(int descriptor, const struct stat *status, s
     struct unsynced_write **tail = &unsynced_writes;
     while (*tail) tail = &(*tail)->next;
     *tail = entry;
-    return entry->undo_path;
 }
 
 static int sync_file(int descriptor, long system_call) {
     struct stat status;
-    struct timespec start_time = get_time();
-    if (!is_intercepted(descriptor, &status)) return sync_and_record(descriptor, system_call, start_time);
+    if (!is_intercepted(descriptor, &status)) return syscall(system_call, descriptor);
     /* A sync covers only the writes that ended before it began. */
     pthread_mutex_lock(&mutex);
     uint64_t end_sequence = next_sequence;
@@ -148,7 +111,7 @@ static int sync_file(int descriptor, long system_call) {
         errno = EIO;
         return -1;
     }
-    if (sync_and_record(descriptor, system_call, start_time) != 0) return -1;
+    if (syscall(system_call, descriptor) != 0) return -1;
     pthread_mutex_lock(&mutex);
     for (struct unsynced_write **link = &unsynced_writes; *link;) {
         struct unsynced_write *entry = *link;
@@ -174,9 +137,8 @@ static ssize_t write_file(int descriptor, const void *bytes, size_t length, off_
         return -1;
     }
     pthread_mutex_lock(&mutex);
-    const char *undo_path = save_undo_record(descriptor, &status, length, offset < 0 ? lseek(descriptor, 0, SEEK_CUR) : offset);
+    save_undo_record(descriptor, &status, length, offset < 0 ? lseek(descriptor, 0, SEEK_CUR) : offset);
     ssize_t result = syscall(system_call, descriptor, bytes, length, offset);
-    set_modification_time(undo_path, get_time());
     pthread_mutex_unlock(&mutex);
     if (result >= 0 && (fcntl(descriptor, F_GETFL) & O_DSYNC) && sync_file(descriptor, SYS_fdatasync) != 0) return -1;
     return result;

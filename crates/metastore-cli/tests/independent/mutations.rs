@@ -21,8 +21,6 @@ struct MutationFile {
 struct Mutation {
     name: String,
     package: Option<String>,
-    #[serde(default)]
-    forces_ring: bool,
     #[serde(flatten)]
     patch: Option<Patch>,
     #[serde(default)]
@@ -115,7 +113,6 @@ fn every_mutation_is_detected() {
         if selected_name.as_ref().is_some_and(|other| *other != name) {
             continue;
         }
-        settings.forces_ring = mutation.forces_ring;
         copy_workspace(&workspace_copy);
         for patch in mutation.resolve_patches() {
             let text = patch.patch_text(&workspace_copy);

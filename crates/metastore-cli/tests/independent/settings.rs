@@ -16,8 +16,6 @@ pub struct Settings {
     /// The output of `pavane build`. By default the workspace's nodes are built.
     pub executable_directory: Option<PathBuf>,
     pub background_load: Option<LoadSettings>,
-    /// Whether replicas share syncs through rings, however few they are.
-    pub forces_ring: bool,
 }
 
 /// The arguments of `metastore bench`.
@@ -51,7 +49,6 @@ impl Settings {
             }),
             executable_directory: read_path_variable("PAVANE_FAULT_EXECUTABLES"),
             background_load,
-            forces_ring: std::env::var_os("PAVANE_FORCE_RING").is_some(),
         }
     }
 }

@@ -6,7 +6,6 @@ use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use pavane_runtime::config::{ClusterDirectory, Manifest, NodeEntry, RestoreMarker};
-use pavane_wal::{Directory, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::directory_copy::{DirectoryCopy, sync_path};
@@ -48,24 +47,6 @@ fn find_other_running_node(cluster: &Cluster) -> Result<Option<&NodeEntry>> {
     Ok(index.map(|index| nodes[index]))
 }
 
-/// Adds the batches that a power loss left only in the ring of `node` to its directory in `backup`.
-fn replay_ring(cluster: &Cluster, node: &NodeEntry, backup: &ClusterDirectory) -> Result<()> {
-    let path = backup.get_node_directory(&node.name);
-    let ring_path = cluster.directory.get_ring_directory(node);
-    let Some(ring_path) = ring_path.filter(|ring_path| ring_path.exists() && path.exists()) else {
-        return Ok(());
-    };
-    let identity = Identity {
-        cluster: cluster.manifest.cluster_id.to_string(),
-        node: node.name.clone(),
-    };
-    match Directory::lock(&path, identity)?.replay_ring(&ring_path) {
-        // The restored replica finds the same corruption, and rejoins.
-        Err(error) if error.is_corruption() => Ok(()),
-        result => Ok(result?),
-    }
-}
-
 /// Copies the directories of this machine's nodes as they are at one instant.
 pub fn create_backup(cluster: &Cluster, backup_path: &Path) -> Result<()> {
     let root = cluster.directory.get_root();
@@ -105,8 +86,6 @@ pub fn create_backup(cluster: &Cluster, backup_path: &Path) -> Result<()> {
     );
 
     let mut running = signal::list_running_nodes(cluster, &cluster.manifest.nodes)?;
-    let mut stopped = Vec::from_iter(&cluster.manifest.nodes);
-    stopped.retain(|node| running.iter().all(|(other, _)| other.name != node.name));
     running.retain(|(_, process)| !process.is_paused());
     let running: Vec<_> = running.into_iter().map(|(node, _)| node).collect();
     let pause_start = Instant::now();
@@ -116,9 +95,6 @@ pub fn create_backup(cluster: &Cluster, backup_path: &Path) -> Result<()> {
         result.and(signal::resume_nodes(cluster, &running))?;
     }
     let pause_duration = pause_start.elapsed();
-    for node in stopped {
-        replay_ring(cluster, node, &backup)?;
-    }
 
     for name in INSTALLED_DIRECTORIES {
         copies.extend(DirectoryCopy::create(
@@ -303,13 +279,6 @@ pub fn restore_backup(directory: ClusterDirectory, backup_path: &Path) -> Result
             "Moved the previous data to {}",
             replaced_path.display()
         ))?;
-    }
-    // Their records could continue the restored logs past the instant of the backup.
-    let rings_path = cluster.directory.get_rings_directory();
-    if rings_path.exists() {
-        create_private_directory(&replaced_path)?;
-        rename_path(&rings_path, &replaced_path.join("rings"))?;
-        sync_path(root)?;
     }
     rename_path(&staging.get_root().join("nodes"), &nodes_path)?;
     sync_path(root)?;

@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 
-use super::{ConfigError, MANIFEST_VERSION, Manifest, NodeEntry, Topology};
+use super::{ConfigError, MANIFEST_VERSION, Manifest, Topology};
 use crate::tls;
 
-/// A cluster's data directory: `cluster.json`, `tls/`, `rings/`, and `nodes/NAME/` for each node.
+/// A cluster's data directory: `cluster.json`, `tls/`, and `nodes/NAME/` for each node.
 #[derive(Clone, Debug)]
 pub struct ClusterDirectory {
     root: PathBuf,
@@ -40,18 +40,6 @@ impl ClusterDirectory {
     /// Returns the directory that holds the stored data of the node called `name`, and nothing else.
     pub fn get_node_directory(&self, name: &str) -> PathBuf {
         self.root.join("nodes").join(name)
-    }
-
-    /// Returns the directory of the rings through which this machine's replicas share syncs.
-    pub fn get_rings_directory(&self) -> PathBuf {
-        self.root.join("rings")
-    }
-
-    /// Returns the directory of the ring of `node`, if it is a replica. The replica number that ends
-    /// its name selects the ring, so two replicas of a group never share one.
-    pub fn get_ring_directory(&self, node: &NodeEntry) -> Option<PathBuf> {
-        let (_, replica_number) = node.group.as_ref().and(node.name.rsplit_once('-'))?;
-        Some(self.get_rings_directory().join(replica_number))
     }
 
     /// Creates the cluster of `topology`, or updates the one that is stored here.

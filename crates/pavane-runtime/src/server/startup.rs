@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pavane_core::{Mode, Node, NodeConfig, NodeKind, System};
-use pavane_wal::{Directory, Identity};
+use pavane_wal::Identity;
 
 use super::deployment::{Deployment, create_membership};
 use super::{Clients, Control, Router, Server};
 use crate::NodeError;
 use crate::config::{ClusterDirectory, ConfigError, DiskHistory, Manifest, is_loopback_host};
 use crate::network::{Connections, Peers, Share, resolve_addresses};
-use crate::storage::{OnCorruption, Storage, recover_node, select_ring};
+use crate::storage::{OnCorruption, Storage, recover_node};
 use crate::suspensions::SuspensionFile;
 use crate::tls;
 
@@ -64,15 +64,10 @@ impl Server {
             node.set_suspensions(&suspension_file.suspensions);
             node
         };
-        let mut log_directory = Directory::lock(&path, identity)?;
-        // A lost ring leaves an older log, which only a replica tolerates.
-        if is_replica && let Some(ring) = select_ring(directory, &manifest, &entry) {
-            log_directory.set_ring(ring)?;
-        }
         let (node, writer) = suspension_file.record_panic(|| {
             recover_node(
                 &path,
-                log_directory,
+                identity,
                 OnCorruption::select_policy(is_replica, control.owns_process),
                 settings.allow_lost_disk,
                 sharing_count,

@@ -81,10 +81,8 @@ impl Nemesis<'_> {
         self.commit_on_all_shards();
         self.run_probes(Client::read_at_all_gateways);
         let nodes = Vec::from_iter(&run.cluster.nodes);
-        let (shard_nodes, other_nodes): (Vec<_>, Vec<_>) =
-            nodes.iter().partition(|node| node.kind == "shard");
-        // If only shards lost writes, the store would refuse requests, and give no wrong answer.
-        self.set_disk_faults(&other_nodes, DiskFault::SyncDelay(0));
+        let mut shard_nodes = nodes.clone();
+        shard_nodes.retain(|node| node.kind == "shard");
         self.set_disk_faults(&shard_nodes, DiskFault::SyncDelay(PUT_SYNC_DELAY_MS));
         // A follower syncs on its event loop, which may delay an early acknowledgement, until it has
         // seen a slow sync. The sleep lets every replica finish that one.

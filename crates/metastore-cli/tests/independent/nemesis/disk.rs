@@ -4,7 +4,6 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
 
 use rand::prelude::*;
 
@@ -52,14 +51,6 @@ impl Cluster {
         control.write_all_at(bytes.as_flattened(), 0).unwrap();
     }
 
-    /// Returns the start of the latest sync of `inode` by a node whose directory does not hold it.
-    fn get_shared_sync_time(&self, inode: u64) -> SystemTime {
-        let path = self.get_directory().join(format!("disks/{inode}.syncs"));
-        let bytes = fs::read(path).unwrap_or_default();
-        let times = bytes.as_chunks().0.iter().copied().map(u64::from_ne_bytes);
-        SystemTime::UNIX_EPOCH + Duration::from_nanos(times.max().unwrap_or(0))
-    }
-
     /// Undoes the unsynced writes of the stopped `node`, entirely or, if `is_torn`, in a random half
     /// of their sectors, and ends its disk fault. Returns their count, or `None` if the shim saw
     /// no write.
@@ -76,9 +67,6 @@ impl Cluster {
             let fields = Vec::from_iter(fields.map(|field| field.parse::<u64>().unwrap()));
             Some((<[u64; 4]>::try_from(fields).ok()?, path))
         }));
-        records.retain(|([_, inode, ..], path)| {
-            fs::metadata(path).unwrap().modified().unwrap() >= self.get_shared_sync_time(*inode)
-        });
         records.sort();
         for ([_, inode, offset, file_length], path) in records.iter().rev() {
             let file_path = undo_directory.join(inode.to_string());

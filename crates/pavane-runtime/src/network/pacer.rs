@@ -15,8 +15,8 @@ use crate::config::{Manifest, NodeEntry};
 const CORE_CALL_RATE: f64 = 12_000.0;
 /// The socket calls per second that one event loop may make.
 const THREAD_CALL_RATE: f64 = 30_000.0;
-/// The cost of a round to the machine, in socket calls: the syncs and wakeups of a majority.
-const ROUND_CALL_COUNT: f64 = 36.0;
+/// The cost of a round's syncs and wakeups in socket calls, at a contention of 1.
+const ROUND_CALL_COUNT: f64 = 40.0;
 /// With fewer messages in a round, one client at a time is being served, and a delay merges nothing.
 const MIN_ROUND_MESSAGE_COUNT: f64 = 2.5;
 
@@ -29,7 +29,7 @@ const MIN_INTERVAL: Duration = Duration::from_micros(100);
 const MAX_GROWTH_FACTOR: f64 = 16.0;
 /// A leader's longest interval, as a multiple of that of other nodes. A request passes it once, and
 /// its batches cost syncs.
-const LEADER_INTERVAL_FACTOR: u32 = 6;
+const LEADER_INTERVAL_FACTOR: u32 = 7;
 const READS_PER_INTERVAL: u32 = 2;
 /// The ratio of two adjacent intervals. An interval falls by at most one step in a window.
 const STEP_FACTOR: f64 = 0.8;
@@ -50,6 +50,11 @@ pub(crate) struct Share {
 }
 
 impl Share {
+    /// Returns the weight of a round: one group's rounds never queue behind each other, and many groups' do.
+    fn get_contention(&self) -> f64 {
+        (self.group_count - 1.0).sqrt() / 2.0
+    }
+
     pub fn new(manifest: &Manifest, node: &NodeEntry, core_count: usize) -> Self {
         let list_nodes = || manifest.list_nodes(&node.kind);
         let replicas = list_nodes().filter(|other| other.is_same_group(node));
@@ -195,8 +200,9 @@ impl Pacer {
             get_rate(self.window.call_count),
             get_rate(self.window.round_count),
         );
-        let machine_load =
-            (call_rate + round_rate * ROUND_CALL_COUNT) / (CORE_CALL_RATE * self.share.core_count);
+        let machine_load = (call_rate
+            + round_rate * ROUND_CALL_COUNT * self.share.get_contention())
+            / (CORE_CALL_RATE * self.share.core_count);
         let load = machine_load.max(call_rate / THREAD_CALL_RATE);
         if load <= 1.0 {
             // A stall looks like idleness, and the backlog after it needs the interval most.
@@ -218,11 +224,10 @@ impl Pacer {
         interval.mul_f64(load.min(MAX_GROWTH_FACTOR))
     }
 
-    /// One group's rounds never queue behind each other, and many groups' do.
     fn compute_congestion_term(&self) -> Duration {
         match self.base_round {
             Some(base) if self.window.round_count > 0 => {
-                let gain = (self.share.group_count - 1.0).sqrt() / 2.0;
+                let gain = self.share.get_contention();
                 self.typical_round.saturating_sub(base).mul_f64(gain)
             }
             _ => Duration::ZERO,
@@ -312,7 +317,7 @@ mod tests {
     #[test]
     fn leaders_that_share_a_machine_take_fewer_batches() {
         assert_eq!(simulate_rounds(&mut create_pacer(32.0, 1.0), 12, 1_000), 0);
-        let interval_us = simulate_rounds(&mut create_pacer(0.5, 64.0), 12, 1_000);
+        let interval_us = simulate_rounds(&mut create_pacer(1.5, 64.0), 12, 1_000);
         assert!((9_000..12_000).contains(&interval_us), "{interval_us}");
     }
 

@@ -8,7 +8,8 @@ use std::time::Duration;
 use serde_json::Value;
 
 use crate::client::{Client, Run};
-use crate::cluster::{METASTORE_PATH, run_command};
+use crate::cluster::run_command;
+use crate::executables::METASTORE_PATH;
 use crate::settings::LoadSettings;
 
 /// A running load generator, which is killed on drop.

@@ -5,35 +5,15 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{Arc, Mutex};
 
 use serde::Deserialize;
 use tempfile::TempDir;
 
+use crate::executables::{PAVANE_PATH, PROFILE};
 use crate::http::{Connection, load_tls_config};
 use crate::nemesis::DiskFault;
 use crate::settings::{Settings, get_test_directory};
-
-pub const METASTORE_PATH: &str = env!("CARGO_BIN_EXE_metastore");
-const PROFILE: &str = if cfg!(debug_assertions) {
-    "dev"
-} else {
-    "release"
-};
-
-/// Cargo builds only this package's executables for its tests.
-static PAVANE_PATH: LazyLock<PathBuf> = LazyLock::new(|| {
-    let mut command = Command::new(env!("CARGO"));
-    command.args(["build", "--quiet", "--package", "pavane-cli"]);
-    // Build scripts watch the package variables of a test, and would rebuild their dependents.
-    for (name, _) in std::env::vars() {
-        if name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_") {
-            command.env_remove(name);
-        }
-    }
-    run_command(command.args(["--profile", PROFILE]));
-    Path::new(METASTORE_PATH).with_file_name("pavane")
-});
 
 /// Requires success, and returns the standard output.
 #[track_caller]

@@ -8,6 +8,8 @@ mod client;
 mod cluster;
 mod driver;
 mod eviction;
+#[path = "../executables/mod.rs"]
+mod executables;
 mod history;
 mod http;
 mod keys;

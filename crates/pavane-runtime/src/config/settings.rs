@@ -58,7 +58,7 @@ impl<'de> Deserialize<'de> for RemovedSetting {
 declare_settings! {
     removed: [target_socket_call_rate, batch_lead_time, max_read_interval, surplus_replica_interval, wake_paced_peers]
     /// The longest time for which a loaded node holds output to batch it. A leader's batches are at
-    /// most six times as far apart. Zero disables pacing.
+    /// most seven times as far apart. Zero disables pacing.
     #[serde(with = "humantime_serde")]
     max_flush_interval: Duration = Duration::from_millis(3),
     /// The bytes queued for one connection, past which messages to a peer are dropped and a

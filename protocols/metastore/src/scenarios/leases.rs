@@ -186,6 +186,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             )
             .add_request("gateway", create_assignment(1, None))
             .limit_starts("rotate_lease", 1)
+            .limit_timeouts(1)
             .expect_response(
                 "a storage node is first",
                 |_: &acquire_lease::Request, response| *response == LeaseResponse::Conflict,

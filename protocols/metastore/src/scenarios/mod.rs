@@ -76,14 +76,7 @@ fn list_plain_scenarios() -> Vec<Scenario> {
         create_plain_store("scan", 1, 1)
             .add_request("gateway", transaction())
             .add_request("gateway", create_commit(2, &[], &[1]))
-            .add_request(
-                "gateway",
-                scan::Request {
-                    prefix: Key::default(),
-                    after: None,
-                    limit: 10,
-                },
-            ),
+            .add_request("gateway", create_scan(10)),
         create_plain_store("extended-scan", 1, 1)
             .set_parameter("first_pass_length", 1)
             .add_client(
@@ -91,13 +84,16 @@ fn list_plain_scenarios() -> Vec<Scenario> {
                     .send("gateway", create_commit(1, &[], &[0, 1]))
                     .send("gateway", create_tagged_commit(2)),
             )
-            .add_request(
-                "gateway",
-                scan::Request {
-                    prefix: Key::default(),
-                    after: None,
-                    limit: 1000,
-                },
+            .add_request("gateway", create_scan(1000)),
+        // These scans are expensive enough to wait for each other at the gateway.
+        create_plain_store("paced-scans", 1, 1)
+            .set_parameter("first_pass_length", 1000)
+            .add_request("gateway", transaction())
+            .add_request("gateway", create_scan(1000))
+            .add_client(
+                Client::new()
+                    .send("gateway", create_scan(1000))
+                    .send("gateway", create_scan(1000)),
             ),
         create_plain_store("retry", 2, 1)
             .add_request("gateway", transaction())
@@ -179,14 +175,7 @@ fn list_plain_scenarios() -> Vec<Scenario> {
                     .send("gateway", transaction())
                     .send("gateway", create_read(&[0]))
                     .send("gateway", create_read(&[0, 1]))
-                    .send(
-                        "gateway",
-                        scan::Request {
-                            prefix: Key::default(),
-                            after: None,
-                            limit: 10,
-                        },
-                    ),
+                    .send("gateway", create_scan(10)),
             )
             .limit_timeouts(1),
         create_plain_store("old-shard", 1, 1)
@@ -279,6 +268,14 @@ fn create_deletion(request_id: u64, shard_index: usize) -> commit::Request {
 fn create_read(shards: &[usize]) -> read::Request {
     read::Request {
         keys: shards.iter().map(|&shard| find_key(shard)).collect(),
+    }
+}
+
+fn create_scan(limit: u32) -> scan::Request {
+    scan::Request {
+        prefix: Key::default(),
+        after: None,
+        limit,
     }
 }
 

@@ -74,6 +74,17 @@ fn list_history_scenarios() -> Vec<Scenario> {
                 |node| node.get_role::<Source>().map(Source::has_session),
                 |views: &[bool]| views.iter().all(|&has_session| has_session),
             ),
+        // A retry races with the attempt before it.
+        create_scenario("repeated-claim", 1, 1)
+            .allow_restarts("writer", 1, ANY_DISK)
+            .limit_starts("repeat_claim", 1),
+        create_scenario("repeated-end-of-sessions", 1, 1)
+            .allow_restarts("sequencer", 1, &[Disk::Intact])
+            .limit_starts("repeat_end_sessions", 1)
+            .limit_starts("repeat_claim", 1),
+        create_scenario("slow-probe", 1, 1)
+            .limit_starts("probe", 1)
+            .limit_timeouts(1),
         create_scenario("probe", 1, 1)
             .allow_restarts("writer", 1, &[Disk::Empty])
             .limit_starts("probe", 1)

@@ -49,10 +49,10 @@ reported zero, and a slowdown of all disks caused a transfer. The age of the las
 
 A second mistake was to take machines for symmetric. On 38 virtual machines that pay for each packet, the sequencer's leader left
 its own machine under load without a fault, and one or two shard leaders moved every 5 s. A leader must now also be slower than its own
-baseline at that load. This is tested in the simulation only.
+baseline at that load. [faults-on-machines.md](faults-on-machines.md) has its measurement.
 
 Slowness that follows the leadership would move it for ever. With the doubling backoff, and no transfer while two peers are in theirs,
-the simulation makes 14 transfers in five minutes. The margins come from the round trips and steal seen on shared hosts; they were not tuned on a cluster.
+the simulation makes 14 transfers in five minutes. The margins come from the round trips and steal seen on shared hosts; only that of steal was adjusted on a cluster.
 
 ## Catch-up
 

@@ -6,7 +6,7 @@ The target is 200,000 commits per second for 30 minutes, at a commit p99 of 50 m
 cores. [The first attempt](#the-first-attempt) served 189,975 at a p99 of 260 ms, and left 442 million answers
 unverified. The second served **204,326 for 30 minutes, with every answer verified, at a p99 of 158 ms: the
 latency target is still missed**.
-[docs/performance.md](../docs/performance.md#1000-nodes-on-separate-machines) has the figures.
+These are the runs of release 0.2.0; [faults-on-machines.md](faults-on-machines.md) has the later ones.
 
 ## Hardware
 

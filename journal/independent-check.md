@@ -170,3 +170,30 @@ failed, and none was repeated. [docs/testing.md](../docs/testing.md#results) has
 500,000 keys. It passed: 20 faults, 233,423 operations linearized, no violation. It says little about peak load. Its first two
 faults restarted every node and took all of the 90 s, so the background load committed only 42,000 a second, lost its log reader
 and left 14.6 million of its own answers unverified. A check at peak needs a schedule that begins with the faults of a minority.
+
+## Mistakes and upgrades
+
+The history check found nothing in transfers, moves, hot keys or the log on disk. One run failed because the log did not start at 1: its topology had
+a `retained_bytes` of 8 MiB, and each batch counts 2 KiB beyond its changes. That value is now in `rebuild.toml` only; the same seed passes with the default.
+
+Scripted operator mistakes on `515b4e7`, each followed by a read, a retry and a log read of every acknowledged commit, found these:
+
+| Mistake | Result | Fix |
+|---|---|---|
+| Three disks, or three backups, each on another machine | A new, empty store; position 1 again | A marker of another replica of the group proves the bootstrap. It must say that the replica voted, since a node stores a record before any election |
+| `--data-moved` without the data | The same | The manifest lists those nodes |
+| `--trust-disks` with an emptied replica that had started twice | 29 acknowledged writes lost | The file `incomplete` outlasts the process, until the replica votes |
+| All directories copied back by hand | Token 53 after 100 | A copy counts as a restore. A jump at every cold start would also cover snapshots, but would make each start depend on the clock |
+| `up` without `--machine` in one stale directory of a loopback cluster | The older state | Refused |
+| One current directory put back into a group that runs on old copies | It joined the old history | The command refuses. The log itself does not |
+
+A majority of emptied machines beside a stale one still serves the older state. The log could refuse a recovery in which a majority has lost
+its disks, but that would also stop the cases that the sequencer and the shards can witness for each other. It needs both sides to report the
+loss in their comparison, and is not built.
+
+For upgrades, the old release and the new one each recovered a copy of the same killed directories.
+
+- 41 log entries differed in one run, whose positions were not kept. In six repetitions two differed, in their last 1,451 and 1,168 entries. Both had the same
+  entries in another order, after the last position that the recording clients had seen. Entries that have no position at the kill can be ordered either way.
+- Three retries became `expired`, with an `outcome_window` of 65,536 under which the old release already refused a third to a half of all retries. The two that were
+  inspected were conflicts. By reading, every shard of a transaction now looks for its outcome, and any shard's `expired` outranks a conflict.

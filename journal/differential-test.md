@@ -55,3 +55,10 @@ after 100 s, and took up to 2.7 GB. These changes together gave 0.22 s of search
 - In seed 3009 a deposed leader took a durable message after its successor had. The checker needs a
   budget of duplicates for that, and has none by default. The test now counts those copies as the run's duplicates.
   With one, the search reaches the outcome after 5,317 states, so these searches have a limit of 20,000.
+
+## A campaign that did not end
+
+A run of 10,000 programs had not ended after 40 minutes, and printed its totals only at the end. In a repetition, two batches of
+the first round were still running after 98 and 201 s. Stack samples of slow batches were in the search, expanding deferred steps and
+stale messages, which the limit of states does not count. A round waits for its slowest batch. With a limit of 3 s for each search,
+every round ended. The first guess, a cluster that never settles, was wrong: no run reached the new limit of 5,000 active ticks.

@@ -97,6 +97,7 @@ flooding process also follows the log, and abandons a request after 1 s.
 - The sequencer's slow network in run 6 had a p99 of 155 ms although the leadership moved within 1 s.
 - The first two or three seconds of a load have up to three times the p99.
 - The p50 at 25,000 commits per second is that of 206,000. Release 0.2.0 had 24 ms, with tuned intervals and chosen hosts.
+- One election fell in the preload before run 7.
 - After a start, `cluster status` once listed a stuck instance of `nominate_successor` on one replica.
 
 ## The coordinator's port

@@ -25,6 +25,7 @@ const AUTHORITIES_FILE: &str = "ca.pem";
 const AUTHORITY_KEY_FILE: &str = "ca.key";
 /// Holds all new files until each is written, so that a crash cannot separate a key from its certificate.
 const PENDING_FILE: &str = "pending.json";
+const PENDING_VERSION: u32 = 1;
 const FILE_NAMES: [&str; 6] = [
     AUTHORITIES_FILE,
     AUTHORITY_KEY_FILE,
@@ -71,9 +72,14 @@ impl Certificates {
             && lock.lock().is_ok()
             && let Ok(bytes) = fs::read(&pending_path)
         {
-            serde_json::from_slice::<Self>(&bytes)
-                .map_err(|error| ConfigError::from_message(&pending_path, error))?
-                .write_pending_files(directory)?;
+            let (version, certificates): (u32, Self) = serde_json::from_slice(&bytes)
+                .map_err(|error| ConfigError::from_message(&pending_path, error))?;
+            if version != PENDING_VERSION {
+                let message =
+                    format!("version {version} is not supported; expected {PENDING_VERSION}");
+                return Err(ConfigError::from_message(&pending_path, message));
+            }
+            certificates.write_pending_files(directory)?;
         }
         let read_file = |name: &str| {
             Some((
@@ -98,7 +104,8 @@ impl Certificates {
         if self.list_changed_files(directory).next().is_none() {
             return Ok(());
         }
-        let bytes = serde_json::to_vec(self).expect("the file names are strings");
+        let bytes =
+            serde_json::to_vec(&(PENDING_VERSION, self)).expect("the file names are strings");
         write_file_atomically(&directory.join(PENDING_FILE), &bytes, 0o600)?;
         self.write_pending_files(directory)
     }
@@ -292,5 +299,28 @@ impl Certificates {
         self.0.insert(format!("{stem}.pem"), certificate.pem());
         self.0.insert(format!("{stem}.key"), key.serialize_pem());
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn interrupted_save_is_completed_unless_its_version_is_unknown() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, name) = (directory.path(), "node.key");
+        let certificates = Certificates([(name.to_owned(), "key".to_owned())].into());
+        fs::create_dir(path.join("node.key.tmp")).unwrap();
+        assert!(certificates.save(path).is_err());
+        fs::remove_dir(path.join("node.key.tmp")).unwrap();
+        assert_eq!(Certificates::load(path).unwrap().0, certificates.0);
+
+        fs::write(path.join(PENDING_FILE), "[2, {}]").unwrap();
+        let error = Certificates::load(path).err().unwrap();
+        assert!(
+            error.to_string().contains("version 2 is not supported"),
+            "{error}"
+        );
     }
 }

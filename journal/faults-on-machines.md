@@ -31,11 +31,16 @@ no comparison with it alternates.
 | 10 | D | 1,050,000 | 10 | 11, local | 518,862 | 2,949; infinite | 8.3 | 0 |
 | 11 | D | 1,500,000 | 10 | 11, local | 479,056 | 7,483; infinite | 6.7 | 0 |
 | 12, 2 faults and scans | E | 206,000 | 58 | 11, local | 204,118 | 45; 87 | 7.6 | 15 |
+| 13 | E | 206,000 | 1,800 | 11, local | 204,505 | 38; 78 | 5.9 | 172 |
 
 Commits failed only in runs 9 to 11: 460,790, 1,419,205 and 5,347,616. Their steal and transfers cover the last 10 s, with the
 backlog. Two further runs missed their `--start-at`, and one did not start because of the defect of the coordinator below.
 In runs 1, 3 and 4 the log reader fell 40, 13 and 21 s behind, so 5 to 8% of the commits conflicted. Runs with 11 processes have
 it on its gateway's machine.
+
+Run 13 had new data on the same machines. One shard machine disappeared in second 822 with its logs, so the cause is unknown; the
+others had at most 2.2 GiB of anonymous memory. Six earlier changes of leader in its groups have no logged transfer, and were presumably
+its own. Steal and transfers are those of the other 37 machines. The smaller cluster below ran during the first ten minutes.
 
 ## A slowdown became the baseline
 

@@ -92,7 +92,7 @@ pub(crate) struct Pacer {
 
 /// Rounds to a whole number of steps below `max_interval`, so that the leaders of a machine mostly
 /// have one period, over which their phases are spread evenly.
-fn round_interval(interval: Duration, max_interval: Duration) -> Duration {
+fn quantize_interval(interval: Duration, max_interval: Duration) -> Duration {
     if interval.is_zero() || interval >= max_interval {
         return interval;
     }
@@ -101,6 +101,11 @@ fn round_interval(interval: Duration, max_interval: Duration) -> Duration {
         .log(STEP_FACTOR)
         .round();
     max_interval.mul_f64(STEP_FACTOR.powf(step_count))
+}
+
+/// A stall looks like idleness, and the backlog after it needs the interval most.
+fn get_min_decay_factor(window: Duration) -> f64 {
+    if window < IDLE_TIME { STEP_FACTOR } else { 0.0 }
 }
 
 impl Pacer {
@@ -178,12 +183,9 @@ impl Pacer {
             self.interval = self.budget_interval;
         } else {
             self.budget_interval = bound(self.compute_budget_term(elapsed));
-            let floor = match elapsed < IDLE_TIME {
-                true => self.interval.mul_f64(STEP_FACTOR),
-                false => Duration::ZERO,
-            };
+            let floor = self.interval.mul_f64(get_min_decay_factor(elapsed));
             let target = self.budget_interval.max(self.compute_congestion_term());
-            self.interval = bound(round_interval(target.max(floor), max_interval));
+            self.interval = bound(quantize_interval(target.max(floor), max_interval));
         }
         let drift = 1.0 + BASE_DRIFT_RATE * elapsed.as_secs_f64();
         self.base_round =
@@ -205,13 +207,7 @@ impl Pacer {
             / (CORE_CALL_RATE * self.share.core_count);
         let load = machine_load.max(call_rate / THREAD_CALL_RATE);
         if load <= 1.0 {
-            // A stall looks like idleness, and the backlog after it needs the interval most.
-            let floor = if elapsed < IDLE_TIME {
-                STEP_FACTOR
-            } else {
-                0.0
-            };
-            return self.budget_interval.mul_f64(load.max(floor));
+            return (self.budget_interval).mul_f64(load.max(get_min_decay_factor(elapsed)));
         }
         // An interval below the present time between rounds would change nothing.
         let round_period = elapsed

@@ -12,7 +12,6 @@ use super::{check_machine, diagnosis, vacuity};
 use crate::machine::Machine;
 use crate::scenario::Scenario;
 use crate::search::{Engine, Exploration, Progress, SearchOptions};
-use crate::symmetry::SymmetryVerifier;
 use crate::system::SystemMachine;
 use crate::trace::{self, TraceStep};
 use crate::transitions::Transitions;
@@ -24,8 +23,6 @@ const DECOUPLED_NODE_COUNT: usize = 5;
 const DEFAULT_SWITCH_STATE_COUNT: u64 = 30_000_000;
 /// The stateful engine then gets this many times as many states to decide deadlocks.
 const DEADLOCK_STATE_FACTOR: u64 = 10;
-/// Decoupled search calls user code far more often than the other engines, which memoise each call.
-const DECOUPLED_SYMMETRY_SAMPLE_INTERVAL: u64 = 64;
 
 const DEADLOCK_UNDECIDED: &str = "decoupled search found no safety violation, but cannot decide \
     deadlocks and leaked frames; pass `--engine stateful`, or give them up with `allow_deadlock()` \
@@ -241,17 +238,7 @@ fn explore_scenario(
     engine: Engine,
     options: &SearchOptions,
 ) -> Exploration {
-    let sample_interval = match engine {
-        Engine::Stateful | Engine::Dpor => Some(1),
-        Engine::Decoupled => Some(DECOUPLED_SYMMETRY_SAMPLE_INTERVAL),
-        Engine::Oracle | Engine::Random => None,
-    };
-    if let Some(interval) = sample_interval.filter(|_| options.reductions.symmetry)
-        && let Some(verifier) =
-            SymmetryVerifier::new(transitions.get_layout(), interval, options.progress.clone())
-    {
-        transitions.symmetry_verifier.get_or_init(|| verifier);
-    }
+    transitions.enable_symmetry_verification(engine, options);
     let mut exploration = check_machine(transitions, engine, options);
     options
         .progress
@@ -276,11 +263,7 @@ fn run_search(
     options: &SearchOptions,
 ) -> Finding {
     let mut exploration = explore_scenario(transitions, scenario, engine, options);
-    let asymmetry = transitions
-        .symmetry_verifier
-        .get()
-        .and_then(SymmetryVerifier::get_asymmetry)
-        .cloned();
+    let asymmetry = transitions.get_asymmetry().cloned();
     let has_trace = |kind| !matches!(kind, ViolationKind::Vacuous | ViolationKind::JoinLaw);
     let mut counterexample = None;
     if let Some(found) = exploration

@@ -18,7 +18,7 @@ use super::Classes;
 use crate::machine::{
     Item, Layout, Machine, NodeInput, ObserverOutcome, Outcome, Readiness, StateInfo,
 };
-use crate::search::Progress;
+use crate::search::{Engine, Progress, SearchOptions};
 use crate::transitions::{EncodedState, Transitions};
 
 /// Random permutations fill the list up to this length, which covers all of four nodes.
@@ -27,6 +27,8 @@ const SHUFFLE_COUNT: usize = 1_000;
 /// The number of calls with one path through the code that are verified under every permutation.
 const FULL_VERIFICATION_COUNT: u8 = 32;
 const PATH_COUNTER_COUNT: usize = 1 << 16;
+/// Decoupled search calls user code far more often than the other engines, which memoise each call.
+const DECOUPLED_SYMMETRY_SAMPLE_INTERVAL: u64 = 64;
 
 /// The arguments and the result of a method of a [`Machine`].
 pub(crate) enum CompletedCall<'a> {
@@ -91,6 +93,28 @@ fn collect_sorted<T: Ord>(items: impl IntoIterator<Item = T>) -> Vec<T> {
     let mut items = Vec::from_iter(items);
     items.sort_unstable();
     items
+}
+
+impl Transitions {
+    /// Makes the following search of `engine` stop at the first call that refutes symmetry.
+    pub fn enable_symmetry_verification(&self, engine: Engine, options: &SearchOptions) {
+        let sample_interval = match engine {
+            Engine::Stateful | Engine::Dpor => Some(1),
+            Engine::Decoupled => Some(DECOUPLED_SYMMETRY_SAMPLE_INTERVAL),
+            Engine::Oracle | Engine::Random => None,
+        };
+        if let Some(interval) = sample_interval.filter(|_| options.reductions.symmetry)
+            && let Some(verifier) =
+                SymmetryVerifier::new(self.get_layout(), interval, options.progress.clone())
+        {
+            self.symmetry_verifier.get_or_init(|| verifier);
+        }
+    }
+
+    /// Describes the call that refuted symmetry, if one did.
+    pub fn get_asymmetry(&self) -> Option<&String> {
+        self.symmetry_verifier.get()?.get_asymmetry()
+    }
 }
 
 impl SymmetryVerifier {

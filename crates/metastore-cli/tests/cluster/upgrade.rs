@@ -60,6 +60,11 @@ fn data_of_0_2_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
     verify_released_data("0.2.0");
 }
 
+#[test]
+fn data_of_0_3_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
+    verify_released_data("0.3.0");
+}
+
 fn verify_released_data(release: &str) {
     let cluster = start_stored_cluster(release);
     let gateway = &cluster.list_gateways()[0];

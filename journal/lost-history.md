@@ -18,6 +18,45 @@ An empty directory cannot say whether it was ever full, so the evidence must lie
 The log copies the fact into a durable field. Otherwise an emptied replica would store a term from a pre-vote, restart, and look like one
 whose first start was interrupted.
 
+## Knowing that a disk is outdated
+
+Release 0.3.0 still lost commits without an error. Two emptied replicas elected a stale third, because only an empty *winner* was refused.
+Directories that were copied back from one instant served the older state. The rule is now that of quorum intersection: fewer than a
+majority may have lost disks. The flag lasts until the replica votes; clearing it at the first copied entry lets a partial log vouch for commits.
+
+| Evidence that a directory is outdated | Verdict |
+|---|---|
+| Every copy is outdated (inode and change time) | Rejected. Putting the current directory back is the documented remedy, and `chown -R` would stop a cluster |
+| The id of the last start | Rejected. It misses a copy of a running node, such as a snapshot |
+| The log's end, written at a clean stop | Rejected. After SIGKILL no copy could be shown to be current |
+| The log's end, written without a sync after each sync | Chosen. One `pwrite` of 77 bytes for each sync; its cost was not measured. It is exact within one boot, and a lower bound after that |
+
+A record that is copied with the directory is as old as the directory, so it holds its own inode and creation time. `cp -a` over existing
+files keeps both, so each start uses a new file name and the highest one counts.
+
+## Keeping newer data
+
+A group that has recovered from rolled-back file systems has a later term than a replica with the real data, and Raft overwrites that replica.
+
+| Guard | Verdict |
+|---|---|
+| The command refuses to start the replica | Removed. A service manager bypassed it |
+| Ignore a leader whose role reports a problem | Rejected. A new leader reports none until its role starts, and other protocols report none at all |
+| Store the commit index | Rejected. It adds a write to each round and a field to every checked state |
+| Derive it: an entry followed by one of the same term is committed | Chosen. It adds no state, but cannot vouch for the last entry |
+
+This relies on one uncommitted batch at a time; `failover-3` fails if an uncommitted entry counts as committed. Both histories would also
+continue with the same next term, and their entries would match silently, so a recovery raises the term to the Unix time.
+
+## Fresh directories and old hosts
+
+With `markers/` deleted too, only `cluster.json` remains, so nodes and commands now record each bootstrap there after all. A copy from before the
+first start is identical to first use. An explicit command on each machine, like `tigerbeetle format`, would separate the two, but adds a step to
+every documented setup. The manifest permits a bootstrap for 24 hours instead.
+
+The directories that `--data-moved` leaves behind are likewise unchanged, and the command cannot reach a stopped host's disk. The moved nodes
+announce the placement to their old addresses. That leaves up to 250 ms, or the length of a partition.
+
 ## When to compare
 
 | Option | Verdict |

@@ -40,8 +40,9 @@ two restarts and a recovery, and was not found in 25 s.
 
 - **A changed host** is either the same disk at a new address or an empty machine, and the command cannot tell.
   It is treated as a move where a voting majority remains, and otherwise needs `--data-moved`.
-- **A dead replica of a group without a majority** needs `--trust-disks`. The new empty disk uses up the one
-  lost disk that a group of three tolerates.
+- **A dead replica of a group without a majority** first needed `--trust-disks`: the new empty disk uses up the one
+  lost disk that a group of three tolerates, and a survivor could not tell whether its own was old. Now it can
+  (lost-history.md), and `recover` counts the new disk as lost, so the flag has no effect.
 - **Only the changed entries** of the manifest travel between nodes, so the handshake of an unchanged cluster
   has a constant size.
 - **The authority's key is kept**, beside `node.key`, which already gives full access. Without it, each new

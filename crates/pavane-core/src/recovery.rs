@@ -34,7 +34,7 @@ pub struct Recovery {
     /// assert!(recovery.id <= recovery.id);
     /// ```
     pub id: RecoveryId,
-    /// Whether the node's disk is empty, although the node has stored data before.
+    /// Whether the node's disk is known to be empty or possibly outdated, although the node has stored data before.
     pub has_lost_disk: bool,
     /// The Unix time at which an operator last restored the state or accepted its loss, or 0.
     pub restore_time_ms: u64,
@@ -43,6 +43,8 @@ pub struct Recovery {
     /// Rises each time the node is given another address, from 0. The process of an earlier
     /// generation may still run. It is 0 in a replicated role.
     pub generation: u64,
+    /// The Unix time of the node's start. It is 0 in a replicated role and in the checker.
+    pub start_time_ms: u64,
 }
 
 impl Recovery {

@@ -81,7 +81,7 @@ pub(crate) fn recover_node(
             starts_at_checkpoint,
         );
         node.set_disk(Box::new(disk));
-        let recovery = history.record_start(writer.get_end_offset() == 0)?;
+        let recovery = history.record_start(writer.get_end_offset())?;
         // A log decides itself whether its other replicas still have the data.
         let has_lost_data = recovery.has_lost_disk
             && !recovery.accepts_loss
@@ -153,6 +153,8 @@ pub(crate) struct Storage {
     is_writing: bool,
     /// Whether the node was a voting replica when its changes were last taken.
     was_voting: bool,
+    /// Whether it was then a replica that does not vote.
+    was_joining: bool,
     /// The start of the latest record.
     write_start: Instant,
     last_duration: Duration,
@@ -182,6 +184,7 @@ impl Storage {
             inline_append: None,
             is_writing: false,
             was_voting: false,
+            was_joining: false,
             write_start: Instant::now(),
             last_duration: Duration::ZERO,
         })
@@ -200,7 +203,8 @@ impl Storage {
         };
         self.is_writing = false;
         self.last_duration = completion.duration;
-        self.history.mark_stored()?;
+        self.history
+            .record_sync(completion.end_offset, self.was_joining)?;
         self.record_voting()?;
         node.handle_synced(completion.end_offset);
         Ok(Some(completion))
@@ -225,6 +229,7 @@ impl Storage {
             return;
         }
         self.was_voting = node.get_voting() == Some(true) && node.get_port().is_some();
+        self.was_joining = node.get_voting() == Some(false);
         // Read before `take_write`, so that they depend on synced records only.
         let retained_offset = node.get_retained_offset();
         let checkpoint_offset = node.get_checkpoint_offset();

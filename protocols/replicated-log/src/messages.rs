@@ -101,6 +101,7 @@ impl From<Epoch> for Recovery {
             id: epoch.id,
             has_lost_disk: false,
             generation: 0,
+            start_time_ms: 0,
             restore_time_ms: epoch.restore_time_ms,
             accepts_loss: epoch.accepts_loss,
         }
@@ -132,16 +133,22 @@ impl Join for Admission {
 
 /// What some replicas know about their disks. See [`Recovery`].
 #[pavane::data]
-#[derive(Copy)]
 pub struct DiskReport {
+    /// The replicas that may lack entries which they have acknowledged.
+    pub incomplete_replicas: MemberMap<()>,
+    pub start_time_ms: u64,
     pub has_lost_log: bool,
     pub restore_time_ms: u64,
     pub accepts_loss: bool,
 }
 
 impl Join for DiskReport {
-    fn join(self, other: Self) -> Self {
+    fn join(mut self, other: Self) -> Self {
+        self.incomplete_replicas
+            .merge(&other.incomplete_replicas, |(), ()| {});
         Self {
+            incomplete_replicas: self.incomplete_replicas,
+            start_time_ms: self.start_time_ms.max(other.start_time_ms),
             has_lost_log: self.has_lost_log || other.has_lost_log,
             restore_time_ms: self.restore_time_ms.max(other.restore_time_ms),
             accepts_loss: self.accepts_loss || other.accepts_loss,

@@ -31,7 +31,7 @@ choreography! {
         durable log: SpillSequence<Term>,
         /// The index before the role's checkpoint, if `log` was kept from an earlier one. A rebuild starts after it.
         durable rebuild_base: Cell<u64>,
-        /// Whether `log` is empty because the node lost its disk, and not because the group is new.
+        /// Whether the node started with an empty or outdated disk, and has not been voting since.
         durable has_lost_log: Cell<bool>,
         /// The latest process of each member. The own entry is that of this process.
         durable generations: Cell<Generations>,
@@ -41,6 +41,8 @@ choreography! {
         boot_id: RecoveryId,
         /// [`Recovery::restore_time_ms`] of this node.
         restore_time_ms: u64,
+        /// [`Recovery::start_time_ms`] of this node.
+        start_time_ms: u64,
         /// [`Recovery::accepts_loss`] of this node.
         accepts_loss: bool,
         /// Why the replicated role does not serve, according to the leader.
@@ -356,7 +358,7 @@ choreography! {
     /// Elects a leader when no majority is voting: at bootstrap, or after a majority restarted.
     /// Every replica must vote, and the leader's first entry admits them all. A voter's frame dies
     /// with its node, so all rounds reach the same processes, and these were all alive at once.
-    /// A group that has lost every log is not bootstrapped again.
+    /// A group in which a majority has lost its disks elects nobody.
     #[allow(partial_gather)]
     on timer recover at candidate: Replica from self.recovery_timer when (!self.has_leader()) limit (32) {
         let ballot: Ballot = candidate.(self.create_ballot());
@@ -366,7 +368,7 @@ choreography! {
         voters.(self.grant_recovery(proposal, candidate, context))? -> candidate.pre_votes: join DiskReport
             until all or timeout (self.quorum_timeout);
         let disks: Option<DiskReport> = candidate.(pre_votes.into_value());
-        if candidate.(!disks.is_some_and(|disks| disks.allows_recovery(ballot)) || !self.can_campaign(ballot)) {
+        if candidate.(!disks.as_ref().is_some_and(|disks| disks.allows_recovery(ballot, context)) || !self.can_campaign(ballot)) {
             return;
         }
 

@@ -279,8 +279,7 @@ fn loss_of_all_disks_is_reported() {
     for directory in cluster.list_nodes("data_directory", |node| node["group"].is_string()) {
         std::fs::remove_dir_all(directory).unwrap();
     }
-    // Without the markers, the cluster itself cannot know that it is not new.
-    std::fs::remove_dir_all(cluster.get_directory().join("markers")).unwrap();
+    cluster.run_pavane(&["accept-loss"]);
     cluster.apply_action("start", &nodes);
     kill_process(process_id, Signal::CONT).unwrap();
 

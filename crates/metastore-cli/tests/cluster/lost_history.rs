@@ -107,6 +107,13 @@ impl Store {
         std::fs::remove_dir_all(self.get_path("nodes").join(name)).unwrap();
     }
 
+    /// Copies a directory so that its node cannot detect the copy, as after a rollback of its file system.
+    fn roll_back_node(&self, name: &str, source: &str) {
+        self.copy_node(name, source, "nodes");
+        _ = std::fs::remove_file(self.get_path(&format!("nodes/{name}/lineage.json")));
+        _ = std::fs::remove_dir_all(self.get_path(&format!("markers/{name}.progress")));
+    }
+
     fn wait_for_service(&self) {
         self.cluster.run_pavane(&["status", "--wait"]);
     }
@@ -258,6 +265,17 @@ fn older_copies_are_named_and_answer_nothing() {
         store.cluster.apply_action("resume", &names);
         store.write_keys("new");
 
+        store.restart_nodes(prefix, |name| {
+            store.copy_node(name, "nodes", "current");
+            store.roll_back_node(name, "old");
+        });
+        store.wait_for_problem(prefix, text);
+        store.wait_for_problem("gateway", text);
+        store.verify_refusals(token, text);
+        store.restart_nodes(prefix, |name| store.roll_back_node(name, "current"));
+        store.wait_for_service();
+        assert_eq!(store.read_values(), ["new"; 4]);
+
         let restore_old_copy = |name: &str| store.copy_node(name, "old", "nodes");
         let replace_machine = |name: &str| {
             store.delete_node(name);
@@ -268,10 +286,7 @@ fn older_copies_are_named_and_answer_nothing() {
                 store.copy_node(name, "nodes", "current");
                 change(name);
             });
-            store.wait_for_problem(prefix, text);
-            store.wait_for_problem("gateway", text);
-            store.verify_refusals(token, text);
-
+            store.expect_failure(&["up", "--timeout", "1"], "its stored data is lost");
             store.restart_nodes(prefix, |name| store.copy_node(name, "current", "nodes"));
             store.wait_for_service();
             assert_eq!(store.read_values(), ["new"; 4]);
@@ -288,12 +303,12 @@ fn equally_long_histories_that_diverged_are_refused() {
     store.write_keys("first");
     store.restart_nodes("", |name| {
         store.copy_node(name, "nodes", "first");
-        store.copy_node(name, "common", "nodes");
+        store.roll_back_node(name, "common");
     });
     store.wait_for_service();
     let version = store.write_keys("other");
 
-    store.restart_nodes("shard-1", |name| store.copy_node(name, "first", "nodes"));
+    store.restart_nodes("shard-1", |name| store.roll_back_node(name, "first"));
     let text = "the histories of shard-1 and the sequencer have diverged";
     store.wait_for_problem("gateway", text);
     store.verify_refusals(token, text);
@@ -365,7 +380,7 @@ fn backup_under_load_is_consistent_and_no_restore_repeats_a_token() {
 }
 
 #[test]
-fn directories_that_are_copied_back_by_hand_repeat_no_token() {
+fn directories_that_are_copied_back_by_hand_refuse_and_repeat_no_token() {
     let store = Store::start();
     store.write_keys("copied");
     store.restart_nodes("", |name| store.copy_node(name, "nodes", "old"));
@@ -373,7 +388,8 @@ fn directories_that_are_copied_back_by_hand_repeat_no_token() {
     for _ in 0..2 {
         let version = store.write_keys("discarded");
         store.restart_nodes("", |name| store.copy_node(name, "old", "nodes"));
-        store.wait_for_service();
+        store.expect_failure(&["up", "--timeout", "1"], "its stored data is lost");
+        store.run_offline(&["accept-loss"]);
         assert_eq!(store.read_values(), ["copied"; 4]);
         let token = store.acquire_lease("");
         assert!(token > version, "token {token} follows version {version}");

@@ -11,6 +11,7 @@ mod http;
 mod leadership;
 mod leases;
 mod lost_history;
+mod lost_machines;
 mod overload;
 mod placement;
 mod support;

@@ -16,10 +16,10 @@ use crate::support::{Cluster, TIMEOUT, call_gateway, expect_success, wait_until}
 const GROUPS: &str = "group = [{ kind = 'shard', count = 2, replicas = 3 }, { kind = 'sequencer', replicas = 3 }, \
                       { kind = 'gateway', count = 1 }]\n";
 /// The directory in which the operator runs `init`. It hosts no node.
-const OPERATOR: &str = "operator";
+pub(crate) const OPERATOR: &str = "operator";
 
 /// Machine `mN` has the host `127.0.0.N`.
-fn format_topology(machine_numbers: &[u8]) -> String {
+pub(crate) fn format_topology(machine_numbers: &[u8]) -> String {
     let format_machine =
         |number| format!("[[machine]]\nname = 'm{number}'\nhost = '127.0.0.{number}'\n");
     GROUPS.to_owned()
@@ -29,7 +29,7 @@ fn format_topology(machine_numbers: &[u8]) -> String {
             .collect::<String>()
 }
 
-fn copy_path(source: &Path, destination: &Path) {
+pub(crate) fn copy_path(source: &Path, destination: &Path) {
     expect_success(
         Command::new("cp")
             .arg("-aT")
@@ -46,10 +46,10 @@ fn block_on<T>(future: impl Future<Output = T>) -> T {
     runtime.unwrap().block_on(future)
 }
 
-struct Machines {
+pub(crate) struct Machines {
     parent: Cluster,
     /// The keys `0..key_count` are acknowledged.
-    key_count: AtomicUsize,
+    pub(crate) key_count: AtomicUsize,
 }
 
 impl Machines {
@@ -61,7 +61,7 @@ impl Machines {
     }
 
     /// Starts machines 1 to 3, and commits 40 keys.
-    fn start(prefix: &str) -> Self {
+    pub(crate) fn start(prefix: &str) -> Self {
         let machines = Self::create();
         expect_success(machines.run_init(&(prefix.to_owned() + &format_topology(&[1, 2, 3]))));
         machines.start_machines(&["m1", "m2", "m3"]);
@@ -69,11 +69,11 @@ impl Machines {
         machines
     }
 
-    fn get_path(&self, relative_path: &str) -> PathBuf {
+    pub(crate) fn get_path(&self, relative_path: &str) -> PathBuf {
         self.parent.get_directory().join(relative_path)
     }
 
-    fn create_command(&self, machine: &str, arguments: &str) -> Command {
+    pub(crate) fn create_command(&self, machine: &str, arguments: &str) -> Command {
         let mut command = Command::new(self.parent.create_pavane_command(&[]).get_program());
         command.arg("cluster").args(arguments.split(' '));
         command.arg("--data-dir").arg(self.get_path(machine));
@@ -81,7 +81,7 @@ impl Machines {
     }
 
     #[track_caller]
-    fn run_pavane(&self, machine: &str, arguments: &str) -> String {
+    pub(crate) fn run_pavane(&self, machine: &str, arguments: &str) -> String {
         expect_success(self.create_command(machine, arguments).output().unwrap())
     }
 
@@ -107,7 +107,7 @@ impl Machines {
     }
 
     /// Gives `machine` the operator's manifest, certificates and executables.
-    fn distribute_files(&self, machine: &str) {
+    pub(crate) fn distribute_files(&self, machine: &str) {
         let (source, destination) = (self.get_path(OPERATOR), self.get_path(machine));
         if fs::create_dir(&destination).is_ok() {
             std::os::unix::fs::symlink(source.join("bin"), destination.join("bin")).unwrap();
@@ -120,7 +120,7 @@ impl Machines {
         }
     }
 
-    fn start_machines(&self, names: &[&str]) {
+    pub(crate) fn start_machines(&self, names: &[&str]) {
         for name in names {
             self.distribute_files(name);
             self.run_pavane(name, &format!("up --machine {name}"));
@@ -129,7 +129,7 @@ impl Machines {
     }
 
     /// Returns `field` of every node, by name.
-    fn get_fields(&self, field: &str) -> Value {
+    pub(crate) fn get_fields(&self, field: &str) -> Value {
         let status: Value =
             serde_json::from_str(&self.run_pavane(OPERATOR, "status --json")).unwrap();
         let nodes = status["nodes"].as_array().unwrap().iter();
@@ -145,7 +145,7 @@ impl Machines {
         StoreClient::new(gateways).with_timeout(TIMEOUT)
     }
 
-    fn commit_keys(&self, count: usize) {
+    pub(crate) fn commit_keys(&self, count: usize) {
         let client = self.create_client();
         block_on(async {
             for _ in 0..count {
@@ -160,7 +160,7 @@ impl Machines {
         });
     }
 
-    fn verify_keys(&self) {
+    pub(crate) fn verify_keys(&self) {
         let client = self.create_client();
         let numbers = Vec::from_iter(0..self.key_count.load(Ordering::Relaxed));
         block_on(async {
@@ -324,8 +324,7 @@ fn planned_operations_keep_a_majority_and_a_dead_machine_is_replaced() {
         machines.run_pavane(name, "down");
         machines.run_pavane(name, &format!("up --machine {name}"));
     }
-    machines.expect_refusal("m4", "replace m3", "pass --trust-disks");
-    machines.run_pavane("m4", "replace m3 --trust-disks");
+    machines.run_pavane("m4", "replace m3");
     machines.commit_keys(10);
     machines.verify_keys();
     // The operator's manifest is stale, and learns of the move from the nodes.
@@ -483,18 +482,41 @@ fn status_has_the_gauges_of_roles_and_the_leaders_of_each_machine() {
 }
 
 impl Machines {
-    fn stop_machines(&self, names: &[&str]) {
+    pub(crate) fn stop_machines(&self, names: &[&str]) {
         for name in names {
             self.run_pavane(name, "down");
         }
     }
 
+    /// Runs `init --data-moved` with other hosts for machines 1 to 3.
+    pub(crate) fn change_all_hosts(&self) {
+        let path = self.get_path("topology.toml");
+        fs::write(
+            &path,
+            format_topology(&[1, 2, 3]).replace("127.0.0.", "127.0.1."),
+        )
+        .unwrap();
+        let mut command = self.create_command(OPERATOR, "init --data-moved");
+        command
+            .arg("--topology")
+            .arg(path)
+            .arg("--executables")
+            .arg(self.get_path("operator/bin"));
+        expect_success(command.output().unwrap());
+    }
+
     /// Starts machines 1 to 3 in `directories`, expects the groups to refuse, and stops them.
-    fn expect_lost_data(&self, directories: [&str; 3]) {
+    pub(crate) fn expect_lost_data(&self, directories: [&str; 3]) {
         for (directory, machine) in directories.iter().zip(["m1", "m2", "m3"]) {
             self.distribute_files(directory);
             self.run_pavane(directory, &format!("up --machine {machine}"));
         }
+        // A replica also reports that problem until a recovery admits it.
+        self.expect_refusal(
+            OPERATOR,
+            "status --wait --timeout 1",
+            "0 of 3 replicas vote",
+        );
         wait_until(|| {
             assert_ne!(self.get_fields("state")["shard-0-0"], "serving");
             let problem = self.get_fields("problem")["shard-0-0"].to_string();
@@ -511,19 +533,7 @@ fn exchanged_disks_and_hosts_without_the_moved_data_start_no_new_store() {
     machines.expect_refusal("m3", "up", "pass --machine");
     machines.expect_lost_data(["m2", "m3", "m1"]);
 
-    let path = machines.get_path("topology.toml");
-    fs::write(
-        &path,
-        format_topology(&[1, 2, 3]).replace("127.0.0.", "127.0.1."),
-    )
-    .unwrap();
-    let mut command = machines.create_command(OPERATOR, "init --data-moved");
-    command
-        .arg("--topology")
-        .arg(path)
-        .arg("--executables")
-        .arg(machines.get_path("operator/bin"));
-    expect_success(command.output().unwrap());
+    machines.change_all_hosts();
     machines.expect_lost_data(["m4", "m5", "m6"]);
 
     machines.start_machines(&["m1", "m2", "m3"]);
@@ -542,49 +552,6 @@ fn backups_on_the_wrong_machines_start_no_new_store() {
         }
     }
     machines.expect_lost_data(["m4", "m5", "m6"]);
-}
-
-#[test]
-fn group_on_old_copies_overwrites_no_directory_that_is_put_back() {
-    const NAMES: [&str; 3] = ["m1", "m2", "m3"];
-
-    let machines = Machines::start("");
-    let get_replica_path =
-        |index: usize| machines.get_path(&format!("{}/nodes/shard-0-{index}", NAMES[index]));
-    let get_copy_path = |label: &str, index: usize| machines.get_path(&format!("{label}-{index}"));
-    let restore_copy = |label, index| {
-        fs::remove_dir_all(get_replica_path(index)).unwrap();
-        fs::rename(get_copy_path(label, index), get_replica_path(index)).unwrap();
-    };
-    for label in ["old", "current"] {
-        machines.start_machines(&NAMES);
-        machines.commit_keys(10);
-        machines.stop_machines(&NAMES);
-        (0..3).for_each(|index| copy_path(&get_replica_path(index), &get_copy_path(label, index)));
-    }
-    for (index, name) in NAMES.iter().enumerate() {
-        restore_copy("old", index);
-        machines.run_pavane(name, &format!("up --machine {name}"));
-    }
-    let is_behind = |name: &&str| {
-        machines.get_fields("is_leader")[name] == true
-            && (machines.get_fields("problem")[name].to_string())
-                .contains("is behind the sequencer")
-    };
-    wait_until(|| {
-        ["shard-0-0", "shard-0-1", "shard-0-2"]
-            .iter()
-            .all(|name| machines.get_fields("is_voting")[name] == true)
-    });
-    machines.stop_machines(&["m3"]);
-    wait_until(|| ["shard-0-0", "shard-0-1"].iter().any(is_behind));
-    restore_copy("current", 2);
-    machines.expect_refusal("m3", "up --machine m3", "would overwrite");
-
-    machines.stop_machines(&NAMES);
-    (0..2).for_each(|index| restore_copy("current", index));
-    machines.start_machines(&NAMES);
-    machines.verify_keys();
 }
 
 #[test]

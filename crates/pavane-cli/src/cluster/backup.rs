@@ -301,11 +301,18 @@ pub fn accept_loss(cluster: &Cluster) -> Result<()> {
         accepts_loss: true,
     };
     let directory = &cluster.directory;
-    for NodeEntry { name, .. } in &cluster.manifest.nodes {
-        if directory.get_node_directory(name).exists()
-            || directory.load_storage_marker(name)?.is_some()
-        {
-            directory.save_restore_marker(name, marker)?;
+    for replicas in cluster.manifest.list_groups() {
+        let mut nodes = Vec::new();
+        for node in replicas {
+            let has_run_here = directory.get_node_directory(&node.name).exists()
+                || directory.load_storage_marker(&node.name)?.is_some();
+            nodes.extend(has_run_here.then_some(node));
+        }
+        if nodes.is_empty() {
+            nodes.extend(replicas.iter().filter(|node| node.is_local()));
+        }
+        for node in nodes {
+            directory.save_restore_marker(&node.name, marker)?;
         }
     }
     print_line(

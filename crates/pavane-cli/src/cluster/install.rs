@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
-use pavane_runtime::config::{ClusterDirectory, Manifest, Topology};
+use pavane_runtime::config::{ClusterDirectory, FormerAddress, Manifest, Topology};
 
 use super::builds::Build;
 use super::survey::Survey;
@@ -142,6 +142,12 @@ impl InstallArguments {
                 &build,
                 self.data_moved,
             )?;
+            for node in
+                (previous.manifest.nodes.iter()).filter(|node| moved_names.contains(&node.name))
+            {
+                let former = FormerAddress::new(node.address.clone());
+                manifest.former_addresses.insert(node.name.clone(), former);
+            }
             manifest.nodes_with_moved_data.extend(moved_names);
             certificates::cover_new_hosts(previous, &manifest, &build)?;
         }
@@ -154,6 +160,8 @@ impl InstallArguments {
                     nodes,
                     machines,
                     nodes_with_moved_data: manifest.nodes_with_moved_data.clone(),
+                    former_addresses: manifest.former_addresses.clone(),
+                    bootstrap_deadline_ms: manifest.bootstrap_deadline_ms,
                     ..previous.clone()
                 }
         });

@@ -223,6 +223,7 @@ impl Cluster {
         stored
             .merge_placement(&self.manifest.get_placement())
             .map_err(anyhow::Error::msg)?;
+        (stored.bootstrapped_groups).extend(self.manifest.bootstrapped_groups.clone());
         Ok(self.directory.save_manifest(&stored)?)
     }
 
@@ -420,6 +421,12 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
                 survey = Survey::run(&mut cluster)?;
                 survey.verify_uniformity()?;
             }
+            // A user without write access still gets the status.
+            let Cluster {
+                directory,
+                manifest,
+            } = &cluster;
+            _ = directory.record_bootstrap(manifest.cluster_id, &manifest.bootstrapped_groups);
             status::print_status(survey, json)
         }
         ClusterCommand::Address { node, directory } => {

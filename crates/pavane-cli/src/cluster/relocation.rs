@@ -21,10 +21,9 @@ pub struct MoveArguments {
     /// The new machine. Defaults, for each node, to the least loaded one that can host it
     #[arg(long, value_name = "MACHINE")]
     to: Option<String>,
-    /// Replaces a dead replica of a group that has lost its voting majority. Commits are lost unless
-    /// the other replicas have the disks with which they last ran
-    #[arg(long)]
-    trust_disks: bool,
+    /// Has no effect: each replica verifies its own disk
+    #[arg(long = "trust-disks", hide = true)]
+    _trust_disks: bool,
     /// Leaves the start to `pavane cluster up`, even if the new machine is this host
     #[arg(long)]
     no_start: bool,
@@ -96,13 +95,13 @@ pub fn verify_new_addresses(
     Ok(moved_names)
 }
 
-/// Verifies that a majority of `replicas` answer and have stored data, and that `name` is not voting.
+/// Verifies that a majority of `replicas` answer and have all data that they ever synced, and that `name` is dead.
 fn verify_surviving_disks(cluster: &Cluster, replicas: &[NodeReport], name: &str) -> Result<()> {
     ensure!(
         !replicas
             .iter()
             .any(|replica| replica.name == name && replica.has_answered()),
-        "node `{name}` answers, and --trust-disks only replaces a dead replica"
+        "node `{name}` answers, and without a voting majority the command only replaces a dead replica"
     );
     let names: Vec<_> = replicas
         .iter()
@@ -118,7 +117,7 @@ fn verify_surviving_disks(cluster: &Cluster, replicas: &[NodeReport], name: &str
         .count();
     ensure!(
         disk_count >= get_majority(replicas),
-        "only {disk_count} of the {} replicas in the group of `{name}` run with stored data, and its majority is {}",
+        "only {disk_count} of the {} replicas in the group of `{name}` run with stored data that is current, and its majority is {}",
         replicas.len(),
         get_majority(replicas)
     );
@@ -152,11 +151,7 @@ impl MoveArguments {
                  change its machine's `host`, and run `pavane cluster init --data-moved`"
             );
             if let Err(error) = verify_majorities(replicas, is_moved) {
-                ensure!(
-                    self.trust_disks,
-                    "{error}\nIf `{name}` is lost for good and the other replicas have their latest disks, pass --trust-disks"
-                );
-                verify_surviving_disks(cluster, replicas, name)?;
+                verify_surviving_disks(cluster, replicas, name).context(error)?;
                 // The group votes again only once all of its replicas run.
                 if replicas
                     .iter()
@@ -196,6 +191,10 @@ impl MoveArguments {
                 .move_node(index, self.to.as_deref())
                 .map_err(anyhow::Error::msg)?;
         }
+        // A directory that such a node finds on its new machine is an outdated one.
+        manifest
+            .nodes_with_moved_data
+            .retain(|name| !names.contains(name));
         super::certificates::cover_new_hosts(&cluster, &manifest, &cluster.inspect_build())?;
         publish_placement(&cluster, &survey, manifest.get_placement())?;
         cluster.manifest = manifest;

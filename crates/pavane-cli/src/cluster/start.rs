@@ -83,34 +83,6 @@ pub fn verify_implicit_machines(cluster: &Cluster, nodes: &[&NodeEntry]) -> Resu
     Ok(())
 }
 
-/// A group that runs on old copies has a later term than its current data, and would overwrite it.
-fn verify_copied_data(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
-    let mut copied_nodes = Vec::new();
-    for &node in nodes {
-        copied_nodes.extend(
-            cluster
-                .directory
-                .has_copied_data(&node.name)?
-                .then_some(node),
-        );
-    }
-    if copied_nodes.is_empty() {
-        return Ok(());
-    }
-    let replicas = cluster.list_group_nodes(&copied_nodes);
-    for report in StatusClient::new(cluster)?.query_nodes(&replicas)? {
-        if let (Some(true), Some(group), Some(problem)) =
-            (report.is_leader, report.group, report.problem)
-        {
-            bail!(
-                "no node was started: group {group} runs on other data, and would overwrite the directory that was put back. \
-                 First stop all of its replicas, and put back or empty the directory of each. Its problem: {problem}"
-            );
-        }
-    }
-    Ok(())
-}
-
 fn verify_port(cluster: &Cluster, node: &NodeEntry) -> Result<()> {
     let NodeEntry { name, address, .. } = node;
     match TcpListener::bind(address) {
@@ -202,7 +174,6 @@ pub fn spawn_nodes<'a>(cluster: &Cluster, nodes: &[&'a NodeEntry]) -> Result<Vec
             }
         }
     }
-    verify_copied_data(cluster, &stopped_nodes)?;
     stopped_nodes
         .into_iter()
         .map(|node| spawn_node(cluster, node))

@@ -52,6 +52,11 @@ impl Survey {
                 builds.push((description.build, node.clone()));
             }
             if manifest == cluster.manifest {
+                let voters = reports
+                    .iter()
+                    .filter(|report| report.is_leader.is_some() && report.is_voting == Some(true));
+                (cluster.manifest.bootstrapped_groups)
+                    .extend(voters.filter_map(|report| report.group.clone()));
                 let mut survey = Self {
                     reports,
                     builds,

@@ -126,9 +126,17 @@ impl ClusterDirectory {
         Ok(manifest)
     }
 
-    /// Replaces the manifest atomically.
+    /// Replaces the manifest atomically. [`Manifest::bootstrapped_groups`] only grows.
     pub fn save_manifest(&self, manifest: &Manifest) -> Result<(), ConfigError> {
-        let bytes = serde_json::to_vec_pretty(manifest).expect("a manifest has only string keys");
+        let mut manifest = manifest.clone();
+        if let Ok(stored) = self.load_manifest()
+            && stored.cluster_id == manifest.cluster_id
+        {
+            manifest
+                .bootstrapped_groups
+                .extend(stored.bootstrapped_groups);
+        }
+        let bytes = serde_json::to_vec_pretty(&manifest).expect("a manifest has only string keys");
         if fs::read(self.get_manifest_path()).is_ok_and(|stored| stored == bytes) {
             return Ok(());
         }

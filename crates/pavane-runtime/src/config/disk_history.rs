@@ -8,13 +8,17 @@ use std::time::SystemTime;
 
 use pavane_core::Recovery;
 
+use super::former_address::spawn_announcer;
+use super::progress::Progress;
 use super::{
     ClusterDirectory, ConfigError, Manifest, NodeEntry, StorageMarker, write_file_atomically,
 };
+use crate::control::ControlClient;
+use crate::placement::PlacementRecord;
 
 /// Each start rewrites this file. A copy of it has another change time.
 const START_FILE: &str = "start";
-/// Exists from a replica's start with an empty log until it votes.
+/// Exists from a replica's start with an empty or outdated log until it votes.
 const INCOMPLETE_FILE: &str = "incomplete";
 
 /// The markers of one node.
@@ -29,6 +33,18 @@ pub(crate) struct DiskHistory {
     accepts_loss: bool,
     is_copy: bool,
     is_incomplete: bool,
+    is_replicated: bool,
+    progress: Progress,
+    /// The time of the directory's restore marker, or 0.
+    restore_time_ms: u64,
+    /// Whether this is the first start after `restore` or `accept-loss`.
+    is_restored: bool,
+    /// Whether this is the first start after `init --data-moved`.
+    is_moved: bool,
+    /// Whether the manifest lists the node's group as bootstrapped.
+    is_bootstrap_recorded: bool,
+    /// Dropping it stops the announcements to the node's former address.
+    _announcer: Option<std::sync::mpsc::Sender<()>>,
 }
 
 fn read_start_stamp(path: &Path) -> Option<u64> {
@@ -49,20 +65,11 @@ fn write_start_file(path: &Path) -> io::Result<()> {
         .write_all(get_unix_time_ms().to_string().as_bytes())
 }
 
-fn get_unix_time_ms() -> u64 {
+pub(super) fn get_unix_time_ms() -> u64 {
     SystemTime::UNIX_EPOCH
         .elapsed()
         .unwrap_or_default()
         .as_millis() as u64
-}
-
-impl ClusterDirectory {
-    /// Returns whether the node called `name` has stored data other than that of its last start here.
-    pub fn has_copied_data(&self, name: &str) -> Result<bool, ConfigError> {
-        let stamp = read_start_stamp(&self.get_node_directory(name).join(START_FILE));
-        let marker = self.load_storage_marker(name)?;
-        Ok(stamp.is_some() && stamp != marker.and_then(|marker| marker.start_stamp))
-    }
 }
 
 impl DiskHistory {
@@ -70,6 +77,7 @@ impl DiskHistory {
         directory: &ClusterDirectory,
         node: &NodeEntry,
         manifest: &Manifest,
+        is_replicated: bool,
     ) -> Result<Self, ConfigError> {
         let cluster_id = manifest.cluster_id;
         let load_marker = |name: &str| {
@@ -78,7 +86,7 @@ impl DiskHistory {
         };
         let saved_marker = load_marker(&node.name)?;
         let mut expects_data =
-            saved_marker.is_some() || manifest.nodes_with_moved_data.contains(&node.name);
+            saved_marker.is_some() || manifest.is_bootstrapped(node, is_replicated);
         // A disk or a backup that was exchanged between machines has the markers of other replicas.
         for replica in manifest
             .nodes
@@ -94,10 +102,25 @@ impl DiskHistory {
             .load_restore_marker(&node.name)?
             .unwrap_or_default();
         let last_restore_time_ms = saved_marker.map_or(0, |marker| marker.restore_time_ms);
-        let accepts_loss = restore.accepts_loss && restore.time_ms > last_restore_time_ms;
+        let progress = Progress::load(directory, node, cluster_id)?;
+        let is_restored =
+            restore.time_ms > last_restore_time_ms.max(progress.get_restore_time_ms());
+        let accepts_loss = restore.accepts_loss && is_restored;
+        let is_moved = manifest.nodes_with_moved_data.contains(&node.name)
+            && PlacementRecord::load(directory, &node.name, cluster_id)
+                .is_some_and(|record| record.generation != node.generation);
         let node_directory = directory.get_node_directory(&node.name);
         let start_stamp = read_start_stamp(&node_directory.join(START_FILE));
+        let announcer = match manifest.former_addresses.get(&node.name) {
+            Some(former) => {
+                let client = ControlClient::new(directory, manifest)?;
+                let announcer = spawn_announcer(client, former.clone(), manifest.get_placement());
+                Some(announcer.map_err(|error| ConfigError::from_io(&node_directory, error))?)
+            }
+            None => None,
+        };
         Ok(Self {
+            _announcer: announcer,
             directory: directory.clone(),
             node: node.clone(),
             marker: StorageMarker {
@@ -111,6 +134,12 @@ impl DiskHistory {
             accepts_loss,
             is_copy: start_stamp != saved_marker.and_then(|marker| marker.start_stamp),
             is_incomplete: node_directory.join(INCOMPLETE_FILE).exists(),
+            is_replicated,
+            progress,
+            restore_time_ms: restore.time_ms,
+            is_restored,
+            is_moved,
+            is_bootstrap_recorded: manifest.bootstrapped_groups.contains(node.get_group_name()),
         })
     }
 
@@ -121,34 +150,72 @@ impl DiskHistory {
     }
 
     /// Records a start in the locked directory. One that was emptied or is a copy counts as restored now.
-    pub fn record_start(&mut self, is_log_empty: bool) -> Result<Recovery, ConfigError> {
-        let has_lost_disk = is_log_empty && self.expects_data;
+    pub fn record_start(&mut self, end_offset: u64) -> Result<Recovery, ConfigError> {
+        let is_log_empty = end_offset == 0;
+        let has_lost_disk = match is_log_empty {
+            true => self.expects_data,
+            false => !self.is_restored && !self.progress.is_current(end_offset, self.is_moved),
+        };
         // An acceptance keeps its time, by which a protocol recognizes one that it has used.
         if (has_lost_disk || self.is_copy) && !self.accepts_loss {
             self.marker.restore_time_ms = get_unix_time_ms().max(self.marker.restore_time_ms);
         }
+        if !has_lost_disk && (!is_log_empty || self.is_replicated) {
+            self.progress
+                .begin_recording(end_offset, self.restore_time_ms)?;
+        }
         if !is_log_empty {
             self.mark_stored()?;
-        } else if self.node.group.is_some() {
+        }
+        if (is_log_empty || has_lost_disk) && self.node.group.is_some() {
             write_file_atomically(&self.get_path(INCOMPLETE_FILE), &[], 0o600)?;
             self.is_incomplete = true;
         }
         Ok(Recovery {
             id: Default::default(),
             generation: self.node.generation,
+            start_time_ms: get_unix_time_ms(),
             has_lost_disk,
             restore_time_ms: self.marker.restore_time_ms,
             accepts_loss: self.accepts_loss,
         })
     }
 
-    /// Returns whether this replica has not voted since a start with an empty log.
+    /// Returns whether this replica has not voted since a start with an empty or outdated log.
     pub fn is_incomplete(&self) -> bool {
         self.is_incomplete
     }
 
-    /// Records that the log holds a synced record. Call it before an output depends on that record.
-    pub fn mark_stored(&mut self) -> Result<(), ConfigError> {
+    /// Records that the log is synced up to `end_offset`. Call it before an output depends on that.
+    /// While a replica with a lost disk `is_joining`, its previous directory remains the current one.
+    pub fn record_sync(&mut self, end_offset: u64, is_joining: bool) -> Result<(), ConfigError> {
+        if !is_joining && !self.progress.is_recording() {
+            self.progress
+                .begin_recording(end_offset, self.restore_time_ms)?;
+        }
+        if self.node.group.is_none() && !self.is_replicated {
+            self.record_bootstrap();
+        }
+        self.progress.record_offset(end_offset)?;
+        self.mark_stored()
+    }
+
+    /// It uses a thread, because a command may hold the manifest's lock for long. The next start
+    /// repeats a failed attempt.
+    fn record_bootstrap(&mut self) {
+        if std::mem::replace(&mut self.is_bootstrap_recorded, true) {
+            return;
+        }
+        let (directory, cluster_id) = (self.directory.clone(), self.marker.cluster_id);
+        let names = [self.node.get_group_name().clone()].into();
+        std::thread::spawn(move || {
+            if let Err(error) = directory.record_bootstrap(cluster_id, &names) {
+                tracing::warn!(%error, "cannot record the bootstrap in the manifest");
+            }
+        });
+    }
+
+    fn mark_stored(&mut self) -> Result<(), ConfigError> {
         if self.marker.start_stamp.is_none() {
             let path = self.get_path(START_FILE);
             write_start_file(&path).map_err(|error| ConfigError::from_io(&path, error))?;
@@ -171,6 +238,7 @@ impl DiskHistory {
                 .map_err(|error| ConfigError::from_io(&path, error))?;
         }
         self.marker.has_voted = true;
+        self.record_bootstrap();
         self.mark_stored()
     }
 }

@@ -6,6 +6,8 @@ use std::net::{ToSocketAddrs, UdpSocket};
 
 use serde::{Deserialize, Serialize};
 
+use super::bootstrap::compute_bootstrap_deadline_ms;
+use super::former_address::FormerAddress;
 use super::placement::{list_machines, place_nodes, rank_replicas};
 use super::{ConfigError, MachineSpec, ParameterValue, Settings, SettingsOverrides, Topology};
 
@@ -116,6 +118,16 @@ pub struct Manifest {
     /// The nodes whose data the operator has copied to another host. They never start as new ones.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub nodes_with_moved_data: BTreeSet<String>,
+    /// The previous address of each of those nodes.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub former_addresses: BTreeMap<String, FormerAddress>,
+    /// The replica groups that have elected a leader, and the unreplicated nodes that have stored data.
+    /// An empty directory of one is a lost disk. Nodes and commands add to their own copy of the set.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub bootstrapped_groups: BTreeSet<String>,
+    /// The Unix time after which every replica group counts as bootstrapped.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bootstrap_deadline_ms: Option<u64>,
     /// The nodes. Those of one group are adjacent. Stored data refers to nodes by index, so the list
     /// only grows, at its end.
     pub nodes: Vec<NodeEntry>,
@@ -151,6 +163,15 @@ impl Manifest {
             nodes_with_moved_data: previous
                 .map(|manifest| manifest.nodes_with_moved_data.clone())
                 .unwrap_or_default(),
+            former_addresses: previous
+                .map(|manifest| manifest.former_addresses.clone())
+                .unwrap_or_default(),
+            bootstrapped_groups: previous
+                .map(|manifest| manifest.bootstrapped_groups.clone())
+                .unwrap_or_default(),
+            bootstrap_deadline_ms: previous
+                .and_then(|manifest| manifest.bootstrap_deadline_ms)
+                .or_else(|| Some(compute_bootstrap_deadline_ms())),
             nodes,
         })
     }

@@ -80,7 +80,7 @@ impl ClusterDirectory {
     }
 }
 
-fn load_marker<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, ConfigError> {
+pub(super) fn load_marker<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, ConfigError> {
     let bytes = match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result.map_err(|error| ConfigError::from_io(path, error))?,
@@ -94,16 +94,17 @@ fn load_marker<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, ConfigErro
     serde_json::from_value(contents).map_err(create_error)
 }
 
-fn save_marker(path: &Path, contents: impl Serialize) -> Result<(), ConfigError> {
+pub(super) fn create_marker_directory(directory: &Path) -> io::Result<()> {
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(directory)?;
+    File::open(directory.join(".."))?.sync_all()
+}
+
+pub(super) fn save_marker(path: &Path, contents: impl Serialize) -> Result<(), ConfigError> {
     let directory = path.parent().expect("a marker is in a directory");
-    let create_directory = || {
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(directory)?;
-        File::open(directory.join(".."))?.sync_all()
-    };
-    create_directory().map_err(|error| ConfigError::from_io(directory, error))?;
+    create_marker_directory(directory).map_err(|error| ConfigError::from_io(directory, error))?;
     let marker = Versioned {
         version: FORMAT_VERSION,
         contents,

@@ -1,11 +1,14 @@
 //! What a cluster consists of: the topology that a user writes, and the manifest resolved from it.
 
+mod bootstrap;
 mod directory;
 mod disk_history;
+mod former_address;
 mod manifest;
 mod markers;
 mod placement;
 mod port_counter;
+mod progress;
 mod settings;
 mod topology;
 mod validation;
@@ -16,6 +19,7 @@ use std::path::{Path, PathBuf};
 pub use directory::ClusterDirectory;
 pub(crate) use directory::write_file_atomically;
 pub(crate) use disk_history::DiskHistory;
+pub use former_address::FormerAddress;
 pub use manifest::{ClusterId, MANIFEST_VERSION, Manifest, NodeEntry};
 pub use markers::{RestoreMarker, StorageMarker};
 pub use settings::{Settings, SettingsOverrides};

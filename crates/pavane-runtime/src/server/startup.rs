@@ -50,7 +50,8 @@ impl Server {
             node: entry.name.clone(),
         };
         let path = directory.get_node_directory(name);
-        let mut history = DiskHistory::load(directory, &entry, &manifest)?;
+        let mut history =
+            DiskHistory::load(directory, &entry, &manifest, group.kind.is_replicated())?;
         let suspension_file = SuspensionFile::load(&path)?;
         let sharing_count = (manifest.nodes.iter())
             .filter(|other| other.group.is_some() && other.get_host() == entry.get_host())

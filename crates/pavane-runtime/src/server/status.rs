@@ -11,8 +11,8 @@ use crate::admin::{AdminRequest, NodeStatus, Partition, StuckInstance};
 /// A frame counts as stuck after this long without a step.
 const STUCK_SECONDS: u64 = 2;
 
-const LOST_DATA_PROBLEM: &str = "its stored data is lost: the data directory is empty, and no replica has a copy. \
-    Put the directory back, or run `pavane cluster restore` or `pavane cluster accept-loss`";
+const LOST_DATA_PROBLEM: &str = "its stored data is lost: the data directory is empty or an outdated copy, and no replica has a copy. \
+    Put the current directory back, or run `pavane cluster restore` or `pavane cluster accept-loss`";
 
 impl Server {
     /// Returns the JSON result of `request`.

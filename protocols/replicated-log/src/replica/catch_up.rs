@@ -212,6 +212,9 @@ impl Replica {
             is_first,
             is_last,
         } = chunk;
+        if self.detect_divergence(&append, context) {
+            return;
+        }
         // The source's log begins with a checkpoint, so it replaces the entries that it dropped.
         if is_first && !self.matches_leader(append.previous) {
             self.reset_log(append.previous);

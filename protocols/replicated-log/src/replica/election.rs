@@ -193,7 +193,7 @@ impl Replica {
             && request.ballot.last <= self.get_last();
         self.grant_pre_vote(request, context)
             .filter(|()| !is_preferred)
-            .map(|()| self.create_disk_report())
+            .map(|()| self.create_disk_report(context))
     }
 
     /// Whether no term, leader or entry has appeared since the pre-vote for `ballot` began.

@@ -67,6 +67,12 @@ impl Replica {
                     index > self.commit_index,
                     "entry {index} of term {term} conflicts with a committed entry"
                 );
+                assert!(
+                    self.is_voting()
+                        || self.accepts_loss
+                        || index > self.find_proven_commit_index(),
+                    "entry {index} of term {term} conflicts with an entry that was committed before this start"
+                );
                 self.log.truncate(index);
                 self.log.push(term, payload);
             }

@@ -17,6 +17,8 @@ pub enum VotingStatus {
     Voting,
     /// They never count again, because a later process has taken over this member.
     Replaced,
+    /// They do not, and the log is kept, because it has committed entries that the leader lacks.
+    Diverged,
 }
 
 impl Replica {
@@ -42,6 +44,7 @@ impl Replica {
     pub(super) fn complete_admission(&mut self, context: &mut Context) {
         if matches!(self.voting_status, VotingStatus::Admitted(entry) if self.get_last() >= entry) {
             self.voting_status = VotingStatus::Voting;
+            self.has_lost_log.set(false);
             self.report_status(context);
         }
     }
@@ -52,6 +55,11 @@ impl Replica {
             _ if self.voting_status == VotingStatus::Replaced => {
                 Some("a later process has replaced it")
             }
+            _ if self.voting_status == VotingStatus::Diverged => Some(
+                "it has committed entries that its group's leader lacks and would overwrite. Stop the group \
+                 and put all current data directories back, or run `pavane cluster restore` or \
+                 `pavane cluster accept-loss`",
+            ),
             (true, true) => self.role_problem.as_deref(),
             (true, false) => {
                 Some("rejoining: copying the log, until a majority without this replica admits it")
@@ -60,9 +68,9 @@ impl Replica {
                 "no leader: an election needs a majority of voting replicas, or else all replicas",
             ),
             (false, false) if *self.has_lost_log && !self.accepts_loss => Some(
-                "its stored data is lost, and no leader has supplied a copy. A group is bootstrapped only once: \
-                 if all of its data directories are empty, put all back, or run `pavane cluster restore` or \
-                 `pavane cluster accept-loss`",
+                "its stored data is lost: the data directory is empty or a copy that may be outdated, and no leader \
+                 has supplied the log. If that holds for a majority of the group, put the current directories \
+                 back, or run `pavane cluster restore` or `pavane cluster accept-loss`",
             ),
             (false, false) => Some(
                 "no leader, and not voting since its start: unless a majority is voting, the group needs all replicas",

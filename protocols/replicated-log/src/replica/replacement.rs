@@ -37,7 +37,10 @@ impl Replica {
             self.voting_status = VotingStatus::Replaced;
             self.report_status(context);
         }
-        let is_current = self.voting_status != VotingStatus::Replaced;
+        let is_current = !matches!(
+            self.voting_status,
+            VotingStatus::Replaced | VotingStatus::Diverged
+        );
         if is_current && *generations != *self.generations {
             self.merge_generations(generations);
         }

@@ -31,6 +31,9 @@ impl Replica {
         if append.term < *self.term {
             return None;
         }
+        if self.detect_divergence(&append, context) {
+            return None;
+        }
         self.observe_term(append.term);
         self.observe_leader(leader, append.is_stalled, context);
         if self.role_problem != append.problem {
@@ -52,11 +55,11 @@ impl Replica {
     /// Stores an append of the current term whose previous entry matches.
     pub(super) fn store_append(&mut self, append: Append, context: &mut Context) {
         let last_index = append.previous.index + append.entries.len() as u64;
+        if !self.is_voting() && self.is_log_incomplete(context) {
+            self.has_lost_log.set(true);
+        }
         self.merge_entries(append.previous, append.entries);
         self.commit_index = self.commit_index.max(append.commit_index.min(last_index));
-        if *self.has_lost_log && last_index > 0 {
-            self.has_lost_log.set(false);
-        }
         self.complete_admission(context);
     }
 

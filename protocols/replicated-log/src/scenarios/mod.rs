@@ -1,6 +1,7 @@
 //! The checker scenarios of the log.
 
 mod bounds;
+mod lost_disks;
 mod nightly;
 mod properties;
 mod quick;
@@ -26,6 +27,7 @@ pub fn bootstrap_log(target: Target) -> Setup {
 pub fn list_scenarios() -> Vec<Scenario> {
     [
         quick::list_scenarios(),
+        lost_disks::list_scenarios(),
         nightly::list_scenarios(),
         transfer::list_scenarios(),
     ]

@@ -3,6 +3,7 @@
 use super::bounds::{
     Bounds, KIND, NONE, create_compacted_scenario, create_scenario, enable_timers,
 };
+use super::lost_disks::has_diverged;
 use super::properties::{are_replaced_processes_excluded, get_voter_generations};
 use crate::replica::VotingStatus;
 use crate::{Elected, Replica};
@@ -69,7 +70,8 @@ const REPLACED: Bounds = Bounds {
 #[rustfmt::skip]
 pub fn list_scenarios() -> Vec<Scenario> {
     let mut scenarios = vec![
-        create_scenario("failover", 3, Bounds { elections: 2, writes: 1, can_all_restart: true, ..NONE }),
+        create_scenario("failover", 3, Bounds { elections: 2, writes: 1, can_all_restart: true, ..NONE })
+            .add_node_invariant("no log diverges without a recovery", |node| !has_diverged(node)),
         create_scenario("read", 3, Bounds {
             elections: 1, writes: 1, reads: 1, heartbeats: 1, is_concurrent: true, ..NONE
         }),

@@ -1,0 +1,171 @@
+//! Losses of whole machines' directories, each of which would drop acknowledged commits.
+
+use std::fs;
+use std::sync::atomic::Ordering;
+
+use serde_json::Value;
+
+use crate::placement::{Machines, OPERATOR, copy_path};
+use crate::support::wait_until;
+
+const NAMES: [&str; 3] = ["m1", "m2", "m3"];
+
+impl Machines {
+    fn delete_directory(&self, path: &str) {
+        fs::remove_dir_all(self.get_path(path)).unwrap();
+    }
+
+    fn copy_directory(&self, source: &str, destination: &str) {
+        copy_path(&self.get_path(source), &self.get_path(destination));
+    }
+
+    /// Runs `accept-loss`, and expects the first `key_count` keys and new commits.
+    fn accept_loss(&self, key_count: usize) {
+        for name in NAMES {
+            self.run_pavane(name, "accept-loss");
+        }
+        self.start_machines(&NAMES);
+        self.key_count.store(key_count, Ordering::Relaxed);
+        self.commit_keys(2);
+        self.verify_keys();
+    }
+}
+
+#[test]
+fn emptied_majority_does_not_elect_a_stale_replica() {
+    let machines = Machines::start("");
+    machines.stop_machines(&["m3"]);
+    machines.commit_keys(10);
+    machines.stop_machines(&NAMES);
+    machines.delete_directory("m1/nodes");
+    machines.delete_directory("m2");
+    machines.expect_lost_data(NAMES);
+    machines.accept_loss(0);
+}
+
+#[test]
+fn data_directories_that_are_copied_back_with_their_markers_refuse() {
+    let machines = Machines::start("");
+    machines.stop_machines(&NAMES);
+    for name in NAMES {
+        machines.copy_directory(name, &format!("old-{name}"));
+    }
+    machines.start_machines(&NAMES);
+    machines.commit_keys(10);
+    machines.stop_machines(&NAMES);
+    // The first copy overwrites the files of markers/ in place.
+    for deleted_path in ["nodes", ""] {
+        for name in NAMES {
+            machines.delete_directory(&format!("{name}/{deleted_path}"));
+            machines.copy_directory(&format!("old-{name}"), name);
+        }
+        machines.expect_lost_data(NAMES);
+    }
+    machines.accept_loss(40);
+}
+
+#[test]
+fn fresh_directories_do_not_bootstrap_a_cluster_again() {
+    let machines = Machines::start("");
+    let load_manifest = |name: &str| -> Value {
+        let path = machines.get_path(name).join("cluster.json");
+        serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+    };
+    let from_status = load_manifest(OPERATOR);
+    wait_until(|| load_manifest("m1") == from_status);
+    let mut expired = from_status.clone();
+    expired["bootstrapped_groups"] = Value::Array(Vec::new());
+    expired["bootstrap_deadline_ms"] = 1.into();
+    machines.stop_machines(&NAMES);
+    for manifest in [from_status, expired] {
+        fs::write(
+            machines.get_path("operator/cluster.json"),
+            manifest.to_string(),
+        )
+        .unwrap();
+        NAMES
+            .iter()
+            .for_each(|name| machines.delete_directory(name));
+        machines.expect_lost_data(NAMES);
+    }
+    machines.accept_loss(0);
+}
+
+#[test]
+fn old_hosts_form_no_second_cluster_after_a_move_of_all_data() {
+    let machines = Machines::start("");
+    machines.stop_machines(&NAMES);
+    machines.change_all_hosts();
+    for (old, new) in NAMES.iter().zip(["m4", "m5", "m6"]) {
+        machines.distribute_files(new);
+        machines.copy_directory(&format!("{old}/nodes"), &format!("{new}/nodes"));
+        machines.run_pavane(new, &format!("up --machine {old}"));
+    }
+    machines.commit_keys(10);
+    for (index, name) in NAMES.iter().enumerate() {
+        // The command fails if the node exits before it answers.
+        _ = machines
+            .create_command(name, &format!("start shard-0-{index}"))
+            .output();
+        let log_path = machines.get_path(&format!("{name}/logs/shard-0-{index}.log"));
+        wait_until(|| {
+            fs::read_to_string(&log_path)
+                .unwrap()
+                .contains("was moved to 127.0.1.")
+        });
+    }
+    machines.verify_keys();
+}
+
+#[test]
+fn group_on_old_disks_overwrites_no_newer_replica() {
+    let machines = Machines::start("");
+    let format_path = |index: usize| format!("{}/nodes/shard-0-{index}", NAMES[index]);
+    // Without its progress record, a node cannot detect the copy, as after a rollback of its file system.
+    let restore_copy = |label: &str, index: usize| {
+        machines.delete_directory(&format_path(index));
+        machines.copy_directory(&format!("{label}-{index}"), &format_path(index));
+        machines.delete_directory(&format!(
+            "{}/markers/shard-0-{index}.progress",
+            NAMES[index]
+        ));
+        fs::remove_file(machines.get_path(&format_path(index)).join("lineage.json")).unwrap();
+    };
+    let wait_for_problem = |name: &str, text: &str| {
+        wait_until(|| {
+            machines.get_fields("problem")[name]
+                .to_string()
+                .contains(text)
+        });
+    };
+    for label in ["old", "current"] {
+        machines.start_machines(&NAMES);
+        machines.commit_keys(10);
+        wait_until(|| {
+            let gauges = machines.get_fields("gauges");
+            let get_index = |name: &str| gauges[name]["log_last_index"].as_u64();
+            get_index("shard-0-2") >= get_index("shard-0-0").max(get_index("shard-0-1"))
+        });
+        machines.stop_machines(&NAMES);
+        (0..3).for_each(|index| {
+            machines.copy_directory(&format_path(index), &format!("{label}-{index}"))
+        });
+    }
+    for (index, name) in NAMES.iter().enumerate() {
+        restore_copy("old", index);
+        machines.run_pavane(name, &format!("up --machine {name}"));
+    }
+    for name in ["shard-0-0", "shard-0-1"] {
+        wait_for_problem(name, "is behind the sequencer");
+    }
+    machines.stop_machines(&["m3"]);
+    restore_copy("current", 2);
+    machines.run_pavane("m3", "up --machine m3");
+    wait_for_problem("shard-0-2", "would overwrite");
+
+    // Only the replica that joined has the last commits.
+    machines.stop_machines(&NAMES);
+    (0..2).for_each(|index| restore_copy("old", index));
+    machines.start_machines(&NAMES);
+    machines.verify_keys();
+}

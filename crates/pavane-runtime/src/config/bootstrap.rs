@@ -1,0 +1,60 @@
+//! Records in the manifest that a group has been bootstrapped, since a node cannot start without that file.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+
+use super::disk_history::get_unix_time_ms;
+use super::{ClusterDirectory, ClusterId, ConfigError, Manifest, NodeEntry};
+
+/// The time after a cluster's creation in which an empty replica can be a new one.
+const BOOTSTRAP_PERIOD_MS: u64 = 24 * 60 * 60 * 1000;
+
+pub(super) fn compute_bootstrap_deadline_ms() -> u64 {
+    get_unix_time_ms() + BOOTSTRAP_PERIOD_MS
+}
+
+impl NodeEntry {
+    /// Returns the name of its replica group, or its own name if it has none.
+    pub fn get_group_name(&self) -> &String {
+        self.group.as_ref().unwrap_or(&self.name)
+    }
+}
+
+impl Manifest {
+    /// Returns whether `node` cannot be on its first start. The deadline covers the copies of the
+    /// manifest that were made before that start.
+    pub(super) fn is_bootstrapped(&self, node: &NodeEntry, is_replicated: bool) -> bool {
+        let is_expired = |deadline_ms| get_unix_time_ms() > deadline_ms;
+        self.bootstrapped_groups.contains(node.get_group_name())
+            || self.nodes_with_moved_data.contains(&node.name)
+            || is_replicated
+                && node.group.is_some()
+                && self.bootstrap_deadline_ms.is_some_and(is_expired)
+    }
+}
+
+impl ClusterDirectory {
+    /// Adds `names` to [`Manifest::bootstrapped_groups`] in the stored manifest of `cluster_id`. It
+    /// waits for the lock that `pavane cluster` holds while it changes the directory.
+    pub fn record_bootstrap(
+        &self,
+        cluster_id: ClusterId,
+        names: &BTreeSet<String>,
+    ) -> Result<(), ConfigError> {
+        let is_outdated = |manifest: &Manifest| {
+            manifest.cluster_id == cluster_id && !manifest.bootstrapped_groups.is_superset(names)
+        };
+        if !is_outdated(&self.load_manifest()?) {
+            return Ok(());
+        }
+        let _lock = File::open(self.get_root())
+            .and_then(|file| file.lock().map(|()| file))
+            .map_err(|error| ConfigError::from_io(self.get_root(), error))?;
+        let mut manifest = self.load_manifest()?;
+        if !is_outdated(&manifest) {
+            return Ok(());
+        }
+        manifest.bootstrapped_groups.extend(names.iter().cloned());
+        self.save_manifest(&manifest)
+    }
+}

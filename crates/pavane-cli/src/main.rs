@@ -7,6 +7,7 @@ mod check;
 mod cluster;
 mod files;
 mod harness;
+mod mutants;
 mod new;
 mod output;
 mod project;
@@ -41,6 +42,10 @@ enum Command {
     ///
     /// Exit codes: 0 complete and passed, 1 violation, 2 usage or compile error, 3 incomplete.
     Check(Box<check::CheckArguments>),
+    /// Generates bugs in the protocol, and lists those that no scenario catches
+    ///
+    /// Exit codes: 0 every mutant is caught or explained, 1 one survived, 2 usage or compile error, 3 one is undecided.
+    Mutants(Box<mutants::MutantsArguments>),
     /// Prints the steps of a trace, and writes its HTML viewer
     ///
     /// Exit codes: 0 no violation, 1 the violation was reproduced, 2 error or divergence.
@@ -64,6 +69,9 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Build(arguments) => build::run_build(arguments)?,
         Command::Check(arguments) => {
             return Ok(check::run_check(*arguments)?.get_exit_code().into());
+        }
+        Command::Mutants(arguments) => {
+            return Ok(mutants::run_mutants(*arguments)?.get_exit_code().into());
         }
         Command::Replay(arguments) => {
             return Ok(check::run_replay(arguments)?.get_exit_code().into());

@@ -31,6 +31,8 @@ pub struct ProtocolPackage {
     pub workspace_root: PathBuf,
     pub target_directory: PathBuf,
     pub profile: String,
+    /// Whether a build is one of `pavane mutants`. It prints nothing, and returns the errors of rustc as `CompileErrors`.
+    pub has_generated_mutants: bool,
 }
 
 impl ProtocolPackage {
@@ -162,6 +164,7 @@ impl PackageArguments {
             workspace_root: metadata.workspace_root.clone().into(),
             target_directory: metadata.target_directory.clone().into(),
             profile: self.profile.clone(),
+            has_generated_mutants: false,
         };
         Ok(selected.into_iter().map(convert_package).collect())
     }

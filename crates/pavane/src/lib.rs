@@ -55,6 +55,9 @@ pub use pavane_runtime as runtime;
 #[doc(hidden)]
 pub use pavane_core as __private;
 
+#[doc(hidden)]
+pub mod mutant_selection;
+
 /// The items that a choreography and its local code use.
 pub mod prelude {
     pub use pavane_core::bytes::Bytes;

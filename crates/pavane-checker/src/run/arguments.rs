@@ -82,16 +82,16 @@ pub struct CheckArguments {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub threads: Option<u16>,
     /// The memory limit, such as 512M or 96G [default: three quarters of what is available]
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    #[arg(long, value_name = "SIZE", value_parser = CheckArguments::parse_size)]
     pub memory: Option<usize>,
     /// The largest size of the state cache [default: half the memory limit]
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    #[arg(long, value_name = "SIZE", value_parser = CheckArguments::parse_size)]
     pub cache: Option<usize>,
     /// Ends each scenario as incomplete after this time
-    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    #[arg(long, value_name = "SECONDS", value_parser = CheckArguments::parse_seconds)]
     pub time_limit: Option<Duration>,
     /// Reports a step that runs longer than this as non-termination [default: 30]
-    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    #[arg(long, value_name = "SECONDS", value_parser = CheckArguments::parse_seconds)]
     pub step_timeout: Option<Duration>,
     /// The length of the longest execution [default: 10000; 2000 for random schedules]
     #[arg(long, value_name = "STEPS")]
@@ -103,13 +103,13 @@ pub struct CheckArguments {
     #[arg(long, value_name = "N")]
     pub schedules: Option<u64>,
     /// Runs only every N-th of the selected scenarios, beginning with number I, from 1
-    #[arg(long, value_name = "I/N", value_parser = parse_partition)]
+    #[arg(long, value_name = "I/N", value_parser = CheckArguments::parse_partition)]
     pub partition: Option<(usize, usize)>,
     /// Saves unfinished searches in this directory, and resumes them from it. The random and oracle engines save nothing
     #[arg(long, value_name = "DIRECTORY")]
     pub checkpoint: Option<PathBuf>,
     /// The time between two checkpoints [default: 600]
-    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, requires = "checkpoint")]
+    #[arg(long, value_name = "SECONDS", value_parser = CheckArguments::parse_seconds, requires = "checkpoint")]
     pub checkpoint_interval: Option<Duration>,
     /// Writes traces to this directory [default: $PAVANE_TRACE_DIRECTORY, or target/pavane/traces]
     #[arg(long, value_name = "DIRECTORY")]
@@ -134,7 +134,7 @@ pub struct ReplayArguments {
     #[arg(long, conflicts_with = "html")]
     pub no_html: bool,
     /// Reports a step that runs longer than this as non-termination [default: 30]
-    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    #[arg(long, value_name = "SECONDS", value_parser = CheckArguments::parse_seconds)]
     pub step_timeout: Option<Duration>,
 }
 
@@ -159,35 +159,38 @@ impl CheckArguments {
             merged_groups: is_on(Reduction::MergedGroups),
         }
     }
-}
 
-fn parse_size(text: &str) -> Result<usize, String> {
-    let digit_count = text.bytes().take_while(u8::is_ascii_digit).count();
-    let (digits, unit) = text.split_at(digit_count);
-    let unit = unit.trim().to_ascii_uppercase();
-    let prefix = unit.trim_end_matches('B').trim_end_matches('I');
-    let exponent = ["", "K", "M", "G", "T"]
-        .iter()
-        .position(|known| *known == prefix);
-    let size = digits.parse::<usize>().ok().zip(exponent);
-    let size = size.and_then(|(number, exponent)| number.checked_mul(1 << (10 * exponent)));
-    size.filter(|&size| size > 0)
-        .ok_or_else(|| "expected a positive size such as 512M or 96G".to_owned())
-}
+    /// Parses a number of bytes, such as `512M`.
+    pub fn parse_size(text: &str) -> Result<usize, String> {
+        let digit_count = text.bytes().take_while(u8::is_ascii_digit).count();
+        let (digits, unit) = text.split_at(digit_count);
+        let unit = unit.trim().to_ascii_uppercase();
+        let prefix = unit.trim_end_matches('B').trim_end_matches('I');
+        let exponent = ["", "K", "M", "G", "T"]
+            .iter()
+            .position(|known| *known == prefix);
+        let size = digits.parse::<usize>().ok().zip(exponent);
+        let size = size.and_then(|(number, exponent)| number.checked_mul(1 << (10 * exponent)));
+        size.filter(|&size| size > 0)
+            .ok_or_else(|| "expected a positive size such as 512M or 96G".to_owned())
+    }
 
-fn parse_seconds(text: &str) -> Result<Duration, String> {
-    let duration = text
-        .parse()
-        .ok()
-        .and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
-    let duration = duration.filter(|duration| duration.as_secs() < u64::from(u32::MAX));
-    duration.ok_or_else(|| "expected a number of seconds, such as 30 or 0.5".to_owned())
-}
+    /// Parses a number of seconds.
+    pub fn parse_seconds(text: &str) -> Result<Duration, String> {
+        let duration = text
+            .parse()
+            .ok()
+            .and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+        let duration = duration.filter(|duration| duration.as_secs() < u64::from(u32::MAX));
+        duration.ok_or_else(|| "expected a number of seconds, such as 30 or 0.5".to_owned())
+    }
 
-fn parse_partition(text: &str) -> Result<(usize, usize), String> {
-    let parts = text
-        .split_once('/')
-        .and_then(|(i, n)| Some((i.parse().ok()?, n.parse().ok()?)));
-    let parts = parts.filter(|&(index, count)| (1..=count).contains(&index));
-    parts.ok_or_else(|| "expected I/N with I from 1 to N, such as 2/8".to_owned())
+    /// Parses `I/N`, with `I` from 1 to `N`.
+    pub fn parse_partition(text: &str) -> Result<(usize, usize), String> {
+        let parts = text
+            .split_once('/')
+            .and_then(|(i, n)| Some((i.parse().ok()?, n.parse().ok()?)));
+        let parts = parts.filter(|&(index, count)| (1..=count).contains(&index));
+        parts.ok_or_else(|| "expected I/N with I from 1 to N, such as 2/8".to_owned())
+    }
 }

@@ -83,7 +83,7 @@ impl<'a> Checker<'a> {
         })
     }
 
-    fn create_command(&self, subcommand: &str, flags: &Flags) -> Command {
+    pub fn create_command(&self, subcommand: &str, flags: &Flags) -> Command {
         let mut command = Command::new(&self.path);
         command
             .arg(subcommand)

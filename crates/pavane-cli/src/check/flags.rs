@@ -21,6 +21,10 @@ impl Flags {
     /// Adds a flag, in place of any of the same name.
     pub fn set_flag(&mut self, name: &str, value: Option<&str>) {
         self.remove_flag(name);
+        self.add_flag(name, value);
+    }
+
+    pub fn add_flag(&mut self, name: &str, value: Option<&str>) {
         self.0
             .push((Some(name.to_owned()), value.map(OsString::from)));
     }

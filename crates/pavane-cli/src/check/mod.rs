@@ -12,10 +12,11 @@ use crate::files::read_text;
 use crate::harness::Overlay;
 use crate::output::{print_json, print_line};
 use crate::workspace::{PackageArguments, ProtocolPackage};
-use checker::Checker;
-pub use checker::Verdict;
-use flags::{Flags, Forwarded};
+pub use checker::{Checker, Verdict};
+pub use flags::Flags;
+use flags::Forwarded;
 use mutation_file::{Mutation, find_mutation};
+pub use mutation_test::list_scenario_names;
 
 #[derive(clap::Args, Debug)]
 #[group(skip)]

@@ -59,7 +59,7 @@ struct Candidate<'a> {
     overlay: Overlay,
 }
 
-fn list_scenario_names(checker: &Checker, flags: &Flags) -> Result<Vec<String>> {
+pub fn list_scenario_names(checker: &Checker, flags: &Flags) -> Result<Vec<String>> {
     let mut flags = flags.clone();
     flags.set_flag("list", None);
     let (verdict, scenarios) = checker.collect_scenarios(&flags)?;

@@ -1,5 +1,6 @@
 //! Reads a `Cargo.toml` into a form that means the same in any directory.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -141,6 +142,22 @@ pub fn load_standalone_manifest(directory: &Path) -> Result<Table> {
     }
     manifest.insert("workspace".to_owned(), Table::new().into());
     Ok(manifest)
+}
+
+/// Lists `directory` and the directories of its crate's path dependencies, at any depth, without Pavane.
+pub fn list_local_crates(directory: &Path) -> Result<BTreeSet<PathBuf>> {
+    let (mut directories, mut pending) = (BTreeSet::new(), vec![directory.to_owned()]);
+    while let Some(directory) = pending.pop() {
+        let mut manifest = load_standalone_manifest(&directory)?;
+        if directories.insert(directory) {
+            let entries =
+                list_entries(&mut manifest, "dependencies").filter(|(name, _)| *name != "pavane");
+            pending.extend(
+                entries.filter_map(|(_, entry)| Some(get_dependency_path(entry)?.to_owned())),
+            );
+        }
+    }
+    Ok(directories)
 }
 
 #[cfg(test)]

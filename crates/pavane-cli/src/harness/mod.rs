@@ -19,21 +19,37 @@ use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use cargo_metadata::Message;
+use cargo_metadata::diagnostic::{Diagnostic, DiagnosticLevel};
 use toml::{Table, Value};
 
 use crate::files::{lock_directory, read_bytes, update_executable, update_file};
 use crate::workspace::{CARGO_MISSING_MESSAGE, ProtocolPackage, create_cargo_command};
+pub use manifest::list_local_crates;
 use manifest::{
     convert_path, list_entries, load_manifest, load_standalone_manifest, resolve_dependency_path,
 };
-pub use overlay::Overlay;
 use overlay::{Copies, copy_changed_crates};
+pub use overlay::{MUTANT_SELECTION_PATH, Overlay};
 pub use programs::{build_checker, build_nodes, describe_system};
 use user_crates::UserCrates;
 
 /// The `codegen-units` of the local crates in the checker. The unusual value marks them for the rustc
 /// wrapper, and keeps cargo from reusing a build of the user's, which has no MIR file.
 const INSPECTED_UNIT_COUNT: usize = 255;
+
+/// The errors of rustc at positions in the source, in a build of generated mutants.
+#[derive(Debug)]
+pub struct CompileErrors(pub Vec<Diagnostic>);
+
+impl std::fmt::Display for CompileErrors {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        writeln!(formatter, "cannot build the crate:")?;
+        let mut texts = self.0.iter().filter_map(|error| error.rendered.as_ref());
+        texts.try_for_each(|text| formatter.write_str(text))
+    }
+}
+
+impl std::error::Error for CompileErrors {}
 
 /// What cargo built.
 #[derive(Default)]
@@ -178,6 +194,7 @@ impl<'a> Harness<'a> {
         let prefixes = prefixes.collect::<Vec<_>>().join(" ");
         format!(
             "#!/bin/sh\ncase \" $* \" in *\" codegen-units={INSPECTED_UNIT_COUNT} \"*) set -- \"$@\" --emit=mir;; esac\n\
+             case \"$CARGO_MANIFEST_DIR\" in */mutant-sources/*) set -- \"$@\" --cap-lints=warn;; esac\n\
              exec ${{PAVANE_INNER_WRAPPER:+\"$PAVANE_INNER_WRAPPER\"}} \"$@\" {prefixes}\n"
         )
     }
@@ -205,12 +222,22 @@ impl<'a> Harness<'a> {
         for (name, source) in sources {
             command.args(["--bin", &self.write_program(name, source)?]);
         }
+        let log_path = self.directory.join("cargo.log");
+        if self.package.has_generated_mutants {
+            command.stderr(File::create(&log_path)?);
+        }
         let mut child = command.spawn().context(CARGO_MISSING_MESSAGE)?;
         let messages = BufReader::new(child.stdout.take().expect("standard output is piped"));
         let prefix = format!("{}-", self.name);
         let mut artifacts = Artifacts::default();
+        let mut errors = Vec::new();
         for message in Message::parse_stream(messages).map_while(Result::ok) {
             match message {
+                Message::CompilerMessage(message) if self.package.has_generated_mutants => {
+                    errors.extend(
+                        Some(message.message).filter(|error| error.level == DiagnosticLevel::Error),
+                    );
+                }
                 Message::CompilerMessage(message) => {
                     print_diagnostic(message.message.rendered.unwrap_or_default())
                 }
@@ -236,11 +263,18 @@ impl<'a> Harness<'a> {
                 _ => {}
             }
         }
-        ensure!(
-            child.wait()?.success(),
-            "cannot build package `{}`",
-            self.package.name
-        );
+        let is_built = child.wait()?.success();
+        if errors.iter().any(|error| !error.spans.is_empty()) {
+            return Err(CompileErrors(errors).into());
+        }
+        if !is_built && self.package.has_generated_mutants {
+            eprint!(
+                "{}{}",
+                CompileErrors(errors),
+                crate::files::read_text(&log_path)?
+            );
+        }
+        ensure!(is_built, "cannot build package `{}`", self.package.name);
         ensure!(
             artifacts.executables.keys().eq(sources.keys()),
             "cargo did not report the executables of `{}`",

@@ -21,12 +21,17 @@ pub type Overlay = BTreeMap<PathBuf, String>;
 /// The directory of each copy, by the directory of the original crate.
 pub type Copies = BTreeMap<PathBuf, PathBuf>;
 
+/// The module that the text of generated mutants calls.
+pub const MUTANT_SELECTION_PATH: &str = "::pavane::mutant_selection";
+
 struct Copier<'a> {
     output_directory: &'a Path,
     /// The files that are not yet replaced in any copy.
     remaining: Overlay,
     /// The directory from which each visited crate is built.
     sources: Copies,
+    /// The protocol's dependency on Pavane, which a crate with generated mutants needs too.
+    pavane: Option<toml::Value>,
 }
 
 impl Copier<'_> {
@@ -52,6 +57,15 @@ impl Copier<'_> {
                 .find(|ancestor| ancestor.join("Cargo.toml").is_file())
                 == Some(directory)
         };
+        let has_mutants = (self.remaining.iter())
+            .any(|(path, text)| is_in_crate(path) && text.contains(MUTANT_SELECTION_PATH));
+        if let Some(pavane) = self.pavane.clone().filter(|_| has_mutants)
+            && let toml::Value::Table(dependencies) = manifest
+                .entry("dependencies")
+                .or_insert(Table::new().into())
+        {
+            dependencies.entry("pavane").or_insert(pavane);
+        }
         if needs_copy || self.remaining.keys().any(is_in_crate) {
             let copy = self.copy_crate(directory, &manifest)?;
             self.sources.insert(directory.to_owned(), copy);
@@ -97,6 +111,8 @@ pub fn copy_changed_crates(
         output_directory,
         remaining: overlay.clone(),
         sources: Copies::new(),
+        pavane: (load_standalone_manifest(directory)?.get("dependencies"))
+            .and_then(|entries| entries.get("pavane").cloned()),
     };
     copier.prepare_crate(directory)?;
     if let Some(path) = copier.remaining.keys().next() {

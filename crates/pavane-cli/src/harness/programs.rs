@@ -137,6 +137,13 @@ pub fn build_checker(
          pavane::checker::run_main({:?}, protocol::describe_system(), scenarios)",
         package.name
     );
+    let call = match package.has_generated_mutants {
+        true => format!(
+            "{}::run_with_mutant(|| {{ {call} }})",
+            super::MUTANT_SELECTION_PATH
+        ),
+        false => call,
+    };
     let artifacts = harness.build_program(
         "check",
         format_main(&call) + INSTRUMENTATION,

@@ -5,7 +5,7 @@ use crate::context::hints::Hints;
 use crate::pacing::Pacing;
 use crate::settings::Settings;
 use crate::timing::Hint;
-use crate::{Membership, Parameters, ProcedureInfo, Timing, TimingReads, TimingSample};
+use crate::{Fidelity, Membership, Parameters, ProcedureInfo, Timing, TimingReads, TimingSample};
 use bytes::{Bytes, BytesMut};
 use std::{cell::Cell, io, sync::Arc, task::Poll, time::Duration};
 
@@ -72,6 +72,9 @@ pub struct Observations {
 const ARENA_BYTES: usize = 16 << 10;
 const MAX_ARENA_PAYLOAD_BYTES: usize = 4 << 10;
 
+/// The recorded value of the first duration or count of a step, which has `Timing::sample`.
+const FIRST_SAMPLE: u64 = u64::MAX;
+
 pub(crate) struct Environment {
     pub config: NodeConfig,
     pub settings: Settings,
@@ -88,6 +91,7 @@ pub(crate) struct Environment {
     pub choices: Vec<usize>,
     pub observations: Observations,
     pub is_tracing: bool,
+    pub fidelity: Fidelity,
     pub timing: Timing,
     pub timing_reads: std::cell::RefCell<(TimingReads, Vec<(Hint, u64)>)>,
     draw_count: Cell<u64>,
@@ -129,6 +133,7 @@ impl Environment {
             choices: Vec::new(),
             observations: Observations::default(),
             is_tracing: false,
+            fidelity: Fidelity::default(),
             timing: Timing::default(),
             timing_reads: Default::default(),
             draw_count: Cell::new(0),
@@ -156,11 +161,37 @@ impl Environment {
 
     /// Returns the sample that replaces timing in the checker. Every value that depends on timing
     /// and that local code can read must come from it there.
-    pub fn read_timing_sample(&self) -> Option<TimingSample> {
-        self.is_checked().then(|| {
-            self.timing_reads.borrow_mut().0.has_sample = true;
-            self.timing.sample
-        })
+    #[inline]
+    pub fn read_timing_sample(&self, hint: Hint) -> Option<TimingSample> {
+        self.is_checked().then(|| self.select_timing_sample(hint))
+    }
+
+    #[cold]
+    fn select_timing_sample(&self, hint: Hint) -> TimingSample {
+        self.timing_reads.borrow_mut().0.has_sample = true;
+        if self
+            .timing_reads
+            .borrow()
+            .1
+            .iter()
+            .any(|entry| entry.0 != hint && entry.1 == FIRST_SAMPLE)
+        {
+            self.timing_reads.borrow_mut().0.has_coupled_samples = true;
+            if self.fidelity.has_independent_samples {
+                return TimingSample::ALL[self.select_hint_value(hint, 3) as usize];
+            }
+        } else {
+            self.timing_reads.borrow_mut().1.push((hint, FIRST_SAMPLE));
+        }
+        self.timing.sample
+    }
+
+    /// Records in the checker that local code has read a value.
+    #[inline]
+    pub fn record_read(&self, set_flag: impl FnOnce(&mut TimingReads)) {
+        if self.is_checked() {
+            set_flag(&mut self.timing_reads.borrow_mut().0);
+        }
     }
 
     /// Returns the index below `value_count` that replaces `hint` in the checker.

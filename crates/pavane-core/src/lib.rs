@@ -85,5 +85,5 @@ pub use signal::{Condition, Signal};
 pub use slots::Slots;
 pub use system::{HostedRole, KindInfo, NodeKind, RoleProgram, System};
 pub use timer::{Timer, TimerSource, Timers};
-pub use timing::{Timing, TimingReads, TimingSample};
+pub use timing::{Fidelity, Timing, TimingReads, TimingSample};
 pub use {borsh, bytes, serde};

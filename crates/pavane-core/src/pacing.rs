@@ -74,7 +74,7 @@ impl Context<'_> {
     /// Returns the time between batches that the runtime has chosen for this node's load, for use as a
     /// delay only. It is zero on a lightly loaded node.
     pub fn get_batch_interval(&self) -> Duration {
-        match self.environment.read_timing_sample() {
+        match self.environment.read_timing_sample(Hint::BatchInterval) {
             Some(sample) => sample.select_duration(Duration::ZERO, BatchSchedule::MAX_DELAY),
             None => self.environment.pacing.batch_interval,
         }
@@ -87,7 +87,7 @@ impl Context<'_> {
     /// then queue for a disk or a processor that they share (journal/fleet-on-one-machine.md).
     pub fn align_interval(&self, interval: Duration) -> Duration {
         let environment = &*self.environment;
-        if let Some(sample) = environment.read_timing_sample() {
+        if let Some(sample) = environment.read_timing_sample(Hint::Alignment(interval)) {
             return sample.select_duration(interval / 4, interval.saturating_add(interval / 4));
         }
         let time = environment.pacing.epoch + environment.now;

@@ -63,7 +63,7 @@ impl<T: Data> Responder<T> {
     #[inline]
     fn send_result(self, result: Result<Bytes, Refusal>, context: &mut Context) {
         let name = context.part.procedure.name;
-        if self.origin != context.get_boot_nonce() {
+        if self.origin != BootNonce::new(context.services.member, context.services.nonce) {
             return assert!(
                 self.origin.get_member() == context.get_member(),
                 "`{name}` answers a request that another member received"

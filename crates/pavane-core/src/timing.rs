@@ -6,7 +6,7 @@ use std::time::Duration;
 /// Selects everything that one run of a step reads about timing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Timing {
-    /// The value of all durations and counts.
+    /// The value of the first duration or count, and without [`Fidelity`] of all.
     pub sample: TimingSample,
     /// The values of the flags and the rank, as digits of a mixed-radix number in the order of their
     /// first reads. `u64::MAX` selects the last value of each.
@@ -20,8 +20,14 @@ pub struct TimingReads {
     pub has_sample: bool,
     /// The product of the numbers of values of the flags and the rank that it read.
     pub combination_count: u64,
-    /// Whether it asked for archived entries of the log, of which the checker has none.
+    /// Whether it read the samples of two values, which vary together.
+    pub has_coupled_samples: bool,
+    /// Whether it asked for archived entries of the log.
     pub has_entries: bool,
+    /// Whether it read its boot nonce or its recovery.
+    pub has_nonce: bool,
+    /// Whether it read the name of a member.
+    pub has_member_name: bool,
 }
 
 impl TimingReads {
@@ -29,8 +35,23 @@ impl TimingReads {
     pub fn merge_reads(&mut self, other: Self) {
         self.has_sample |= other.has_sample;
         self.combination_count = self.combination_count.max(other.combination_count);
+        self.has_coupled_samples |= other.has_coupled_samples;
         self.has_entries |= other.has_entries;
+        self.has_nonce |= other.has_nonce;
+        self.has_member_name |= other.has_member_name;
     }
+}
+
+/// The behaviours of a production node that a checked node has only on request, because they multiply
+/// the states or break symmetry (journal/search-variants.md).
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Fidelity {
+    /// Whether each duration and count has its own [`TimingSample`].
+    pub has_independent_samples: bool,
+    /// Whether a replicated role can read old entries of its log.
+    pub has_entries: bool,
+    /// Whether `Context::format_member` distinguishes the members of a kind.
+    pub has_member_names: bool,
 }
 
 /// A value with a small domain. The checker varies each independently of the others.
@@ -41,6 +62,17 @@ pub(crate) enum Hint {
     Disconnected(Member),
     BatchDue(Member),
     PayloadReady(u64),
+    EntriesSupplied,
+    SuppliedEntryCount,
+    /// The number of values that were read before it, since each draw is a new one.
+    Draw(usize),
+    SyncDelay,
+    SyncAge,
+    IdleTime,
+    BatchInterval,
+    Alignment(Duration),
+    OutputCount,
+    Pressure(u8),
 }
 
 /// Selects the result of each method of `Context` that measures a time or a load. The checker runs a step
@@ -57,6 +89,9 @@ pub enum TimingSample {
 }
 
 impl TimingSample {
+    /// All samples, the default first.
+    pub const ALL: [Self; 3] = [Self::Minimum, Self::Maximum, Self::Intermediate];
+
     pub(crate) fn select_duration(self, minimum: Duration, maximum: Duration) -> Duration {
         let range = maximum.saturating_sub(minimum);
         match self {

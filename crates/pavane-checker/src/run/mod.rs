@@ -9,6 +9,7 @@ mod report;
 mod strategy;
 mod supervisor;
 mod vacuity;
+mod variants;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -186,17 +187,10 @@ impl Checker {
         let protocol_fingerprint = format!("{:016x}", machine.compute_protocol_fingerprint());
         // The user may edit the files during the search.
         let sources = pages::load_sources(machine.list_sites().iter().map(|site| site.file));
-        let finding = self.search_scenario(scenario, &machine, arguments);
+        let (finding, variant_index) = self.search_variants(scenario, &machine, arguments);
         let mut report = finding.report;
         report.name.clone_from(&scenario.name);
         report.contracts.clone_from(&scenario.contracts);
-        for (name, limit) in machine.timing_bounds.list_bounds() {
-            report.bounds.push(report::BoundReport {
-                name: name.into(),
-                limit,
-                cutoff_count: 0,
-            });
-        }
         report.client_count = scenario.clients.len();
         let save_trace = |suffix: &str, violation, steps, notes: &mut Vec<String>| {
             let trace = Trace {
@@ -207,6 +201,7 @@ impl Checker {
                 volatile_fields: arguments.volatile_field.clone(),
                 protocol_fingerprint: protocol_fingerprint.clone(),
                 seed: arguments.seed,
+                variant_index,
                 violation,
                 steps,
             };
@@ -305,7 +300,8 @@ impl Checker {
                 self.package, trace.scenario
             )
         })?;
-        let scenario = crate::system::adapt_scenario_to_trace(scenario, &trace.steps);
+        let mut scenario = crate::system::adapt_scenario_to_trace(scenario, &trace.steps);
+        scenario.variant_index = trace.variant_index;
         let machine = self.create_machine(&scenario, volatile_fields)?;
         let is_nondeterministic = trace
             .violation

@@ -131,7 +131,10 @@ impl Strategy<'_> {
             self.arguments.engine.or(self.scenario.engine),
             self.machine.get_layout(),
         );
-        if chosen.is_some() || layout.requires_progress || layout.nodes.len() < DECOUPLED_NODE_COUNT
+        if chosen.is_some()
+            || self.scenario.variant_state_limit.is_some()
+            || layout.requires_progress
+            || layout.nodes.len() < DECOUPLED_NODE_COUNT
         {
             return self.run_engine(chosen.unwrap_or(Engine::Stateful), u64::MAX);
         }
@@ -186,7 +189,7 @@ impl Strategy<'_> {
             progress_label: (!arguments.quiet).then(|| scenario.name.clone()),
             start: self.start,
             time_limit: arguments.time_limit,
-            state_limit,
+            state_limit: scenario.variant_state_limit.unwrap_or(state_limit),
             memory_bytes: arguments.memory.unwrap_or_else(get_default_memory_bytes),
             step_timeout: arguments.step_timeout.unwrap_or(DEFAULT_STEP_TIMEOUT),
             repeat_count: 1,

@@ -173,6 +173,12 @@ pub struct Scenario {
     /// The properties and procedures that [`Self::allow_unexercised`] names.
     pub(crate) unexercised_names: Vec<String>,
     pub(crate) allows_deadlock: bool,
+    pub(crate) has_archived_entries: bool,
+    pub(crate) required_variant_count: u16,
+    /// The variant that a machine runs, or 0 for the main search.
+    pub(crate) variant_index: u16,
+    /// The number of states at which the search of an optional variant stops.
+    pub(crate) variant_state_limit: Option<u64>,
     /// Whether the only frames that must end are the initiators which the collector would end.
     pub(crate) is_collector_probe: bool,
     /// The procedures that the fault-free continuation starts, if progress is required.
@@ -320,6 +326,19 @@ impl Scenario {
     /// schedules leaves the initiator of an instance unreachable, and 0 otherwise.
     pub fn limit_collections(mut self, limit: usize) -> Self {
         self.limits.collections = Some(limit);
+        self
+    }
+
+    /// Lets replicated roles read old entries of their logs in the main search, not only in its variants.
+    pub fn allow_archived_entries(mut self) -> Self {
+        self.has_archived_entries = true;
+        self
+    }
+
+    /// Searches `count` variants whatever their size. Each has other boot nonces, independent timing
+    /// values, archived entries and no symmetry. By default only a small scenario gets variants.
+    pub fn require_variants(mut self, count: u16) -> Self {
+        self.required_variant_count = count;
         self
     }
 

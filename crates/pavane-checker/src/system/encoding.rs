@@ -4,7 +4,9 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pavane_core::{Member, Message, Mode, Node, NodeConfig, decode, encode, rename_members};
+use pavane_core::{
+    Fidelity, Member, Message, Mode, Node, NodeConfig, decode, encode, rename_members,
+};
 
 use super::SystemMachine;
 use super::failover::Leadership;
@@ -27,7 +29,7 @@ impl ClientRequest {
 /// What the checker keeps in front of the state of a [`Node`].
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct StateHeader {
-    /// The boot nonce is this number plus one. It is equal across nodes, which keeps them symmetric.
+    /// Outside a variant, the boot nonce is this number plus one, which keeps the nodes symmetric.
     pub restart_count: u32,
     /// The backups since the last restart, if restarts are limited per node.
     pub backup_count: u32,
@@ -137,7 +139,14 @@ impl SystemMachine {
             },
             volatile_fields: self.volatile_fields.clone(),
         };
-        Node::new(&self.plan.get_group(node_index).0, config)
+        let mut node = Node::new(&self.plan.get_group(node_index).0, config);
+        let is_variant = self.scenario.variant_index > 0;
+        node.set_fidelity(Fidelity {
+            has_independent_samples: is_variant,
+            has_entries: is_variant || self.scenario.has_archived_entries,
+            has_member_names: is_variant,
+        });
+        node
     }
 
     /// Lends a node with an unspecified state to `visit`.

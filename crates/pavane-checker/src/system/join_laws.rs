@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::SystemMachine;
+use super::bounds::Bound;
 use super::describe::locate_site;
 use super::encoding::Envelope;
 use crate::transitions::catch_panic;
 use crate::violation::{Violation, ViolationKind};
 
 /// The most replies to one gather whose triples are all tested. The others are tested in pairs.
-const TRIPLE_VALUE_LIMIT: usize = 48;
+pub(super) const TRIPLE_VALUE_LIMIT: usize = 48;
 /// The most joins of replies that are tested as left operands, beside the replies themselves.
 const JOINED_VALUE_LIMIT: usize = 256;
 
@@ -66,6 +67,9 @@ pub(super) fn check_join_laws(
         let accumulators = catch_panic(|| list_accumulators(&values, join))?;
         let replies = Vec::from_iter(values.iter().map(Vec::as_slice));
         let (first, others) = replies.split_at(replies.len().min(TRIPLE_VALUE_LIMIT));
+        if !others.is_empty() || accumulators.len() == replies.len() + JOINED_VALUE_LIMIT {
+            machine.applied_bounds.record_bound(Bound::JoinOperands);
+        }
         let pairs = first
             .iter()
             .flat_map(|&b| first.iter().map(move |&c| (b, c)));

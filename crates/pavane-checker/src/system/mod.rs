@@ -1,5 +1,6 @@
 //! The [`Machine`] of a scenario: real `pavane-core` nodes with a simulated network and disks.
 
+pub(crate) mod bounds;
 mod channels;
 mod describe;
 mod encoding;
@@ -41,7 +42,7 @@ pub struct SystemMachine {
     clients: Vec<Vec<EncodedRequest>>,
     initial_state: Mutex<Option<InitialState>>,
     is_tracing: bool,
-    pub(crate) timing_bounds: timing::TimingBounds,
+    pub(crate) applied_bounds: bounds::AppliedBounds,
 }
 
 fn get_gather_key(frame: FrameId) -> u64 {
@@ -79,7 +80,7 @@ impl SystemMachine {
             clients,
             initial_state: Mutex::new(None),
             is_tracing: false,
-            timing_bounds: Default::default(),
+            applied_bounds: Default::default(),
         };
         for field in volatile_fields {
             let first_nodes = machine
@@ -172,7 +173,7 @@ impl SystemMachine {
         self.read_node(index, state, |header, node| {
             node.set_timing(Default::default());
             let actions = self.list_actions(index, &header, node);
-            let timing_violation = timing::find_timing_dependence(node, &self.timing_bounds);
+            let timing_violation = timing::find_timing_dependence(node, &self.applied_bounds);
             // A status request calls this in any state, so its panic would end the node.
             node.list_gauges();
             let kind_name = self.plan.get_group(index).0.name;

@@ -223,7 +223,7 @@ impl SystemMachine {
         outcome.violation = result.err();
         outcome.activities = observations.activities;
         let timing_reads = node.get_timing_reads();
-        self.timing_bounds.record_reads(timing_reads);
+        self.applied_bounds.record_reads(timing_reads);
         node.set_timing(Timing::default());
         (outcome, observations.option_counts, timing_reads)
     }
@@ -514,7 +514,11 @@ impl StepBuilder<'_> {
             has_lost_disk: disk.is_none() && restart_count > 0,
             ..Default::default()
         };
-        if let Err(error) = node.start_after_recovery(restart_count + 1, recovery) {
+        let boot_nonce = match self.machine.scenario.variant_index {
+            0 => restart_count + 1,
+            index => xxhash_rust::xxh3::xxh3_64(&encode(&(index, self.index, restart_count))),
+        };
+        if let Err(error) = node.start_after_recovery(boot_nonce, recovery) {
             panic!("the node cannot start: {error}");
         }
     }

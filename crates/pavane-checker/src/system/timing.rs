@@ -1,59 +1,20 @@
 //! Steps and conditions that read a value which depends on timing, such as `Context::draw_duration`.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-
 use pavane_core::{Node, Timing, TimingReads, TimingSample};
 
 use super::SystemMachine;
+use super::bounds::AppliedBounds;
 use super::steps::NodeAction;
 use crate::machine::Outcome;
 use crate::violation::{Violation, ViolationKind};
 
-const SAMPLES: [TimingSample; 3] = [
-    TimingSample::Minimum,
-    TimingSample::Maximum,
-    TimingSample::Intermediate,
-];
-
 /// The greatest number of combinations of flags and ranks with which one step runs.
-const COMBINATION_LIMIT: u64 = 256;
-
-const BOUNDS: [(&str, u16); 3] = [
-    ("timing samples", SAMPLES.len() as u16),
-    ("hint combinations", COMBINATION_LIMIT as u16),
-    ("archived entries", 0),
-];
-
-/// Whether each of [`BOUNDS`] has applied to some step.
-#[derive(Default)]
-pub(crate) struct TimingBounds([AtomicBool; BOUNDS.len()]);
-
-impl TimingBounds {
-    pub(super) fn record_reads(&self, reads: TimingReads) {
-        let conditions = [
-            reads.has_sample,
-            reads.combination_count > COMBINATION_LIMIT,
-            reads.has_entries,
-        ];
-        for (flag, applies) in self.0.iter().zip(conditions) {
-            // The load keeps the cache line shared between the workers.
-            if applies && !flag.load(Ordering::Relaxed) {
-                flag.store(true, Ordering::Relaxed);
-            }
-        }
-    }
-
-    /// Lists the name and the limit of each bound that has applied.
-    pub(crate) fn list_bounds(&self) -> impl Iterator<Item = (&'static str, u16)> {
-        let bounds = BOUNDS.into_iter().zip(&self.0);
-        bounds.filter_map(|(bound, flag)| flag.load(Ordering::Relaxed).then_some(bound))
-    }
-}
+pub(super) const COMBINATION_LIMIT: u64 = 256;
 
 /// Calls `run` with each timing that can change its result, the default first. It returns its reads.
 fn visit_timings(mut run: impl FnMut(Timing) -> TimingReads) {
     let mut reads = TimingReads::default();
-    for sample in SAMPLES {
+    for sample in TimingSample::ALL {
         // A combination can lead to a further read, which raises the count.
         for index in 0..COMBINATION_LIMIT {
             let is_truncated =
@@ -107,7 +68,7 @@ pub(super) fn enumerate_timings(
 
 /// Returns a violation if another timing enables a further action of `node`, whose actions were just
 /// listed. Timing may delay an action, since the search delays each one anyway.
-pub(super) fn find_timing_dependence(node: &mut Node, bounds: &TimingBounds) -> Option<Violation> {
+pub(super) fn find_timing_dependence(node: &mut Node, bounds: &AppliedBounds) -> Option<Violation> {
     if node.get_timing_reads() == TimingReads::default() {
         return None;
     }

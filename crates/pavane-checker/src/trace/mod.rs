@@ -36,6 +36,9 @@ pub struct Trace {
     pub protocol_fingerprint: String,
     /// The seed of the search.
     pub seed: u64,
+    /// The variant of the scenario that the steps belong to, or 0 for its main search.
+    #[serde(default)]
+    pub variant_index: u16,
     /// The violation, or `None` for the witness of the peak number of messages in flight.
     pub violation: Option<Violation>,
     /// The schedule, after the setup.

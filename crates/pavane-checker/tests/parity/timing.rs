@@ -1,5 +1,7 @@
 //! Values of the context that depend on the clock, the disk or the load.
 
+mod variants;
+
 use pavane::checker::prelude::*;
 use pavane::checker::violation::ViolationKind;
 use pavane::prelude::*;
@@ -58,10 +60,6 @@ choreography! {
 
     on request wait_for_mixed_hints() at peer: Peer {
         wait peer.(context.is_stopping() && !context.is_disconnected(peer));
-    }
-
-    on request count_entries() at peer: Peer {
-        peer.{ assert!(context.get_entry_range().is_none()); }
     }
 
     on request issue_token() at peer: Peer {
@@ -147,13 +145,7 @@ fn a_panic_of_a_gauge_is_a_violation() {
 
 #[test]
 fn the_report_prints_the_bounds_on_what_a_step_read() {
-    let texts = [
-        create_nodes().add_request("peer", pause::Request { is_random: true }),
-        create_nodes().add_request("peer", count_entries::Request {}),
-    ]
-    .map(|scenario| assert_passes(describe_system(), scenario).to_string());
-    let list_bounds = |text: String| {
-        ["timing samples <= 3", "archived entries <= 0"].map(|bound| text.contains(bound))
-    };
-    assert_eq!(texts.map(list_bounds), [[true, false], [false, true]]);
+    let scenario = create_nodes().add_request("peer", pause::Request { is_random: true });
+    let text = assert_passes(describe_system(), scenario).to_string();
+    assert!(text.contains("timing samples <= 3"), "{text}");
 }

@@ -1,53 +1,112 @@
 //! How a replicated role reads old entries of its group's log.
 //!
 //! The role asks for the entries from an index on, the log supplies a batch of them as its disk
-//! delivers, and the role takes that batch. No step waits for the disk. The checker has no disk, so
-//! there a role has no entries.
+//! delivers, and the role takes that batch. No step waits for the disk. In the checker a role has
+//! entries only with `Fidelity::has_entries`. If it runs without its log, each step is one entry.
 
 use super::Context;
 use crate::storage::list_field_changes;
+use crate::timing::Hint;
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::ops::Range;
 
 /// The state that the role and its log share.
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct EntryReads {
-    /// The stored entries that the role contains. `None` without a log, and in the checker.
+    /// The stored entries that the role contains. `None` without a log.
+    #[borsh(skip)]
     pub range: Option<Range<u64>>,
     requested_index: Option<u64>,
     supplied: Option<Vec<Bytes>>,
+    /// Replaces the log of a replicated role that the checker runs without it.
+    pub simulated_log: Option<SimulatedLog>,
+}
+
+/// The retained entries of a role that runs without its log.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SimulatedLog {
+    dropped_count: u64,
+    pub payloads: Vec<Bytes>,
+}
+
+impl SimulatedLog {
+    fn get_range(&self) -> Range<u64> {
+        self.dropped_count + 1..self.dropped_count + 1 + self.payloads.len() as u64
+    }
+
+    /// Returns `count` entries from `index`, which is in range. A count of 0 drops that entry.
+    fn read_entries(&mut self, index: u64, count: u64) -> Vec<Bytes> {
+        let offset = (index - self.dropped_count - 1) as usize;
+        if count == 0 {
+            self.payloads.drain(..=offset);
+            self.dropped_count = index;
+            return Vec::new();
+        }
+        self.payloads[offset..][..count as usize].to_vec()
+    }
 }
 
 /// The methods for a replicated role.
 impl Context<'_> {
     /// Returns the indices of the committed entries that this node stores. The changes of this step
-    /// go to the entry at its end, or a later one. It is `None` without a log, and in the checker.
+    /// go to the entry at its end, or a later one. It is `None` without a log.
     pub fn get_entry_range(&self) -> Option<Range<u64>> {
-        self.note_entry_read();
-        self.environment.entry_reads.range.clone()
+        self.record_entry_read();
+        let reads = &self.environment.entry_reads;
+        (reads.simulated_log.as_ref().map(SimulatedLog::get_range)).or(reads.range.clone())
     }
 
-    /// Makes the checker's report print that it explores no such read.
-    fn note_entry_read(&self) {
-        self.environment.timing_reads.borrow_mut().0.has_entries = true;
+    fn record_entry_read(&self) {
+        let environment = &self.environment;
+        environment.record_read(|reads| {
+            let groups = environment.config.membership.list_groups();
+            reads.has_entries |= groups[environment.group_index].kind.is_replicated();
+        });
     }
 
     /// Asks the log for some entries from `index` on. It replaces the previous request.
     pub fn request_entries(&mut self, index: u64) {
-        self.note_entry_read();
-        let reads = &mut self.environment.entry_reads;
-        (reads.requested_index, reads.supplied) = (Some(index), None);
+        self.record_entry_read();
+        if !self.environment.is_checked() || self.environment.fidelity.has_entries {
+            let reads = &mut self.environment.entry_reads;
+            (reads.requested_index, reads.supplied) = (Some(index), None);
+        }
     }
 
     /// Whether the log has answered [`Self::request_entries`].
     pub fn has_supplied_entries(&self) -> bool {
-        self.environment.entry_reads.supplied.is_some()
+        let reads = &self.environment.entry_reads;
+        reads.supplied.is_some()
+            || reads.simulated_log.is_some()
+                && reads.requested_index.is_some()
+                && self.environment.read_hint(Hint::EntriesSupplied, 2) == Some(0)
+    }
+
+    /// Returns the answer of the simulated log. The checker tries each length.
+    fn take_simulated_entries(&mut self) -> Option<Vec<Bytes>> {
+        let is_supplied = self.has_supplied_entries();
+        let reads = &mut self.environment.entry_reads;
+        let range = reads.simulated_log.as_ref()?.get_range();
+        let index = (reads.requested_index.take_if(|_| is_supplied))
+            .filter(|index| range.contains(index))?;
+        let omitted_count =
+            (self.environment).read_hint(Hint::SuppliedEntryCount, range.end - index + 1)?;
+        Some(
+            self.environment
+                .entry_reads
+                .simulated_log
+                .as_mut()?
+                .read_entries(index, range.end - index - omitted_count),
+        )
     }
 
     /// Takes that answer: the number of entries, which is 0 if the first is no longer stored, and
     /// the changes that they hold for the field `name`, such as `Role.field`.
     pub fn take_entry_changes(&mut self, name: &str) -> (u64, Vec<Bytes>) {
-        let payloads = (self.environment.entry_reads.supplied.take()).unwrap_or_default();
+        let payloads = (self.environment.entry_reads.supplied.take())
+            .or_else(|| self.take_simulated_entries())
+            .unwrap_or_default();
         let changes = payloads.iter().flat_map(|payload| {
             list_field_changes(payload, name).expect("a committed entry is a record")
         });

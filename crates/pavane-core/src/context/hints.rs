@@ -36,8 +36,8 @@ impl Context<'_> {
         index.map_or(value, |index| index == 0)
     }
 
-    fn read_number(&self, value: u32, maximum: u32) -> u32 {
-        match self.environment.read_timing_sample() {
+    fn read_number(&self, hint: Hint, value: u32, maximum: u32) -> u32 {
+        match self.environment.read_timing_sample(hint) {
             None => value,
             Some(TimingSample::Minimum) => 0,
             Some(TimingSample::Maximum) => maximum,
@@ -49,8 +49,11 @@ impl Context<'_> {
     /// each rank are spread over the machines and failure domains.
     pub fn get_rank(&self) -> Option<u32> {
         let environment = &self.environment;
-        let index = environment.read_hint(Hint::Rank, self.get_group_size() as u64);
-        index.map(|index| index as u32).or(environment.hints.rank)
+        let group_size = self.get_group_size() as u64;
+        match environment.read_hint(Hint::Rank, group_size + 1) {
+            Some(index) => (index < group_size).then_some(index as u32),
+            None => environment.hints.rank,
+        }
     }
 
     /// Returns the number of nodes in this node's group.
@@ -74,7 +77,7 @@ impl Context<'_> {
     /// is a delay without the part that the node's own load caused.
     pub fn get_idle_time(&self) -> Duration {
         let environment = &self.environment;
-        match environment.read_timing_sample() {
+        match environment.read_timing_sample(Hint::IdleTime) {
             Some(sample) => sample.select_duration(Duration::ZERO, Duration::from_secs(60)),
             None => environment.now.saturating_sub(environment.hints.busy_time),
         }
@@ -84,12 +87,21 @@ impl Context<'_> {
     pub fn get_recent_sync_delay(&self, max_age: Duration) -> Duration {
         let environment = &self.environment;
         let end_time = environment.hints.write_time + environment.sync_delay;
-        self.get_sync_delay() * u32::from(environment.now.saturating_sub(end_time) <= max_age)
+        let delay = self.get_sync_delay();
+        let is_recent = match environment.read_timing_sample(Hint::SyncAge) {
+            Some(sample) => sample != TimingSample::Minimum,
+            None => environment.now.saturating_sub(end_time) <= max_age,
+        };
+        delay * u32::from(is_recent)
     }
 
     /// Returns the number of outputs in all batches of this node's replicated role. It wraps around.
     pub fn get_output_count(&self) -> u32 {
-        self.read_number(self.get_port().batch_counts.output_count as u32, 1000)
+        self.read_number(
+            Hint::OutputCount,
+            self.get_port().batch_counts.output_count as u32,
+            1000,
+        )
     }
 
     /// Writes `text` to the node's log. Of several in one turn of the event loop, only the last is written.
@@ -101,9 +113,17 @@ impl Context<'_> {
     pub fn get_machine_pressure(&self) -> MachinePressure {
         let pressure = self.environment.hints.pressure;
         MachinePressure {
-            steal_permille: self.read_number(pressure.steal_permille, 1000),
-            contention_permille: self.read_number(pressure.contention_permille, 1000),
-            retransmission_permille: self.read_number(pressure.retransmission_permille, 1000),
+            steal_permille: self.read_number(Hint::Pressure(0), pressure.steal_permille, 1000),
+            contention_permille: self.read_number(
+                Hint::Pressure(1),
+                pressure.contention_permille,
+                1000,
+            ),
+            retransmission_permille: self.read_number(
+                Hint::Pressure(2),
+                pressure.retransmission_permille,
+                1000,
+            ),
         }
     }
 }

@@ -8,6 +8,7 @@ pub(crate) use entries::EntryReads;
 
 use crate::environment::Environment;
 use crate::host::Services;
+use crate::timing::Hint;
 use crate::{
     BootNonce, Data, Event, FrameId, Member, MemberSet, Ordered, Output, PartInfo, Port, Recovery,
     Role, Signal,
@@ -31,6 +32,7 @@ impl Context<'_> {
 
     /// Returns a value that differs between all starts of all members.
     pub fn get_boot_nonce(&self) -> BootNonce {
+        self.environment.record_read(|reads| reads.has_nonce = true);
         BootNonce::new(self.services.member, self.services.nonce)
     }
 
@@ -39,6 +41,7 @@ impl Context<'_> {
     /// # Panics
     /// Outside the first step of an `on start` procedure.
     pub fn get_recovery(&self) -> Recovery {
+        self.environment.record_read(|reads| reads.has_nonce = true);
         (self.services.recovery)
             .expect("get_recovery is called in the first step of an `on start` procedure")
     }
@@ -136,7 +139,8 @@ impl Context<'_> {
     /// Returns a random duration between `minimum` and `maximum`, for use as a timeout only. The
     /// checker tries three values.
     pub fn draw_duration(&self, minimum: Duration, maximum: Duration) -> Duration {
-        if let Some(sample) = self.environment.read_timing_sample() {
+        let hint = Hint::Draw(self.environment.timing_reads.borrow().1.len());
+        if let Some(sample) = self.environment.read_timing_sample(hint) {
             return sample.select_duration(minimum, maximum);
         }
         let range_us = maximum.saturating_sub(minimum).as_micros() as u64;
@@ -146,7 +150,7 @@ impl Context<'_> {
     /// Returns how long syncs take on this node now, for lengthening timeouts only. The checker
     /// tries three values from zero to a minute.
     pub fn get_sync_delay(&self) -> Duration {
-        match self.environment.read_timing_sample() {
+        match self.environment.read_timing_sample(Hint::SyncDelay) {
             Some(sample) => sample.select_duration(Duration::ZERO, Duration::from_secs(60)),
             None => self.environment.sync_delay,
         }
@@ -213,7 +217,7 @@ impl Context<'_> {
     }
 
     /// Returns the name of `member` in `pavane cluster status`, for problems and error messages only.
-    /// The checker gets only the node kind, because it permutes members.
+    /// A search that permutes members gets only the node kind.
     pub fn format_member(&self, member: Member) -> String {
         let membership = &self.environment.config.membership;
         let node_index = member.get_node_index();
@@ -225,7 +229,9 @@ impl Context<'_> {
             return format!("{member:?}");
         };
         let kind = group.kind.name;
-        if self.environment.is_checked() {
+        let environment = &self.environment;
+        environment.record_read(|reads| reads.has_member_name = true);
+        if environment.is_checked() && !environment.fidelity.has_member_names {
             return kind.to_owned();
         }
         let earlier_groups = groups[..group_index].iter();

@@ -152,8 +152,8 @@ impl Host {
     }
 
     /// Takes the pending changes out of the fields, so that the state can be encoded. They are kept
-    /// for the next record if the role is replicated, and count as synced otherwise.
-    pub fn settle_changes(&mut self, is_replicated: bool) {
+    /// for the next record if the role is replicated, and otherwise count as synced and go to `records`.
+    pub fn settle_changes(&mut self, is_replicated: bool, records: Option<&mut Vec<bytes::Bytes>>) {
         self.note_changes();
         if self.has_changes {
             let (storage, mut fields) = self.split_storage();
@@ -161,7 +161,7 @@ impl Host {
         }
         self.role.state.verify_fields();
         if !is_replicated {
-            self.storage.discard_staged_changes();
+            self.storage.discard_staged_changes(records);
             self.has_changes = false;
             self.forward_outputs();
         }

@@ -4,8 +4,10 @@
 //! repairs a node whose last step panicked.
 
 use super::Node;
+use crate::context::EntryReads;
 use crate::{
-    Action, Message, Observations, PartId, Readiness, Rejection, Timing, TimingReads, encode_into,
+    Action, Fidelity, Message, Observations, PartId, Readiness, Rejection, Timing, TimingReads,
+    encode_into,
 };
 use borsh::BorshDeserialize;
 use std::io;
@@ -44,6 +46,16 @@ impl Node {
     pub fn set_timing(&mut self, timing: Timing) -> Timing {
         self.environment.timing_reads.take();
         std::mem::replace(&mut self.environment.timing, timing)
+    }
+
+    /// Sets the optional behaviours, before the node starts or decodes a state.
+    pub fn set_fidelity(&mut self, fidelity: Fidelity) {
+        let environment = &mut self.environment;
+        let kind = environment.config.membership.list_groups()[environment.group_index].kind;
+        environment.fidelity = Fidelity {
+            has_entries: fidelity.has_entries && kind.is_replicated(),
+            ..fidelity
+        };
     }
 
     /// Returns which values that depend on timing local code has read.
@@ -95,7 +107,8 @@ impl Node {
         for host_index in 0..self.count_hosts() {
             let is_replicated = host_index == self.hosts.len();
             let (host, mut surroundings) = self.get_host(host_index);
-            host.settle_changes(is_replicated);
+            let log = surroundings.environment.entry_reads.simulated_log.as_mut();
+            host.settle_changes(is_replicated, log.map(|log| &mut log.payloads));
             host.verify_notifications(&mut surroundings);
         }
     }
@@ -104,6 +117,10 @@ impl Node {
     /// field or frame holds its member.
     pub fn encode_state(&mut self, output: &mut Vec<u8>) {
         let has_channels = self.environment.has_channels();
+        if self.environment.fidelity.has_entries {
+            let first_index = self.port.as_ref().map_or(1, |port| port.first_index);
+            encode_into(&(&self.environment.entry_reads, first_index), output);
+        }
         if let Some(port) = &mut self.port {
             encode_into(
                 &(
@@ -122,8 +139,14 @@ impl Node {
 
     /// Replaces the state with the output of [`Node::encode_state`] on a node of the same kind.
     pub fn decode_state(&mut self, mut input: &[u8]) -> io::Result<()> {
-        // The port comes first, because the conditions of the other roles may read it.
+        // The entries and the port come first, because the conditions of the roles may read them.
+        let mut first_index = 1;
+        if self.environment.fidelity.has_entries {
+            (self.environment.entry_reads, first_index) =
+                BorshDeserialize::deserialize(&mut input)?;
+        }
         if let Some(port) = &mut self.port {
+            port.first_index = first_index;
             let (applied_index, is_paused, problem) = BorshDeserialize::deserialize(&mut input)?;
             port.is_paused = is_paused;
             (port.applied_index, port.is_start_pending) = (applied_index, false);
@@ -143,6 +166,9 @@ impl Node {
         self.hosts
             .iter_mut()
             .for_each(|host| host.encode_disk(output));
+        if let Some(log) = &self.environment.entry_reads.simulated_log {
+            encode_into(log, output);
+        }
     }
 
     /// Replaces the state with that of a crashed node, which [`Node::start`] restarts. `disk` is the
@@ -150,11 +176,21 @@ impl Node {
     pub fn decode_disk(&mut self, mut disk: Option<&[u8]>) -> io::Result<()> {
         if let Some(port) = &mut self.port {
             (port.applied_index, port.is_start_pending, port.is_paused) = (0, false, false);
+            port.first_index = 1;
             port.host.decode_disk(None)?;
         }
         self.hosts
             .iter_mut()
-            .try_for_each(|host| host.decode_disk(disk.as_mut()))
+            .try_for_each(|host| host.decode_disk(disk.as_mut()))?;
+        self.environment.entry_reads = EntryReads::default();
+        if self.environment.fidelity.has_entries && self.port.is_none() {
+            let log = disk
+                .as_mut()
+                .map(BorshDeserialize::deserialize)
+                .transpose()?;
+            self.environment.entry_reads.simulated_log = Some(log.unwrap_or_default());
+        }
+        Ok(())
     }
 
     /// Lists the state of each hosted and each included role.

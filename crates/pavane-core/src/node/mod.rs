@@ -156,8 +156,9 @@ impl Node {
             }
             (None, port) => {
                 let port = port.expect("the last host is replicated");
+                let has_entries = !environment.is_checked() || environment.fidelity.has_entries;
                 environment.entry_reads.range =
-                    (!environment.is_checked()).then_some(port.first_index..port.applied_index + 1);
+                    has_entries.then_some(port.first_index..port.applied_index + 1);
                 let (host, port) = (&mut port.host, None);
                 (host, Surroundings { environment, port })
             }

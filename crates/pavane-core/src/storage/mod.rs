@@ -180,7 +180,15 @@ impl Storage {
         write_changes(fields, &mut self.staged_sections, None);
     }
 
-    pub fn discard_staged_changes(&mut self) {
+    /// Discards the staged changes, after adding them to `records` as one record.
+    pub fn discard_staged_changes(&mut self, records: Option<&mut Vec<Bytes>>) {
+        if let Some(records) = records.filter(|_| self.has_staged_changes()) {
+            records.push(
+                [&[FORMAT_VERSION], &self.staged_sections[..]]
+                    .concat()
+                    .into(),
+            );
+        }
         self.staged_sections.clear();
     }
 

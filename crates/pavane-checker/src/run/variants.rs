@@ -1,0 +1,144 @@
+//! Repeats a passed search without its approximations, and prints those that remain as bounds.
+//!
+//! A *variant* has pseudorandom boot nonces, independent timing values, archived entries, distinct
+//! member names and no symmetry. See journal/search-variants.md.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use super::strategy::Finding;
+use super::{BoundReport, CheckArguments, Checker, Reduction, ScenarioReport, Verdict};
+use crate::machine::Machine;
+use crate::scenario::Scenario;
+use crate::search::Engine;
+use crate::system::SystemMachine;
+use crate::system::bounds::Bound;
+use crate::violation::ViolationKind;
+
+/// The number of variants for code that reads a nonce. It misses an order of two nonces once in 2^15.
+const NONCE_VARIANT_COUNT: u16 = 15;
+/// The transitions of all variants that the scenario does not require.
+const TRANSITION_BUDGET: u64 = 10_000;
+/// The number of random schedules of a first variant that exceeds that budget.
+const SCHEDULE_COUNT: u64 = 8;
+
+/// Returns the number of permutations under which the search of `report` has merged states.
+fn count_permutations(machine: &SystemMachine, report: &ScenarioReport) -> u64 {
+    let nodes = machine.get_layout().nodes.iter();
+    let classes = nodes.filter_map(|node| node.symmetry_class);
+    let mut class_sizes = BTreeMap::<_, u64>::new();
+    let classes = classes.filter(|_| report.reductions.contains(&"symmetry"));
+    classes.fold(1, |count, class| {
+        let size = class_sizes.entry(class).or_default();
+        *size += 1;
+        count.saturating_mul(*size)
+    })
+}
+
+/// The main search has exercised every property, so a variant need not.
+fn has_violation(finding: &Finding) -> bool {
+    (finding.report.violation.as_ref())
+        .is_some_and(|violation| violation.kind != ViolationKind::Vacuous)
+}
+
+/// Lists the bounds other than budgets, after `variant_count` complete variants.
+fn list_bounds(
+    scenario: &Scenario,
+    machine: &SystemMachine,
+    report: &ScenarioReport,
+    variant_count: u16,
+) -> Vec<BoundReport> {
+    let mut bounds = Vec::new();
+    for bound in machine.applied_bounds.list_bounds() {
+        let (name, limit) = bound.get_name_and_limit();
+        bounds.extend(match bound {
+            Bound::Nonces => Some((name, limit.saturating_add(variant_count))),
+            Bound::Entries if variant_count > 0 || scenario.has_archived_entries => {
+                (!scenario.unreplicated_kinds.is_empty()).then_some(("steps per archived entry", 1))
+            }
+            Bound::CoupledSamples | Bound::MemberNames if variant_count > 0 => None,
+            _ => Some((name, limit)),
+        });
+    }
+    // The decoupled engine verifies a sample of the calls, and the others each call under one renaming.
+    let renaming_count = u16::from(report.engine != Engine::Decoupled);
+    if variant_count == 0 && count_permutations(machine, report) > u64::from(renaming_count) + 1 {
+        bounds.push(("renamings verified for every call", renaming_count));
+    }
+    if machine.get_layout().requires_progress {
+        bounds.push(("fair schedules per state", 1));
+    }
+    let create_report = |(name, limit): (&str, u16)| BoundReport {
+        name: name.into(),
+        limit,
+        cutoff_count: 0,
+    };
+    bounds.into_iter().map(create_report).collect()
+}
+
+impl Checker {
+    /// Searches `scenario` and its variants. Returns the finding, and the index of its variant or 0.
+    pub(super) fn search_variants(
+        &self,
+        scenario: &Scenario,
+        machine: &Arc<SystemMachine>,
+        arguments: &CheckArguments,
+    ) -> (Finding, u16) {
+        let start = Instant::now();
+        let mut finding = self.search_scenario(scenario, machine, arguments);
+        let permutation_count = count_permutations(machine, &finding.report);
+        let bounds = &machine.applied_bounds;
+        let is_approximate = permutation_count > 1
+            || [Bound::CoupledSamples, Bound::Entries, Bound::MemberNames]
+                .into_iter()
+                .any(|bound| bounds.has_bound(bound));
+        let mut estimated_cost =
+            (finding.report.transition_count).saturating_mul(permutation_count);
+        let (mut remaining_budget, mut variant_count) = (TRANSITION_BUDGET, 0);
+        loop {
+            let is_required = variant_count < scenario.required_variant_count;
+            let useful_count = match bounds.has_bound(Bound::Nonces) {
+                true => NONCE_VARIANT_COUNT,
+                false => is_approximate.into(),
+            };
+            let is_sampled = !is_required && estimated_cost > remaining_budget;
+            if finding.report.result != Verdict::Passed
+                || !is_required && variant_count >= useful_count
+                || is_sampled && variant_count > 0
+            {
+                break;
+            }
+            let variant = Scenario {
+                variant_index: variant_count + 1,
+                variant_state_limit: (!is_required && !is_sampled).then_some(TRANSITION_BUDGET),
+                ..scenario.clone()
+            };
+            let mut arguments = arguments.clone();
+            arguments.disable.push(Reduction::Symmetry);
+            arguments.checkpoint = None;
+            arguments.time_limit =
+                (arguments.time_limit).map(|limit| limit.saturating_sub(start.elapsed()));
+            if is_sampled {
+                (arguments.engine, arguments.schedules) =
+                    (Some(Engine::Random), Some(SCHEDULE_COUNT));
+            }
+            let variant_machine = (self.create_machine(&variant, &arguments.volatile_field))
+                .expect("a variant has the nodes and budgets of its scenario");
+            let other = self.search_scenario(&variant, &variant_machine, &arguments);
+            if has_violation(&other) || is_required && other.report.result == Verdict::Incomplete {
+                return (other, variant.variant_index);
+            } else if is_sampled || other.report.result == Verdict::Incomplete {
+                break;
+            }
+            (variant_machine.applied_bounds.list_bounds())
+                .for_each(|bound| bounds.record_bound(bound));
+            estimated_cost = other.report.transition_count;
+            remaining_budget = remaining_budget.saturating_sub(estimated_cost);
+            variant_count += 1;
+        }
+        let bounds = list_bounds(scenario, machine, &finding.report, variant_count);
+        finding.report.bounds.extend(bounds);
+        (finding, 0)
+    }
+}

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 pub(crate) enum LookupKind {
     Event,
     Request,
+    /// The response to a request, or its refusal.
+    Outcome,
     Role,
 }
 

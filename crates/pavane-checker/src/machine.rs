@@ -30,6 +30,8 @@ pub struct Layout {
     pub checks_quiescence: bool,
     /// Whether requests must be answered even if a budget cut a procedure off.
     pub requires_progress: bool,
+    /// The budgets of the timer procedures that the scenario does not limit itself.
+    pub default_start_budgets: BudgetMask,
 }
 
 impl Layout {

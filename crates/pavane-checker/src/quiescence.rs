@@ -20,6 +20,8 @@ const OPTIONAL_STEP_LIMIT_PER_NODE: usize = 60;
 const TIMER_STEP_LIMIT: usize = 2_000;
 /// The most mandatory steps, for each node, between two of those.
 const STEPS_BETWEEN_TIMERS_PER_NODE: usize = 32;
+/// For this many starts and timeouts, those after which the properties still apply go first.
+const CHECKED_TIMER_STEP_COUNT: usize = 8;
 
 /// What a state lacks.
 enum MissingResult {
@@ -78,7 +80,7 @@ pub fn run_continuation(
         }
         list_fair_steps(&semantics, &state, &mut list);
         let Some(next) = select_step(&semantics, &list, steps.len() as u64) else {
-            return judge_end(&semantics, &state, missing);
+            return judge_end(&semantics, &state, missing, steps);
         };
         if next.is_mandatory {
             mandatory_count += 1;
@@ -92,7 +94,7 @@ pub fn run_continuation(
             return Err(Violation::new(ViolationKind::Livelock, message));
         }
         if is_endless || optional_count > OPTIONAL_STEP_LIMIT_PER_NODE * state.nodes.len() {
-            return judge_end(&semantics, &state, missing);
+            return judge_end(&semantics, &state, missing, steps);
         }
         steps.push(next.step);
         semantics.apply_step(&mut state, &next)?;
@@ -281,16 +283,34 @@ fn select_outcome<'a>(
     semantics.find_step(state, Step { outcome, ..step })
 }
 
+/// Whether `step` starts a procedure that the scenario limits by `limit_starts`.
+fn is_limited_start(transitions: &Transitions, state: &GlobalState, step: Step) -> bool {
+    let Input::Action(index) = step.input else {
+        return false;
+    };
+    let action = &transitions
+        .get_details(state.nodes[step.node as usize])
+        .actions[index as usize];
+    matches!(action.kind, ActionKind::Start { .. })
+        && action.budgets & !transitions.get_layout().default_start_budgets != 0
+}
+
 /// Runs every timer procedure fairly from `state`, as a cluster would, until its requests are
 /// answered and its frames have ended. Returns the kind of violation if they never do.
 ///
-/// The scenario's invariants and monitors are not checked, since they may rely on its budgets.
-fn run_timers(semantics: &Semantics<'_>, state: &GlobalState) -> Option<ViolationKind> {
+/// Properties may rely on the scenario's own `limit_starts`, so they are checked only until such a
+/// procedure starts. If one fails, the steps to it are appended to `trace`.
+fn run_timers(
+    semantics: &Semantics<'_>,
+    state: &GlobalState,
+    trace: &mut Vec<Step>,
+) -> Result<Option<ViolationKind>, Violation> {
     let transitions = semantics.transitions;
     let mut has_request = has_pending_request(transitions, state);
     let mut parts = list_waiting_parts(transitions, state);
     let (mut state, mut next_state) = (state.clone(), GlobalState::default());
     let (mut timer_count, mut mandatory_count) = (0, 0);
+    let mut checked_steps = Some(Vec::new());
     for seed in 0.. {
         let mut steps = Vec::new();
         if mandatory_count < STEPS_BETWEEN_TIMERS_PER_NODE * state.nodes.len() {
@@ -304,6 +324,10 @@ fn run_timers(semantics: &Semantics<'_>, state: &GlobalState) -> Option<Violatio
         if steps.is_empty() {
             (timer_count, mandatory_count) = (timer_count + 1, 0);
             steps = list_timer_steps(transitions, &state);
+            let is_unlimited = |&step: &Step| !is_limited_start(transitions, &state, step);
+            if timer_count <= CHECKED_TIMER_STEP_COUNT && steps.iter().any(is_unlimited) {
+                steps.retain(is_unlimited);
+            }
         }
         let Some(next) = select_outcome(semantics, &state, &steps, seed)
             .filter(|_| timer_count <= TIMER_STEP_LIMIT)
@@ -312,7 +336,15 @@ fn run_timers(semantics: &Semantics<'_>, state: &GlobalState) -> Option<Violatio
         };
         next_state.clone_from(&state);
         let is_dead = |nodes: &[_], message| semantics.is_dead(nodes, message);
-        let result = semantics.apply_node_step(&mut next_state, &next, &mut 0, is_dead);
+        checked_steps.take_if(|_| is_limited_start(transitions, &state, next.step));
+        let result = match &mut checked_steps {
+            Some(steps) => {
+                steps.push(next.step);
+                let result = semantics.apply_step(&mut next_state, &next);
+                Ok(result.inspect_err(|_| trace.append(steps))?)
+            }
+            None => semantics.apply_node_step(&mut next_state, &next, &mut 0, is_dead),
+        };
         match result.map_err(|violation| violation.kind) {
             Ok(_) => {}
             Err(ViolationKind::Invariant) => {
@@ -330,14 +362,14 @@ fn run_timers(semantics: &Semantics<'_>, state: &GlobalState) -> Option<Violatio
         let current_parts = list_waiting_parts(transitions, &state);
         parts.retain(|part| current_parts.contains(part));
         if !has_request && parts.is_empty() {
-            return None;
+            return Ok(None);
         }
     }
-    Some(if has_request {
+    Ok(Some(if has_request {
         ViolationKind::Deadlock
     } else {
         ViolationKind::LeakedFrame
-    })
+    }))
 }
 
 /// Judges the state in which the continuation ends with a missing result or a waiting frame.
@@ -345,6 +377,7 @@ fn judge_end(
     semantics: &Semantics<'_>,
     state: &GlobalState,
     missing: Option<MissingResult>,
+    steps: &mut Vec<Step>,
 ) -> Result<(), Violation> {
     let transitions = semantics.transitions;
     let has_timers = !list_timer_steps(transitions, state).is_empty();
@@ -353,7 +386,7 @@ fn judge_end(
         Some(MissingResult::Goal(_)) => ViolationKind::Progress,
         _ if is_progress_missing && has_timers => ViolationKind::Progress,
         _ if is_progress_missing => ViolationKind::Deadlock,
-        _ => match run_timers(semantics, state) {
+        _ => match run_timers(semantics, state, steps)? {
             Some(kind) => kind,
             None => return Ok(()),
         },

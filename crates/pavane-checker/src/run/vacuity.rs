@@ -106,6 +106,10 @@ fn describe_missing_subject(lookups: &Lookups) -> Option<String> {
     events
         .map(|names| format!("event of type {names}"))
         .or_else(requests)
+        .or_else(|| {
+            let names = describe_unmatched(lookups, LookupKind::Outcome)?;
+            Some(format!("response to {names} within the budgets"))
+        })
 }
 
 fn list_unexercised_monitors<'a>(
@@ -137,7 +141,19 @@ fn list_unexercised_monitors<'a>(
         }
     });
     let omissions = scenario.monitors.iter().filter_map(|monitor| {
+        let is_result = |seen: &Occurrence| {
+            matches!(
+                seen,
+                Occurrence::Request {
+                    result: Some(Ok(_)),
+                    ..
+                }
+            ) && (monitor.is_interested)(seen)
+        };
         let subject = match occurrences.iter().any(|seen| (monitor.is_interested)(seen)) {
+            true if monitor.is_linearizability && !occurrences.iter().any(is_result) => {
+                format!("result of a {} within the budgets", monitor.subject)
+            }
             true => describe_missing_subject(lookups.get(&monitor.name)?)?,
             false => monitor.subject.clone(),
         };

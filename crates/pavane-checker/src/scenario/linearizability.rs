@@ -165,11 +165,14 @@ impl Scenario {
         let names: Vec<&str> = model.operations.keys().copied().collect();
         let subject = format!("request of `{}`", names.join("` or `"));
         let is_interested = move |seen: &Occurrence| matches!(seen, Occurrence::Request { name, .. } if names.contains(&name.as_str()));
-        self.add_filtered_monitor(
+        let mut scenario = self.add_filtered_monitor(
             "linearizability",
             subject,
             is_interested,
             move |history, seen| model.record_occurrence(history, seen.0),
-        )
+        );
+        let monitor = scenario.monitors.last_mut().expect("it was just added");
+        monitor.is_linearizability = true;
+        scenario
     }
 }

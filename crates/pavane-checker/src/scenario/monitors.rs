@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pavane_core::{Call, Data, Event, Refusal, decode, encode};
+use pavane_core::{Call, Data, Event, Refusal, RefusalKind, decode, encode};
 
 use super::Scenario;
 use crate::lookups::{LookupKind, evaluate_property, record_lookup};
@@ -22,6 +22,14 @@ pub(crate) enum Occurrence {
         /// `None` when it arrives. A crash of its node ends it with an `Unknown` refusal.
         result: Option<Result<Vec<u8>, Refusal>>,
     },
+}
+
+impl Occurrence {
+    /// Whether a request ends with a result, or with a refusal other than `Unknown`.
+    fn has_known_outcome(&self) -> bool {
+        let is_unknown = |refusal: &Refusal| refusal.kind == RefusalKind::Unknown;
+        matches!(self, Self::Request { result: Some(result), .. } if !result.as_ref().is_err_and(is_unknown))
+    }
 }
 
 /// One event, or the arrival or the end of one request.
@@ -45,7 +53,9 @@ impl Observation<'_> {
 
     /// Returns the request and its response if one of type `C` is answered.
     pub fn get_response<C: Call>(&self) -> Option<(C, C::Response)> {
-        let (request, response) = (self.decode_request()?, self.get_result()?.as_ref().ok()?);
+        let request = self.decode_request().filter(|_| self.0.has_known_outcome());
+        let request = record_lookup(LookupKind::Outcome, C::NAME, request)?;
+        let response = self.get_result()?.as_ref().ok()?;
         Some((request, decode(response).expect("a response has its type")))
     }
 
@@ -89,6 +99,8 @@ pub(crate) struct Monitor {
     pub name: String,
     /// What `is_interested` accepts, for the report that nothing did.
     pub subject: String,
+    /// Whether [`Scenario::require_linearizability`] added it.
+    pub is_linearizability: bool,
     pub initial_state: Vec<u8>,
     /// Whether the monitor reads an occurrence. One that no monitor reads is not a visible step.
     pub is_interested: Arc<dyn Fn(&Occurrence) -> bool + Send + Sync>,
@@ -139,6 +151,7 @@ impl Scenario {
         self.monitors.push(Monitor {
             name: name.to_owned(),
             subject,
+            is_linearizability: false,
             initial_state: encode(&M::default()),
             is_interested: Arc::new(is_interested),
             observe: Arc::new(observe),

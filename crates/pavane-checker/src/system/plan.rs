@@ -167,6 +167,7 @@ impl Plan {
             view_properties: scenario.view_checks.iter().map(create_property).collect(),
             checks_quiescence: !scenario.allows_deadlock || scenario.fair_procedures.is_some(),
             requires_progress: scenario.fair_procedures.is_some(),
+            default_start_budgets: plan.layout.default_start_budgets,
         };
         Ok(plan)
     }
@@ -337,7 +338,9 @@ impl Plan {
             let is_timer = matches!(kind, Some(TriggerKind::Periodic(_) | TriggerKind::Timer(_)));
             if is_timer && rule.start_budgets.is_none() {
                 let name = format!("starts of {}", part.procedure.name);
-                rule.start_budgets = Some(budgets.add_budget(name, 0)?);
+                let mask = budgets.add_budget(name, 0)?;
+                rule.start_budgets = Some(mask);
+                self.layout.default_start_budgets |= mask;
             }
         }
         let has_own_limits = limits.timeouts.is_none() && !limits.procedure_timeouts.is_empty();

@@ -4,9 +4,11 @@ mod collector;
 mod failover;
 mod limits;
 mod network;
+mod signals;
 #[path = "../choreographies/support.rs"]
 #[allow(dead_code)]
 mod support;
+mod timer_responses;
 mod timing;
 
 use pavane::System;

@@ -53,6 +53,19 @@ const ALLOCATION_METHODS: [&str; 4] = [
     "as_slices",
     "as_mut_slices",
 ];
+/// Decoding also gives each clone of these a buffer of its own.
+const SHARED_TYPES: [&str; 3] = ["Arc", "Bytes", "Rc"];
+/// The methods of those types whose results depend on other clones.
+const SHARING_METHODS: [&str; 8] = [
+    "get_mut",
+    "into_inner",
+    "is_unique",
+    "ptr_eq",
+    "strong_count",
+    "try_into_mut",
+    "try_unwrap",
+    "weak_count",
+];
 
 /// The checker cannot see a change of these behind a pointer, or in the step that initializes them.
 const MUTABLE_TYPES: [&str; 5] = ["Mutex<", "RwLock<", "Atomic", "OnceLock<", "DashMap<"];
@@ -113,18 +126,21 @@ fn find_last_name(code: &str) -> Option<&str> {
     list_identifiers(path).last()
 }
 
-fn reads_allocation(code: &str) -> bool {
+fn uses_method(code: &str, types: &[&str], methods: &[&str]) -> bool {
     code.match_indices("::").any(|(offset, _)| {
         let method = list_identifiers(&code[offset + 2..]).next();
-        method.is_some_and(|method| ALLOCATION_METHODS.contains(&method))
-            && find_last_name(&code[..offset]).is_some_and(|name| COLLECTION_TYPES.contains(&name))
+        method.is_some_and(|method| methods.contains(&method))
+            && find_last_name(&code[..offset]).is_some_and(|name| types.contains(&name))
     })
 }
 
 fn find_defect(line: &str) -> Option<&'static str> {
     // The rest of the line is in a string literal.
     let code = line.split('"').next()?;
-    if reads_allocation(code) {
+    if uses_method(code, &SHARED_TYPES, &SHARING_METHODS) {
+        return Some("depends on whether an `Arc`, `Rc` or `Bytes` is shared");
+    }
+    if uses_method(code, &COLLECTION_TYPES, &ALLOCATION_METHODS) {
         return Some("reads the capacity or the layout of a collection");
     }
     // A method of the user may be named `addr` too.
@@ -166,12 +182,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_capacity_of_a_collection_is_a_defect() {
+    fn only_the_capacity_and_the_sharing_of_a_buffer_are_defects() {
         for (line, is_defect) in [
             ("_0 = Vec::<Option<u8>>::capacity(copy _1)", true),
             ("_0 = std::string::String::capacity(copy _1)", true),
             ("_0 = VecDeque::<u8>::as_slices(copy _1)", true),
             ("_0 = map(move _2, Vec::<u8>::capacity)", true),
+            ("_0 = pavane::bytes::Bytes::try_into_mut(move _1)", true),
+            ("_0 = Arc::<Vec<u8>>::get_mut(copy _1)", true),
+            ("_0 = Arc::<Vec<u8>>::make_mut(copy _1)", false),
+            (
+                "_0 = BTreeMap::<u8, Arc<u8>>::get_mut::<u8>(copy _1)",
+                false,
+            ),
             ("_0 = Vec::<u8>::with_capacity(copy _1)", false),
             ("_0 = Pool::<Vec<u8>>::capacity(copy _1)", false),
         ] {

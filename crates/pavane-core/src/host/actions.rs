@@ -1,7 +1,7 @@
 //! The steps that a role can take by itself, for the checker to choose from.
 
 use super::{Host, Surroundings};
-use crate::{Frame, FrameId, PartInfo, Readiness, SiteInfo, TriggerKind, Wait, Wake};
+use crate::{Condition, Frame, FrameId, PartInfo, Readiness, SiteInfo, TriggerKind, Wait, Wake};
 
 /// The class of an [`Action`], by which the checker applies budgets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -251,21 +251,26 @@ impl Host {
     }
 
     /// Indexes the notified frames again, and panics if a frame was not notified although its
-    /// condition now holds: the checker would wake it, but the runtime would not.
+    /// condition now holds or has another signal: the checker would notice that, but not the runtime.
     pub fn verify_notifications(&mut self, surroundings: &mut Surroundings) {
-        for slot in self.services.waiters.list_indexed_slots() {
-            if self.evaluate_condition(surroundings, slot).is_ready() {
-                let entry = &self.entries.slots[slot];
-                let procedure = entry.part.procedure;
-                let line = entry
-                    .frame
-                    .as_ref()
-                    .map_or(0, |frame| procedure.sites[frame.get_site() as usize].line);
-                panic!(
-                    "the condition at {}:{line} now holds, but its signal was not notified",
-                    procedure.file
-                );
-            }
+        for (slot, signal, level) in self.services.waiters.list_indexed_waits() {
+            let defect = match self.evaluate_condition(surroundings, slot) {
+                Condition::Signal(next, next_level) if next == signal && next_level >= level => {
+                    continue;
+                }
+                Condition::Ready => "now holds, but its signal",
+                _ => "now has another signal or a lower level, but its previous signal",
+            };
+            let entry = &self.entries.slots[slot];
+            let procedure = entry.part.procedure;
+            let line = entry
+                .frame
+                .as_ref()
+                .map_or(0, |frame| procedure.sites[frame.get_site() as usize].line);
+            panic!(
+                "the condition at {}:{line} {defect} was not notified",
+                procedure.file
+            );
         }
         self.services.waiters.yielded.clear();
         while let Some(slot) = self.services.waiters.ready.pop_front() {

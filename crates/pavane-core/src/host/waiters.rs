@@ -87,11 +87,17 @@ impl Waiters {
         Registration::Indexed
     }
 
-    /// Lists the frames that wait for a notification.
-    pub(super) fn list_indexed_slots(&self) -> Vec<usize> {
-        (0..self.tickets.len())
-            .filter(|&slot| self.tickets[slot] != 0)
-            .collect()
+    /// Lists the slot, signal and level of each frame that waits for a notification, by slot.
+    pub(super) fn list_indexed_waits(&self) -> Vec<(usize, Signal, u64)> {
+        let mut waits = Vec::new();
+        for (&signal, queue) in &self.queues {
+            let current = queue
+                .iter()
+                .filter(|wait| self.tickets[wait.0.2] == wait.0.1);
+            waits.extend(current.map(|&Reverse((level, _, slot))| (slot, Signal(signal), level)));
+        }
+        waits.sort_unstable_by_key(|wait| wait.0);
+        waits
     }
 
     pub(super) fn add_polled(&mut self, slot: usize) -> Registration {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pavane_core::decode;
+use pavane_core::{RefusalKind, decode};
 
 use crate::lookups::{LookupKind, Lookups, collect_lookups};
 use crate::machine::{InitialState, ViewPropertyKind};
@@ -112,6 +112,22 @@ fn describe_missing_subject(lookups: &Lookups) -> Option<String> {
         })
 }
 
+/// Whether a request ends with a result, or with a refusal that a client would not retry.
+fn is_final_answer(seen: &Occurrence) -> bool {
+    let Occurrence::Request {
+        result: Some(result),
+        ..
+    } = seen
+    else {
+        return false;
+    };
+    let kind = result.as_ref().err().map(|refusal| refusal.kind);
+    matches!(
+        kind,
+        None | Some(RefusalKind::Invalid | RefusalKind::Expired)
+    )
+}
+
 fn list_unexercised_monitors<'a>(
     transitions: &Transitions,
     scenario: &'a Scenario,
@@ -141,15 +157,7 @@ fn list_unexercised_monitors<'a>(
         }
     });
     let omissions = scenario.monitors.iter().filter_map(|monitor| {
-        let is_result = |seen: &Occurrence| {
-            matches!(
-                seen,
-                Occurrence::Request {
-                    result: Some(Ok(_)),
-                    ..
-                }
-            ) && (monitor.is_interested)(seen)
-        };
+        let is_result = |seen: &Occurrence| is_final_answer(seen) && (monitor.is_interested)(seen);
         let subject = match occurrences.iter().any(|seen| (monitor.is_interested)(seen)) {
             true if monitor.is_linearizability && !occurrences.iter().any(is_result) => {
                 format!("result of a {} within the budgets", monitor.subject)

@@ -14,7 +14,7 @@ choreography! {
     node server { Server }
 
     on request allocate_id() -> u8 at server: Server {
-        if server.(self.is_closed) { refuse server.(Refusal::new(RefusalKind::Invalid, "closed")); }
+        if server.(self.is_closed) { refuse server.(Refusal::new(RefusalKind::Unavailable, "closed")); }
         defer server.(|responder| self.batch.push(responder));
     }
 

@@ -229,10 +229,15 @@ impl Node {
             .flat_map(move |host| host.list_frames_before(time_seconds))
     }
 
-    /// Returns the [`crate::Gauges`] of all roles.
+    /// Returns the [`crate::Gauges`] of the running roles, and of a replicated role that is not being rebuilt.
     pub fn list_gauges(&self) -> std::collections::BTreeMap<&'static str, u64> {
         let (mut gauges, mut totals) = (Vec::new(), std::collections::BTreeMap::new());
-        for host in self.list_hosts() {
+        let is_follower =
+            |host: &Host| host.get_program().role.is_replicated && host.storage.is_whole();
+        for host in self
+            .list_hosts()
+            .filter(|host| host.is_running || is_follower(host))
+        {
             host.role.state.collect_gauges(&mut gauges);
         }
         for (name, value) in gauges {

@@ -48,6 +48,9 @@ A group that has recovered from rolled-back file systems has a later term than a
 This relies on one uncommitted batch at a time; `failover-3` fails if an uncommitted entry counts as committed. Both histories would also
 continue with the same next term, and their entries would match silently, so a recovery raises the term to the Unix time.
 
+Such terms also show whether a log precedes a restore. A restore on two of three machines was silently undone by the third's longer log;
+`recover` now refuses that without a further stored field. The checker has no restore times, so only a test on real processes covers this rule.
+
 ## Fresh directories and old hosts
 
 With `markers/` deleted too, only `cluster.json` remains, so nodes and commands now record each bootstrap there after all. A copy from before the

@@ -33,7 +33,10 @@ incomplete after 20 s and 90,000 states (4 threads, a loaded machine), and caugh
 15 s each. An invariant on the cause works: once N votes, every voter knows its generation. It catches all
 three within 720 states.
 
-Not covered: groups of five, and a mutation that makes `generations` volatile. That needs a replacement,
+At five replicas one unaware voter is harmless, so the invariant counts them. With one write the scenario completes with 17,696 states.
+Two writes were incomplete after 40 s, and a write with an election after 25 s (4 threads, a loaded machine).
+
+Not covered: a mutation that makes `generations` volatile. That needs a replacement,
 two restarts and a recovery, and was not found in 25 s.
 
 ## Other choices

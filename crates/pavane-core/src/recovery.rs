@@ -37,6 +37,8 @@ pub struct Recovery {
     /// Whether the node's disk is known to be empty or possibly outdated, although the node has stored data before.
     pub has_lost_disk: bool,
     /// The Unix time at which an operator last restored the state or accepted its loss, or 0.
+    pub operator_time_ms: u64,
+    /// Like `operator_time_ms`, but a start on an emptied or copied directory also raises it.
     pub restore_time_ms: u64,
     /// Whether the operator has just accepted that acknowledged changes may be missing.
     pub accepts_loss: bool,

@@ -91,6 +91,7 @@ pub struct Epoch {
     pub term: Term,
     /// Distinguishes epochs even if old disks repeat `term`.
     pub id: RecoveryId,
+    pub operator_time_ms: u64,
     pub restore_time_ms: u64,
     pub accepts_loss: bool,
 }
@@ -102,6 +103,7 @@ impl From<Epoch> for Recovery {
             has_lost_disk: false,
             generation: 0,
             start_time_ms: 0,
+            operator_time_ms: epoch.operator_time_ms,
             restore_time_ms: epoch.restore_time_ms,
             accepts_loss: epoch.accepts_loss,
         }
@@ -137,6 +139,9 @@ pub struct DiskReport {
     /// The replicas that may lack entries which they have acknowledged.
     pub incomplete_replicas: MemberMap<()>,
     pub start_time_ms: u64,
+    pub operator_time_ms: u64,
+    /// The earliest `operator_time_ms` of a replica that has not been emptied.
+    pub earliest_operator_time_ms: u64,
     pub has_lost_log: bool,
     pub restore_time_ms: u64,
     pub accepts_loss: bool,
@@ -148,6 +153,10 @@ impl Join for DiskReport {
             .merge(&other.incomplete_replicas, |(), ()| {});
         Self {
             incomplete_replicas: self.incomplete_replicas,
+            operator_time_ms: self.operator_time_ms.max(other.operator_time_ms),
+            earliest_operator_time_ms: self
+                .earliest_operator_time_ms
+                .min(other.earliest_operator_time_ms),
             start_time_ms: self.start_time_ms.max(other.start_time_ms),
             has_lost_log: self.has_lost_log || other.has_lost_log,
             restore_time_ms: self.restore_time_ms.max(other.restore_time_ms),

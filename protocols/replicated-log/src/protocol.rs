@@ -41,6 +41,8 @@ choreography! {
         boot_id: RecoveryId,
         /// [`Recovery::restore_time_ms`] of this node.
         restore_time_ms: u64,
+        /// [`Recovery::operator_time_ms`] of this node.
+        operator_time_ms: u64,
         /// [`Recovery::start_time_ms`] of this node.
         start_time_ms: u64,
         /// [`Recovery::accepts_loss`] of this node.

@@ -86,7 +86,7 @@ impl Machines {
     }
 
     #[track_caller]
-    fn expect_refusal(&self, machine: &str, arguments: &str, expected: &str) {
+    pub(crate) fn expect_refusal(&self, machine: &str, arguments: &str, expected: &str) {
         assert_refused(
             self.create_command(machine, arguments).output().unwrap(),
             expected,

@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use pavane_core::Recovery;
 
 use super::former_address::spawn_announcer;
-use super::progress::Progress;
+use super::progress::{Progress, RestoreTimes};
 use super::{
     ClusterDirectory, ConfigError, Manifest, NodeEntry, StorageMarker, write_file_atomically,
 };
@@ -35,8 +35,7 @@ pub(crate) struct DiskHistory {
     is_incomplete: bool,
     is_replicated: bool,
     progress: Progress,
-    /// The time of the directory's restore marker, or 0.
-    restore_time_ms: u64,
+    restore_times: RestoreTimes,
     /// Whether this is the first start after `restore` or `accept-loss`.
     is_restored: bool,
     /// Whether this is the first start after `init --data-moved`.
@@ -103,8 +102,12 @@ impl DiskHistory {
             .unwrap_or_default();
         let last_restore_time_ms = saved_marker.map_or(0, |marker| marker.restore_time_ms);
         let progress = Progress::load(directory, node, cluster_id)?;
-        let is_restored =
-            restore.time_ms > last_restore_time_ms.max(progress.get_restore_time_ms());
+        let mut restore_times = progress.get_restore_times();
+        let is_restored = restore.time_ms > last_restore_time_ms.max(restore_times.marker_time_ms);
+        restore_times.marker_time_ms = restore.time_ms;
+        if is_restored {
+            restore_times.operator_time_ms = restore.time_ms;
+        }
         let accepts_loss = restore.accepts_loss && is_restored;
         let is_moved = manifest.nodes_with_moved_data.contains(&node.name)
             && PlacementRecord::load(directory, &node.name, cluster_id)
@@ -136,7 +139,7 @@ impl DiskHistory {
             is_incomplete: node_directory.join(INCOMPLETE_FILE).exists(),
             is_replicated,
             progress,
-            restore_time_ms: restore.time_ms,
+            restore_times,
             is_restored,
             is_moved,
             is_bootstrap_recorded: manifest.bootstrapped_groups.contains(node.get_group_name()),
@@ -162,7 +165,7 @@ impl DiskHistory {
         }
         if !has_lost_disk && (!is_log_empty || self.is_replicated) {
             self.progress
-                .begin_recording(end_offset, self.restore_time_ms)?;
+                .begin_recording(end_offset, self.restore_times)?;
         }
         if !is_log_empty {
             self.mark_stored()?;
@@ -176,6 +179,7 @@ impl DiskHistory {
             generation: self.node.generation,
             start_time_ms: get_unix_time_ms(),
             has_lost_disk,
+            operator_time_ms: self.restore_times.operator_time_ms,
             restore_time_ms: self.marker.restore_time_ms,
             accepts_loss: self.accepts_loss,
         })
@@ -191,7 +195,7 @@ impl DiskHistory {
     pub fn record_sync(&mut self, end_offset: u64, is_joining: bool) -> Result<(), ConfigError> {
         if !is_joining && !self.progress.is_recording() {
             self.progress
-                .begin_recording(end_offset, self.restore_time_ms)?;
+                .begin_recording(end_offset, self.restore_times)?;
         }
         if self.node.group.is_none() && !self.is_replicated {
             self.record_bootstrap();

@@ -22,8 +22,16 @@ const RECORD_VERSION: u32 = 1;
 struct Lineage {
     /// Drawn again whenever a copy takes over. It is 0 in a directory of release 0.3.0 or earlier.
     id: u64,
-    /// The time of the last restore marker that a start in this directory has used.
-    restore_time_ms: u64,
+    restore_times: RestoreTimes,
+}
+
+/// The Unix times of a directory's restore markers, or 0.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct RestoreTimes {
+    /// That of the last marker that a start has found.
+    pub marker_time_ms: u64,
+    /// See [`Recovery::operator_time_ms`]. It omits a marker that release 0.3.0 has used.
+    pub operator_time_ms: u64,
 }
 
 /// It has a constant size below one sector, and is overwritten in place.
@@ -107,9 +115,8 @@ impl Progress {
         })
     }
 
-    /// Returns the time of the last restore marker that a start in this directory has used.
-    pub fn get_restore_time_ms(&self) -> u64 {
-        self.lineage.restore_time_ms
+    pub fn get_restore_times(&self) -> RestoreTimes {
+        self.lineage.restore_times
     }
 
     /// Returns whether a log that ends at `end_offset` has every record that the node has synced.
@@ -138,13 +145,13 @@ impl Progress {
     pub fn begin_recording(
         &mut self,
         end_offset: u64,
-        restore_time_ms: u64,
+        restore_times: RestoreTimes,
     ) -> Result<(), ConfigError> {
         let lineage_file_id = read_file_id(&self.lineage_path);
         let is_continued = self.record.as_ref().is_some_and(|(_, record)| {
             (record.lineage_ids, record.lineage_file_id) == ([self.lineage.id; 2], lineage_file_id)
                 && end_offset >= record.end_offset
-                && restore_time_ms == self.lineage.restore_time_ms
+                && restore_times == self.lineage.restore_times
         });
         let id = if is_continued {
             self.lineage.id
@@ -166,10 +173,7 @@ impl Progress {
         if is_continued {
             return Ok(());
         }
-        self.lineage = Lineage {
-            id,
-            restore_time_ms,
-        };
+        self.lineage = Lineage { id, restore_times };
         save_marker(&self.lineage_path, self.lineage)?;
         let file_id = read_file_id(&self.lineage_path);
         self.update_record(true, |record| {

@@ -9,6 +9,7 @@ impl Replica {
     pub(crate) fn inspect_disk(&mut self, recovery: Recovery) {
         self.boot_id = recovery.id;
         self.restore_time_ms = recovery.restore_time_ms;
+        self.operator_time_ms = recovery.operator_time_ms;
         self.start_time_ms = recovery.start_time_ms;
         self.accepts_loss = recovery.accepts_loss;
         if recovery.has_lost_disk {
@@ -62,7 +63,14 @@ impl Replica {
         let own_entry = self
             .is_log_incomplete(context)
             .then(|| (context.get_member(), ()));
+        let is_emptied = own_entry.is_some() && self.get_last().index == 0;
         DiskReport {
+            operator_time_ms: self.operator_time_ms,
+            earliest_operator_time_ms: if is_emptied {
+                u64::MAX
+            } else {
+                self.operator_time_ms
+            },
             incomplete_replicas: own_entry.into_iter().collect(),
             start_time_ms: self.start_time_ms,
             has_lost_log: *self.has_lost_log,
@@ -85,12 +93,16 @@ impl Replica {
     /// Old disks would repeat the terms of the history that they lack, and a position would no longer
     /// identify an entry. The term therefore rises to the Unix time; any higher term is as safe.
     pub(crate) fn begin_epoch(&mut self, mut ballot: Ballot, disks: DiskReport) -> Ballot {
-        if ballot.last.index > 0 || disks.accepts_loss {
-            ballot.term = ballot.term.max(disks.start_time_ms);
+        if ballot.last.index > 0 || disks.operator_time_ms > 0 {
+            ballot.term = ballot
+                .term
+                .max(disks.start_time_ms)
+                .max(disks.operator_time_ms);
         }
         self.epoch = Epoch {
             term: ballot.term,
             id: RecoveryId::hash_parts(&(self.boot_id, ballot.term)),
+            operator_time_ms: disks.operator_time_ms,
             restore_time_ms: disks.restore_time_ms,
             accepts_loss: disks.accepts_loss,
         };
@@ -110,6 +122,10 @@ impl DiskReport {
             0 => !self.has_lost_log,
             _ => self.incomplete_replicas.len() <= context.get_group_size() / 2,
         };
-        has_every_commit || self.accepts_loss
+        // A term is at least the time of each earlier restore. The log of a replica that the operator
+        // has omitted from a later one would undo it.
+        let is_restore_partial =
+            (self.earliest_operator_time_ms..self.operator_time_ms).contains(&ballot.last.term);
+        has_every_commit && !is_restore_partial || self.accepts_loss
     }
 }

@@ -72,6 +72,13 @@ impl Replica {
                  has supplied the log. If that holds for a majority of the group, put the current directories \
                  back, or run `pavane cluster restore` or `pavane cluster accept-loss`",
             ),
+            (false, false)
+                if self.operator_time_ms > self.get_last().term && !self.accepts_loss =>
+            {
+                Some(
+                    "restored from a backup, and waiting until every replica of its group is restored and running",
+                )
+            }
             (false, false) => Some(
                 "no leader, and not voting since its start: unless a majority is voting, the group needs all replicas",
             ),

@@ -72,12 +72,12 @@ pub fn get_voter_generations(node: &NodeView) -> Option<(Member, Generations)> {
     Some((node.get_member(), (*replica.generations).clone()))
 }
 
-/// In a group of three, one voter that does not know the successor would give the old process a majority.
-pub fn are_replaced_processes_excluded(voters: &[(Member, Generations)]) -> bool {
+/// Whether no old process has a majority of `size` with the voters that do not know its successor.
+pub fn are_replaced_processes_excluded(voters: &[(Member, Generations)], size: usize) -> bool {
     voters.iter().all(|(member, own)| {
-        voters
-            .iter()
-            .all(|(_, other)| other.get_generation(*member) >= own.get_generation(*member))
+        let unaware_voters = (voters.iter())
+            .filter(|(_, other)| other.get_generation(*member) < own.get_generation(*member));
+        unaware_voters.count() < size / 2
     })
 }
 

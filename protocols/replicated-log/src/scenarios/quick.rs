@@ -34,10 +34,10 @@ fn create_emptied_group(name: &str, size: usize) -> Scenario {
 }
 
 /// A replica moves to another machine, and its old process keeps running.
-fn create_replacement(name: &str, bounds: Bounds) -> Scenario {
+fn create_replacement(name: &str, size: usize, bounds: Bounds) -> Scenario {
     create_scenario(
         name,
-        3,
+        size,
         Bounds {
             use_pre_vote: false,
             ..bounds
@@ -48,7 +48,7 @@ fn create_replacement(name: &str, bounds: Bounds) -> Scenario {
     .add_global_invariant(
         "a replaced process has no majority once its successor votes",
         get_voter_generations,
-        are_replaced_processes_excluded,
+        move |voters: &[_]| are_replaced_processes_excluded(voters, size),
     )
     .expect_node("a new process votes", |node| {
         node.get_role::<Replica>().is_some_and(|replica| {
@@ -109,12 +109,13 @@ pub fn list_scenarios() -> Vec<Scenario> {
     scenarios.extend([
         create_emptied_group("emptied-group", 3).allow_restarts_per_node(KIND, 1, &[Disk::Empty]),
         create_emptied_group("emptied-twice", 1).allow_restarts_per_node(KIND, 2, &[Disk::Intact, Disk::Empty]),
-        create_replacement("replacement", Bounds { rejoins: 1, catch_ups: 2, heartbeats: 2, ..REPLACED }),
-        create_replacement("replacement-and-election", Bounds { elections: 1, ..rejoined }),
-        create_replacement("replacement-in-recovery", Bounds { has_leader: false, recoveries: 2, ..REPLACED }),
-        create_replacement("replacement-and-old-disk", old_disk),
-        create_replacement("replacement-and-two-rejoins", Bounds { rejoins: 2, ..old_disk }).set_suite(Suite::Nightly),
-        create_replacement("replacement-and-recovery", Bounds { recoveries: 1, heartbeats: 0, ..old_disk })
+        create_replacement("replacement", 3, Bounds { rejoins: 1, catch_ups: 2, heartbeats: 2, ..REPLACED }),
+        create_replacement("replacement-and-election", 3, Bounds { elections: 1, ..rejoined }),
+        create_replacement("replacement-in-recovery", 3, Bounds { has_leader: false, recoveries: 2, ..REPLACED }),
+        create_replacement("replacement-with-writes", 5, Bounds { writes: 1, ..rejoined }).set_suite(Suite::Nightly),
+        create_replacement("replacement-and-old-disk", 3, old_disk),
+        create_replacement("replacement-and-two-rejoins", 3, Bounds { rejoins: 2, ..old_disk }).set_suite(Suite::Nightly),
+        create_replacement("replacement-and-recovery", 3, Bounds { recoveries: 1, heartbeats: 0, ..old_disk })
             .set_suite(Suite::Nightly),
     ]);
     scenarios

@@ -115,6 +115,58 @@ fn mutations_are_caught_and_leave_the_original_intact() {
         .parse_json();
     assert_eq!(report["mutations"].as_array().unwrap().len(), 1);
     assert_eq!(report["mutations"][0]["result"], "survived");
+    assert_generated_mutants_are_classified(&project);
+}
+
+fn assert_generated_mutants_are_classified(project: &Project) {
+    // The mutant of `+` does not compile, and no scenario calls the function.
+    let unused_code =
+        "pub fn add_suffix(text: String, suffix: &str) -> Option<String> { Some(text + suffix) }";
+    project.replace_text(
+        "src/lib.rs",
+        "impl Primary {",
+        &format!("{unused_code}\nimpl Primary {{"),
+    );
+    let read_source = || fs::read(project.directory.join("src/lib.rs")).unwrap();
+    let original_source = read_source();
+    let boundary_change = "replace `>` with `>=` in `update.version > cell.version`";
+    let expected_results = [
+        ("make `stored` volatile", "caught"),
+        ("lower the quorum `all` to `any`", "caught"),
+        ("make `!acknowledgements.is_met()` false", "caught"),
+        ("make `committed` volatile", "survived"),
+        (boundary_change, "unreached"),
+        ("return `None`", "unreached"),
+        ("replace `+` with `-` in `text + suffix`", "unviable"),
+    ];
+    let get_field = |report: &Value, change: &str, field: &str| {
+        let mut mutants = report["mutants"].as_array().unwrap().iter();
+        let mutant = mutants
+            .find(|mutant| mutant["change"] == change)
+            .expect(change);
+        mutant[field].as_str().unwrap().to_owned()
+    };
+    let list = project.run_pavane("mutants --list --json", 0).parse_json();
+    let flags =
+        expected_results.map(|(change, _)| format!(" --mutant {}", get_field(&list, change, "id")));
+    let command = format!("mutants --threads 2{}", flags.concat());
+    let report = project
+        .run_pavane(&format!("{command} --json"), 1)
+        .parse_json();
+    for (change, expected) in expected_results {
+        assert_eq!(get_field(&report, change, "result"), expected, "{change}");
+    }
+    assert_eq!(read_source(), original_source);
+
+    let resumed = project.run_pavane(&format!("{command} --resume"), 1);
+    assert_eq!(resumed.stderr, "");
+    assert_contains(&resumed.stdout, "+    if update.version >= cell.version {");
+    let explanation = "[[survivor]]\nfile = 'src/lib.rs'\nreason = 'Reviewed.'";
+    fs::write(project.directory.join("survivors.toml"), explanation).unwrap();
+    assert_contains(
+        &project.run_pavane(&format!("{command} --resume"), 0).stdout,
+        "3 of 6 mutants caught, 3 explained, 0 unexplained",
+    );
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //! scenario includes holders that are paused for any time and clocks that jump.
 
 mod driver;
+mod renewals;
 
 pub use driver::{describe_system, nodes};
 
@@ -87,6 +88,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_race_with_readers("race-with-readers", 2, 3).set_suite(Suite::Nightly),
         create_race_with_readers("four-handoffs", 4, 2).set_suite(Suite::Extended),
     ];
+    scenarios.extend(renewals::list_scenarios());
     scenarios.extend((2..=10).map(|user_count| {
         create_race(&format!("race-{user_count}"), user_count, 1).set_suite(Suite::Nightly)
     }));

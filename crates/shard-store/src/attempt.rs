@@ -16,6 +16,13 @@ pub enum Action {
     },
     /// Lock its keys, which are this shard's part of a transaction.
     Prepare(Part),
+    /// Tell whether its writes are this shard's part of the transaction at `position`.
+    CompareWrites {
+        /// The position of a transaction whose outcome has no content hash.
+        position: u64,
+        /// Its version.
+        version: u64,
+    },
 }
 
 /// Describes one shard's part of a transaction.
@@ -78,14 +85,14 @@ impl Attempt {
     pub fn get_part(&self) -> Option<&Part> {
         match &self.action {
             Action::Prepare(part) => Some(part),
-            Action::Apply | Action::RecordConflict { .. } => None,
+            Action::Apply | Action::RecordConflict { .. } | Action::CompareWrites { .. } => None,
         }
     }
 
     /// Returns [`Commit::hash_content`] of the whole request.
     pub fn get_content_hash(&self) -> u64 {
         match self.action {
-            Action::Apply => self.commit.hash_content(),
+            Action::Apply | Action::CompareWrites { .. } => self.commit.hash_content(),
             Action::RecordConflict { content_hash }
             | Action::Prepare(Part { content_hash, .. }) => content_hash,
         }

@@ -132,6 +132,14 @@ impl RecordedOutcome {
         }
     }
 
+    pub fn get_status(&self) -> RequestStatus {
+        let version = self.version;
+        self.get_location()
+            .map_or(RequestStatus::Conflict, |location| {
+                RequestStatus::Committed { location, version }
+            })
+    }
+
     /// Appends the encoding for checkpoints.
     pub fn write_outcome(&self, output: &mut Vec<u8>) {
         output.extend(self.key.client_key.to_le_bytes());

@@ -1,11 +1,10 @@
 //! How the leader of a [`Store`] finds, records and expires outcomes.
 
-use crate::Commit;
 use crate::content_hash::hash_writes;
-use crate::outcomes::{Link, RecordedOutcome, RequestKey, RequestStatus, UNKNOWN_CONTENT_HASH};
+use crate::outcomes::{Link, RequestKey, RequestStatus, UNKNOWN_CONTENT_HASH};
 use crate::record::Record;
-use crate::{Location, Payload, Store};
-use std::ops::Range;
+use crate::{Commit, Location, Payload, Store, Write};
+use std::{collections::BTreeMap, ops::Range};
 
 /// Outcomes are trimmed after so many new ones, and at most twice as many at once.
 const TRIM_INTERVAL: u64 = 256;
@@ -32,26 +31,56 @@ impl Store {
             Err(status) => return status,
         };
         let is_reused = match outcome.content_hash {
-            UNKNOWN_CONTENT_HASH => self.compare_logged_writes(outcome, commit) == Some(false),
+            UNKNOWN_CONTENT_HASH => outcome.get_location().is_some_and(|location| {
+                !self
+                    .compare_logged_writes(location, &commit.writes)
+                    .unwrap_or_else(|| {
+                        self.compare_current_entries(outcome.version, &commit.writes)
+                    })
+            }),
             recorded_hash => recorded_hash != content_hash,
         };
-        let version = outcome.version;
-        match outcome.get_location() {
-            _ if is_reused => RequestStatus::Reused,
-            Some(location) => RequestStatus::Committed { location, version },
-            None => RequestStatus::Conflict,
+        if is_reused {
+            RequestStatus::Reused
+        } else {
+            outcome.get_status()
         }
     }
 
-    /// Returns whether the log entry of `outcome` has the writes of `commit`, if it is retained.
-    fn compare_logged_writes(&self, outcome: RecordedOutcome, commit: &Commit) -> Option<bool> {
-        let (history, number) = match outcome.get_location()? {
+    /// Returns the outcome that a version before 0.3.0 recorded under the ids of `commit`, whatever
+    /// its content was.
+    pub fn find_legacy_status(&self, commit: &Commit) -> Option<RequestStatus> {
+        let outcomes = &self.contents.outcomes;
+        let outcome = outcomes
+            .find_outcome(&commit.client_id, commit.request_id)
+            .ok()?;
+        (outcome.content_hash == UNKNOWN_CONTENT_HASH).then(|| outcome.get_status())
+    }
+
+    /// Returns whether the log entry at `location` has `writes`, or `None` if the store has no such entry.
+    pub fn compare_logged_writes(&self, location: Location, writes: &[Write]) -> Option<bool> {
+        let (history, number) = match location {
             Location::Index(index) => (&self.contents.singles, index),
             Location::Position(position) => (&self.contents.transactions, position),
         };
         let (_, bytes) = (history.iter_from(number).next()).filter(|pair| pair.0 == number)?;
         let entry = Payload::from_history(bytes).to_fragment(number).entry;
-        Some(hash_writes(&entry.writes) == hash_writes(&commit.writes))
+        Some(hash_writes(&entry.writes) == hash_writes(writes))
+    }
+
+    /// Returns false if a key's current entry shows that no commit with `version` had `writes`.
+    pub fn compare_current_entries(&self, version: u64, writes: &[Write]) -> bool {
+        let last_values: BTreeMap<_, _> = writes
+            .iter()
+            .map(|write| (&write.key, write.value.as_deref()))
+            .collect();
+        last_values.into_iter().all(|(key, value)| {
+            let entry = self.get_entry(key);
+            entry
+                .get_version()
+                .is_none_or(|current_version| current_version > version)
+                || (entry.version == version && value == Some(entry.value))
+        })
     }
 
     /// Returns the indices of the outcomes in the queue.

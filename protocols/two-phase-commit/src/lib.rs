@@ -12,6 +12,7 @@ mod batch;
 mod claims;
 mod gauges;
 mod global_log;
+mod legacy_outcomes;
 mod locks;
 mod participant;
 mod reads;
@@ -228,7 +229,7 @@ choreography! {
             // Phase 1: every shard checks its conditions, takes its locks and votes.
             let header: Header = coordinator.(self.create_header(&plan, &mut retries, context));
             let participants: [Participant] = coordinator.(plan.list_shards());
-            coordinator.(|shard| plan.create_prepare(shard, header)) -> participants.attempt: Attempt;
+            coordinator.(|shard| plan.create_prepare(shard, header, &retries)) -> participants.attempt: Attempt;
 
             let admission: (Attempt, Option<Reply>) = call admit_attempt(attempt) at participants;
             participants.(self.prepare_part(admission.0, admission.1, context)) -> coordinator.votes: join Vote
@@ -257,7 +258,7 @@ choreography! {
             coordinator.(header.id) -> voters.id: TransactionId;
             voters.{ self.abort_part(id, coordinator, context); }
 
-            if let Tally::Finished(outcome) | Tally::Rejected(outcome) = coordinator.(tally) {
+            if let Some(outcome) = coordinator.(tally.get_outcome()) {
                 return coordinator.(outcome);
             }
             if coordinator.(tally == Tally::Conflict) {
@@ -270,6 +271,7 @@ choreography! {
                 match tally {
                     Tally::TimedOut if is_answered => retries.failures.count_failure(),
                     Tally::TimedOut => retries.failures.count_missing_reply(),
+                    Tally::LegacyCommit { position, version } => retries.legacy_commit = Some((position, version)),
                     _ => retries.busy_count += 1,
                 }
             }

@@ -177,7 +177,14 @@ impl Participant {
     /// Every shard of a transaction looks, because before version 0.3.0 the home depended on the
     /// order of the writes.
     fn find_recorded_outcome(&self, attempt: &Attempt, content_hash: u64) -> Option<Receipt> {
-        let status = self.store.get_request_status(&attempt.commit, content_hash);
+        if let Action::CompareWrites { position, version } = attempt.action {
+            let outcome = self.compare_writes(&attempt.commit.writes, position, version);
+            return Some(Reply::Finished(outcome).into());
+        }
+        let mut status = self.store.get_request_status(&attempt.commit, content_hash);
+        if self.extends_legacy_commit(attempt, status) {
+            status = RequestStatus::Reused;
+        }
         Some(match status {
             RequestStatus::Reused if attempt.is_home() => Reply::Finished(Outcome::Reused).into(),
             // Only the home can rule out that this content has committed as well.
@@ -329,11 +336,15 @@ impl Participant {
                     None => Tally::Busy,
                 })
             },
-            Some(Reply::Finished(outcome)) => Vote::new(match outcome {
-                Outcome::Conflict if !attempt.is_home() => Tally::Conflict,
-                Outcome::Conflict | Outcome::Expired => Tally::Rejected(outcome),
-                _ => Tally::Finished(outcome),
-            }),
+            Some(Reply::Finished(outcome)) => Vote::new(
+                self.find_legacy_tally(&attempt, outcome)
+                    .unwrap_or(match outcome {
+                        Outcome::Conflict if !attempt.is_home() => Tally::Conflict,
+                        Outcome::Conflict | Outcome::Expired => Tally::Rejected(outcome),
+                        Outcome::Reused => Tally::Reused,
+                        _ => Tally::Finished(outcome),
+                    }),
+            ),
             Some(Reply::Appended { .. } | Reply::Prepared | Reply::TimedOut) => {
                 Vote::new(Tally::TimedOut)
             }

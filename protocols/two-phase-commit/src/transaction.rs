@@ -18,13 +18,35 @@ pub(crate) enum Tally {
     Busy,
     /// A shard other than the home has found a conflict.
     Conflict,
-    /// The home has recorded a conflict, or a shard may have forgotten the request.
+    /// The home has recorded a conflict, a shard may have forgotten the request, or it has compared writes.
     Rejected(Outcome),
+    /// A version before 0.3.0 recorded a conflict, so no other shard has forgotten a commit.
+    LegacyConflict,
     /// Like `Busy`, for an undecided attempt with the same ids.
     Undecided,
     TimedOut,
-    /// A shard has recorded that the request committed, or that its ids belong to another.
+    /// The home has other content under these ids.
+    Reused,
+    /// A version before 0.3.0 recorded a commit with these ids and this shard's writes. The next attempt
+    /// compares the writes of the other shards.
+    LegacyCommit {
+        position: u64,
+        version: u64,
+    },
+    /// A shard has recorded that the request committed.
     Finished(Outcome),
+}
+
+impl Tally {
+    /// Returns the outcome, if it needs no further attempt.
+    pub fn get_outcome(self) -> Option<Outcome> {
+        match self {
+            Self::Finished(outcome) | Self::Rejected(outcome) => Some(outcome),
+            Self::Reused => Some(Outcome::Reused),
+            Self::LegacyConflict => Some(Outcome::Conflict),
+            _ => None,
+        }
+    }
 }
 
 /// One vote, or the join of several. With `trusts_disks`, it names a shard only if that has entries
@@ -139,8 +161,16 @@ impl Plan {
         self.parts.list_members()
     }
 
-    pub(crate) fn create_prepare(&self, shard: Member, header: Header) -> Attempt {
+    pub(crate) fn create_prepare(
+        &self,
+        shard: Member,
+        header: Header,
+        retries: &Retries,
+    ) -> Attempt {
         let (commit, write_indices) = (*self.parts[shard]).clone();
+        if let Some((position, version)) = retries.legacy_commit {
+            return Attempt::new(commit, Action::CompareWrites { position, version });
+        }
         Attempt::new(
             commit,
             Action::Prepare(Part {
@@ -182,6 +212,8 @@ pub(crate) struct Retries {
     pub failures: Failures,
     pub busy_count: u32,
     pub min_base_cut: u64,
+    /// The position and version of a [`Tally::LegacyCommit`].
+    pub legacy_commit: Option<(u64, u64)>,
     start_cut: Option<u64>,
 }
 

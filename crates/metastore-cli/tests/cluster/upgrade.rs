@@ -2,6 +2,7 @@
 
 use std::process::Command;
 
+use metastore::compute_shard_index;
 use serde_json::{Value, json};
 
 use crate::support::{Cluster, call_gateway, expect_success, post_json};
@@ -10,6 +11,10 @@ const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixt
 
 fn read_text(cluster: &Cluster, file_name: &str) -> String {
     std::fs::read_to_string(cluster.get_directory().join(file_name)).unwrap()
+}
+
+fn lacks_content_hashes(release: &str) -> bool {
+    ["0.1.0", "0.2.0"].contains(&release)
 }
 
 fn start_stored_cluster(release: &str) -> Cluster {
@@ -30,6 +35,11 @@ fn start_stored_cluster(release: &str) -> Cluster {
     // The recorded log entries must outlast this test's own writes.
     let mut topology: toml::Table = read_text(&cluster, "topology.toml").parse().unwrap();
     topology["parameters"]["retained_bytes"] = (1 << 30).into();
+    if lacks_content_hashes(release) {
+        // It exceeds the stored outcomes of a shard.
+        let parameters = topology["parameters"].as_table_mut().unwrap();
+        parameters.insert("outcome_window".into(), 256.into());
+    }
     cluster.apply_topology(topology);
     cluster
 }
@@ -113,4 +123,72 @@ fn verify_released_data(release: &str) {
         let set_aside_path = std::path::Path::new(&directory).join("corrupt-1");
         assert!(!set_aside_path.exists(), "{directory} was taken as corrupt");
     }
+    if lacks_content_hashes(release) {
+        let errors = [
+            list_acknowledged_reuses(gateway, &exchanges),
+            list_lost_conflicts(gateway, &exchanges),
+        ];
+        assert!(errors.concat().is_empty(), "{errors:#?}");
+    }
+}
+
+fn find_exchange<'a>(exchanges: &'a [Value], client_id: &str, request_id: u64) -> &'a Value {
+    let has_ids = |exchange: &&Value| {
+        exchange["request"]["client_id"] == client_id
+            && exchange["request"]["request_id"] == request_id
+    };
+    exchanges.iter().find(has_ids).unwrap()
+}
+
+/// Returns a new key on the shard that does not hold `key`.
+fn find_key_on_other_shard(key: &str) -> String {
+    let get_shard_index = |key: &str| compute_shard_index(key.as_bytes(), 2);
+    let mut keys = (0..).map(|number| format!("other/{number}"));
+    keys.find(|other| get_shard_index(other) != get_shard_index(key))
+        .unwrap()
+}
+
+/// Sends other content under stored ids, and lists the requests that were not refused as invalid.
+fn list_acknowledged_reuses(gateway: &str, exchanges: &[Value]) -> Vec<String> {
+    let find_request = |client_id: &str, request_id| {
+        find_exchange(exchanges, client_id, request_id)["request"].clone()
+    };
+    let mut requests = Vec::new();
+    // Only the log entries of `late` are retained.
+    for client_id in ["early", "late"] {
+        let mut superset = find_request(client_id, 3);
+        let key = find_key_on_other_shard(&format!("{client_id}/1"));
+        let writes = superset["writes"].as_array_mut().unwrap();
+        writes.push(json!({"key": key, "value": "other"}));
+        requests.push(("commit", superset));
+        // Later commits have replaced the first three writes.
+        for index in 3..8 {
+            let mut transaction = find_request(client_id, 1);
+            transaction["writes"][index]["value"] = "other".into();
+            requests.push(("commit", transaction));
+        }
+        let mut handoff = find_request(client_id, 6);
+        handoff["holder"] = "other".into();
+        requests.push(("hand_off_lease", handoff));
+    }
+    requests.retain(|(procedure, request)| post_json(gateway, procedure, request).0 != 400);
+    Vec::from_iter(requests.iter().map(|(_, request)| request.to_string()))
+}
+
+/// Makes the shard without the outcome of a transaction's conflict drop later outcomes of its client.
+fn list_lost_conflicts(gateway: &str, exchanges: &[Value]) -> Vec<String> {
+    let writes = json!([{"key": find_key_on_other_shard("late/0"), "value": ""}]);
+    let create_put =
+        |request_id| json!({"client_id": "late", "request_id": request_id, "writes": writes});
+    for first_id in (100..400).step_by(20) {
+        std::thread::scope(|scope| {
+            for request in (first_id..first_id + 20).map(create_put) {
+                scope.spawn(move || call_gateway(gateway, "commit", &request));
+            }
+        });
+    }
+    assert_eq!(post_json(gateway, "commit", create_put(99)).0, 410);
+    let exchange = find_exchange(exchanges, "late", 4);
+    let (_, response) = post_json(gateway, "commit", &exchange["request"]);
+    Vec::from_iter((response != exchange["response"]).then(|| response.to_string()))
 }

@@ -3,7 +3,8 @@
 
 Each scenario has its own process, which gives its peak memory. Results are stored, so a second run
 repeats only the incomplete scenarios. The exit code is 1 unless every scenario has passed and
-every statement and branch of the shipped choreographies was reached.
+every statement and branch of the shipped choreographies was reached. With `--partition`, it covers
+only the jobs of that partition, and `--pool` gives the verdict on all of them.
 """
 
 import argparse
@@ -12,11 +13,38 @@ import os
 import re
 import subprocess
 import sys
+import time
+import tomllib
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 PACKAGES = ["sequencer", "metastore", "lease", "two-phase-commit", "replicated-log"]
+ROOT = Path(__file__).resolve().parent.parent
+# The seconds on 8 cores of the jobs that take much longer than the defaults. They only balance partitions.
+DURATIONS = tomllib.loads((ROOT / "bench/nightly_durations.toml").read_text())
+DEFAULT_SCENARIO_SECONDS = 3
+DEFAULT_MUTATION_SECONDS = 20
 Report = dict[str, Any]
+
+
+@dataclass
+class Job:
+    """One scenario or mutation."""
+
+    package: str
+    name: str
+    is_mutation: bool
+    run_check: Callable[[], Report]
+
+    def get_key(self) -> str:
+        return f"{self.package}.{'mutation.' * self.is_mutation}{self.name}"
+
+    def estimate_seconds(self) -> int:
+        default = DEFAULT_MUTATION_SECONDS if self.is_mutation else DEFAULT_SCENARIO_SECONDS
+        return DURATIONS.get(self.get_key(), default)
 
 
 def create_command(arguments: argparse.Namespace, package: str) -> list[str]:
@@ -39,7 +67,7 @@ def run_scenario(command: list[str], name: str) -> Report:
     output = process.stdout.read()
     _, status, usage = os.wait4(process.pid, 0)
     if not output:
-        sys.exit(f"scenario {name} ended without a report, with wait status {status}")
+        raise ChildProcessError(f"the checker ended without a report, with wait status {status}")
     # A name without a size also selects the scenario at every size.
     report: Report = next(
         report for report in json.loads(output)["scenarios"] if report["name"] == name
@@ -48,6 +76,82 @@ def run_scenario(command: list[str], name: str) -> Report:
         "memory_bytes": usage.ru_maxrss << 10,
         "cpu_seconds": usage.ru_utime + usage.ru_stime,
     }
+
+
+def run_mutation(command: list[str], name: str) -> Report:
+    """Returns the report of the mutation `name`, which must be the only one that `command` selects."""
+    process = subprocess.run([*command, "--json"], check=False, stdout=subprocess.PIPE)
+    reports = json.loads(process.stdout)["mutations"] if process.stdout else []
+    if [report["name"] for report in reports] != [name]:
+        raise ChildProcessError(f"exit code {process.returncode}, with the reports {reports}")
+    return reports[0]
+
+
+def list_jobs(arguments: argparse.Namespace, package: str, check_flags: list[str]) -> list[Job]:
+    command = create_command(arguments, package)
+    names = list_scenarios(command, arguments.suite)
+    jobs = [
+        Job(package, name, False, partial(run_scenario, command + check_flags, name))
+        for name in names
+    ]
+    if not arguments.mutations:
+        return jobs
+    path = ROOT / "protocols" / package / "mutations.toml"
+    mutations = tomllib.loads(path.read_text())["mutation"]
+    for index, mutation in enumerate(mutations):
+        if any(re.fullmatch(rf"{mutation['scenario']}(-\d+)?", name) for name in names):
+            selection = ["--mutations", "--partition", f"{index + 1}/{len(mutations)}"]
+            command = ["pavane", "check", "-p", package, *selection, *check_flags]
+            run_check = partial(run_mutation, command, mutation["name"])
+            jobs.append(Job(package, mutation["name"], True, run_check))
+    return jobs
+
+
+def select_partition(jobs: list[Job], number: int, count: int) -> list[Job]:
+    """Assigns each job, longest first, to the partition with the least work. `number` starts at 1."""
+    total_seconds, selected = [0] * count, []
+    for job in sorted(jobs, key=lambda job: (-job.estimate_seconds(), job.get_key())):
+        index = total_seconds.index(min(total_seconds))
+        total_seconds[index] += job.estimate_seconds()
+        if index + 1 == number:
+            selected.append(job)
+    return selected
+
+
+def parse_partition(text: str) -> tuple[int, int]:
+    match = re.fullmatch(r"(\d+)/(\d+)", text)
+    if not match or not 1 <= int(match[1]) <= int(match[2]):
+        raise argparse.ArgumentTypeError(f"expected I/N with I from 1 to N, but got {text!r}")
+    return int(match[1]), int(match[2])
+
+
+def run_job(job: Job, results_directory: Path) -> None:
+    """Runs `job` and stores its report, unless a stored report has a verdict."""
+    path = results_directory / f"{job.get_key()}.json"
+    if path.exists() and json.loads(path.read_text())["result"] not in ["incomplete", "error"]:
+        return
+    start_time = time.monotonic()
+    try:
+        report = job.run_check()
+        path.write_text(json.dumps(report))
+        result = report["result"]
+    except ChildProcessError as error:
+        result = error
+    print(f"{job.get_key()}: {result} in {time.monotonic() - start_time:.0f} s", file=sys.stderr)
+
+
+def is_successful(report: Report) -> bool:
+    return report["result"] in ["passed", "caught"]
+
+
+def pool_reports(jobs: list[Job], source_directory: Path, results_directory: Path) -> None:
+    """Copies the report of each job. Of several, it prefers a failure, and then a success."""
+    for job in jobs:
+        file_name = f"{job.get_key()}.json"
+        reports = [json.loads(path.read_text()) for path in source_directory.rglob(file_name)]
+        reports.sort(key=lambda report: (report["result"] == "incomplete", is_successful(report)))
+        if reports:
+            (results_directory / file_name).write_text(json.dumps(reports[0]))
 
 
 def list_unreached_sites(reports: list[tuple[str, Report]], kind: str) -> list[str]:
@@ -84,14 +188,15 @@ def compare_reports(reports: list[tuple[str, Report]], other_directory: Path) ->
 
 def print_table(reports: list[tuple[str, Report]]) -> None:
     print(
-        "| Package | Scenario | Nodes | Clients | Engine | Result | States | Seconds | GiB | Peak in flight |"
+        "| Package | Scenario | Nodes | Clients | Engine | Result | States | Seconds | CPU seconds | GiB | Peak in flight |"
     )
-    print("|---|---|---|---|---|---|---|---|---|---|")
+    print("|---|---|---|---|---|---|---|---|---|---|---|")
     for package, report in reports:
         print(
             f"| `{package}` | `{report['name']}` | {report['node_count']} | {report['client_count']} "
             f"| {report['engine']} | {report['result']} "
-            f"| {report['state_count']:,} | {report['elapsed_seconds']:.0f} | {report['memory_bytes'] / 2**30:.1f} "
+            f"| {report['state_count']:,} | {report['elapsed_seconds']:.0f} | {report['cpu_seconds']:.0f} "
+            f"| {report['memory_bytes'] / 2**30:.1f} "
             f"| {report['peak_in_flight']} |"
         )
     seconds, cpu_seconds = (
@@ -102,9 +207,9 @@ def print_table(reports: list[tuple[str, Report]]) -> None:
     )
 
 
-def main() -> int:
+def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
-        description=__doc__, epilog="Other flags are passed to `pavane check`."
+        description=__doc__, epilog="Other flags are passed to `pavane check`.", allow_abbrev=False
     )
     parser.add_argument(
         "--results", type=Path, required=True, help="the directory of the stored reports"
@@ -119,29 +224,55 @@ def main() -> int:
     parser.add_argument(
         "--compare", type=Path, help="compares the results with those of another engine"
     )
-    arguments, check_flags = parser.parse_known_args()
+    parser.add_argument(
+        "--mutations",
+        action="store_true",
+        help="also tests the mutations, named PACKAGE.mutation.NAME, which `pavane` builds",
+    )
+    distribution = parser.add_mutually_exclusive_group()
+    distribution.add_argument(
+        "--partition",
+        type=parse_partition,
+        metavar="I/N",
+        help="runs only partition I of N, which have about equal durations",
+    )
+    distribution.add_argument(
+        "--pool",
+        type=Path,
+        metavar="DIRECTORY",
+        help="runs nothing, and takes the reports from this directory and its subdirectories",
+    )
+    return parser
+
+
+def main() -> int:
+    arguments, check_flags = create_parser().parse_known_args()
     arguments.results.mkdir(parents=True, exist_ok=True)
-    reports, missing_names = [], []
-    for package in PACKAGES:
-        command = create_command(arguments, package)
-        for name in list_scenarios(command, arguments.suite):
-            path = arguments.results / f"{package}.{name}.json"
-            is_complete = path.exists() and json.loads(path.read_text())["result"] != "incomplete"
-            if not is_complete and re.search(arguments.match, path.stem):
-                path.write_text(json.dumps(run_scenario(command + check_flags, name)))
-            if path.exists():
-                reports.append((package, json.loads(path.read_text())))
-            else:
-                missing_names.append(path.stem)
+    jobs = [job for package in PACKAGES for job in list_jobs(arguments, package, check_flags)]
+    jobs = select_partition(jobs, *(arguments.partition or (1, 1)))
+    if arguments.pool:
+        pool_reports(jobs, arguments.pool, arguments.results)
+    reports, failures = [], []
+    for job in jobs:
+        if not arguments.pool and re.search(arguments.match, job.get_key()):
+            run_job(job, arguments.results)
+        path = arguments.results / f"{job.get_key()}.json"
+        report = json.loads(path.read_text()) if path.exists() else {"result": "not run"}
+        if path.exists() and not job.is_mutation:
+            reports.append((job.package, report))
+        if not is_successful(report):
+            failures.append(f"{job.get_key()}: {report['result']}")
     if arguments.compare:
         return int(compare_reports(reports, arguments.compare) > 0)
     print_table(reports)
-    if missing_names:
-        print(f"Not run: {', '.join(missing_names)}")
-        return 1
+    mutation_count = sum(job.is_mutation for job in jobs)
+    counts = f"{len(jobs) - mutation_count} scenarios and {mutation_count} mutations"
+    print(f"{len(failures)} failures in {counts}.", *failures, sep="\n")
+    if arguments.partition:
+        return int(bool(failures))
     sites = list_unreached_sites(reports, "statement") + list_unreached_sites(reports, "branch")
     print(f"{len(sites)} statements and branches were not reached.", *sites, sep="\n")
-    return int(bool(sites) or any(report["result"] != "passed" for _, report in reports))
+    return int(bool(failures or sites))
 
 
 if __name__ == "__main__":

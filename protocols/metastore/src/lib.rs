@@ -81,6 +81,8 @@ choreography! {
         parameter page_limit: usize = 1024,
         /// The items of a scan's first pass. A scan that finds more waits for a second one.
         parameter first_pass_length: usize = 256,
+        /// An expensive query that would wait longer for its turn is refused.
+        parameter max_query_wait: Duration = Duration::from_secs(2),
     }
 
     /// A node of the fleet that holds leases.
@@ -289,7 +291,7 @@ choreography! {
             }
             let cost: Cost = gateway.(query.estimate_cost(&parts, extension.as_ref()));
             if gateway.(cost.is_paced() && !std::mem::replace(&mut has_had_turn, true)) {
-                match gateway.(self.query_pacer.take_ticket(cost)) {
+                match gateway.(self.query_pacer.take_ticket(cost, self.max_query_wait)) {
                     Err(refusal) => { return gateway.(Err(refusal)); }
                     Ok(ticket) => {
                         let needs_new_snapshot: bool = call wait_for_turn(ticket) at gateway;

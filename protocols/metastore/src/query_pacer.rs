@@ -10,10 +10,9 @@ const TURN: Signal = Signal::new("query_pacer.turn");
 const MIN_PACED_COST_NS: u64 = 250_000;
 /// A lane starts queries at once until they have earned a pause of this length.
 const MIN_PAUSE_NS: u64 = 2_000_000;
-/// A query that would wait longer is refused.
-const MAX_WAIT_NS: u64 = 2_000_000_000;
-/// After a longer wait a query takes a newer cut, for which shards restore fewer replaced values.
-const MAX_SNAPSHOT_AGE_NS: u64 = 20_000_000;
+/// After this fraction of the longest wait a query takes a newer cut, for which shards restore fewer
+/// replaced values.
+const SNAPSHOT_AGE_DIVISOR: u32 = 100;
 
 /// A class of queries. Those of different classes do not wait for each other.
 #[pavane::data]
@@ -77,13 +76,18 @@ pub struct QueryPacer {
 }
 
 impl QueryPacer {
-    pub(crate) fn take_ticket(&mut self, cost: Cost) -> Result<Ticket, Refusal> {
+    /// Refuses a query that would wait longer than `max_wait`.
+    pub(crate) fn take_ticket(
+        &mut self,
+        cost: Cost,
+        max_wait: Duration,
+    ) -> Result<Ticket, Refusal> {
         let queue = &mut self.queues[cost.lane as usize];
-        let (number, wait_ns) = (
+        let (number, wait) = (
             queue.issued_count,
-            queue.queued_pause_ns + queue.earned_pause_ns,
+            Duration::from_nanos(queue.queued_pause_ns + queue.earned_pause_ns),
         );
-        if wait_ns > MAX_WAIT_NS && number > queue.turn {
+        if wait > max_wait && number > queue.turn {
             let message = format!(
                 "{} scans or large reads wait at this gateway",
                 number - queue.turn
@@ -95,7 +99,7 @@ impl QueryPacer {
         Ok(Ticket {
             cost,
             number,
-            needs_new_snapshot: wait_ns > MAX_SNAPSHOT_AGE_NS && cost.lane != Lane::Log,
+            needs_new_snapshot: wait > max_wait / SNAPSHOT_AGE_DIVISOR && cost.lane != Lane::Log,
         })
     }
 

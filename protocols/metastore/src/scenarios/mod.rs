@@ -4,6 +4,7 @@ mod fleet;
 mod hot_keys;
 mod lease_model;
 mod leases;
+mod queries;
 mod whole_store;
 
 use crate::{
@@ -23,6 +24,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         list_plain_scenarios(),
         hot_keys::list_scenarios(),
         leases::list_scenarios(),
+        queries::list_scenarios(),
         whole_store::list_scenarios(),
         vec![fleet::create_scenario()],
     ];

@@ -3,7 +3,7 @@
 use super::{
     SHARD_COUNT, create_commit, create_deletion, create_log_read, create_read, create_store,
 };
-use crate::{CommitResponse, commit, nodes};
+use crate::{CommitResponse, commit, nodes, read_log};
 use pavane::checker::prelude::*;
 use replicated_log::{bootstrap_log, configure_log};
 
@@ -20,6 +20,8 @@ pub fn list_scenarios() -> Vec<Scenario> {
         add_requests(create_whole_store("two-transactions", 3, 0))
             .add_request("gateway", second_transaction)
             .set_suite(Suite::Nightly),
+        create_archived_store("replicated-archive", 0).set_suite(Suite::Nightly),
+        create_archived_store("replicated-archive-with-failover", 1).set_suite(Suite::Nightly),
         create_random_scenario().set_suite(Suite::Extended),
     ]
 }
@@ -73,6 +75,23 @@ fn create_whole_store(name: &str, shard_size: usize, election_count: usize) -> S
         .limit_starts("rejoin", 0)
         .allow_restarts_per_node("shard", 1, disks)
         .allow_restarts_per_node("sequencer", 1, disks)
+}
+
+/// Reads a global log whose first commit only the entries of the shards' logs still hold.
+fn create_archived_store(name: &str, election_count: usize) -> Scenario {
+    create_whole_store(name, 3, election_count)
+        .allow_archived_entries()
+        .set_parameter("min_retained_bytes", 1)
+        .add_setup(Setup::request("gateway", create_commit(1, &[], &[0, 1])))
+        .add_setup(Setup::request("gateway", create_commit(2, &[], &[0])))
+        .add_request("gateway", create_log_read())
+        .limit_starts("age_archive", 1)
+        // It polls a slow disk without end.
+        .limit_starts("supply_entries", 3)
+        .expect_response(
+            "the whole log is read",
+            |_: &read_log::Request, response| response.entries.len() == 2,
+        )
 }
 
 /// Retries, failovers, rejoins and aborts together, far beyond what a search can finish.

@@ -66,6 +66,7 @@ fn list_small_groups() -> Vec<Scenario> {
             elections: 1, writes: 1, can_all_restart: true, rejoins: 1, catch_ups: 1, ..NONE
         }),
         create_scenario("two-rejoins", 5, Bounds { elections: 1, restarts: 2, rejoins: 2, ..NONE }),
+        create_scenario("slow-admission", 3, Bounds { writes: 1, restarts: 1, rejoins: 2, ..NONE }).limit_timeouts(1),
         create_scenario("recovery", 3, Bounds { elections: 1, recoveries: 1, writes: 1, restarts: 1, ..NONE }),
         create_scenario("recovery", 5, Bounds { elections: 1, recoveries: 1, writes: 1, restarts: 2, ..NONE }),
         enable_timers(create_scenario("timers", 3, Bounds {

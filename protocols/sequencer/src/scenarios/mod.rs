@@ -78,6 +78,11 @@ fn list_history_scenarios() -> Vec<Scenario> {
         create_scenario("repeated-claim", 1, 1)
             .allow_restarts("writer", 1, ANY_DISK)
             .limit_starts("repeat_claim", 1),
+        create_scenario("slow-claim", 1, 1)
+            .set_suite(Suite::Nightly)
+            .allow_restarts("writer", 1, ANY_DISK)
+            .limit_starts("repeat_claim", 1)
+            .limit_timeouts(1),
         create_scenario("repeated-end-of-sessions", 1, 1)
             .allow_restarts("sequencer", 1, &[Disk::Intact])
             .limit_starts("repeat_end_sessions", 1)

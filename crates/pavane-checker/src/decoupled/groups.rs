@@ -9,13 +9,15 @@ use super::model::{Label, Model};
 use super::paths::Edge;
 use super::sets::SetId;
 use super::settings::Fallback;
-use super::state::{Center, State};
+use super::state::State;
 use super::successors::{Engine, Scope};
 use super::witness::Ending;
 use crate::machine::{BudgetMask, Item};
 use crate::semantics::Step;
 use crate::transitions::{Memo, MessageId, StateId};
-use smallvec::SmallVec;
+use std::hash::Hash;
+use std::sync::Arc;
+use xxhash_rust::xxh3::Xxh3Default;
 
 /// What an outer move stands for.
 enum GroupStep {
@@ -33,8 +35,8 @@ pub struct GroupMove {
     pub site: Option<u64>,
 }
 
-/// A group and its state, without the sort keys.
-type StateKey = (usize, Center, SmallVec<[SetId; 16]>);
+/// A 128-bit hash of a group and its state, without the sort keys.
+type StateKey = [u64; 2];
 
 pub struct Groups<'a> {
     pub engine: Engine<'a>,
@@ -42,6 +44,8 @@ pub struct Groups<'a> {
     /// The values are the group and its state.
     states: Memo<StateKey, (usize, State)>,
     steps: boxcar::Vec<GroupStep>,
+    /// The index in `steps` of each edge. Many moves have the same one.
+    edge_ids: Memo<Edge, u32>,
 }
 
 impl<'a> Groups<'a> {
@@ -51,7 +55,28 @@ impl<'a> Groups<'a> {
             initial,
             states: Memo::new(0),
             steps: boxcar::Vec::new(),
+            edge_ids: Memo::new(14),
         }
+    }
+
+    /// Estimates the growth of the inner search since the last [`Self::clear_tables`].
+    pub fn estimate_table_bytes(&self) -> usize {
+        self.engine.sets.estimate_bytes() + self.engine.sets.model.estimate_move_bytes()
+    }
+
+    /// Drops what the inner search has memoised. Its states and sets keep their ids.
+    pub fn clear_tables(&mut self) {
+        let mut engine = Engine::new(Arc::clone(&self.engine.sets.model));
+        engine.sets.swap_sets(&mut self.engine.sets);
+        self.engine = engine;
+        Arc::get_mut(&mut self.engine.sets.model)
+            .expect("only the new tables remain")
+            .clear_moves();
+    }
+
+    fn intern_edge(&self, edge: Edge) -> u32 {
+        let push = || self.steps.push(GroupStep::Edge(edge.clone())) as u32;
+        *self.edge_ids.get_or_insert(&edge, push).1
     }
 
     /// Returns the first state of `group`. The messages in flight belong to the outer search.
@@ -109,14 +134,11 @@ impl<'a> Groups<'a> {
     }
 
     fn intern_state(&self, group: usize, state: State) -> StateId {
-        StateId(
-            self.states
-                .get_or_insert(
-                    &(group, state.center.clone(), state.members.clone()),
-                    || (group, state),
-                )
-                .0,
-        )
+        let mut hasher = Xxh3Default::new();
+        (group, &state.center, &state.members).hash(&mut hasher);
+        let hash = hasher.digest128();
+        let key = [hash as u64, (hash >> 64) as u64];
+        StateId(self.states.get_or_insert(&key, || (group, state)).0)
     }
 
     /// Returns the group of `state` and its decoupled state.
@@ -188,15 +210,20 @@ impl<'a> Groups<'a> {
                 );
             }
             let site = transition.site;
-            let (step, state) = match successor.draft {
+            let (id, state) = match successor.draft {
                 Some(draft) => (
-                    GroupStep::Edge(Edge::new(transition, &draft)),
+                    self.intern_edge(Edge::new(transition, &draft)),
                     self.intern_state(group, draft.state),
                 ),
-                None => (GroupStep::Violation(Ending::Step(transition)), source),
+                None => (
+                    self.steps
+                        .push(GroupStep::Violation(Ending::Step(transition)))
+                        as u32,
+                    source,
+                ),
             };
             moves.push(GroupMove {
-                id: self.steps.push(step) as u32,
+                id,
                 state,
                 label,
                 site,

@@ -1,8 +1,9 @@
 //! The states of single members.
 //!
-//! A large search has tens of millions of them, so this store is a fifth of the size of the
+//! A large search has tens of millions of them, so this store is far smaller than the
 //! transition layer's, and keeps what is known about one state in adjacent cache lines.
 
+use super::chunks::{ChunkId, ChunkStore};
 use super::interner::Interner;
 use crate::machine::{ActionInfo, ActionKind, BudgetMask, GoalMask};
 use crate::transitions::{EncodedState, StateId, Transitions, ViewId};
@@ -29,8 +30,7 @@ pub struct LocalInfo {
 }
 
 enum Content {
-    /// The output of [`compress_zeros`].
-    Node(Box<[u8]>),
+    Node(Box<[ChunkId]>),
     Group(StateId),
 }
 
@@ -46,6 +46,7 @@ pub struct Local {
 pub struct Locals {
     records: boxcar::Vec<Local>,
     ids: DashMap<[u64; 2], LocalId, FixedState>,
+    chunks: ChunkStore,
     infos: Interner<LocalInfo>,
     fact_table_count: AtomicUsize,
 }
@@ -73,7 +74,7 @@ impl Locals {
 
     pub fn intern_node_state(&self, member: usize, state: EncodedState<'_>) -> LocalId {
         self.intern_content(state.fingerprint, member, || {
-            Content::Node(compress_zeros(state.bytes))
+            Content::Node(self.chunks.store_bytes(state.bytes))
         })
     }
 
@@ -116,7 +117,7 @@ impl Locals {
     /// Returns the encoding of the state of a node.
     pub fn get_bytes(&self, state: LocalId) -> Vec<u8> {
         match &self.get_local(state).content {
-            Content::Node(bytes) => expand_zeros(bytes),
+            Content::Node(ids) => self.chunks.load_bytes(ids),
             Content::Group(_) => unreachable!("state {state} belongs to a group"),
         }
     }
@@ -231,52 +232,9 @@ impl FactTable {
     }
 }
 
-/// Replaces each run of zeros by a zero and its length. Most of a state is small 64-bit integers.
-fn compress_zeros(mut bytes: &[u8]) -> Box<[u8]> {
-    let mut output = Vec::with_capacity(bytes.len());
-    while let Some(&first) = bytes.first() {
-        output.push(first);
-        let zero_count = bytes
-            .iter()
-            .take(u8::MAX.into())
-            .take_while(|&&byte| byte == 0)
-            .count();
-        output.extend((zero_count > 0).then_some(zero_count as u8));
-        bytes = &bytes[zero_count.max(1)..];
-    }
-    output.as_slice().into()
-}
-
-fn expand_zeros(compressed: &[u8]) -> Vec<u8> {
-    let mut output = Vec::with_capacity(4 * compressed.len());
-    let mut bytes = compressed.iter().copied();
-    while let Some(byte) = bytes.next() {
-        match byte {
-            0 => output.resize(
-                output.len() + usize::from(bytes.next().expect("a run has a length")),
-                0,
-            ),
-            byte => output.push(byte),
-        }
-    }
-    output
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn compression_round_trips() {
-        for bytes in [
-            vec![],
-            vec![0],
-            vec![7, 0, 0, 1],
-            [vec![0; 600], vec![9]].concat(),
-        ] {
-            assert_eq!(expand_zeros(&compress_zeros(&bytes)), bytes);
-        }
-    }
 
     #[test]
     fn racing_threads_leave_the_greatest_value_of_each_key() {

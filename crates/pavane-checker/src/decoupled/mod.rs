@@ -6,6 +6,7 @@
 
 mod accumulators;
 mod bits;
+mod chunks;
 mod closure;
 mod configuration;
 mod constraints;

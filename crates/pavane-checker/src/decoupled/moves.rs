@@ -83,6 +83,8 @@ impl<'m> Iterator for Moves<'m> {
 #[derive(Default)]
 pub struct MoveStore {
     effects: Interner<Effect>,
+    /// The lists of one move, which are nearly all.
+    single_moves: boxcar::Vec<[(LocalId, u32); 1]>,
     lists: boxcar::Vec<MoveList>,
 }
 
@@ -120,11 +122,11 @@ impl Fact {
 const READY: u32 = 0;
 const DEAD: u32 = 1;
 const NO_MOVES: u32 = 2;
-/// The value for the first element of [`MoveStore::lists`].
+/// From this value on, the indices of [`MoveStore::single_moves`] and [`MoveStore::lists`] alternate.
 const FIRST_LIST: u32 = 3;
 
-/// The measured size of the facts and moves of one state.
-const MOVE_BYTES_PER_STATE: usize = 1200;
+/// The typical size of the facts and moves of one state.
+const MOVE_BYTES_PER_STATE: usize = 900;
 
 impl Model<'_> {
     pub fn estimate_move_bytes(&self) -> usize {
@@ -160,17 +162,22 @@ impl Model<'_> {
     }
 
     fn store_moves(&self, moves: MoveList) -> u32 {
-        if moves.is_empty() {
-            return NO_MOVES;
-        }
-        let value = self.moves.lists.push(moves) + FIRST_LIST as usize;
-        u32::try_from(value).expect("the number of move lists fits in 32 bits")
+        let index = match moves[..] {
+            [] => return NO_MOVES,
+            [single] => 2 * self.moves.single_moves.push([single]),
+            _ => 2 * self.moves.lists.push(moves) + 1,
+        };
+        u32::try_from(index + FIRST_LIST as usize)
+            .expect("the number of move lists fits in 32 bits")
     }
 
     #[inline]
     fn decode_moves(&self, value: u32) -> Moves<'_> {
-        let index = value.checked_sub(FIRST_LIST);
-        self.iterate_moves(index.map_or(&[], |index| &self.moves.lists[index as usize]))
+        self.iterate_moves(match value.checked_sub(FIRST_LIST) {
+            None => &[],
+            Some(index) if index % 2 == 0 => &self.moves.single_moves[index as usize / 2],
+            Some(index) => &self.moves.lists[index as usize / 2],
+        })
     }
 
     #[inline]

@@ -200,6 +200,12 @@ impl Engine<'_> {
             return None;
         }
         let list_options = |(&member, views): (&usize, &&SetViews)| {
+            let set = self.sets.get_set(state.members[member]);
+            let mut by_view = HashMap::<MemberView, Vec<_>>::default();
+            for configuration in set.list_configurations() {
+                let view = get_member_view(model, configuration.state, property);
+                by_view.entry(view).or_default().push(configuration);
+            }
             let options = self
                 .views
                 .view_lists
@@ -208,10 +214,7 @@ impl Engine<'_> {
                 .zip(&views.examples)
                 .map(|(view, &example)| {
                     let stored_view = get_member_view(model, example, property);
-                    let set = self.sets.get_set(state.members[member]);
-                    let configurations = set.list_configurations().filter(|configuration| {
-                        get_member_view(model, configuration.state, property) == stored_view
-                    });
+                    let configurations = by_view[&stored_view].iter().cloned();
                     (
                         view,
                         self.solver

@@ -117,6 +117,13 @@ impl Search<'_> {
             sets.model.get_max_set_size(),
             sets.model.locals.count_states()
         ));
+        if let Some(inner) = (sets.model.groups.as_ref()).map(|groups| &groups.engine.sets) {
+            result.notes.push(format!(
+                "the members are groups, whose states have {} sets over {} node states",
+                inner.count_sets(),
+                inner.model.locals.count_states()
+            ));
+        }
         let count_steps = |site| {
             workers
                 .iter()

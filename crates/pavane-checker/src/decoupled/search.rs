@@ -138,6 +138,9 @@ impl<'a> Search<'a> {
                 .store(waiting_count as u64, Ordering::Relaxed);
             let expanded_count = self.expand_layer(&layer, &mut workers, inspect);
             layer.drain(..expanded_count);
+            if self.are_groups_over_limit() && !self.is_finished() {
+                self.clear_group_tables();
+            }
             if self.is_over_limit() && !self.is_finished() {
                 self.collect_garbage(&std::mem::take(&mut layer), depth, &mut workers);
             }
@@ -187,6 +190,20 @@ impl<'a> Search<'a> {
         self.estimate_bytes() > self.byte_limit
     }
 
+    fn are_groups_over_limit(&self) -> bool {
+        let groups = self.engine.sets.model.groups.as_ref();
+        groups.is_some_and(|groups| groups.estimate_table_bytes() > self.options.cache_bytes)
+    }
+
+    fn clear_group_tables(&mut self) {
+        // The tables before the last collection share the model.
+        self.garbage = Mutex::new(None);
+        let model = Arc::get_mut(&mut self.engine.sets.model).expect("one engine remains");
+        if let Some(groups) = &mut model.groups {
+            groups.clear_tables();
+        }
+    }
+
     /// Expands a prefix of `layer`, and returns its length.
     fn expand_layer(&self, layer: &[StateId], workers: &mut [Worker], inspect: Inspector) -> usize {
         let next_index = AtomicUsize::new(0);
@@ -202,7 +219,7 @@ impl<'a> Search<'a> {
                 if !self.frontier.is_subsumed(id) {
                     self.expand_state(worker, id, inspect);
                 }
-                if self.is_finished() || self.is_over_limit() {
+                if self.is_finished() || self.is_over_limit() || self.are_groups_over_limit() {
                     break;
                 }
             }
@@ -309,7 +326,8 @@ impl<'a> Search<'a> {
             .push_states(states.collect(), self.options.cache_bytes);
         self.garbage = Mutex::new(Some(garbage));
         let model = &mut self.engine.sets.model;
-        if model.estimate_move_bytes() > self.options.cache_bytes / 2 {
+        // For each byte, moves take far longer to compute again than sets.
+        if model.estimate_move_bytes() > self.options.cache_bytes {
             // The old tables share the model.
             self.garbage = Mutex::new(None);
             Arc::get_mut(model)

@@ -104,6 +104,11 @@ impl<'a> SetStore<'a> {
         }
     }
 
+    /// Exchanges the sets of two stores, without their tables and their estimated sizes.
+    pub fn swap_sets(&mut self, other: &mut Self) {
+        std::mem::swap(&mut self.sets, &mut other.sets);
+    }
+
     pub fn get_set(&self, set: SetId) -> &PackedSet {
         &self.sets.get(set).packed
     }

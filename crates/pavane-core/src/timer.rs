@@ -1,7 +1,7 @@
 //! Resettable timers, as role fields. Only the set of armed keys is state; deadlines are not.
 
-use crate::Context;
 use crate::codec::{Data, decode, encode};
+use crate::{Context, RoleState, TimingReads, TimingSample};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, io, time::Duration};
@@ -80,6 +80,30 @@ impl<K: BorshDeserialize + Ord + Clone> BorshDeserialize for Timers<K> {
     }
 }
 
+/// Runs `compute` under each sample, so that any panic is found. Its reads count for the step only if
+/// it also reads something else, which the checker must then vary.
+#[cold]
+fn evaluate_all_samples<T>(context: &mut Context, compute: impl Fn(&Context) -> T) -> T {
+    let step_sample = context.environment.timing.sample;
+    let step_reads = context.environment.timing_reads.borrow().clone();
+    let mut has_other_reads = false;
+    let [result, ..] = TimingSample::ALL.map(|sample| {
+        context.environment.timing.sample = sample;
+        let result = compute(context);
+        let reads = TimingReads {
+            has_sample: step_reads.0.has_sample,
+            ..(context.environment.timing_reads.replace(step_reads.clone())).0
+        };
+        has_other_reads |= reads != step_reads.0;
+        result
+    });
+    context.environment.timing.sample = step_sample;
+    match has_other_reads {
+        true => compute(context),
+        false => result,
+    }
+}
+
 /// A single timer.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Timer {
@@ -95,6 +119,25 @@ impl Timer {
             is_set: true,
             deadline: context.get_deadline(duration),
         };
+    }
+
+    /// Creates armed timers with the durations that `compute` returns.
+    ///
+    /// The checker repeats a step that reads a random or measured duration for each of its samples.
+    /// What `compute` reads can only reach the deadlines, so it repeats that function alone.
+    pub fn create_timers<R: RoleState, const COUNT: usize>(
+        role: &R,
+        context: &mut Context,
+        compute: impl Fn(&R, &Context) -> [Duration; COUNT] + Copy + 'static,
+    ) -> [Self; COUNT] {
+        let durations = match context.environment.is_checked() {
+            true => evaluate_all_samples(context, |context| compute(role, context)),
+            false => compute(role, context),
+        };
+        durations.map(|duration| Self {
+            is_set: true,
+            deadline: context.get_deadline(duration),
+        })
     }
 
     /// Disarms the timer.

@@ -32,6 +32,15 @@ choreography! {
         sleep peer.(if is_random { context.draw_duration(SECOND, SECOND * 3) } else { SECOND });
     }
 
+    on request arm_timer(has_hint: bool) at peer: Peer {
+        peer.{
+            Timer::create_timers(self, context, move |_, context| {
+                let is_skipped = has_hint && context.is_stopping();
+                [SECOND * 2 - context.draw_duration(SECOND, SECOND * 3) * u32::from(!is_skipped)]
+            });
+        }
+    }
+
     on request write_when_due(value: u8) at peer: Peer {
         peer.{ self.value = value; }
         wait peer.(context.is_batch_due(context.get_member()));
@@ -85,6 +94,14 @@ fn create_nodes() -> Scenario {
 fn a_step_that_compares_a_duration_runs_with_several_values() {
     for source_index in 0..3 {
         let scenario = create_nodes().add_request("peer", compare::Request { source_index });
+        assert_all_engines_fail(describe_system(), &scenario, ViolationKind::Panic);
+    }
+}
+
+#[test]
+fn the_durations_of_timers_are_computed_with_every_sample_and_hint() {
+    for has_hint in [false, true] {
+        let scenario = create_nodes().add_request("peer", arm_timer::Request { has_hint });
         assert_all_engines_fail(describe_system(), &scenario, ViolationKind::Panic);
     }
 }

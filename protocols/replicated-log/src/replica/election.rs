@@ -68,9 +68,10 @@ impl Replica {
         is_stalled: bool,
         context: &mut Context,
     ) {
-        let is_replica_slow = self.catch_up != CatchUp::Idle
-            || context.get_sync_delay() > self.heartbeat_interval / 2;
-        if !is_stalled || is_replica_slow {
+        let is_replica_slow = || {
+            self.catch_up != CatchUp::Idle || context.get_sync_delay() > self.heartbeat_interval / 2
+        };
+        if !is_stalled || is_replica_slow() {
             self.trust_leader(context);
             self.leader = self.has_leader().then_some(leader);
         } else if self.is_elected {
@@ -120,12 +121,14 @@ impl Replica {
         }
     }
 
-    fn schedule_election(&mut self, least_delay: Duration, context: &Context) {
-        let delay = least_delay + self.apply_backoff(self.draw_jitter(context));
-        self.election_timer.set(delay, context);
-        // A voting replica tries an ordinary election first.
-        let extra_delay = self.election_timeout * u32::from(self.is_voting());
-        self.recovery_timer.set(delay + extra_delay, context);
+    fn schedule_election(&mut self, least_delay: Duration, context: &mut Context) {
+        [self.election_timer, self.recovery_timer] =
+            Timer::create_timers(self, context, move |replica, context| {
+                let delay = least_delay + replica.apply_backoff(replica.draw_jitter(context));
+                // A voting replica tries an ordinary election first.
+                let extra_delay = replica.election_timeout * u32::from(replica.is_voting());
+                [delay, delay + extra_delay]
+            });
     }
 
     pub(crate) fn draw_retry_delay(&self, context: &Context) -> Duration {

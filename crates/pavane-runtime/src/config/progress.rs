@@ -103,10 +103,15 @@ impl Progress {
             ((record.version, record.cluster_id) == (RECORD_VERSION, cluster_id.0))
                 .then_some((path, record))
         });
+        // A damaged file matches no record, so the disk counts as lost.
+        let unknown_lineage = Lineage {
+            id: u64::MAX,
+            ..Lineage::default()
+        };
         Ok(Self {
             cluster_id,
             generation: node.generation,
-            lineage: load_marker(&lineage_path)?.unwrap_or_default(),
+            lineage: load_marker(&lineage_path).map_or(unknown_lineage, Option::unwrap_or_default),
             lineage_path,
             record_directory,
             start_numbers,
@@ -156,7 +161,7 @@ impl Progress {
         let id = if is_continued {
             self.lineage.id
         } else {
-            rand::random_range(1..=u64::MAX)
+            rand::random_range(1..u64::MAX)
         };
         self.create_record(ProgressRecord {
             version: RECORD_VERSION,

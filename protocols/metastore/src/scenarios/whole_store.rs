@@ -88,6 +88,8 @@ fn create_archived_store(name: &str, election_count: usize) -> Scenario {
         .limit_starts("age_archive", 1)
         // It polls a slow disk without end.
         .limit_starts("supply_entries", 3)
+        // Only a further round tells a replica that the end of the span is committed.
+        .limit_starts("send_heartbeat", 2)
         .expect_response(
             "the whole log is read",
             |_: &read_log::Request, response| response.entries.len() == 2,

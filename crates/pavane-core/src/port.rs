@@ -52,6 +52,7 @@ impl Port {
             !self.is_running(),
             "entry {index} was applied while the replicated role was running"
         );
+        self.host.invalidate_decoded_state();
         if index > self.applied_index + 1 {
             self.host.reset_storage();
         }
@@ -114,6 +115,7 @@ impl Port {
             "the log up to index {} holds no whole checkpoint",
             self.applied_index
         );
+        self.host.invalidate_decoded_state();
         self.host.is_running = true;
         self.host.services.nonce = term;
         self.is_start_pending = true;
@@ -144,6 +146,7 @@ impl Port {
         if !self.is_running() {
             return;
         }
+        self.host.invalidate_decoded_state();
         (self.is_start_pending, self.is_paused) = (false, false);
         let has_uncommitted_changes = self.host.has_unstored_changes();
         self.host.stop();
@@ -165,6 +168,7 @@ impl Port {
             self.is_running(),
             "a batch was taken while the replicated role was stopped"
         );
+        self.host.invalidate_decoded_state();
         self.batch_counts.taken_count += 1;
         self.batch_counts.output_count += self.host.services.outputs.len() as u64;
         let mut payload = Vec::new();
@@ -184,6 +188,7 @@ impl Port {
     /// # Panics
     /// If there is no such batch.
     pub fn commit_batch(&mut self, index: u64) {
+        self.host.invalidate_decoded_state();
         self.batch_counts.committed_count += 1;
         self.host.release_oldest(index);
         self.applied_index = self.applied_index.max(index);

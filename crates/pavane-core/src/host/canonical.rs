@@ -14,7 +14,23 @@ fn keep_first_error(result: &mut io::Result<()>, run: impl FnOnce() -> io::Resul
     }
 }
 
+/// The last input of [`Host::decode_state`]. Most steps run in one role of a node, so the others need
+/// neither a verification nor another decoding.
+#[derive(Default)]
+pub(super) struct DecodedState {
+    /// Empty if the decoding ran local code, whose result can depend on the port.
+    bytes: Vec<u8>,
+    /// Whether the host has had no input since.
+    pub is_current: bool,
+}
+
 impl Host {
+    /// Must precede every input to this host, and every change through its port.
+    #[inline]
+    pub fn invalidate_decoded_state(&mut self) {
+        self.decoded.is_current = false;
+    }
+
     /// Appends the durable fields: what a restart finds.
     pub fn encode_disk(&mut self, output: &mut Vec<u8>) {
         self.split_storage()
@@ -24,6 +40,7 @@ impl Host {
 
     /// Replaces the state with the output of [`Self::encode_disk`], or with an empty disk.
     pub fn decode_disk(&mut self, input: Option<&mut &[u8]>) -> io::Result<()> {
+        self.invalidate_decoded_state();
         self.clear_volatile_state();
         self.collector = Default::default();
         self.released.clear();
@@ -92,7 +109,32 @@ impl Host {
         surroundings: &mut Surroundings,
         input: &mut &[u8],
     ) -> io::Result<()> {
+        let (start, DecodedState { bytes, is_current }) = (*input, &self.decoded);
+        if *is_current
+            && !bytes.is_empty()
+            && let Some(rest) = start.strip_prefix(bytes.as_slice())
+        {
+            // A paused role refuses a request without an input.
+            self.released.clear();
+            *input = rest;
+            return Ok(());
+        }
         self.decode_disk(Some(input))?;
+        self.role.state.take_access_flag();
+        self.decode_volatile_state(surroundings, input)?;
+        self.decoded.bytes.clear();
+        if !self.role.state.take_access_flag() && self.services.waiters.yielded.is_empty() {
+            (self.decoded.bytes).extend_from_slice(&start[..start.len() - input.len()]);
+        }
+        self.decoded.is_current = true;
+        Ok(())
+    }
+
+    fn decode_volatile_state(
+        &mut self,
+        surroundings: &mut Surroundings,
+        input: &mut &[u8],
+    ) -> io::Result<()> {
         (self.storage, self.is_running) = BorshDeserialize::deserialize(input)?;
         if !self.is_running {
             return Ok(());

@@ -104,6 +104,7 @@ pub(crate) struct Host {
     triggers: Vec<triggers::Trigger>,
     tasks: VecDeque<step::Task>,
     held: outputs::HeldOutputs,
+    decoded: canonical::DecodedState,
     /// No timeout of a frame expires before this time.
     next_timeout: Duration,
     /// Frames are not scanned for expired timeouts before this time.
@@ -165,6 +166,7 @@ impl Host {
             collector: Default::default(),
             tasks: VecDeque::new(),
             held: Default::default(),
+            decoded: Default::default(),
             next_timeout: Duration::MAX,
             next_scan: Duration::ZERO,
         }

@@ -159,7 +159,9 @@ impl Host {
             let (storage, mut fields) = self.split_storage();
             storage.stage_changes(&mut fields);
         }
-        self.role.state.verify_fields();
+        if !self.decoded.is_current {
+            self.role.state.verify_fields();
+        }
         if !is_replicated {
             self.storage.discard_staged_changes(records);
             self.has_changes = false;

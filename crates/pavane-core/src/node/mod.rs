@@ -172,6 +172,7 @@ impl Node {
         input: impl FnOnce(&mut Host, &mut Surroundings) -> R,
     ) -> R {
         let (host, mut surroundings) = self.get_host(host_index);
+        host.invalidate_decoded_state();
         let result = input(host, &mut surroundings);
         if !surroundings.environment.is_checked() {
             host.run_woken_frames(&mut surroundings);

@@ -91,6 +91,11 @@ impl RoleInstance {
         self.state.find_role(id)
     }
 
+    /// Returns whether local code may have run since the last call, or the last [`Self::verify_fields`].
+    pub fn take_access_flag(&mut self) -> bool {
+        std::mem::take(&mut self.is_unverified)
+    }
+
     pub fn collect_gauges(&self, gauges: &mut Vec<crate::Gauge>) {
         self.state.collect_gauges(gauges);
     }
@@ -151,7 +156,7 @@ impl RoleInstance {
     /// # Panics
     /// With the name of the field and both values, if not.
     pub fn verify_fields(&mut self) {
-        if !std::mem::take(&mut self.is_unverified) {
+        if !self.take_access_flag() {
             return;
         }
         let mut initial_bits = self.parameter_bits.iter();

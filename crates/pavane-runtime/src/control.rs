@@ -2,6 +2,7 @@
 //! needs the node certificate.
 
 use std::io;
+use std::time::Duration;
 
 pub use pavane_core::{StorageConflict, StorageDescription};
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,13 @@ pub enum ControlRequest {
     InstallCertificates(Certificates),
     /// Resolves the suspended instance with this id.
     ResolveInstance(String, crate::Resolution),
+    /// Takes or renews the node's volatile maintenance lock, unless another command holds it.
+    LockMaintenance {
+        /// The random id of the command.
+        holder_id: u64,
+        /// The time until the lock expires. Zero releases it.
+        ttl: Duration,
+    },
 }
 
 /// The response to every [`ControlRequest`].
@@ -46,6 +54,8 @@ pub struct NodeDescription {
     pub has_incomplete_log: bool,
     /// The result of [`ControlRequest::CheckStorage`].
     pub storage_conflicts: Vec<StorageConflict>,
+    /// The holder of the lock of [`ControlRequest::LockMaintenance`].
+    pub maintenance_holder_id: Option<u64>,
 }
 
 /// Sends [`ControlRequest`]s.

@@ -5,7 +5,7 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 
 use serde::Deserialize;
 use tempfile::TempDir;
@@ -55,7 +55,6 @@ pub struct Node {
 /// A running cluster. Dropping it kills the nodes, and deletes their data unless the thread panics.
 pub struct Cluster {
     directory: TempDir,
-    tls_config: Option<Arc<rustls::ClientConfig>>,
     /// The nodes as they were before their first start.
     pub nodes: Vec<Node>,
     /// The address of each node in the latest status. A move changes it.
@@ -70,7 +69,6 @@ impl Cluster {
         let parent_directory = fs::canonicalize(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let mut cluster = Self {
             directory: tempfile::tempdir_in(parent_directory).unwrap(),
-            tls_config: None,
             nodes: Vec::new(),
             addresses: Mutex::default(),
             has_low_request_limit: false,
@@ -104,10 +102,6 @@ impl Cluster {
         };
         run_command(&mut command);
 
-        let tls_directory = directory.join("tls");
-        cluster.tls_config = tls_directory
-            .exists()
-            .then(|| load_tls_config(&tls_directory));
         cluster.nodes = cluster.query_status(&[]);
         for node in &cluster.nodes {
             cluster.set_disk_fault(node, DiskFault::None);
@@ -125,12 +119,13 @@ impl Cluster {
     }
 
     pub fn has_tls(&self) -> bool {
-        self.tls_config.is_some()
+        self.get_directory().join("tls").exists()
     }
 
     pub fn create_connection(&self, node: &Node) -> Connection {
         let address = self.addresses.lock().unwrap()[&node.name];
-        Connection::new(address, self.tls_config.clone())
+        let load_config = || load_tls_config(&self.get_directory().join("tls"));
+        Connection::new(address, self.has_tls().then(load_config))
     }
 
     pub fn list_gateways(&self) -> Vec<&Node> {
@@ -142,7 +137,7 @@ impl Cluster {
         groups.filter(|nodes| nodes[0].kind == "shard").count()
     }
 
-    fn create_command(&self, action: &str) -> Command {
+    pub fn create_command(&self, action: &str) -> Command {
         let mut command = Command::new(&*PAVANE_PATH);
         command
             .args(["cluster", action, "--data-dir"])

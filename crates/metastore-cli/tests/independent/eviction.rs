@@ -21,7 +21,12 @@ const FILLER_PUTS_PER_ROUND: usize = 450;
 const MIN_TIMESTAMP: u64 = 1 << 50;
 
 /// Returns the response, or `None` if the request is refused as `expired`.
-fn send_request(run: &Run, gateway_index: usize, procedure: &str, body: &Value) -> Option<Value> {
+pub fn send_request(
+    run: &Run,
+    gateway_index: usize,
+    procedure: &str,
+    body: &Value,
+) -> Option<Value> {
     let gateway = run.cluster.list_gateways()[gateway_index];
     let mut connection = run.cluster.create_connection(gateway);
     run.retry_until_success(procedure, |_| {

@@ -13,6 +13,7 @@ mod executables;
 mod history;
 mod http;
 mod keys;
+mod mistakes;
 mod mutations;
 mod nemesis;
 mod settings;

@@ -12,6 +12,8 @@ use super::{Cluster, DirectoryArgument, summarize_items};
 use crate::files::lock_directory;
 use crate::output::{format_count, print_line};
 
+type Edit<'a> = &'a dyn Fn(&mut Certificates) -> Result<(), String>;
+
 #[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq, Eq)]
 enum Action {
     /// Issues new node and client certificates. Without ca.key, it first adds an authority
@@ -54,13 +56,35 @@ impl CertificateArguments {
             cluster.list_answering_nodes(&survey),
             cluster.directory.get_tls_directory(),
         );
-        // Each step reaches all nodes before the next begins, so they always accept each other.
-        let run_step = |edit: &dyn Fn(&mut Certificates) -> Result<(), String>| -> Result<()> {
+        let issue_certificates = |certificates: &mut Certificates| {
+            certificates.issue_certificate(Identity::Node, &cluster.manifest.list_hosts())?;
+            certificates.issue_certificate(Identity::Client, &[])
+        };
+        let needs_authority =
+            self.action == Action::Renew && !Certificates::load(&directory)?.has_authority_key();
+        // The first edit completes an earlier command that was interrupted.
+        let mut edits: Vec<Edit> = vec![&|_| Ok(())];
+        if needs_authority {
+            edits.push(&Certificates::add_authority);
+        }
+        match self.action {
+            Action::Install => {}
+            Action::AddAuthority => edits.push(&Certificates::add_authority),
+            Action::RemoveOldAuthorities => edits.push(&Certificates::remove_old_authorities),
+            Action::Renew => edits.push(&issue_certificates),
+        }
+        // Each edit reaches all nodes before the next begins, so they always accept each other.
+        // Without a node, only the result must be valid: the current certificates may have expired.
+        for step in edits.chunks(if nodes.is_empty() { edits.len() } else { 1 }) {
             let current = Certificates::load(&directory)?;
             let mut successor = current.clone();
-            edit(&mut successor)
-                .and_then(|()| current.verify_successor(&successor))
-                .map_err(Error::msg)?;
+            (step.iter().try_for_each(|edit| edit(&mut successor))).map_err(Error::msg)?;
+            let verifier = if nodes.is_empty() {
+                &successor
+            } else {
+                &current
+            };
+            verifier.verify_successor(&successor).map_err(Error::msg)?;
             let request = ControlRequest::InstallCertificates(successor.clone());
             for (node, response) in nodes
                 .iter()
@@ -70,25 +94,10 @@ impl CertificateArguments {
                     format!("node `{}` did not install the certificates", node.name)
                 })?;
             }
-            Ok(successor.save(&directory)?)
-        };
-        // It also completes an earlier command that was interrupted.
-        run_step(&|_| Ok(()))?;
-        match self.action {
-            Action::Install => {}
-            Action::AddAuthority => run_step(&Certificates::add_authority)?,
-            Action::RemoveOldAuthorities => run_step(&Certificates::remove_old_authorities)?,
-            Action::Renew => {
-                if !Certificates::load(&directory)?.has_authority_key() {
-                    run_step(&Certificates::add_authority)?;
-                    print_line("Added an authority; clients need the new ca.pem")?;
-                }
-                run_step(&|certificates| {
-                    certificates
-                        .issue_certificate(Identity::Node, &cluster.manifest.list_hosts())?;
-                    certificates.issue_certificate(Identity::Client, &[])
-                })?;
-            }
+            successor.save(&directory)?;
+        }
+        if needs_authority {
+            print_line("Added an authority; clients need the new ca.pem")?;
         }
         print_line(format_args!(
             "{} use the files in {}",

@@ -1,9 +1,67 @@
 //! Refuses a planned operation that would take a replica group below its voting majority.
 
-use anyhow::{Result, ensure};
+use std::hash::{BuildHasher, RandomState};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
 
-use super::status::{NodeReport, is_same_group, list_problems};
-use super::summarize_items;
+use anyhow::{Result, ensure};
+use pavane_runtime::config::NodeEntry;
+use pavane_runtime::control::ControlRequest;
+
+use super::status::{NodeReport, StatusClient, is_same_group, list_problems};
+use super::{Cluster, summarize_items};
+
+/// The time for which an interrupted command blocks others. It exceeds the timeout of a renewal.
+const LOCK_TTL: Duration = Duration::from_secs(10);
+const LOCK_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Runs `action` with the maintenance locks of those `replicas` that answer. Any two majorities of a
+/// group intersect, so no other command stops a replica between a check and a stop in `action`.
+pub fn run_with_maintenance_locks(
+    cluster: &Cluster,
+    replicas: &[&NodeEntry],
+    timeout: Duration,
+    action: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let client = &StatusClient::new(cluster)?;
+    let holder_id = RandomState::new().hash_one(std::process::id());
+    let request_locks = move |nodes: &[&NodeEntry], ttl| {
+        client.send_requests(nodes, &ControlRequest::LockMaintenance { holder_id, ttl })
+    };
+    // In index order, which prevents a deadlock. Each attempt also renews the locks so far.
+    let find_locked_node = || -> Result<_> {
+        for node in replicas {
+            let response = request_locks(&[node], LOCK_TTL)?.remove(0);
+            if response.is_ok_and(|response| response.maintenance_holder_id != Some(holder_id)) {
+                return Ok(Some(node));
+            }
+        }
+        Ok(None)
+    };
+    let deadline = Instant::now() + timeout;
+    let result = std::thread::scope(|scope| {
+        while let Some(node) = find_locked_node()? {
+            ensure!(
+                Instant::now() < deadline,
+                "after {} s, another command still restarts a replica in the group of `{}`",
+                timeout.as_secs(),
+                node.name
+            );
+            std::thread::sleep(LOCK_RETRY_INTERVAL);
+        }
+        let (_stop_sender, stop_receiver) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            while stop_receiver.recv_timeout(LOCK_RENEWAL_INTERVAL)
+                == Err(RecvTimeoutError::Timeout)
+            {
+                _ = request_locks(replicas, LOCK_TTL);
+            }
+        });
+        action()
+    });
+    result.and(request_locks(replicas, Duration::ZERO).map(drop))
+}
 
 pub fn get_majority(replicas: &[NodeReport]) -> usize {
     replicas.len() / 2 + 1

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use pavane_runtime::config::NodeEntry;
 
-use super::majority::verify_majorities;
+use super::majority::{run_with_maintenance_locks, verify_majorities};
 use super::start::{Goal, spawn_nodes, wait_for_nodes};
 use super::status::{NodeReport, NodeState, StatusClient, list_problems};
 use super::survey::Survey;
@@ -38,8 +38,12 @@ pub fn restart_nodes(
     for node in nodes {
         verify_restart(&survey.reports, node).context("no node was stopped")?;
     }
+    let answering_nodes = cluster.list_answering_nodes(survey);
     for (index, node) in nodes.iter().enumerate() {
-        restart_node(cluster, node, timeout).with_context(|| {
+        let mut replicas = answering_nodes.clone();
+        replicas.retain(|replica| node.group.is_some() && replica.group == node.group);
+        let action = || restart_node(cluster, node, timeout);
+        run_with_maintenance_locks(cluster, &replicas, timeout, action).with_context(|| {
             let node_count = nodes.len();
             format!(
                 "the restart ends at `{}`, after {index} of {node_count} nodes",

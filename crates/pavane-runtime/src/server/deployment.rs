@@ -4,6 +4,7 @@
 //! receiver knows every member that a message names.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pavane_core::{Membership, NodeKind, System};
 
@@ -25,6 +26,8 @@ pub(super) struct Deployment {
     pub certificates: Option<Certificates>,
     /// The reason for which the node must exit.
     pub failure: Option<ConfigError>,
+    /// The last holder of the maintenance lock, and the uptime at which its lock expires.
+    maintenance_lock: (u64, Duration),
 }
 
 fn describe_replacement(successor: &NodeEntry) -> String {
@@ -84,6 +87,7 @@ impl Deployment {
             certificates: manifest.tls.then(load_certificates).transpose()?,
             manifest,
             failure: None,
+            maintenance_lock: Default::default(),
         })
     }
 
@@ -185,6 +189,11 @@ impl Server {
         Ok(())
     }
 
+    fn get_maintenance_holder_id(&self) -> Option<u64> {
+        let (holder_id, expiry_time) = self.deployment.maintenance_lock;
+        (self.now < expiry_time).then_some(holder_id)
+    }
+
     /// Runs the encoded [`ControlRequest`] in `json`, and returns the encoded response.
     pub(super) fn handle_control_request(&mut self, json: &[u8]) -> Result<Vec<u8>, String> {
         let mut storage_conflicts = Vec::new();
@@ -206,6 +215,11 @@ impl Server {
             ControlRequest::UpdatePlacement { placement, .. } => {
                 self.merge_placement(&placement)?
             }
+            ControlRequest::LockMaintenance { holder_id, ttl } => {
+                if self.get_maintenance_holder_id().unwrap_or(holder_id) == holder_id {
+                    self.deployment.maintenance_lock = (holder_id, self.now.saturating_add(ttl));
+                }
+            }
             ControlRequest::InstallCertificates(certificates) => {
                 self.install_certificates(certificates)?
             }
@@ -215,6 +229,7 @@ impl Server {
             build: self.deployment.build.clone(),
             has_incomplete_log: self.storage.is_incomplete(),
             storage_conflicts,
+            maintenance_holder_id: self.get_maintenance_holder_id(),
         };
         Ok(serde_json::to_vec(&description)
             .expect("a description has only string and integer keys"))

@@ -197,3 +197,43 @@ For upgrades, the old release and the new one each recovered a copy of the same 
   entries in another order, after the last position that the recording clients had seen. Entries that have no position at the kill can be ordered either way.
 - Three retries became `expired`, with an `outcome_window` of 65,536 under which the old release already refused a third to a half of all retries. The two that were
   inspected were conflicts. By reading, every shard of a transaction now looks for its outcome, and any shard's `expired` outranks a conflict.
+
+## Concurrent and interrupted commands
+
+A third model that wrote none of the store made mistakes on release builds of `58ef56c`, mostly with 2 shards × 3 on loopback and tmpfs.
+Three HTTP clients recorded puts and transactions. Afterwards every acknowledged key was read, the log was compared with the
+acknowledgements, and the last 30 commits were sent again. Each case ran once.
+
+| Mistake | Result | Fix |
+|---|---|---|
+| `restart` on four machines at once, with the fifth down | Two replicas stopped together, and the shard waited for the fifth machine | Maintenance locks |
+| `move` beside `restart`, with a replica down | The same | The same |
+| `restore` on two of three machines | Exit 0, and the store served the third machine's newer data | Needs a change of the log |
+| `restore` of a backup with truncated segments | Exit 0; the store then refused to serve | Checksums in `backup.json`, verified before anything is replaced |
+| `backup` after the nodes' files were deleted | Exit 0, with no data | Refused |
+| `backup`, `restore` or `accept-loss` with an outdated `tls/` | Exit 0, while the other machines served | A node that fails the handshake counts as running |
+| SIGTERM to `backup` | Every node stayed paused | The command resumes them first |
+| An expired `node.pem` | `certificates renew` refused, even with the cluster down | Without a running node, only the result is verified |
+| `replace` again, after one that had not started its nodes | Exit 0, no output, nothing started | It starts them |
+
+Checking the majority again just before a stop would only narrow the race: a dead host delays each status query by 3 s, so the other
+answers are that old. Each command therefore locks the group's replicas, in index order. The lock is volatile, but the stopped replica's
+peers are a majority, and keep it. It is renewed each second, so that a killed command blocks others for only 10 s.
+
+These lost nothing and gave no wrong answer:
+
+- Exchanged or duplicated node directories; a directory or `cluster.json` of another cluster; a stale manifest; a copy of the data directory.
+- Other shard or replica counts, misspelled parameters, and zero for each retention and checkpoint parameter.
+- Deleted or truncated segments on one replica at a time. A truncated shard without replicas was refused as behind the sequencer.
+- Killed or concurrent `init`, `up`, `restore` and `replace`; a file size limit during `backup`, `restore` and a node's writes.
+- Deleting every file of all running nodes. They went on acknowledging commits into unlinked files, and a rolling restart recovered
+  all 93. Exiting at that point would have lost them, so it is not done. A larger log would need a segment that is no longer open.
+- 56 malformed or borderline requests over HTTP and the command line, and 85 variants of topology and workload files.
+
+With `pids/` deleted, `down` prints "Stopped 0 nodes" and exits with 0 while the nodes run. That is not fixed.
+
+### The stuck `nominate_successor`
+
+Six restarts of 6 shards × 5 reproduced it, and the same for `recover`. Every such entry waited for "the message that starts" its part, and
+was gone after `abandon_timeout`. A vote may overtake the nomination, so the successor buffers one for which it has no frame. It cannot tell
+that from a vote that arrives after the majority has ended the frame. Nothing waits for the entry, so the status no longer lists it.

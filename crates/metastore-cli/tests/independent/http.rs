@@ -31,7 +31,9 @@ impl Stream for StreamOwned<ClientConnection, TcpStream> {
 pub fn load_tls_config(tls_directory: &Path) -> Arc<ClientConfig> {
     let load_certificate = |name| CertificateDer::from_pem_file(tls_directory.join(name)).unwrap();
     let mut roots = RootCertStore::empty();
-    roots.add(load_certificate("ca.pem")).unwrap();
+    for authority in CertificateDer::pem_file_iter(tls_directory.join("ca.pem")).unwrap() {
+        roots.add(authority.unwrap()).unwrap();
+    }
     let key = PrivateKeyDer::from_pem_file(tls_directory.join("client.key")).unwrap();
     #[allow(deprecated, reason = "the nodes use the same provider")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());

@@ -1,15 +1,18 @@
 //! Checks that an operator's mistake is refused or harmless.
 
 use std::fs;
+use std::io::Read;
 use std::net::TcpListener;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::client::Run;
 use crate::cluster::{Cluster, run_command};
 use crate::eviction::send_request;
+use crate::executables::PAVANE_PATH;
 use crate::settings::{Settings, get_test_directory};
 
 /// Commits a new `key`, and returns the item that a read of it must return.
@@ -37,11 +40,13 @@ fn check_mistake(make_mistake: impl FnOnce(&Cluster)) {
 /// Applies `actions` to two of five replicas at once, while a third is dead. If both stopped, the
 /// group would wait for the dead one.
 fn apply_concurrent_actions(cluster: &Cluster, actions: [&str; 2]) {
-    let dead_node = &cluster.nodes[4];
+    let mut followers = cluster.query_status(&["--wait"]);
+    followers.retain(|node| node.kind == "shard" && node.is_leader == Some(false));
+    let dead_node = &followers[2];
     cluster.apply_action("kill", [dead_node]);
     let listener = TcpListener::bind(dead_node.http_address).unwrap();
     listener.set_nonblocking(true).unwrap();
-    let mut children = Vec::from_iter(cluster.nodes.iter().zip(actions).map(|(node, action)| {
+    let mut children = Vec::from_iter(followers.iter().zip(actions).map(|(node, action)| {
         let mut command = cluster.create_command(action);
         command.arg(&node.name).stdout(Stdio::null());
         command.stderr(Stdio::piped()).spawn().unwrap()
@@ -69,6 +74,65 @@ fn apply_concurrent_actions(cluster: &Cluster, actions: [&str; 2]) {
 fn concurrent_commands_keep_the_voting_majority() {
     check_mistake(|cluster| {
         apply_concurrent_actions(cluster, ["restart", "restart"]);
+        cluster.apply_action("up", []);
+        apply_concurrent_actions(cluster, ["restart", "move"]);
+    });
+}
+
+#[track_caller]
+fn assert_refused(command: &mut Command, expected: &str) {
+    let output = command.output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.code() == Some(2) && stderr.contains(expected),
+        "{command:?} ended with {}: {stderr}",
+        output.status
+    );
+}
+
+#[test]
+fn interrupted_backup_resumes_the_nodes_and_unusable_backups_are_refused() {
+    check_mistake(|cluster| {
+        let get_path = |name: &str| cluster.get_directory().join(name);
+        let rename_path = |from, to| fs::rename(get_path(from), get_path(to)).unwrap();
+        let create_command = |action, backup_name| {
+            let mut command = cluster.create_command(action);
+            command.arg(get_path(backup_name)).stdout(Stdio::piped());
+            command
+        };
+        let mut child = create_command("backup", "interrupted").spawn().unwrap();
+        // The first output says that the nodes are paused.
+        child.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+        kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+        child.wait().unwrap();
+        let nodes = cluster.query_status(&[]);
+        assert!(nodes.iter().all(|node| node.state != "paused"));
+
+        // In another directory with other certificates, every handshake with a running node fails.
+        run_command(&mut create_command("backup", "backup"));
+        fs::create_dir(get_path("other")).unwrap();
+        fs::copy(get_path("cluster.json"), get_path("other/cluster.json")).unwrap();
+        let create_other_command = |action| {
+            let mut command = Command::new(&*PAVANE_PATH);
+            command
+                .args(["cluster", action, "--data-dir"])
+                .arg(get_path("other"));
+            command
+        };
+        run_command(&mut create_other_command("init"));
+        assert_refused(&mut create_other_command("accept-loss"), "is running");
+
+        cluster.apply_action("down", []);
+        rename_path("nodes", "unmounted");
+        fs::create_dir_all(get_path("nodes/shard-0-0")).unwrap();
+        assert_refused(&mut create_command("backup", "empty"), "is missing from");
+        fs::remove_dir_all(get_path("nodes")).unwrap();
+        rename_path("unmounted", "nodes");
+
+        run_command(&mut create_command("restore", "backup"));
+        fs::write(get_path("backup/nodes/shard-0-0/000000000000.wal"), []).unwrap();
+        assert_refused(&mut create_command("restore", "backup"), "checksum");
+        cluster.apply_action("up", []);
     });
 }
 
@@ -78,7 +142,7 @@ fn certificate_that_no_longer_verifies_is_renewed() {
         cluster.apply_action("down", []);
         // As with an expired certificate of an external authority, ca.pem does not accept node.pem.
         let directory = cluster.get_directory().join("tls");
-        fs::remove_file(directory.join("ca.key")).unwrap();
+        fs::rename(directory.join("ca.key"), directory.join("node.key")).unwrap();
         fs::copy(directory.join("ca.pem"), directory.join("node.pem")).unwrap();
         run_command(cluster.create_command("certificates").arg("renew"));
         cluster.apply_action("up", []);

@@ -8,8 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use pavane_runtime::config::{ClusterDirectory, Manifest, NodeEntry, RestoreMarker};
 use serde::{Deserialize, Serialize};
 
-use super::directory_copy::{DirectoryCopy, sync_path};
-use super::status::{NodeState, StatusClient};
+use super::directory_copy::{Checksums, DirectoryCopy, compute_checksums, sync_path};
+use super::status::{NodeReport, StatusClient};
 use super::{Cluster, signal};
 use crate::files::{create_private_directory, lock_directory, read_bytes, update_file};
 use crate::output::{format_count, print_line};
@@ -17,6 +17,8 @@ use crate::output::{format_count, print_line};
 const FORMAT_VERSION: u32 = 1;
 /// Written last, so that an interrupted backup has none.
 const INDEX_NAME: &str = "backup.json";
+/// Every write-ahead log has this file.
+const LOG_MANIFEST_NAME: &str = "manifest";
 const STAGING_NAME: &str = "restoring";
 /// What a machine needs besides the manifest and its nodes' directories.
 const INSTALLED_DIRECTORIES: [&str; 2] = ["bin", "tls"];
@@ -28,6 +30,9 @@ struct BackupIndex {
     time_ms: u64,
     node_names: Vec<String>,
     manifest: serde_json::Value,
+    /// Those of the nodes' files. A backup of release 0.3.0 has none.
+    #[serde(default)]
+    checksums: Checksums,
 }
 
 fn get_unix_time_ms() -> Result<u64> {
@@ -41,10 +46,33 @@ fn find_other_running_node(cluster: &Cluster) -> Result<Option<&NodeEntry>> {
         nodes.extend(cluster.find_process(node)?.is_none().then_some(node));
     }
     let reports = StatusClient::new(cluster)?.query_nodes(&nodes)?;
-    let index = reports
-        .iter()
-        .position(|report| matches!(report.state, NodeState::Serving | NodeState::Running));
+    let index = reports.iter().position(NodeReport::is_active);
     Ok(index.map(|index| nodes[index]))
+}
+
+/// Fails if every node of a group that has stored data here lacks its log in `backup`.
+fn verify_stored_data(cluster: &Cluster, backup: &ClusterDirectory) -> Result<()> {
+    for replicas in cluster.manifest.list_groups() {
+        let has_log = |node: &NodeEntry| {
+            let directory = backup.get_node_directory(&node.name);
+            directory.join(LOG_MANIFEST_NAME).exists()
+        };
+        if replicas.iter().any(has_log) {
+            continue;
+        }
+        for node in replicas.iter().filter(|node| node.is_local()) {
+            let path = cluster.directory.get_node_directory(&node.name);
+            // A moved node leaves its marker behind.
+            let is_hosted = path.exists() || cluster.find_process(node)?.is_some();
+            ensure!(
+                !is_hosted || cluster.directory.load_storage_marker(&node.name)?.is_none(),
+                "the stored data of node `{}` is missing from {}",
+                node.name,
+                path.display()
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Copies the directories of this machine's nodes as they are at one instant.
@@ -90,11 +118,12 @@ pub fn create_backup(cluster: &Cluster, backup_path: &Path) -> Result<()> {
     let running: Vec<_> = running.into_iter().map(|(node, _)| node).collect();
     let pause_start = Instant::now();
     if !running.is_empty() {
-        let result = signal::pause_nodes(cluster, &running)
-            .and_then(|()| copies.iter_mut().try_for_each(DirectoryCopy::update_files));
-        result.and(signal::resume_nodes(cluster, &running))?;
+        let update_copies = || copies.iter_mut().try_for_each(DirectoryCopy::update_files);
+        signal::run_while_paused(cluster, &running, update_copies)?;
     }
     let pause_duration = pause_start.elapsed();
+    verify_stored_data(cluster, &backup)?;
+    let checksums = compute_checksums(&copies, backup_path)?;
 
     for name in INSTALLED_DIRECTORIES {
         copies.extend(DirectoryCopy::create(
@@ -108,6 +137,7 @@ pub fn create_backup(cluster: &Cluster, backup_path: &Path) -> Result<()> {
         version: FORMAT_VERSION,
         time_ms: get_unix_time_ms()?,
         node_names,
+        checksums,
         manifest: serde_json::from_slice(&read_bytes(&cluster.directory.get_manifest_path())?)?,
     };
     let index_path = backup_path.join(INDEX_NAME);
@@ -241,12 +271,13 @@ pub fn restore_backup(directory: ClusterDirectory, backup_path: &Path) -> Result
         accepts_loss: false,
     };
     let backup = ClusterDirectory::new(backup_path);
+    let mut copies = Vec::new();
     for name in &index.node_names {
         ensure!(
             cluster.manifest.find_node(name).is_some(),
             "the backup lists the unknown node `{name}`"
         );
-        DirectoryCopy::create(
+        let copy = DirectoryCopy::create(
             backup.get_node_directory(name),
             staging.get_node_directory(name),
         )?
@@ -255,8 +286,19 @@ pub fn restore_backup(directory: ClusterDirectory, backup_path: &Path) -> Result
                 "{} lacks the directory of node `{name}`",
                 backup_path.display()
             )
-        })?
-        .sync_files()?;
+        })?;
+        copy.sync_files()?;
+        copies.push(copy);
+    }
+    let checksums = compute_checksums(&copies, staging.get_root())?;
+    for (path, expected) in &index.checksums {
+        ensure!(
+            checksums.get(path) == Some(expected),
+            "nothing was restored: {} is missing or fails its checksum",
+            backup_path.join(path).display()
+        );
+    }
+    for name in &index.node_names {
         staging.save_restore_marker(name, marker)?;
     }
 

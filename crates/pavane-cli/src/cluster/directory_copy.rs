@@ -2,17 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
-use std::io;
+use std::io::{self, BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::files::create_private_directory;
 
 /// A write in progress has already set its file's time. A file that is this close to the newest one
 /// of its directory is therefore copied again, even if its time stays the same.
 const RECENT_SECONDS: i64 = 5;
+
+pub type Checksums = BTreeMap<PathBuf, String>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct FileVersion {
@@ -57,6 +60,30 @@ fn list_files(directory: &Path) -> io::Result<BTreeMap<PathBuf, FileVersion>> {
         files.extend(metadata.map(|metadata| (entry.file_name().into(), metadata.into())));
     }
     Ok(files)
+}
+
+fn compute_checksum(path: &Path) -> io::Result<String> {
+    let mut reader = BufReader::with_capacity(256 << 10, File::open(path)?);
+    let mut hasher = Xxh3Default::new();
+    while !reader.fill_buf()?.is_empty() {
+        hasher.update(reader.buffer());
+        reader.consume(reader.buffer().len());
+    }
+    Ok(format!("{:016x}", hasher.digest()))
+}
+
+/// Returns the XXH3 hash of each file of `copies`, by its path relative to `root`.
+pub fn compute_checksums(copies: &[DirectoryCopy], root: &Path) -> Result<Checksums> {
+    let mut checksums = Checksums::new();
+    for DirectoryCopy { destination, .. } in copies {
+        for name in list_files(destination)?.keys() {
+            let path = destination.join(name);
+            let checksum = compute_checksum(&path)
+                .with_context(|| format!("cannot read {}", path.display()))?;
+            checksums.insert(path.strip_prefix(root)?.to_owned(), checksum);
+        }
+    }
+    Ok(checksums)
 }
 
 pub fn sync_path(path: &Path) -> Result<()> {

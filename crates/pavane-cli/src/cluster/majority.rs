@@ -1,5 +1,6 @@
 //! Refuses a planned operation that would take a replica group below its voting majority.
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -9,6 +10,7 @@ use pavane_runtime::config::NodeEntry;
 use pavane_runtime::control::ControlRequest;
 
 use super::status::{NodeReport, StatusClient, is_same_group, list_problems};
+use super::survey::Survey;
 use super::{Cluster, summarize_items};
 
 /// The time for which an interrupted command blocks others. It exceeds the timeout of a renewal.
@@ -16,14 +18,23 @@ const LOCK_TTL: Duration = Duration::from_secs(10);
 const LOCK_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Runs `action` with the maintenance locks of those `replicas` that answer. Any two majorities of a
-/// group intersect, so no other command stops a replica between a check and a stop in `action`.
-pub fn run_with_maintenance_locks(
+/// Runs `action` with the maintenance locks of the answering replicas in the groups of `nodes`. Two
+/// majorities intersect, so no other command stops a replica between a check and a stop in `action`.
+pub fn run_with_maintenance_locks<T>(
     cluster: &Cluster,
-    replicas: &[&NodeEntry],
+    survey: &Survey,
+    nodes: &[&NodeEntry],
     timeout: Duration,
-    action: impl FnOnce() -> Result<()>,
-) -> Result<()> {
+    action: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    let groups = BTreeSet::from_iter(nodes.iter().filter_map(|node| node.group.as_ref()));
+    let mut replicas = cluster.list_answering_nodes(survey);
+    replicas.retain(|node| {
+        node.group
+            .as_ref()
+            .is_some_and(|group| groups.contains(group))
+    });
+    let replicas = &replicas[..];
     let client = &StatusClient::new(cluster)?;
     let holder_id = RandomState::new().hash_one(std::process::id());
     let request_locks = move |nodes: &[&NodeEntry], ttl| {
@@ -44,7 +55,7 @@ pub fn run_with_maintenance_locks(
         while let Some(node) = find_locked_node()? {
             ensure!(
                 Instant::now() < deadline,
-                "after {} s, another command still restarts a replica in the group of `{}`",
+                "after {} s, another command still restarts or moves a replica in the group of `{}`",
                 timeout.as_secs(),
                 node.name
             );
@@ -60,7 +71,8 @@ pub fn run_with_maintenance_locks(
         });
         action()
     });
-    result.and(request_locks(replicas, Duration::ZERO).map(drop))
+    _ = request_locks(replicas, Duration::ZERO);
+    result
 }
 
 pub fn get_majority(replicas: &[NodeReport]) -> usize {

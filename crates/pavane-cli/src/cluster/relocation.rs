@@ -8,7 +8,7 @@ use pavane_runtime::config::{Manifest, NodeEntry};
 use pavane_runtime::control::{ControlRequest, Placement};
 
 use super::builds::Build;
-use super::majority::{get_majority, verify_majorities};
+use super::majority::{get_majority, run_with_maintenance_locks, verify_majorities};
 use super::start::{Goal, start_nodes};
 use super::status::{NodeReport, StatusClient, is_same_group};
 use super::survey::Survey;
@@ -169,10 +169,39 @@ impl MoveArguments {
     /// Moves the nodes that `select_nodes` returns, and starts those whose new machine is this host.
     pub(super) fn move_nodes(
         &self,
-        select_nodes: impl FnOnce(&Cluster) -> Result<Vec<&NodeEntry>>,
+        select_nodes: impl Fn(&Cluster) -> Result<Vec<&NodeEntry>>,
     ) -> Result<()> {
-        let mut cluster = self.directory.open_cluster()?;
-        let lock = lock_directory(cluster.directory.get_root())?;
+        let (mut cluster, timeout) = (self.directory.open_cluster()?, self.timeout.get_duration());
+        let survey = Survey::run(&mut cluster)?;
+        let nodes = select_nodes(&cluster)?;
+        if nodes.is_empty() {
+            return self.complete_earlier_move(&cluster, &survey);
+        }
+        let record_move = || self.record_move(cluster.clone(), &select_nodes);
+        let (cluster, names, goal) =
+            run_with_maintenance_locks(&cluster, &survey, &nodes, timeout, record_move)?;
+        self.start_successors(&cluster, &names, goal, timeout)
+    }
+
+    /// Starts the nodes that an interrupted `replace` has moved.
+    fn complete_earlier_move(&self, cluster: &Cluster, survey: &Survey) -> Result<()> {
+        print_line("The machine has no node to move")?;
+        let mut names = Vec::new();
+        for (node, report) in cluster.manifest.nodes.iter().zip(&survey.reports) {
+            let is_moved = node.generation > 0 && node.machine == self.to;
+            let is_stopped = !report.has_answered() && cluster.find_process(node)?.is_none();
+            names.extend((is_moved && is_stopped).then(|| node.name.clone()));
+        }
+        self.start_successors(cluster, &names, Goal::Voting, self.timeout.get_duration())
+    }
+
+    /// Returns the cluster with the new placement, the moved nodes, and the state that they will reach.
+    fn record_move(
+        &self,
+        mut cluster: Cluster,
+        select_nodes: impl Fn(&Cluster) -> Result<Vec<&NodeEntry>>,
+    ) -> Result<(Cluster, Vec<String>, Goal)> {
+        let _lock = lock_directory(cluster.directory.get_root())?;
         let survey = Survey::run(&mut cluster)?;
         survey.verify_agreement()?;
         let names: BTreeSet<_> = select_nodes(&cluster)?
@@ -199,13 +228,7 @@ impl MoveArguments {
         publish_placement(&cluster, &survey, manifest.get_placement())?;
         cluster.manifest = manifest;
         cluster.save_placement()?;
-        drop(lock);
-        self.start_successors(
-            &cluster,
-            &Vec::from_iter(names),
-            goal,
-            self.timeout.get_duration(),
-        )
+        Ok((cluster, Vec::from_iter(names), goal))
     }
 
     fn start_successors(

@@ -38,18 +38,17 @@ pub fn restart_nodes(
     for node in nodes {
         verify_restart(&survey.reports, node).context("no node was stopped")?;
     }
-    let answering_nodes = cluster.list_answering_nodes(survey);
     for (index, node) in nodes.iter().enumerate() {
-        let mut replicas = answering_nodes.clone();
-        replicas.retain(|replica| node.group.is_some() && replica.group == node.group);
         let action = || restart_node(cluster, node, timeout);
-        run_with_maintenance_locks(cluster, &replicas, timeout, action).with_context(|| {
-            let node_count = nodes.len();
-            format!(
-                "the restart ends at `{}`, after {index} of {node_count} nodes",
-                node.name
-            )
-        })?;
+        run_with_maintenance_locks(cluster, survey, &[node], timeout, action).with_context(
+            || {
+                let node_count = nodes.len();
+                format!(
+                    "the restart ends at `{}`, after {index} of {node_count} nodes",
+                    node.name
+                )
+            },
+        )?;
         print_line(format_args!("Restarted {}", node.name))?;
     }
     Ok(())

@@ -1,10 +1,14 @@
 //! Stops, kills, pauses and resumes nodes.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use pavane_runtime::config::NodeEntry;
 use rustix::process::Signal;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::flag;
 
 use super::Cluster;
 use super::process::Process;
@@ -132,10 +136,38 @@ pub fn pause_nodes(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
 }
 
 pub fn resume_nodes(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
-    let running = require_running_nodes(cluster, nodes)?;
-    signal_all(&running, Signal::CONT)?;
+    resume_all(&require_running_nodes(cluster, nodes)?)
+}
+
+fn resume_all(running: &[RunningNode]) -> Result<()> {
+    signal_all(running, Signal::CONT)?;
     print_line(format_args!(
         "Resumed {}",
         format_count(running.len(), "node")
     ))
+}
+
+/// Runs `action` while `nodes` are paused. A signal ends this process only after they are resumed.
+pub fn run_while_paused(
+    cluster: &Cluster,
+    nodes: &[&NodeEntry],
+    action: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let [is_resumed, is_interrupted] = [false; 2].map(AtomicBool::new).map(Arc::new);
+    // SIGHUP has no effect from here on, since `nohup` may have started the command.
+    flag::register(SIGHUP, Arc::default())?;
+    for signal in [SIGINT, SIGTERM] {
+        flag::register(signal, is_interrupted.clone())?;
+        flag::register_conditional_default(signal, is_resumed.clone())?;
+    }
+    let result = pause_nodes(cluster, nodes).and_then(|()| action());
+    // A node that has exited meanwhile must not keep the others paused.
+    let resumed =
+        list_running_nodes(cluster, nodes.iter().copied()).and_then(|running| resume_all(&running));
+    is_resumed.store(true, Ordering::SeqCst);
+    ensure!(
+        !is_interrupted.load(Ordering::SeqCst),
+        "interrupted by a signal"
+    );
+    result.and(resumed)
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use pavane_runtime::SuspendedInstance;
-use pavane_runtime::client::{ClientConfig, NodeStatus, StuckInstance, query_status};
+use pavane_runtime::client::{ClientConfig, ClientError, NodeStatus, StuckInstance, query_status};
 use pavane_runtime::config::NodeEntry;
 use pavane_runtime::control::{ControlClient, ControlRequest, NodeDescription};
 use serde::Serialize;
@@ -54,6 +54,9 @@ pub struct NodeReport {
     /// The hashes of the build and of the placement, if the node has answered.
     #[serde(skip)]
     pub deployment_hashes: Option<[String; 2]>,
+    /// Whether a process answered, and either side refused the other's certificate.
+    #[serde(skip)]
+    has_tls_error: bool,
 }
 
 impl NodeReport {
@@ -79,6 +82,7 @@ impl NodeReport {
             suspended_instances: Vec::new(),
             gauges: BTreeMap::new(),
             deployment_hashes: None,
+            has_tls_error: false,
         }
     }
 
@@ -105,6 +109,11 @@ impl NodeReport {
 
     pub fn has_answered(&self) -> bool {
         matches!(self.state, NodeState::Serving | NodeState::Running)
+    }
+
+    /// Whether the process runs and is not paused, even if this command cannot query it.
+    pub fn is_active(&self) -> bool {
+        self.has_answered() || self.has_tls_error || self.has_other_wire_version()
     }
 
     /// A node whose roles report no voting status counts while it answers.
@@ -211,10 +220,15 @@ impl<'a> StatusClient<'a> {
                 .transpose()?
             {
                 Some(Ok(status)) => report.apply_status(status),
-                Some(Err(error)) if report.state == NodeState::Unreachable => {
-                    report.problem = Some(error.to_string())
+                Some(Err(error)) => {
+                    // tokio-rustls reports every TLS error with this kind.
+                    report.has_tls_error = matches!(&error, ClientError::Connect { error, .. }
+                        if error.kind() == std::io::ErrorKind::InvalidData);
+                    if report.state == NodeState::Unreachable {
+                        report.problem = Some(error.to_string())
+                    }
                 }
-                _ => {}
+                None => {}
             }
             reports.push(report);
         }

@@ -76,13 +76,15 @@ impl Server {
         }
     }
 
-    /// A sleeping frame is not stuck, and the parent of a stuck frame would repeat its child.
+    /// A sleeping frame is not stuck, and the parent of a stuck frame would repeat its child. A volatile
+    /// entry without a frame only buffers messages, such as a vote that arrives after the majority.
     fn list_stuck_instances(&self) -> Vec<StuckInstance> {
         let mut instances = BTreeMap::new();
         for status in self
             .node
             .list_blocked_frames(STUCK_SECONDS)
             .filter(|status| matches!(status.wait, Wait::Message | Wait::Condition))
+            .filter(|status| status.frame.is_some() || status.id.is_durable())
         {
             let own_members = [
                 Member::from_node(self.node_index),

@@ -69,6 +69,11 @@ fn list_bounds(
     if machine.get_layout().requires_progress {
         bounds.push(("fair schedules per state", 1));
     }
+    if !machine.has_losses() && !machine.get_layout().checks_quiescence {
+        bounds.push(("lost responses", 0));
+    }
+    // Only a repetition finds nondeterminism that no instrumentation sees, such as a raw system call.
+    bounds.push(("repetitions of a step", 1));
     let create_report = |(name, limit): (&str, u16)| BoundReport {
         name: name.into(),
         limit,
@@ -112,6 +117,8 @@ impl Checker {
             let variant = Scenario {
                 variant_index: variant_count + 1,
                 variant_state_limit: (!is_required && !is_sampled).then_some(TRANSITION_BUDGET),
+                // Random schedules must not add a property that the scenario has given up.
+                allows_deadlock: scenario.allows_deadlock || !finding.report.has_checked_quiescence,
                 ..scenario.clone()
             };
             let mut arguments = arguments.clone();

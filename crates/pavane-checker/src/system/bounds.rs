@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 
 use pavane_core::{TimingReads, TimingSample};
 
+use super::SystemMachine;
 use super::join_laws::TRIPLE_VALUE_LIMIT;
 use super::timing::COMBINATION_LIMIT;
 
@@ -82,5 +83,12 @@ impl AppliedBounds {
         Bound::ALL
             .into_iter()
             .filter(|&bound| self.has_bound(bound))
+    }
+}
+
+impl SystemMachine {
+    /// Whether the scenario lets a message, request or response be lost.
+    pub(crate) fn has_losses(&self) -> bool {
+        self.plan.has_losses
     }
 }

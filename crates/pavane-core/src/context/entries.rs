@@ -85,10 +85,11 @@ impl Context<'_> {
 
     /// Returns the answer of the simulated log. The checker tries each length.
     fn take_simulated_entries(&mut self) -> Option<Vec<Bytes>> {
-        let is_supplied = self.has_supplied_entries();
         let reads = &mut self.environment.entry_reads;
         let range = reads.simulated_log.as_ref()?.get_range();
-        let index = (reads.requested_index.take_if(|_| is_supplied))
+        let index = reads
+            .requested_index
+            .take()
             .filter(|index| range.contains(index))?;
         let omitted_count =
             (self.environment).read_hint(Hint::SuppliedEntryCount, range.end - index + 1)?;

@@ -76,8 +76,8 @@ pub use role::{
     RoleState,
 };
 pub use schema::{
-    OpaqueType, RoleSchema, Schema, SchemaHash, SchemaHasher, StorageConflict, StorageDescription,
-    TypeProbe, convert_stored,
+    LegacyDifference, OpaqueType, RoleSchema, Schema, SchemaHash, SchemaHasher, StorageConflict,
+    StorageDescription, TypeProbe, convert_stored,
 };
 pub use settings::DEFAULT_MAILBOX_LIMIT;
 pub use signal::{Condition, Signal};

@@ -277,11 +277,19 @@ impl PartInfo {
         self.procedure.get_wire_id(self.id)
     }
 
-    /// Lists the ids that the part accepts. Version 0.1.0 stored and sent [`Self::id`], and 0.2.0
-    /// added the schema.
-    pub fn list_accepted_ids(&self) -> [PartId; 3] {
-        let (wire_id, schema) = (self.get_wire_id(), self.procedure.schema.get());
-        [wire_id, self.id.add_schema(schema), self.id]
+    /// Lists the ids that the part accepts. Version 0.1.0 stored and sent [`Self::id`], 0.2.0 added
+    /// the schema, 0.3.0 the fingerprint, and 0.4.0 the samples of types without a schema.
+    pub fn list_accepted_ids(&self) -> [PartId; 4] {
+        let (schema, fingerprint) = (
+            self.procedure.schema.get_hashes().1,
+            self.procedure.fingerprint,
+        );
+        [
+            self.get_wire_id(),
+            self.id.add_schema(schema ^ fingerprint),
+            self.id.add_schema(schema),
+            self.id,
+        ]
     }
 }
 

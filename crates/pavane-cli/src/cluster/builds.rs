@@ -12,6 +12,7 @@ use pavane_runtime::control::{BuildDescription, StorageConflict};
 use super::survey::Survey;
 use super::{Cluster, summarize_items};
 use crate::files::{copy_executable, lock_directory, read_bytes, update_file};
+use crate::legacy_build::verify_legacy_upgrade;
 use crate::output::print_line;
 
 /// The file beside the executables that holds their hashes once a rollout of them has completed.
@@ -85,6 +86,13 @@ impl Build {
     /// Fails unless nodes of this build, with the parameters of `cluster`, can replace the running ones
     /// one at a time.
     pub fn verify_compatibility(&self, cluster: &Cluster, survey: &Survey) -> Result<()> {
+        let installed = cluster.inspect_build();
+        for kind in self.descriptions.keys() {
+            let old_path = installed.directory.join(kind);
+            if old_path.exists() && !installed.descriptions.contains_key(kind) {
+                verify_legacy_upgrade(&old_path, &self.directory.join(kind))?;
+            }
+        }
         // A cluster that is mixed already needs restarts to become uniform.
         if !survey.incompatibilities.is_empty() {
             return Ok(());

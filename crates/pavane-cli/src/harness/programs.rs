@@ -11,6 +11,7 @@ use super::determinism::check_determinism;
 use super::hidden_state::check_hidden_state;
 use super::{Artifacts, Harness, INSPECTED_UNIT_COUNT, Overlay};
 use crate::files::copy_executable;
+use crate::legacy_build::CRATE_LIST_PREFIX;
 use crate::project::Projection;
 use crate::workspace::ProtocolPackage;
 
@@ -85,9 +86,12 @@ pub fn build_nodes(
         "the choreography of package `{}` has no `node` item",
         package.name
     );
+    let compared_crates = harness.user_crates.select_compared_crates();
+    let crate_list = compared_crates.list_crate_names(true).join(",");
     let create_source = |kind: &String| {
         let call = format!(
-            "pavane::runtime::run_main(protocol::describe_system(), protocol::nodes::r#{kind}())"
+            "std::hint::black_box(\"{CRATE_LIST_PREFIX}{crate_list};\");\n    \
+             pavane::runtime::run_main(protocol::describe_system(), protocol::nodes::r#{kind}())"
         );
         (format!("node-{kind}"), format_main(&call) + ALLOCATOR)
     };
@@ -101,6 +105,9 @@ pub fn build_nodes(
     for kind in kinds {
         let path = output_directory.join(&kind);
         copy_executable(&built_paths[&format!("node-{kind}")], &path)?;
+        if let Some(time) = compared_crates.find_source_time()? {
+            std::fs::File::open(&path)?.set_modified(time)?;
+        }
         paths.insert(kind, path);
     }
     Ok(paths)

@@ -1,5 +1,7 @@
 //! Real nodes open, migrate or refuse the data of a build with other types.
 
+use std::os::unix::fs::PermissionsExt;
+
 use serde_json::json;
 
 use crate::resumption::wait_until;
@@ -19,11 +21,21 @@ fn a_changed_durable_struct_opens_correctly_or_is_refused() {
     project.run_pavane(UP, 0);
     project.call_node("primary-0", "write", &json!({ "value": 7 }));
 
-    redeploy(
+    // Like those of 0.1.0 and 0.2.0, this executable cannot describe itself.
+    project.run_pavane("cluster down --data-dir data", 0);
+    let installed_path = project.directory.join("data/bin/primary");
+    let set_mode =
+        |mode| fs::set_permissions(&installed_path, PermissionsExt::from_mode(mode)).unwrap();
+    set_mode(0o600);
+    let output = redeploy(
         "version: u64,\n    pub value: u64,",
         "value: u64,\n    pub version: u64,",
-        0,
+        2,
     );
+    assert_contains(&output.stderr, "stored type `stored_types::Versioned`");
+
+    set_mode(0o700);
+    project.run_pavane(UP, 0);
     assert_eq!(read_register(), json!({ "version": 1, "value": 7 }));
 
     project.replace_text(

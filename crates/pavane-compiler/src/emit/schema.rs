@@ -71,7 +71,7 @@ fn emit_type(ty: &Type) -> TokenStream {
     }
 }
 
-/// Like [`emit_type`], for a type that may be stored.
+/// Like [`emit_type`], with the decoders that conversions and samples need.
 fn emit_stored_type(ty: &Type) -> TokenStream {
     [emit_decoders(ty), emit_type(ty)].into_iter().collect()
 }
@@ -283,7 +283,7 @@ fn emit_closure(statements: TokenStream) -> TokenStream {
 pub(super) fn emit_schema_hash<'a>(types: impl Iterator<Item = &'a Type>) -> TokenStream {
     let closure = emit_closure(
         types
-            .flat_map(|ty| [emit_assertions(ty), emit_type(ty)])
+            .flat_map(|ty| [emit_assertions(ty), emit_stored_type(ty)])
             .collect(),
     );
     code!(::pavane::__private::SchemaHash::new(#closure))

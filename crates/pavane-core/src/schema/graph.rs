@@ -1,5 +1,6 @@
 //! The structure of a type as a graph, in which a recursive type is a cycle.
 
+use super::samples::{SampleInput, describe_zeros, hash_samples};
 use crate::codec::create_error;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,8 +11,11 @@ pub(crate) type Decoder = fn(&mut &[u8], Option<&mut String>) -> io::Result<()>;
 /// Appends the encoding of a value, given that of its previous type.
 pub(crate) type Migrator = fn(&[u8], &mut Vec<u8>) -> io::Result<()>;
 
-/// The number of zero bytes from which a sample is decoded.
-const SAMPLE_BYTES: usize = 1024;
+/// Returns the `Debug` text of the value that the input begins with.
+pub(crate) type Sampler = fn(&mut SampleInput) -> io::Result<String>;
+
+/// Precedes the hash of all samples in the detail of an opaque type. Version 0.3.0 stored no hash.
+const HASH_SEPARATOR: &str = ", with sample hash ";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Kind {
@@ -58,13 +62,23 @@ impl TypeNode {
     }
 }
 
+fn strip_hash(detail: &str) -> &str {
+    detail
+        .rsplit_once(HASH_SEPARATOR)
+        .map_or(detail, |pair| pair.0)
+}
+
+fn is_same_detail(stored: &str, current: &str) -> bool {
+    stored == current || stored == strip_hash(current)
+}
+
 /// The types of a build, or the stored type of one field. The root of the latter is node 0.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct TypeGraph {
     pub nodes: Vec<TypeNode>,
     /// By [`Code::rust_name`].
     #[borsh(skip)]
-    pub decoders: BTreeMap<&'static str, Decoder>,
+    pub decoders: BTreeMap<&'static str, (Decoder, Sampler)>,
 }
 
 impl TypeGraph {
@@ -93,6 +107,8 @@ impl TypeGraph {
             let mut node = self.nodes[source].clone();
             let code = std::mem::take(&mut node.code);
             if is_original {
+                // Version 0.3.0 stored a hash of this form.
+                node.detail.truncate(strip_hash(&node.detail).len());
                 (node.children).retain(|&child| self.nodes[child].code.encode_default.is_none());
                 node.name = code.previous_name.map_or(node.name, str::to_owned);
                 if node.is_definition() {
@@ -121,20 +137,23 @@ impl TypeGraph {
     }
 
     pub fn find_decoder(&self, index: usize) -> Option<Decoder> {
-        self.decoders.get(self.nodes[index].code.rust_name).copied()
+        Some(self.decoders.get(self.nodes[index].code.rust_name)?.0)
     }
 
-    /// Returns the `Debug` text and the length of the value that zeros decode as. That shows the
-    /// names, order and total size of the fields of a type without a `Schema`.
+    pub fn find_sampler(&self, index: usize) -> Option<Sampler> {
+        Some(self.decoders.get(self.nodes[index].code.rust_name)?.1)
+    }
+
+    /// Returns the detail that the type at `index` has without a `Schema`, or an empty text.
     pub fn create_sample(&self, index: usize) -> String {
-        let (mut input, mut text) = ([0; SAMPLE_BYTES].as_slice(), String::new());
-        match self
-            .find_decoder(index)
-            .map(|decode| decode(&mut input, Some(&mut text)))
-        {
-            Some(Ok(())) => format!("{text} in {} bytes", SAMPLE_BYTES - input.len()),
-            _ => String::new(),
-        }
+        self.find_sampler(index)
+            .map_or_else(String::new, |sampler| {
+                format!(
+                    "{}{HASH_SEPARATOR}{:016x}",
+                    describe_zeros(sampler),
+                    hash_samples(sampler)
+                )
+            })
     }
 
     /// Returns the name of the type at `index` and of its arguments, for messages.
@@ -179,9 +198,14 @@ impl TypeGraph {
                     };
                     has_same_shape
                         && !old.detail.is_empty()
-                        && old.detail == self.create_sample(pair.1)
+                        && is_same_detail(&old.detail, &self.create_sample(pair.1))
                 }
-                _ if old.kind != new.kind || old.detail != new.detail || !has_same_arity => false,
+                _ if old.kind != new.kind
+                    || !is_same_detail(&old.detail, &new.detail)
+                    || !has_same_arity =>
+                {
+                    false
+                }
                 Kind::Struct | Kind::Enum => !self.is_exchanged(stored, pair.0, pair.1),
                 _ => old.name == new.name,
             };

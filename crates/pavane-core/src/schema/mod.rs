@@ -6,9 +6,12 @@
 
 mod conversion;
 mod graph;
+mod legacy;
 mod role;
+mod samples;
 
 pub use conversion::{Conversion, convert_stored};
+pub use legacy::LegacyDifference;
 pub(crate) use role::{Mismatch, RetiredValue, StoredTypes};
 pub use role::{RoleSchema, StorageConflict, StorageDescription};
 
@@ -22,8 +25,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A type whose encoding has a known structure. `#[pavane::data]` derives it.
 ///
-/// A type without it counts by its spelling and its type arguments. Implement it for a type with a
-/// hand-written encoding, and change the text that it adds whenever that encoding changes.
+/// A type without it counts by its spelling, its type arguments and samples of its values. Implement it for a
+/// type with a hand-written encoding, and change the text that it adds whenever that encoding changes.
 pub trait Schema {
     /// Adds everything that determines the meaning of the encoded bytes to `hasher`.
     fn describe_schema(hasher: &mut SchemaHasher);
@@ -33,6 +36,8 @@ pub trait Schema {
 #[derive(Debug, Default)]
 pub struct SchemaHasher {
     hash: u64,
+    /// A hash of the samples of the types without a schema, or 0 if there are none.
+    sample_hash: u64,
     /// The Rust name and the node of each visited definition. The names depend on the version of
     /// rustc, so only their indices are hashed.
     definitions: Vec<(&'static str, usize)>,
@@ -155,6 +160,9 @@ impl SchemaHasher {
         self.graph.nodes[index].code.rust_name = std::any::type_name::<T>();
         if self.is_for_storage {
             self.graph.nodes[index].detail = self.graph.create_sample(index);
+        } else if let Some(sampler) = self.graph.find_sampler(index) {
+            let bytes = samples::hash_samples(sampler).to_le_bytes();
+            self.sample_hash = xxh3_64_with_seed(&bytes, self.sample_hash);
         }
     }
 
@@ -218,7 +226,7 @@ fn decode_type<T: Data>(input: &mut &[u8], text: Option<&mut String>) -> io::Res
 #[derive(Debug)]
 pub struct SchemaHash {
     describe: fn(&mut SchemaHasher),
-    hash: OnceLock<u64>,
+    hash: OnceLock<(u64, u64)>,
 }
 
 impl SchemaHash {
@@ -233,10 +241,16 @@ impl SchemaHash {
     /// Returns the hash.
     #[inline]
     pub fn get(&self) -> u64 {
+        self.get_hashes().0
+    }
+
+    /// Returns the hash, and the one without samples that versions 0.2.0 and 0.3.0 stored.
+    #[inline]
+    pub(crate) fn get_hashes(&self) -> (u64, u64) {
         *self.hash.get_or_init(|| {
             let mut hasher = SchemaHasher::default();
             (self.describe)(&mut hasher);
-            hasher.hash
+            (hasher.hash ^ hasher.sample_hash, hasher.hash)
         })
     }
 }
@@ -256,10 +270,12 @@ impl<T: Schema + ?Sized> TypeProbe<T> {
 impl<T: Data> TypeProbe<T> {
     /// Lets conversions copy the values of `T`.
     pub fn add_decoder(hasher: &mut SchemaHasher) {
-        hasher
-            .graph
-            .decoders
-            .insert(std::any::type_name::<T>(), decode_type::<T>);
+        hasher.graph.decoders.insert(
+            std::any::type_name::<T>(),
+            (decode_type::<T>, |input| {
+                Ok(format!("{:?}", T::deserialize_reader(input)?))
+            }),
+        );
     }
 }
 

@@ -27,7 +27,7 @@ pub(crate) struct Migration {
 pub(crate) struct Target {
     pub name: &'static str,
     previous_name: Option<&'static str>,
-    root: usize,
+    pub root: usize,
     pub migration: Option<Migration>,
 }
 
@@ -44,7 +44,7 @@ pub(crate) enum Mismatch {
 
 /// The types of a role's durable fields. Generated code fills it.
 pub struct RoleSchema {
-    hasher: SchemaHasher,
+    pub(super) hasher: SchemaHasher,
     pub(crate) targets: Vec<Target>,
     pub(crate) types: StoredTypes,
 }
@@ -185,7 +185,7 @@ pub struct StorageConflict {
 }
 
 impl NodeKind {
-    fn list_schemas(&self) -> impl Iterator<Item = (&'static str, bool, RoleSchema)> {
+    pub(super) fn list_schemas(&self) -> impl Iterator<Item = (&'static str, bool, RoleSchema)> {
         self.programs.iter().map(|program| {
             let schema = RoleSchema::new(&*(program.create)(&Parameters::default()));
             (program.role.info.name, program.role.is_replicated, schema)

@@ -186,3 +186,44 @@ fn a_type_without_a_schema_is_copied_unless_its_fields_change() {
     );
     assert_refused::<changed::Outer>(old::Outer::default(), "Foreign { b: 0, a: 0 }");
 }
+
+#[test]
+fn a_change_deep_in_a_type_without_a_schema_is_refused_in_fields_and_messages() {
+    macro_rules! define_foreign {
+        ($($module:ident $element:tt $variants:tt)*) => {$(
+            mod $module {
+                use super::{BorshDeserialize, BorshSerialize};
+                #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+                #[borsh(crate = "pavane::borsh")]
+                pub struct Element $element
+                #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+                #[borsh(crate = "pavane::borsh")]
+                pub enum Foreign $variants
+                #[pavane::data]
+                pub struct Outer(pub Foreign);
+                pub fn hash_message_type() -> u64 {
+                    pavane::__private::SchemaHash::new(<Outer as pavane::Schema>::describe_schema).get()
+                }
+            }
+        )*};
+    }
+    define_foreign! {
+        old { a: u32, b: u32 } { Empty, Commit, Abort, List(Option<Vec<Element>>) }
+        same { a: u32, b: u32 } { Empty, Commit, Abort, List(Option<Vec<Element>>) }
+        variants { a: u32, b: u32 } { Empty, Abort, Commit, List(Option<Vec<Element>>) }
+        fields { b: u32, a: u32 } { Empty, Commit, Abort, List(Option<Vec<Element>>) }
+    }
+    let stored = || old::Outer(old::Foreign::Commit);
+    assert_converts(stored(), same::Outer(same::Foreign::Commit));
+    assert_refused::<variants::Outer>(stored(), "sample hash");
+    assert_refused::<fields::Outer>(stored(), "sample hash");
+    let hashes = [
+        same::hash_message_type(),
+        variants::hash_message_type(),
+        fields::hash_message_type(),
+    ];
+    assert_eq!(
+        hashes.map(|hash| hash == old::hash_message_type()),
+        [true, false, false]
+    );
+}

@@ -4,7 +4,7 @@
 #[path = "src/source/mod.rs"]
 mod source;
 
-#[path = "src/extension.rs"]
+#[path = "src/extension/mod.rs"]
 mod extension;
 
 use source::{FAULTY_SEEDS, PlantedBug, REGRESSION_SEEDS};
@@ -14,20 +14,17 @@ const PROGRAM_COUNT: usize = 60;
 
 const EXTENDED_PROGRAM_COUNT: usize = 15;
 
-/// Small programs with a pipeline or a round trip, which the planted differences need.
-const SMALL_SEEDS: [u64; 5] = [336, 357, 450, 523, 611];
-
 fn list_extended_programs() -> Vec<(u64, String)> {
     let seeds = source::list_seeds(0)
         .take(EXTENDED_PROGRAM_COUNT)
-        .chain(SMALL_SEEDS);
+        .chain(extension::SMALL_SEEDS);
     let emit_program = |seed| Some((seed, extension::emit_extended_choreography(seed)?));
     seeds.filter_map(emit_program).collect()
 }
 
 fn main() -> std::io::Result<()> {
     println!("cargo::rerun-if-changed=src/source");
-    println!("cargo::rerun-if-changed=src/extension.rs");
+    println!("cargo::rerun-if-changed=src/extension");
     let directory = PathBuf::from(std::env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
     let seeds = source::list_seeds(0)
         .filter(|&seed| source::find_refusal(seed).is_none())

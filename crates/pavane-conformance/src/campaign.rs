@@ -2,17 +2,24 @@
 
 use crate::Arguments;
 use crate::batch::Package;
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use pavane_conformance::differential::{OutcomeKind, Report, Verdict};
 use pavane_conformance::extension::{emit_extended_batch, emit_extended_choreography};
 use pavane_conformance::production::{Counts, Mechanism};
 use pavane_conformance::source::{PATH_LIMIT, generate_program};
 use pavane_semantics::list_behaviours;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::PathBuf;
 
 /// Returns whether the checker missed no outcome, and every mechanism acted.
 pub fn compare_programs(package: &Package, arguments: &Arguments) -> Result<bool> {
+    let create_file = |path: &PathBuf| {
+        File::create(path).with_context(|| format!("cannot create {}", path.display()))
+    };
+    let mut output = arguments.output.as_ref().map(create_file).transpose()?;
     let (mut refused_count, mut panic_count) = (0, 0);
     let mut programs = (arguments.first_seed..).filter_map(|seed| {
         let result = std::panic::catch_unwind(|| {
@@ -56,6 +63,9 @@ pub fn compare_programs(package: &Package, arguments: &Arguments) -> Result<bool
             report
                 .list_failures()
                 .for_each(|failure| println!("{failure}"));
+            if let Some(output) = &mut output {
+                writeln!(output, "{}", serde_json::to_string(&report)?)?;
+            }
             reports.push(report);
         }
         eprintln!("checked {} of {} programs", reports.len(), arguments.count);
@@ -63,6 +73,31 @@ pub fn compare_programs(package: &Package, arguments: &Arguments) -> Result<bool
     }
     println!("programs refused by the compiler: {refused_count}");
     Ok(has_passed && panic_count == 0)
+}
+
+/// Prints the failures and totals of the reports in `paths`, and returns whether they pass.
+pub fn pool_reports(paths: &[PathBuf]) -> Result<bool> {
+    let (mut reports, mut seeds) = (Vec::new(), BTreeSet::new());
+    for path in paths {
+        let describe_error = || format!("cannot read {}", path.display());
+        for line in fs::read_to_string(path)
+            .with_context(describe_error)?
+            .lines()
+        {
+            let report: Report = serde_json::from_str(line).with_context(describe_error)?;
+            ensure!(
+                seeds.insert(report.seed),
+                "seed {} occurs a second time in {}",
+                report.seed,
+                path.display()
+            );
+            report
+                .list_failures()
+                .for_each(|failure| println!("{failure}"));
+            reports.push(report);
+        }
+    }
+    Ok(print_totals(&reports))
 }
 
 /// Returns whether `reports` pass. It runs after each round, so an interrupted run keeps its counts.

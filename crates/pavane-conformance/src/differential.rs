@@ -12,7 +12,7 @@ use pavane::{Call, NodeKind, System};
 use pavane_checker::machine::Machine;
 use pavane_checker::prelude::*;
 use pavane_checker::run::check_machine;
-use pavane_checker::search::{Progress, SearchOptions};
+use pavane_checker::search::{Progress, Reductions, SearchOptions};
 use pavane_checker::system::SystemMachine;
 use pavane_checker::transitions::Transitions;
 use pavane_checker::violation::{Violation, ViolationKind};
@@ -35,11 +35,14 @@ const DEPOSED_STATE_LIMIT: u64 = 20_000;
 /// The same for the search without pruning, which the first run of each program also gets.
 const UNPRUNED_STATE_LIMIT: u64 = 200;
 
+/// The factor by which the full run raises those limits.
+const FULL_RUN_LIMIT_FACTOR: u64 = 10;
+
 /// The time after which a search of the full run is undecided. One state can take thousands of steps.
 const SEARCH_TIME_LIMIT: Duration = Duration::from_secs(3);
 
 /// A program with at most this many lines gets two concurrent requests in some runs.
-const SMALL_LINE_COUNT: usize = 40;
+const SMALL_LINE_COUNT: usize = 41;
 
 /// A deliberate difference between the cluster and the checker, which the test must detect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -59,7 +62,9 @@ pub enum PlantedDifference {
 impl PlantedDifference {
     fn can_affect(self, plan: &Plan) -> bool {
         match self {
-            Self::LostRecord => plan.restart_count > 0 && !plan.is_replicated,
+            Self::LostRecord => {
+                plan.restart_count > 0 && !plan.is_replicated && plan.disk_fault.is_none()
+            }
             Self::DuplicatedMessage => plan.is_lossy,
             Self::NoAbandonment => true,
             Self::NoFlowControl => !plan.limits.is_empty(),
@@ -75,6 +80,8 @@ pub enum OutcomeKind {
     FinalState,
     /// The same, in a search that is not pruned.
     UnprunedState,
+    /// The same, in a pruned search of the decoupled engine.
+    DecoupledState,
     /// A request that never ends.
     PendingRequest,
     /// The records of a deposed leader.
@@ -125,6 +132,7 @@ pub struct Subject {
     kinds: [NodeKind; 3],
     create_client: Box<dyn Fn(Target) -> Client>,
     search_time_limit: Duration,
+    state_limit_factor: u64,
 }
 
 /// The part of a member's state that is compared.
@@ -163,12 +171,23 @@ impl Subject {
             kinds,
             create_client,
             search_time_limit: Duration::MAX,
+            state_limit_factor: 1,
         }
     }
 
     /// Returns whether the program is small enough for concurrent requests.
     pub fn is_small(&self) -> bool {
         self.source.lines().count() <= SMALL_LINE_COUNT
+    }
+
+    fn is_symmetric(&self) -> bool {
+        self.source.contains("node peer { Peer }")
+    }
+
+    fn has_request_clause(&self) -> bool {
+        !self
+            .source
+            .contains("on request run() -> u32 at n0: Peer {")
     }
 
     /// Compares the runs at `run_indices` with the checker. It skips those that `planted` cannot affect.
@@ -216,10 +235,16 @@ impl Subject {
                     .then_some(("Node.unacknowledged_limit", 1)),
             );
         }
-
+        let allows_two_clients = self.is_small() || self.has_request_clause();
+        let disk_fault = [Disk::Old, Disk::Empty][(self.seed + run_index / 4) as usize % 2];
         Plan {
             seed,
-            client_count: 1 + usize::from(self.is_small() && random.random_bool(0.25)),
+            disk_fault: (run_index % 4 == 3 && !is_replicated).then_some(disk_fault),
+            has_hints: ["record_hint", "is_batch_due"]
+                .iter()
+                .any(|name| self.source.contains(name)),
+            has_responders: self.source.contains("defer "),
+            client_count: 1 + usize::from(allows_two_clients && random.random_bool(0.25)),
             has_reports: true,
             is_replicated,
             restart_count: usize::from(is_replicated || random.random())
@@ -251,17 +276,20 @@ impl Subject {
             Mechanism::VolatileLoss,
             Mechanism::LossInCrash,
             Mechanism::InterruptedRequest,
+            Mechanism::DeferredRefusal,
         ];
+        let group_count = if plan.is_replicated { MEMBER_COUNT } else { 1 };
         let mut scenario = Scenario::new("differential")
-            .add_groups(kind.clone(), MEMBER_COUNT, 1)
+            .add_groups(kind.clone(), group_count, MEMBER_COUNT / group_count)
             .limit_starts("expire", UNLIMITED)
+            .limit_starts("ring", UNLIMITED)
             .allow_losses(losses.map(|loss| counts.get(loss)).iter().sum())
             .limit_timeouts(counts.get(Mechanism::Timeout))
             .limit_abandonments(counts.get(Mechanism::Abandonment))
             .allow_restarts(
                 kind.name,
                 counts.get(Mechanism::Crash) + counts.get(Mechanism::Failover),
-                &[Disk::Intact],
+                &[plan.disk_fault.unwrap_or(Disk::Intact)],
             );
         if planted == Some(PlantedDifference::NoAbandonment) {
             scenario = scenario.limit_abandonments(0);
@@ -291,14 +319,19 @@ impl Subject {
         let counts = &cluster.counts;
         let base = self.create_scenario(plan, counts, planted);
         let safety = base.clone().allow_deadlock();
-        let final_entries = Vec::from_iter(views.iter().map(|view| view.0.clone()));
-        let unpruned = forbid_views(safety.clone(), views.clone());
-        let mut scenarios = vec![(
-            OutcomeKind::FinalState,
-            require_prefixes(unpruned.clone(), final_entries.clone()),
-        )];
-        if report.verdicts.is_empty() {
+        let mut final_entries = Vec::from_iter(views.iter().map(|view| view.0.clone()));
+        final_entries.extend_from_slice(&cluster.lost_entries);
+        let unpruned = match self.is_symmetric() {
+            true => forbid_permuted_views(safety.clone(), views.clone()),
+            false => forbid_views(safety.clone(), views.clone()),
+        };
+        let pruned = require_prefixes(unpruned.clone(), final_entries.clone());
+        let mut scenarios = vec![(OutcomeKind::FinalState, pruned.clone())];
+        if planted.is_none() && report.verdicts.is_empty() {
             scenarios.push((OutcomeKind::UnprunedState, unpruned));
+        }
+        if planted.is_none() && (self.seed + plan.seed).is_multiple_of(4) {
+            scenarios.push((OutcomeKind::DecoupledState, pruned));
         }
         for entries in &cluster.deposed_entries {
             let scenario = safety
@@ -337,7 +370,7 @@ impl Subject {
                     .fold(scenario, |scenario, limit| {
                         scenario.set_parameter(limit.0, limit.1)
                     });
-                verdict = self.search_outcome(kind, &scenario, report);
+                verdict = self.search_outcome(kind, &scenario, Reductions::ALL, report);
                 let needs_flow_control = kind == OutcomeKind::PendingRequest && limit_count == 0;
                 if verdict == Verdict::Reached
                     || verdict == Verdict::Undecided && !needs_flow_control
@@ -351,13 +384,16 @@ impl Subject {
         for (kind, scenario) in scenarios {
             let mut verdict = decide_outcome(kind, &scenario, report);
             // Without a duplicate, a durable message reaches a deposed leader only before its successor.
-            for copy_count in 1..=counts.get(Mechanism::DeposedLeaderCopy) {
-                let scenario = scenario.clone().allow_duplicates(copy_count);
-                if matches!(
-                    (kind, &verdict),
-                    (OutcomeKind::DeposedState, Verdict::Failed(_))
-                ) && decide_outcome(kind, &scenario, report) == Verdict::Reached
+            // A node that has lost a received message with its disk gets it again only as a duplicate too.
+            let cause = match kind {
+                OutcomeKind::DeposedState => Mechanism::DeposedLeaderCopy,
+                _ => Mechanism::DeliveryAfterDiskFault,
+            };
+            for copy_count in 1..=counts.get(cause) {
+                if matches!(verdict, Verdict::Failed(_))
+                    && decide_outcome(kind, &scenario.clone().allow_duplicates(copy_count), report) == Verdict::Reached
                 {
+                    eprintln!("DUP {} {kind:?} {copy_count} {:?}", self.seed, plan.disk_fault); //DBG
                     verdict = Verdict::Reached;
                 }
             }
@@ -393,7 +429,7 @@ impl Subject {
             .lines()
             .filter_map(|line| Some(line.split_once("procedure ")?.1.split_once('(')?.0));
         procedures
-            .chain(["run", "compute"])
+            .chain(["run", "compute", "answer"])
             .fold(scenario, Scenario::allow_waiting_frames)
     }
 
@@ -401,6 +437,7 @@ impl Subject {
         &self,
         kind: OutcomeKind,
         scenario: &Scenario,
+        reductions: Reductions,
         report: &mut Report,
     ) -> Verdict {
         let machine = match SystemMachine::new(&self.system, scenario, &[]) {
@@ -409,19 +446,30 @@ impl Subject {
         };
         let (machine, state_limit): (Arc<dyn Machine>, _) = match kind {
             OutcomeKind::DeposedState => (Arc::new(PrunedMachine(machine)), DEPOSED_STATE_LIMIT),
-            OutcomeKind::FinalState => (Arc::new(PrunedMachine(machine)), STATE_LIMIT),
+            OutcomeKind::FinalState | OutcomeKind::DecoupledState => {
+                (Arc::new(PrunedMachine(machine)), STATE_LIMIT)
+            }
             OutcomeKind::UnprunedState => (Arc::new(machine), UNPRUNED_STATE_LIMIT),
             // A halted node would cause deadlocks of its own.
             OutcomeKind::PendingRequest => (Arc::new(machine), STATE_LIMIT),
         };
         let options = SearchOptions {
-            progress: Arc::new(Progress::with_state_limit(state_limit)),
+            progress: Arc::new(Progress::with_state_limit(
+                state_limit * self.state_limit_factor,
+            )),
+            reductions,
             ..SearchOptions::default()
         };
         // The programs are deterministic, so no step is repeated.
         let transitions = Transitions::with_watchdog(machine, Arc::default(), 0);
+        let engine = match kind {
+            OutcomeKind::DecoupledState => Engine::Decoupled,
+            _ => Engine::Stateful,
+        };
+        transitions.enable_symmetry_verification(engine, &options);
 
         let (progress, time_limit) = (&options.progress, self.search_time_limit);
+        let t0 = std::time::Instant::now(); //DBG
         let exploration = std::thread::scope(|scope| {
             // The end of the search drops the sender, which wakes the thread.
             let (_sender, receiver) = mpsc::channel::<()>();
@@ -429,9 +477,27 @@ impl Subject {
                 _ = receiver.recv_timeout(time_limit);
                 progress.request_stop("the time limit was reached");
             });
-            check_machine(&transitions, Engine::Stateful, &options)
+            check_machine(&transitions, engine, &options)
         });
         report.state_count += exploration.state_count;
+        if std::env::var_os("DBG").is_some() { eprint!("{}", format!("T {} {} {kind:?} sym={} states={} found={} inc={:?}\n", t0.elapsed().as_millis(), self.seed, self.is_symmetric(), exploration.state_count, exploration.counterexample.is_some(), exploration.incomplete_reason)); } //DBG
+        // A counterexample is valid even after a refutation.
+        match (transitions.get_asymmetry(), &exploration.counterexample) {
+            (Some(_), None) => {
+                report.counts.add(Mechanism::RefutedSymmetry, 1);
+                let reductions = Reductions {
+                    symmetry: false,
+                    ..reductions
+                };
+                return self.search_outcome(kind, scenario, reductions, report);
+            }
+            (None, Some(_)) if reductions.symmetry => {
+                let mut nodes = transitions.get_layout().nodes.iter();
+                let has_class = nodes.any(|node| node.symmetry_class.is_some());
+                report.counts.add(Mechanism::Symmetry, has_class.into());
+            }
+            _ => {}
+        }
         match exploration.counterexample.map(|found| found.violation) {
             Some(violation) if is_expected(kind, &violation) => Verdict::Reached,
             Some(violation) => Verdict::Failed(format!("the checker reports `{violation}`")),
@@ -456,8 +522,32 @@ fn forbid_views(scenario: Scenario, views: Vec<View>) -> Scenario {
     })
 }
 
-/// Adds the invariant that the entries of each node are a prefix of one of `expected`. A value
-/// hashes the index of its node, so only that node's elements can match.
+/// Adds the invariant that the members never have a permutation of `views`.
+fn forbid_permuted_views(scenario: Scenario, mut views: Vec<View>) -> Scenario {
+    views.sort();
+    let find_index = |views: &[View], view: &View| views.iter().position(|other| other == view);
+    let expected = Vec::from_iter(views.iter().map(|view| find_index(&views, view)));
+    scenario.add_global_invariant(
+        "some state is not final",
+        move |node: &NodeView| {
+            let peer = node.get_role::<Peer>()?;
+            let has_final_length = views.iter().any(|view| view.0.len() == peer.records.len());
+            Some(
+                has_final_length
+                    .then(|| find_index(&views, &get_view(peer)))
+                    .flatten(),
+            )
+        },
+        move |indices: &[Option<usize>]| {
+            let mut indices = indices.to_vec();
+            indices.sort();
+            indices != expected
+        },
+    )
+}
+
+/// Adds the invariant that the entries of each node are a prefix of one of `expected`. In an ordered
+/// program a value hashes the index of its node, so only that node's elements can match.
 fn require_prefixes(scenario: Scenario, expected: Vec<Vec<(u32, u32)>>) -> Scenario {
     scenario.add_node_invariant(PREFIX_INVARIANT, move |node| {
         let entries = node
@@ -472,7 +562,7 @@ fn require_prefixes(scenario: Scenario, expected: Vec<Vec<(u32, u32)>>) -> Scena
 
 fn is_expected(kind: OutcomeKind, violation: &Violation) -> bool {
     match kind {
-        OutcomeKind::FinalState | OutcomeKind::UnprunedState => {
+        OutcomeKind::FinalState | OutcomeKind::UnprunedState | OutcomeKind::DecoupledState => {
             violation.kind == ViolationKind::Invariant
         }
         OutcomeKind::PendingRequest => matches!(
@@ -492,6 +582,7 @@ pub fn print_reports(subjects: Vec<Subject>) {
     let planted = std::env::args().nth(1).map(parse_name);
     for mut subject in subjects {
         subject.search_time_limit = SEARCH_TIME_LIMIT;
+        subject.state_limit_factor = FULL_RUN_LIMIT_FACTOR;
         let report = serde_json::to_string(&subject.compare_runs(0..RUN_COUNT, planted));
         println!("{}", report.expect("a report has a JSON form"));
     }

@@ -8,6 +8,7 @@
 pub mod differential;
 mod explore;
 pub mod extension;
+mod hints;
 pub mod peer;
 pub mod production;
 mod pruning;

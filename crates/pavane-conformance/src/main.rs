@@ -23,6 +23,12 @@ struct Arguments {
     /// Plants a difference between the two, which must then cause failures.
     #[arg(long, requires = "differential")]
     plant: Option<PlantedDifference>,
+    /// Writes the report of each program to this file, as one line of JSON.
+    #[arg(long, value_name = "FILE", requires = "differential")]
+    output: Option<PathBuf>,
+    /// Prints the totals of these files of `--output`, and runs nothing.
+    #[arg(long, value_name = "FILE", num_args = 1.., requires = "differential")]
+    pool: Vec<PathBuf>,
     /// The number of programs to compile and explore.
     #[arg(long, default_value_t = 11_200)]
     count: usize,
@@ -51,6 +57,10 @@ fn main() -> Result<ExitCode> {
             false => print!("{}", source::print_program(&source::generate_program(seed))),
         }
         return Ok(ExitCode::SUCCESS);
+    }
+    if !arguments.pool.is_empty() {
+        let has_passed = campaign::pool_reports(&arguments.pool)?;
+        return Ok(ExitCode::from(u8::from(!has_passed)));
     }
     let package = Package::create(&arguments.build_directory, arguments.jobs.into())?;
     let has_passed = if arguments.differential {

@@ -21,8 +21,14 @@ pub struct Record {
 choreography! {
     protocol Peers;
 
-    /// The only role.
-    role Peer[ordered] {
+    /// Gives the members indices. A program whose nodes host [`Peer`] itself is symmetric.
+    role OrderedPeer[ordered] {
+        /// The state.
+        include peer: Peer,
+    }
+
+    /// The role of every name.
+    role Peer[] {
         /// What the frames of this node evaluated. It is written in the same step as they are.
         durable records: Sequence<Record>,
         /// Whether the condition of every `scope` has failed.
@@ -35,6 +41,10 @@ choreography! {
         flag_timers: Timers<u32>,
         /// The flags that a condition procedure sets.
         pending_flags: Vec<u32>,
+        /// The deferred requests, each with its result.
+        responders: Vec<(Responder<u32>, u32)>,
+        /// A timer without a key.
+        alarm: Timer,
         /// The number of `sleep` statements of an extended program that ended since the start.
         sleep_count: usize,
         /// The value of [`hash_entries`] at which the node panics, or 0 for none.
@@ -92,14 +102,44 @@ impl Input for u32 {
 
 impl Input for Replies<u32> {
     fn to_number(&self, context: &Context) -> u32 {
-        let replies = self.iter_ordered::<Peer>();
-        summarize_replies(replies.map(|(member, value)| (get_node(member, context), *value)))
+        let replies = self.map_values(|member, value| (get_node(member, context), *value));
+        summarize_replies(replies.list_sorted_values().into_iter().copied())
     }
 }
 
-impl Input for Joined<Max<u32>> {
+impl<T: Input + Join> Input for Joined<T> {
+    fn to_number(&self, context: &Context) -> u32 {
+        self.get_value().map_or(0, |value| value.to_number(context))
+    }
+}
+
+impl Input for Max<u32> {
     fn to_number(&self, _: &Context) -> u32 {
-        self.get_value().map_or(0, |maximum| maximum.0)
+        self.0
+    }
+}
+
+impl Input for Min<u32> {
+    fn to_number(&self, _: &Context) -> u32 {
+        self.0
+    }
+}
+
+impl Input for () {
+    fn to_number(&self, _: &Context) -> u32 {
+        1
+    }
+}
+
+impl<T: Input> Input for Option<T> {
+    fn to_number(&self, context: &Context) -> u32 {
+        self.as_ref().map_or(1, |value| value.to_number(context))
+    }
+}
+
+impl<A: Input, B: Input> Input for (A, B) {
+    fn to_number(&self, context: &Context) -> u32 {
+        self.0.to_number(context) + self.1.to_number(context)
     }
 }
 
@@ -114,18 +154,37 @@ pub fn keep_odd(value: u32) -> Option<u32> {
     (value % 2 == 1).then_some(value)
 }
 
-/// Returns the node index of `member`.
+fn is_symmetric(context: &Context) -> bool {
+    context.count_members::<OrderedPeer>() == 0
+}
+
+/// Returns the node index of `member`, or 0 in a symmetric program.
 pub fn get_node(member: Member, context: &Context) -> u32 {
-    context.get_index::<Peer>(member) as u32
+    match is_symmetric(context) {
+        true => 0,
+        false => context.get_index::<OrderedPeer>(member) as u32,
+    }
 }
 
-/// Returns the member at `value` modulo the number of nodes.
-pub fn get_peer(value: u32, context: &Context) -> Member {
-    context.get_member_at::<Peer>((value % NODE_COUNT) as usize)
+/// Returns the member at `value` modulo the number of nodes, as [`list_peers`] counts them.
+pub fn get_peer(value: u32, context: &mut Context) -> Member {
+    let members = list_peers(1 << (value % NODE_COUNT), context);
+    members.get_single().expect("the mask has one bit")
 }
 
-/// Returns the members whose bits are set in `mask`.
-pub fn list_peers(mask: u32, context: &Context) -> MemberSet {
-    let nodes = (0..NODE_COUNT).filter(|node| mask >> node & 1 == 1);
-    nodes.map(|node| get_peer(node, context)).collect()
+/// Returns the members whose bits are set in `mask`. In a symmetric program, bit 0 is this member,
+/// and each further bit chooses another.
+pub fn list_peers(mask: u32, context: &mut Context) -> MemberSet {
+    let mut members = MemberSet::new();
+    for node in (0..NODE_COUNT as usize).filter(|node| mask >> node & 1 == 1) {
+        members.insert(match (is_symmetric(context), node) {
+            (false, _) => context.get_member_at::<OrderedPeer>(node),
+            (true, 0) => context.get_member(),
+            (true, _) => {
+                let others = context.list_members::<Peer>().exclude(context.get_member());
+                context.choose_member(&others.select_members(|other| !members.contains(other)))
+            }
+        });
+    }
+    members
 }

@@ -79,6 +79,30 @@ impl Machine for PrunedMachine {
         self.0.evaluate_views(property, views)
     }
 
+    fn identify_receive(&self, message: &[u8]) -> (u64, u64) {
+        self.0.identify_receive(message)
+    }
+
+    fn identify_gather(&self, node: usize, state: &[u8], reply: &[u8]) -> u128 {
+        self.0.identify_gather(node, state, reply)
+    }
+
+    fn store_replies(&self, node: usize, state: &[u8], replies: &[&[u8]]) -> Option<Vec<u8>> {
+        self.0.store_replies(node, state, replies)
+    }
+
+    fn remove_sender(&self, reply: &[u8]) -> Option<Vec<u8>> {
+        self.0.remove_sender(reply)
+    }
+
+    fn join_replies(&self, left: &[u8], right: &[u8]) -> Vec<u8> {
+        self.0.join_replies(left, right)
+    }
+
+    fn list_replicated_groups(&self) -> Vec<usize> {
+        self.0.list_replicated_groups()
+    }
+
     fn identify_request(&self, message: &[u8]) -> Option<(u32, u32)> {
         self.0.identify_request(message)
     }

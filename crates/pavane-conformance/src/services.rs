@@ -7,21 +7,25 @@ const FLAG: Signal = Signal::new("flag");
 // The tags of a generated program are above 10.
 const REPORT_TAG: u32 = 1;
 const RECOVERY_TAG: u32 = 2;
+const ALARM_TAG: u32 = 3;
+const RESPONSE_TAG: u32 = 4;
 
 choreography! {
+    /// The procedures that every extended program uses.
     protocol Services;
 
     use role crate::peer::Peer;
 
     /// Records what a client got for its previous request, so that the state includes it.
-    on request report(response: Option<u32>) at peer: Peer {
+    on request report(#[serde(default)] response: Option<u32>) at peer: Peer {
         peer.{ self.log(context, REPORT_TAG, &[&response.map_or(0, |value| value + 1)], 1); }
     }
 
     on start recover at peer: Peer {
         peer.{
-            if !self.flags.is_empty() {
-                self.log(context, RECOVERY_TAG, &[], 1);
+            let has_lost_disk = context.get_recovery().has_lost_disk;
+            if has_lost_disk || !self.flags.is_empty() {
+                self.log(context, RECOVERY_TAG, &[&u32::from(has_lost_disk)], 1);
             }
         }
     }
@@ -37,6 +41,25 @@ choreography! {
         }
     }
 
+    on timer ring at peer: Peer from self.alarm when (self.pending_flags.is_empty()) limit (2) {
+        peer.{ self.log(context, ALARM_TAG, &[], 1); }
+    }
+
+    /// Ends a deferred request. The responder of an even result first travels to a peer and back.
+    on condition answer at peer: Peer
+        when (!self.responders.is_empty()) limit (2) interval (context.get_batch_interval())
+    {
+        let entry: (Responder<u32>, u32) = peer.(self.responders.remove(0));
+        if peer.(entry.1 % 2 == 1) {
+            peer.{ self.use_responder(context, entry); }
+            return;
+        }
+        let relay: Peer = peer.(get_peer(1, context));
+        peer.(entry) -> relay.held: (Responder<u32>, u32);
+        relay.(held) -> peer.returned: (Responder<u32>, u32);
+        peer.{ self.use_responder(context, returned); }
+    }
+
     /// The target of calls with a key.
     durable procedure compute(tag: u32) -> u32 at peer: Peer {
         yield peer;
@@ -45,6 +68,15 @@ choreography! {
 }
 
 impl Peer {
+    fn use_responder(&mut self, context: &mut Context, (responder, result): (Responder<u32>, u32)) {
+        match self.log(context, RESPONSE_TAG, &[&result], 2) % 4 {
+            0 => responder.respond(&result, context),
+            1 => responder.refuse(Refusal::new(RefusalKind::Unknown, "refused"), context),
+            2 => responder.respond_with_view(&result.to_le_bytes(), context),
+            _ => {}
+        }
+    }
+
     /// Sets `flag`, and records that.
     pub fn set_flag(&mut self, context: &mut Context, flag: u32) {
         self.log(context, flag, &[], 1);

@@ -20,7 +20,7 @@ choreography! {
     protocol Storages;
 
     /// A durable field of each type, and a second one to swap it with.
-    role Storage[ordered] {
+    role Storage[] {
         /// The cell that operations change.
         durable cell: Cell<u32>,
         /// The other operand of a swap.

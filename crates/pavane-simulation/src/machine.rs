@@ -1,7 +1,7 @@
 //! One node and its disk.
 
 use bytes::Bytes;
-use pavane_core::{Disk, Message, Node, Output};
+use pavane_core::{Disk, Message, Node, Output, Recovery};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::{io, time::Duration};
@@ -41,6 +41,8 @@ pub struct Machine {
     pub sync_latency: Duration,
     /// The rank in its group with which the node starts.
     pub rank: Option<u32>,
+    /// What the node knows about its disk when it starts.
+    pub recovery: Recovery,
     /// Whether the node skips its ticks.
     pub is_paused: bool,
     /// The number of records that the node has written.
@@ -92,7 +94,8 @@ impl Machine {
         if let Some(rank) = self.rank {
             node.set_rank(rank);
         }
-        node.start(boot_nonce).unwrap();
+        node.start_after_recovery(boot_nonce, self.recovery)
+            .unwrap();
         self.node = Some(node);
     }
 

@@ -2,6 +2,7 @@
 
 use super::{Cluster, MEMBER_COUNT, Mechanism};
 use crate::peer::DELAY;
+use pavane_checker::prelude::Disk;
 use pavane_core::{Delivery, Message, PartId};
 use pavane_simulation::TICK;
 use rand::{Rng, seq::IndexedRandom};
@@ -82,6 +83,11 @@ impl Cluster {
                     .send_message(self.simulation.now + 10 * TICK, (sender, message));
             }
         };
+        if self.reverted_nodes.contains(&node_index) {
+            let is_sequenced = matches!(message.header.delivery, Delivery::SequencedWithLineage(_));
+            self.counts
+                .add(Mechanism::DeliveryAfterDiskFault, is_sequenced.into());
+        }
         let node = self.simulation.get_node(node_index);
         let (is_collector, frame_count) = (
             message.header.part == PartId::COLLECTOR,
@@ -131,6 +137,21 @@ impl Cluster {
         self.observers[self.leaders[member]] = Default::default();
     }
 
+    fn revert_disk(&mut self, node_index: usize, disk: Disk) {
+        let entries = self.get_peer(node_index).list_entries();
+        self.lost_entries.push(entries);
+        self.reverted_nodes.push(node_index);
+        let backup = self.backups[node_index].choose(&mut self.random);
+        let machine = &mut self.simulation.machines[node_index];
+        machine.replace_disk(backup.cloned().unwrap_or_default());
+        machine.recovery.has_lost_disk = disk == Disk::Empty;
+        let mechanism = match disk {
+            Disk::Old => Mechanism::OldDisk,
+            _ => Mechanism::EmptyDisk,
+        };
+        self.counts.add(mechanism, 1);
+    }
+
     fn crash_node(&mut self, node_index: usize) {
         let machine = &self.simulation.machines[node_index];
         let mut records = machine.copy_disk();
@@ -142,6 +163,9 @@ impl Cluster {
         let is_compacted = records.keys().next().is_some_and(|&offset| offset > 0);
         self.counts
             .add(Mechanism::RecoveryFromCheckpoint, is_compacted.into());
+        if let Some(disk) = self.plan.disk_fault {
+            self.revert_disk(node_index, disk);
+        }
         self.simulation.kill_node(node_index);
         if self.plan.loses_synced_record && !is_compacted {
             records.pop_last();
@@ -150,14 +174,7 @@ impl Cluster {
         self.simulation.start_node(node_index);
         self.simulation.get_node(node_index).set_tracing(true);
         // A response that was released in this tick is still in the process.
-        for client in &mut self.clients {
-            if client
-                .pending
-                .is_some_and(|pending| pending.0 == node_index)
-            {
-                client.end_request(None, &self.plan);
-            }
-        }
+        self.interrupt_requests(node_index);
         // The process loses its messages to itself, and the buffers of its connections.
         self.network
             .retain_messages(|(sender, Message { header, .. })| {

@@ -1,12 +1,13 @@
 //! Counts what the production nodes do.
 
 use super::Cluster;
+use crate::hints::RECORD_GAUGE;
 use crate::peer::Peer;
 use pavane_core::ActivityKind;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// Something that happens on a cluster.
+/// Something that happens on a cluster, or in the search for its outcome.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum,
 )]
@@ -41,7 +42,7 @@ pub enum Mechanism {
     ReplayedRecord,
     /// A node restarts from a log whose prefix was deleted after a checkpoint pass.
     RecoveryFromCheckpoint,
-    /// A crash or a failover occurs while a client waits for that node.
+    /// A crash, a failover or `interrupt_requests` occurs while a client waits for that node.
     InterruptedRequest,
     /// A group gets a new leader.
     Failover,
@@ -49,6 +50,20 @@ pub enum Mechanism {
     DeposedLeaderCopy,
     /// A deposed leader adds a record.
     DeposedLeaderStep,
+    /// A node restarts from an earlier state of its disk.
+    OldDisk,
+    /// A node restarts with an empty disk.
+    EmptyDisk,
+    /// Such a node gets a durable message, which it may have had before.
+    DeliveryAfterDiskFault,
+    /// A guard, a limit or a node that does not lead refuses a request.
+    HeaderRefusal,
+    /// A request of a program with `defer` is refused, possibly because its responder was dropped.
+    DeferredRefusal,
+    /// A search with verified symmetry reaches an outcome.
+    Symmetry,
+    /// The verification refutes symmetry, and the search starts again.
+    RefutedSymmetry,
 }
 
 /// How often each [`Mechanism`] acted.
@@ -103,6 +118,16 @@ pub(super) struct Observer {
 impl Cluster {
     pub(super) fn observe_node(&mut self, node_index: usize) {
         let is_serving = self.is_serving(node_index);
+        if self
+            .simulation
+            .get_node(node_index)
+            .take_interruption()
+            .is_some()
+        {
+            let request_count = self.interrupt_requests(node_index);
+            self.counts
+                .add(Mechanism::InterruptedRequest, request_count);
+        }
         let (machine, observer) = (
             &mut self.simulation.machines[node_index],
             &mut self.observers[node_index],
@@ -118,7 +143,11 @@ impl Cluster {
                 .iter()
                 .filter(move |activity| activity.kind == kind)
         };
+        let gauges = (is_serving && !activities.is_empty()).then(|| node.list_gauges());
         let peer = node.get_role::<Peer>().expect("the node hosts the role");
+        if let Some(gauges) = gauges {
+            assert_eq!(gauges[RECORD_GAUGE], peer.records.len() as u64);
+        }
         let sleep_count = peer.sleep_count.saturating_sub(observer.sleep_count);
         self.counts.add(
             Mechanism::Timeout,

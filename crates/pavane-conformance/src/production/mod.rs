@@ -1,18 +1,21 @@
 //! Runs a program on production nodes, with simulated time, disks and network, until it has settled.
 
+mod clients;
 mod faults;
+mod hints;
 mod mechanisms;
 
 pub use mechanisms::{Counts, Mechanism};
 
 use crate::peer::{DELAY, Peer};
 use crate::replication::lead;
-use crate::services::report;
+use clients::Client;
 use mechanisms::Observer;
 use pavane::{NodeKind, System};
+use pavane_checker::prelude::Disk;
 use pavane_core::{Membership, Message, ParameterValue};
 use pavane_semantics::program::NODE_COUNT;
-use pavane_simulation::{Network, Simulation, TICK};
+use pavane_simulation::{Network, Records, Simulation, TICK};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use std::time::Duration;
@@ -39,6 +42,12 @@ pub struct Plan {
     pub is_replicated: bool,
     /// The number of crashes or failovers.
     pub restart_count: usize,
+    /// The disk after a crash, if it is not intact. The plan must not be replicated.
+    pub disk_fault: Option<Disk>,
+    /// Whether the nodes get varying hints.
+    pub has_hints: bool,
+    /// Whether the program defers its responses.
+    pub has_responders: bool,
     /// Whether the network loses messages, and duplicates durable ones.
     pub is_lossy: bool,
     /// Whether a latency can exceed the timeouts of the programs.
@@ -53,21 +62,18 @@ pub struct Plan {
     pub duplicates_volatile_messages: bool,
 }
 
-/// The request that a client sends next, or whose response it awaits.
-struct Client {
-    /// The result of `run`, once that request has ended.
-    result: Option<Option<u32>>,
-    /// The node index and the token of the request in progress.
-    pending: Option<(usize, u64)>,
-    is_finished: bool,
-}
-
 /// The nodes, the network and the clients of one run.
 pub struct Cluster {
     /// How often each mechanism of the runtime acted.
     pub counts: Counts,
     /// [`Peer::list_entries`] of each deposed leader that added a record.
     pub deposed_entries: Vec<Vec<(u32, u32)>>,
+    /// [`Peer::list_entries`] of each node just before a fault of its disk.
+    pub lost_entries: Vec<Vec<(u32, u32)>>,
+    /// By node index, the distinct earlier states of the disk, if the plan restores one.
+    backups: Vec<Vec<Records>>,
+    /// The indices of the nodes whose disk had a fault.
+    reverted_nodes: Vec<usize>,
     plan: Plan,
     simulation: Simulation,
     /// Each message with the index of the node that sent it.
@@ -102,7 +108,10 @@ impl Cluster {
                 cluster.simulation.get_next_deadline(),
                 cluster.network.get_next_deadline(),
             ];
-            let deadline = deadlines.into_iter().flatten().min();
+            let wake_times = (cluster.clients.iter().map(|client| client.wake_time))
+                .chain(plan.has_hints.then_some(hints::HOLD_PERIOD))
+                .filter(|&time| time > cluster.simulation.now);
+            let deadline = deadlines.into_iter().flatten().chain(wake_times).min();
             let next_tick = cluster.simulation.now + TICK;
             match deadline.filter(|&time| time < cluster.last_activity_time + SETTLING_TIME) {
                 Some(time) => cluster.simulation.set_time(time.max(next_tick)),
@@ -115,8 +124,11 @@ impl Cluster {
     fn start(system: &System, kinds: &[NodeKind], plan: &Plan) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(plan.seed);
         let group_size = 1 + usize::from(plan.is_replicated);
-        let mut groups = vec![(&kinds[group_size - 1], group_size); MEMBER_COUNT];
-        groups.extend(plan.is_replicated.then(|| (&kinds[2], 1)));
+        let mut groups = vec![(&kinds[0], MEMBER_COUNT)];
+        if plan.is_replicated {
+            groups = vec![(&kinds[1], group_size); MEMBER_COUNT];
+            groups.push((&kinds[2], 1));
+        }
         let sizes = Vec::from_iter(groups.iter().map(|&(kind, size)| (kind.name, size)));
         let membership = Membership::new(system, &sizes).expect("the system has these kinds");
         let checkpoint_bytes = *[1, 256, 1 << 20]
@@ -134,7 +146,7 @@ impl Cluster {
         let parameters = integers
             .map(|&(name, value)| (name, ParameterValue::Integer(value)))
             .chain(durations.map(|(name, value)| (name, ParameterValue::Duration(value))));
-        let get_kind = |node_index: usize| groups[node_index / group_size].0.clone();
+        let get_kind = |node_index: usize| groups[node_index / groups[0].1].0.clone();
         let mut simulation = Simulation::start(
             membership,
             get_kind,
@@ -144,11 +156,15 @@ impl Cluster {
         for machine in &mut simulation.machines {
             machine.sync_latency =
                 TICK * *[0, 5, 50].choose(&mut random).expect("there are latencies");
-            machine
-                .node
-                .as_mut()
-                .expect("the node runs")
-                .set_tracing(true);
+            // With `run_unreplicated`, the checker's groups have one node.
+            let rank_count = if plan.is_replicated { 1 } else { NODE_COUNT };
+            machine.rank = (plan.has_hints && random.random_bool(0.7))
+                .then(|| random.random_range(0..rank_count));
+            let node = machine.node.as_mut().expect("the node runs");
+            node.set_tracing(true);
+            if let Some(rank) = machine.rank {
+                node.set_rank(rank);
+            }
         }
         let mut restart_ticks = Vec::from_iter((0..plan.restart_count).map(|_| {
             random
@@ -156,21 +172,19 @@ impl Cluster {
                 .saturating_sub(3 * (group_size - 1))
         }));
         restart_ticks.sort_by(|left, right| right.cmp(left));
-        let create_client = |_| Client {
-            result: None,
-            pending: None,
-            is_finished: false,
-        };
         let mut cluster = Self {
             counts: Counts::default(),
             deposed_entries: Vec::new(),
+            lost_entries: Vec::new(),
+            backups: vec![Vec::new(); MEMBER_COUNT],
+            reverted_nodes: Vec::new(),
             plan: plan.clone(),
             network: Network::default(),
             random,
             leaders: (0..MEMBER_COUNT)
                 .map(|member| member * group_size)
                 .collect(),
-            clients: (0..plan.client_count).map(create_client).collect(),
+            clients: vec![Client::default(); plan.client_count],
             observers: vec![Observer::default(); MEMBER_COUNT * group_size],
             simulation,
             active_tick_count: 0,
@@ -196,6 +210,15 @@ impl Cluster {
     }
 
     fn run_tick(&mut self) {
+        if self.plan.has_hints {
+            (0..self.observers.len()).for_each(|node_index| self.vary_hints(node_index));
+        }
+        if self.plan.disk_fault == Some(Disk::Old) && !self.restart_ticks.is_empty() {
+            for (backups, machine) in self.backups.iter_mut().zip(&self.simulation.machines) {
+                backups.push(machine.copy_disk());
+                backups.dedup();
+            }
+        }
         while let Some((sender, message)) = self.network.take_arrival(self.simulation.now) {
             self.deliver_message(sender, message);
         }
@@ -214,28 +237,6 @@ impl Cluster {
             self.restart_member();
         }
         self.run_clients();
-    }
-
-    fn run_clients(&mut self) {
-        let (leader, is_serving) = (self.leaders[0], self.is_serving(self.leaders[0]));
-        for client in &mut self.clients {
-            let token = client.pending.map(|pending| pending.1);
-            if let Some(result) = token.and_then(|token| self.simulation.responses.remove(&token)) {
-                let response = result
-                    .ok()
-                    .and_then(|payload| pavane::decode(&payload).ok());
-                client.end_request(response, &self.plan);
-            }
-            if is_serving && client.pending.is_none() && !client.is_finished {
-                let token = match client.result {
-                    None => self.simulation.send_payload(leader, "run", &[]),
-                    Some(response) => self
-                        .simulation
-                        .send_request(leader, &report::Request { response }),
-                };
-                client.pending = Some((leader, token));
-            }
-        }
     }
 
     /// Returns the state of `member`.
@@ -272,13 +273,5 @@ impl Cluster {
             leaks.extend(node.has_durable_work().then(|| "durable work".into()));
         }
         leaks
-    }
-}
-
-impl Client {
-    fn end_request(&mut self, response: Option<u32>, plan: &Plan) {
-        self.is_finished = self.result.is_some() || !plan.has_reports;
-        self.result.get_or_insert(response);
-        self.pending = None;
     }
 }

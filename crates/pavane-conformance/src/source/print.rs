@@ -7,7 +7,8 @@ pub fn print_program(program: &Program) -> String {
     let mut printer = Printer::default();
     printer.add_line("protocol Random;");
     printer.add_line("use role pavane_conformance::peer::Peer;");
-    printer.add_line("node peer { Peer }");
+    printer.add_line("use role pavane_conformance::peer::OrderedPeer;");
+    printer.add_line("node peer { OrderedPeer }");
     printer.add_line("on timer close at n0: Peer every (DELAY) { n0.{ self.is_closed = true; } }");
     let durable = if program.is_durable { "durable " } else { "" };
     for (index, procedure) in program.procedures.iter().enumerate() {

@@ -3,6 +3,10 @@
 //! The differential test compares two drivers of one compiled program, so it needs no reference. The
 //! build script includes this module too.
 
+mod features;
+#[cfg(test)]
+mod tests;
+
 use crate::source::{generate_program, print_program};
 use pavane_compiler::{Options, compile_choreography, diagnostic::Severity};
 use pavane_semantics::program::NODE_COUNT;
@@ -15,14 +19,18 @@ const OPERATION_COUNT: u32 = 16;
 /// Above the names, variables and tags of a generated program.
 const FIRST_TAG: u32 = 1_000;
 
+/// Small programs with a pipeline or a round trip, which the planted differences need. They get no
+/// statement of `features`.
+pub const SMALL_SEEDS: [u64; 5] = [336, 357, 450, 523, 611];
+
 const NODE_ITEMS: &str = "\
 use protocol pavane_conformance::services::Services;
 use protocol pavane_conformance::replication::Replication;
 use role pavane_conformance::replication::Majority;
 use role pavane_conformance::replication::Replica;
-node peer { Peer }
-node replica { Replica, replicated Peer }
-node majority { Majority }";
+#[scalable] node peer { ROLE }
+node replica { Replica, replicated ROLE }
+#[optional] node majority { Majority }";
 
 /// The guard keeps the number of starts finite, and small.
 const CLOSE_PROCEDURE: &str = "on timer close at n0: Peer every (DELAY) \
@@ -37,23 +45,41 @@ pub fn print_extended_program(seed: u64) -> String {
     };
     let site_count = source.lines().filter_map(find_acting_name).count();
     let probability = (2.5 / site_count as f64).min(1.0);
-    let mut lines = Vec::new();
+    let mut features = Extender {
+        random: ChaCha8Rng::seed_from_u64(seed ^ 1 << 63),
+        last_tag: 2 * FIRST_TAG,
+    };
+    let has_features = !SMALL_SEEDS.contains(&seed);
+    let is_symmetric = has_features && features.random.random_bool(0.35);
+    let has_responders = has_features && features.random.random_bool(0.25);
+    let role = if is_symmetric { "Peer" } else { "OrderedPeer" };
+    let (mut lines, mut is_in_request) = (Vec::new(), false);
     for line in source.lines() {
         let name = find_acting_name(line);
         if let Some(name) = name.filter(|_| extender.random.random_bool(probability)) {
             lines.push(extender.print_statements(name));
         }
+        if let Some(name) =
+            name.filter(|_| has_features && features.random.random_bool(probability / 2.0))
+        {
+            lines.push(features.print_feature(name));
+        }
+        is_in_request &= line.starts_with(' ');
         match name {
-            _ if line.starts_with("node peer") => lines.push(NODE_ITEMS.into()),
+            _ if line.starts_with("node peer") => lines.push(NODE_ITEMS.replace("ROLE", role)),
             _ if line.starts_with("on timer close") => {
                 lines.extend(source.contains("scope ").then(|| CLOSE_PROCEDURE.into()));
             }
             _ if line.contains("on request run") => {
-                lines.extend([line.into(), extender.print_prologue()])
+                is_in_request = true;
+                let clauses = has_features.then(|| features.print_request_clauses());
+                let header = line.replace('{', clauses.unwrap_or_default()) + "{";
+                lines.extend([header, extender.print_prologue()])
             }
             Some(name) if line.trim_start().starts_with("sleep ") => {
                 lines.push(format!("{line} {name}.{{ self.sleep_count += 1; }}"));
             }
+            _ if is_in_request && has_responders => lines.push(features.defer_result(line)),
             _ => lines.push(line.into()),
         }
     }

@@ -70,7 +70,13 @@ impl<T: Data> Responder<T> {
             );
         }
         let services = &mut *context.services;
-        let Some(token) = services.deferred.take_token(self.part, self.counter) else {
+        let token = (services.deferred.take_token(self.part, self.counter)).or_else(|| {
+            services
+                .deferred
+                .uncounted
+                .remove(&(self.part, self.counter))
+        });
+        let Some(token) = token else {
             return assert!(
                 services.deferred.may_have_expired(self.part, self.counter),
                 "`{name}` answers a request a second time, or one that another role received"
@@ -191,6 +197,8 @@ pub(crate) struct DeferredRequests {
     by_part: Vec<(PartId, Tokens)>,
     /// The greatest counter of each part whose request a sweep has refused.
     expired_counters: BTreeMap<PartId, u64>,
+    /// The tokens of [`Self::uncount_request`], by part and counter.
+    uncounted: BTreeMap<(PartId, u64), u64>,
 }
 
 impl DeferredRequests {
@@ -233,13 +241,33 @@ impl DeferredRequests {
             .expect("the request is pending")
     }
 
+    /// The checker's form of [`Self::expire_request`]: the request stops counting toward the limit. It
+    /// stays pending, so that a dropped responder is a deadlock. The refusal equals a lost response.
+    pub fn uncount_request(&mut self, part: PartId, counter: u64) {
+        let token = self
+            .take_token(part, counter)
+            .expect("the request is pending");
+        self.uncounted.insert((part, counter), token);
+    }
+
     /// The responder of an expired request can still return in a message.
     fn may_have_expired(&self, part: PartId, counter: u64) -> bool {
         Some(&counter) <= self.expired_counters.get(&part)
     }
 
-    /// Lists the part, counter and token of each request, in ascending order.
+    /// Lists the part, counter and token of each request.
     pub fn list_requests(&self) -> Vec<(PartId, u64, u64)> {
+        let mut requests = self.list_counted_requests();
+        requests.extend(
+            self.uncounted
+                .iter()
+                .map(|(&(part, counter), &token)| (part, counter, token)),
+        );
+        requests
+    }
+
+    /// Lists the requests that count toward a limit, in ascending order.
+    pub fn list_counted_requests(&self) -> Vec<(PartId, u64, u64)> {
         let mut requests = Vec::new();
         for (part, tokens) in &self.by_part {
             requests.extend(
@@ -253,7 +281,7 @@ impl DeferredRequests {
     }
 
     pub fn encode_state(&self, output: &mut Vec<u8>) {
-        encode_into(&self.list_requests(), output);
+        encode_into(&(self.list_counted_requests(), &self.uncounted), output);
     }
 
     pub fn decode_state(input: &mut &[u8]) -> io::Result<Self> {
@@ -261,6 +289,7 @@ impl DeferredRequests {
         for (part, counter, token) in Vec::deserialize(input)? {
             requests.add_token(part, counter, token);
         }
+        requests.uncounted = BTreeMap::deserialize(input)?;
         Ok(requests)
     }
 }

@@ -12,7 +12,7 @@ choreography! {
     protocol Limited;
 
     role Producer {}
-    role Consumer { is_open: bool, item_count: u32 }
+    role Consumer { is_open: bool, item_count: u32, subscriber: Option<Responder<()>> }
 
     node producer { Producer }
     node consumer { Consumer }
@@ -44,6 +44,12 @@ choreography! {
         consumer.{ self.item_count += 1; }
     }
 
+    on request subscribe(is_retained: bool) at consumer: Consumer limit (1) {
+        consumer.{ self.item_count += 1; }
+        assert consumer.(self.item_count == 1);
+        defer consumer.(|responder| self.subscriber = is_retained.then_some(responder));
+    }
+
     on request wait_for_items() at consumer: Consumer {
         wait consumer.(self.item_count == 2);
     }
@@ -57,6 +63,22 @@ fn create_nodes() -> Scenario {
 
 fn create_stream(count: u32) -> Scenario {
     create_nodes().add_request("producer", stream::Request { count })
+}
+
+#[test]
+fn a_request_whose_responder_was_dropped_stops_counting_toward_the_limit() {
+    let create_scenario = |is_retained| {
+        create_nodes()
+            .add_request("consumer", subscribe::Request { is_retained })
+            .add_request("consumer", subscribe::Request { is_retained })
+            .allow_deadlock()
+    };
+    assert_all_engines_fail(
+        describe_system(),
+        &create_scenario(false),
+        ViolationKind::Panic,
+    );
+    assert_passes(describe_system(), create_scenario(true));
 }
 
 #[test]

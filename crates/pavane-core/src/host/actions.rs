@@ -1,7 +1,9 @@
 //! The steps that a role can take by itself, for the checker to choose from.
 
 use super::{Host, Surroundings};
-use crate::{Condition, Frame, FrameId, PartInfo, Readiness, SiteInfo, TriggerKind, Wait, Wake};
+use crate::{
+    Condition, Frame, FrameId, PartId, PartInfo, Readiness, SiteInfo, TriggerKind, Wait, Wake,
+};
 
 /// The class of an [`Action`], by which the checker applies budgets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -12,7 +14,7 @@ pub enum ActionKind {
     StartOnTimer,
     /// A frame takes a timeout arm.
     Timeout,
-    /// A volatile frame stops waiting for a message.
+    /// A volatile frame stops waiting for a message, or a role for the responder of a request.
     Abandon,
     /// A frame continues after a `sleep`.
     Sleep,
@@ -32,6 +34,7 @@ enum Target {
     Timeout { slot: usize, timeout_slot: u8 },
     Frame { slot: usize, wake: Wake<'static> },
     Message { slot: usize, index: usize },
+    Request { part: PartId, counter: u64 },
     Channels,
     Collector,
 }
@@ -216,6 +219,14 @@ impl Host {
                 });
             }
         }
+        for (part, counter) in self.list_expirable_requests(surroundings) {
+            let mut parts = self.triggers.iter().map(|trigger| trigger.part);
+            let target = Target::Request { part, counter };
+            actions.push(Action {
+                part: parts.find(|info| info.id == part),
+                ..Action::create_for_role(ActionKind::Abandon, host_index, target)
+            });
+        }
         if self.services.channels.list_in_flight().next().is_some() {
             actions.push(Action::create_for_role(
                 ActionKind::Retransmit,
@@ -241,6 +252,9 @@ impl Host {
             Target::Frame { slot, wake } => self.wake_frame(surroundings, slot, wake),
             Target::Message { slot, index } => {
                 self.consume_buffered_message(surroundings, slot, index)
+            }
+            Target::Request { part, counter } => {
+                self.services.deferred.uncount_request(part, counter)
             }
             Target::Collector => self.sweep_passive_entries(surroundings),
             Target::Channels => self

@@ -3,8 +3,8 @@
 //! A responder is data: it is cloned, and encoded into messages and stored frames, so its `Drop` says
 //! nothing. A sweep instead looks for it in the encoding of the role, once its request is old.
 
-use super::Host;
 use super::state::SavedEntry;
+use super::{Host, Surroundings};
 use crate::responder::list_responders;
 use crate::{BootNonce, Field, Output, PartId, Refusal, RefusalKind, encode};
 use std::{collections::BTreeSet, time::Duration};
@@ -55,7 +55,7 @@ impl Host {
         let requests = self.services.deferred.list_requests();
         let pending = Requests::from_iter(requests.iter().map(|request| (request.0, request.1)));
         let mut missing = &pending & &self.services.sweeps.pending;
-        self.remove_referenced(&mut missing);
+        self.remove_referenced(&mut missing, self.services.sweeps.has_stored_responder);
         let services = &mut self.services;
         for &(part, counter) in missing.intersection(&services.sweeps.missing) {
             let message = "the `Responder` of this request was dropped";
@@ -68,8 +68,26 @@ impl Host {
         (services.sweeps.pending, services.sweeps.missing) = (pending, missing);
     }
 
+    /// Lists the requests that a sweep could refuse, and whose procedure is at its limit.
+    pub(super) fn list_expirable_requests(&mut self, surroundings: &mut Surroundings) -> Requests {
+        let mut requests = Requests::new();
+        for (part, counter, _) in self.services.deferred.list_counted_requests() {
+            let index = self
+                .triggers
+                .iter()
+                .position(|trigger| trigger.part.id == part);
+            if index.is_some_and(|index| !self.is_below_limit(surroundings, index)) {
+                requests.insert((part, counter));
+            }
+        }
+        if !requests.is_empty() {
+            self.remove_referenced(&mut requests, true);
+        }
+        requests
+    }
+
     /// Removes the requests whose responder is in a field, a frame or a mailbox.
-    fn remove_referenced(&mut self, requests: &mut Requests) {
+    fn remove_referenced(&mut self, requests: &mut Requests, scans_durable_fields: bool) {
         let origin = self.encode_boot_nonce();
         let mut scan_value = |encode_value: &dyn Fn(&mut Vec<u8>)| {
             if !requests.is_empty() {
@@ -83,9 +101,8 @@ impl Host {
         for (slot, _) in self.entries.slots.iter() {
             scan_value(&|bytes| *bytes = encode(&SavedEntry::new(&self.entries, slot, false)));
         }
-        let has_stored_responder = self.services.sweeps.has_stored_responder;
         self.role.state.visit_fields(&mut |_, field| {
-            if has_stored_responder || matches!(field, Field::Volatile(_)) {
+            if scans_durable_fields || matches!(field, Field::Volatile(_)) {
                 let value = field.into_value();
                 scan_value(&|bytes| value.encode_value(bytes));
             }

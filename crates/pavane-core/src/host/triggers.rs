@@ -72,7 +72,7 @@ impl Host {
     }
 
     #[inline(always)]
-    fn is_below_limit(&mut self, surroundings: &mut Surroundings, index: usize) -> bool {
+    pub(super) fn is_below_limit(&mut self, surroundings: &mut Surroundings, index: usize) -> bool {
         let trigger = &self.triggers[index];
         trigger.running_count + self.services.deferred.count_requests(trigger.part.id)
             < self.evaluate_header(surroundings, index, self.triggers[index].info.limit)

@@ -12,12 +12,13 @@ use std::path::PathBuf;
 
 const PROGRAM_COUNT: usize = 60;
 
-const EXTENDED_PROGRAM_COUNT: usize = 15;
+/// Programs with short searches, in which every mechanism acts at least twice.
+const EXTENDED_SEEDS: [u64; 14] = [
+    31, 44, 61, 124, 178, 192, 238, 306, 335, 375, 378, 384, 428, 497,
+];
 
 fn list_extended_programs() -> Vec<(u64, String)> {
-    let seeds = source::list_seeds(0)
-        .take(EXTENDED_PROGRAM_COUNT)
-        .chain(extension::SMALL_SEEDS);
+    let seeds = EXTENDED_SEEDS.into_iter().chain(extension::SMALL_SEEDS);
     let emit_program = |seed| Some((seed, extension::emit_extended_choreography(seed)?));
     seeds.filter_map(emit_program).collect()
 }

@@ -138,6 +138,9 @@ pub struct Subject {
 /// The part of a member's state that is compared.
 type View = (Vec<(u32, u32)>, Vec<u32>, String);
 
+/// The results of [`Peer::list_entries`] in a run, each with its member if that is known.
+type ExpectedEntries = Vec<(Option<usize>, Vec<(u32, u32)>)>;
+
 fn get_view(peer: &Peer) -> View {
     (
         peer.list_entries(),
@@ -278,6 +281,9 @@ impl Subject {
             Mechanism::InterruptedRequest,
             Mechanism::DeferredRefusal,
         ];
+        // A limit stops counting a request without a responder by an abandonment.
+        let expired_count = counts.get(Mechanism::DeferredRefusal)
+            * usize::from(plan.client_count > 1 && self.has_request_clause());
         let group_count = if plan.is_replicated { MEMBER_COUNT } else { 1 };
         let mut scenario = Scenario::new("differential")
             .add_groups(kind.clone(), group_count, MEMBER_COUNT / group_count)
@@ -285,7 +291,7 @@ impl Subject {
             .limit_starts("ring", UNLIMITED)
             .allow_losses(losses.map(|loss| counts.get(loss)).iter().sum())
             .limit_timeouts(counts.get(Mechanism::Timeout))
-            .limit_abandonments(counts.get(Mechanism::Abandonment))
+            .limit_abandonments(counts.get(Mechanism::Abandonment) + expired_count)
             .allow_restarts(
                 kind.name,
                 counts.get(Mechanism::Crash) + counts.get(Mechanism::Failover),
@@ -296,6 +302,9 @@ impl Subject {
         }
         if is_replicated {
             scenario = scenario.run_unreplicated(kind.name);
+        }
+        if is_replicated && self.source.contains("request_entries") {
+            scenario = scenario.allow_archived_entries();
         }
         if self.source.contains("on timer close") {
             scenario = scenario.limit_starts("close", counts.get(Mechanism::ScopeFailure));
@@ -319,29 +328,36 @@ impl Subject {
         let counts = &cluster.counts;
         let base = self.create_scenario(plan, counts, planted);
         let safety = base.clone().allow_deadlock();
-        let mut final_entries = Vec::from_iter(views.iter().map(|view| view.0.clone()));
-        final_entries.extend_from_slice(&cluster.lost_entries);
-        let unpruned = match self.is_symmetric() {
+        let list_expected_entries = |kind| {
+            let deposed = cluster
+                .deposed_entries
+                .iter()
+                .filter(|_| kind == OutcomeKind::DeposedState);
+            let others = deposed
+                .chain(&cluster.lost_entries)
+                .map(|entries| (None, entries.clone()));
+            let finals = views
+                .iter()
+                .enumerate()
+                .map(|(member, view)| (Some(member), view.0.clone()));
+            ExpectedEntries::from_iter(finals.chain(others))
+        };
+        let final_state = match self.is_symmetric() {
             true => forbid_permuted_views(safety.clone(), views.clone()),
             false => forbid_views(safety.clone(), views.clone()),
         };
-        let pruned = require_prefixes(unpruned.clone(), final_entries.clone());
-        let mut scenarios = vec![(OutcomeKind::FinalState, pruned.clone())];
+        let mut scenarios = vec![(OutcomeKind::FinalState, final_state.clone())];
         if planted.is_none() && report.verdicts.is_empty() {
-            scenarios.push((OutcomeKind::UnprunedState, unpruned));
+            scenarios.push((OutcomeKind::UnprunedState, final_state.clone()));
         }
         if planted.is_none() && (self.seed + plan.seed).is_multiple_of(4) {
-            scenarios.push((OutcomeKind::DecoupledState, pruned));
+            scenarios.push((OutcomeKind::DecoupledState, final_state));
         }
         for entries in &cluster.deposed_entries {
             let scenario = safety
                 .clone()
                 .set_parameter("forbidden_hash", hash_entries(entries));
-            let expected = [&final_entries[..], &cluster.deposed_entries].concat();
-            scenarios.push((
-                OutcomeKind::DeposedState,
-                require_prefixes(scenario, expected),
-            ));
+            scenarios.push((OutcomeKind::DeposedState, scenario));
         }
         let collection_count = counts
             .get(Mechanism::Collection)
@@ -370,7 +386,18 @@ impl Subject {
                     .fold(scenario, |scenario, limit| {
                         scenario.set_parameter(limit.0, limit.1)
                     });
-                verdict = self.search_outcome(kind, &scenario, Reductions::ALL, report);
+                // The checker applies no symmetry to a scenario with sweeps.
+                let reductions = Reductions {
+                    symmetry: collection_count == 0,
+                    ..Reductions::ALL
+                };
+                verdict = self.search_outcome(
+                    kind,
+                    &scenario,
+                    &list_expected_entries(kind),
+                    reductions,
+                    report,
+                );
                 let needs_flow_control = kind == OutcomeKind::PendingRequest && limit_count == 0;
                 if verdict == Verdict::Reached
                     || verdict == Verdict::Undecided && !needs_flow_control
@@ -391,9 +418,9 @@ impl Subject {
             };
             for copy_count in 1..=counts.get(cause) {
                 if matches!(verdict, Verdict::Failed(_))
-                    && decide_outcome(kind, &scenario.clone().allow_duplicates(copy_count), report) == Verdict::Reached
+                    && decide_outcome(kind, &scenario.clone().allow_duplicates(copy_count), report)
+                        == Verdict::Reached
                 {
-                    eprintln!("DUP {} {kind:?} {copy_count} {:?}", self.seed, plan.disk_fault); //DBG
                     verdict = Verdict::Reached;
                 }
             }
@@ -437,13 +464,22 @@ impl Subject {
         &self,
         kind: OutcomeKind,
         scenario: &Scenario,
+        expected: &ExpectedEntries,
         reductions: Reductions,
         report: &mut Report,
     ) -> Verdict {
-        let machine = match SystemMachine::new(&self.system, scenario, &[]) {
-            Ok(machine) => machine,
-            Err(cause) => return Verdict::Failed(format!("the scenario is invalid: {cause}")),
-        };
+        let is_permuted = reductions.symmetry && self.is_symmetric();
+        let is_pruned = !matches!(
+            kind,
+            OutcomeKind::UnprunedState | OutcomeKind::PendingRequest
+        );
+        let pruned =
+            is_pruned.then(|| require_prefixes(scenario.clone(), expected.clone(), is_permuted));
+        let machine =
+            match SystemMachine::new(&self.system, pruned.as_ref().unwrap_or(scenario), &[]) {
+                Ok(machine) => machine,
+                Err(cause) => return Verdict::Failed(format!("the scenario is invalid: {cause}")),
+            };
         let (machine, state_limit): (Arc<dyn Machine>, _) = match kind {
             OutcomeKind::DeposedState => (Arc::new(PrunedMachine(machine)), DEPOSED_STATE_LIMIT),
             OutcomeKind::FinalState | OutcomeKind::DecoupledState => {
@@ -469,7 +505,6 @@ impl Subject {
         transitions.enable_symmetry_verification(engine, &options);
 
         let (progress, time_limit) = (&options.progress, self.search_time_limit);
-        let t0 = std::time::Instant::now(); //DBG
         let exploration = std::thread::scope(|scope| {
             // The end of the search drops the sender, which wakes the thread.
             let (_sender, receiver) = mpsc::channel::<()>();
@@ -480,23 +515,26 @@ impl Subject {
             check_machine(&transitions, engine, &options)
         });
         report.state_count += exploration.state_count;
-        if std::env::var_os("DBG").is_some() { eprint!("{}", format!("T {} {} {kind:?} sym={} states={} found={} inc={:?}\n", t0.elapsed().as_millis(), self.seed, self.is_symmetric(), exploration.state_count, exploration.counterexample.is_some(), exploration.incomplete_reason)); } //DBG
         // A counterexample is valid even after a refutation.
-        match (transitions.get_asymmetry(), &exploration.counterexample) {
-            (Some(_), None) => {
-                report.counts.add(Mechanism::RefutedSymmetry, 1);
-                let reductions = Reductions {
-                    symmetry: false,
-                    ..reductions
-                };
-                return self.search_outcome(kind, scenario, reductions, report);
-            }
-            (None, Some(_)) if reductions.symmetry => {
-                let mut nodes = transitions.get_layout().nodes.iter();
-                let has_class = nodes.any(|node| node.symmetry_class.is_some());
-                report.counts.add(Mechanism::Symmetry, has_class.into());
-            }
-            _ => {}
+        let is_refuted = transitions.get_asymmetry().is_some();
+        if exploration.counterexample.is_some() {
+            let mut nodes = transitions.get_layout().nodes.iter();
+            let has_class = nodes.any(|node| node.symmetry_class.is_some());
+            report.counts.add(
+                Mechanism::Symmetry,
+                (is_permuted && has_class && !is_refuted).into(),
+            );
+        } else if is_refuted || is_permuted && is_pruned && exploration.incomplete_reason.is_some()
+        {
+            // Without symmetry, each node is pruned by its own entries, which leaves fewer states.
+            report
+                .counts
+                .add(Mechanism::RefutedSymmetry, is_refuted.into());
+            let reductions = Reductions {
+                symmetry: false,
+                ..reductions
+            };
+            return self.search_outcome(kind, scenario, expected, reductions, report);
         }
         match exploration.counterexample.map(|found| found.violation) {
             Some(violation) if is_expected(kind, &violation) => Verdict::Reached,
@@ -546,17 +584,19 @@ fn forbid_permuted_views(scenario: Scenario, mut views: Vec<View>) -> Scenario {
     )
 }
 
-/// Adds the invariant that the entries of each node are a prefix of one of `expected`. In an ordered
-/// program a value hashes the index of its node, so only that node's elements can match.
-fn require_prefixes(scenario: Scenario, expected: Vec<Vec<(u32, u32)>>) -> Scenario {
+/// Adds the invariant that the entries of each node are a prefix of its own in `expected`, or with
+/// `is_permuted` of those of an interchangeable node. Node 0 has the clients, and is not one.
+fn require_prefixes(scenario: Scenario, expected: ExpectedEntries, is_permuted: bool) -> Scenario {
+    let get_class = move |index: usize| if is_permuted { index.min(1) } else { index };
     scenario.add_node_invariant(PREFIX_INVARIANT, move |node| {
-        let entries = node
-            .get_role::<Peer>()
-            .expect("every node is a peer")
-            .list_entries();
-        expected
-            .iter()
-            .any(|expected| expected.starts_with(&entries))
+        let peer = node.get_role::<Peer>().expect("every node is a peer");
+        let (entries, class) = (
+            peer.list_entries(),
+            node.get_member().get_node_index().map(get_class),
+        );
+        expected.iter().any(|(member, expected)| {
+            (member.is_none() || member.map(get_class) == class) && expected.starts_with(&entries)
+        })
     })
 }
 

@@ -39,6 +39,12 @@ impl Peer {
         self.log(context, tag, &[&value], 1);
     }
 
+    /// Records whether the supplied entries change a field. Their number would depend on batching.
+    pub fn record_archived_changes(&mut self, context: &mut Context, tag: u32) {
+        let (_, changes) = context.take_entry_changes("Storage.sum");
+        self.log(context, tag, &[&u32::from(changes.is_empty())], 1);
+    }
+
     /// Records the id of this member, which refutes symmetry.
     pub fn record_member_id(&mut self, context: &mut Context, tag: u32) {
         let member = context.get_member();

@@ -76,6 +76,20 @@ choreography! {
         }
     }
 
+    /// Reads archived entries for the role.
+    on condition supply at replica: Replica when (context.get_requested_index().is_some()) {
+        let store: Majority = replica.(context.get_single_member::<Majority>());
+        replica.(self.group_index) -> store.index: u32;
+        store.(self.logs[&index].clone()) -> replica.log: Log;
+        replica.{
+            if let Some(first_index) = context.get_requested_index() {
+                let indices = first_index..=context.get_port().get_applied_index();
+                let payloads = indices.map_while(|index| log.entries.get(&index).cloned());
+                context.supply_entries(payloads.map(Bytes::from).collect());
+            }
+        }
+    }
+
     procedure step_down(term: Option<u64>) at replica: Replica {
         sleep replica.(DELAY);
         replica.{

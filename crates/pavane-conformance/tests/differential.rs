@@ -1,4 +1,4 @@
-//! The first programs of the differential test, and each planted difference. `build.rs` generates them.
+//! Some programs of the differential test, and each planted difference. `build.rs` generates them.
 
 include!(concat!(env!("OUT_DIR"), "/Extended.rs"));
 

@@ -43,7 +43,7 @@ impl Extender {
         let tag = self.allocate_tag();
         let value = format!("self.log(context, {tag}, &[], 2)");
         let record = format!("{name}.{{ self.log(context, {tag}, &[&v{tag}], 1); }}");
-        match self.random.random_range(0..16) {
+        match self.random.random_range(0..17) {
             0 => format!(
                 "let mut v{tag}: u32 = {name}.(0); loop {{ {name}.{{ v{tag} += 1; }} \
                  match {name}.({value} % 2) {{ 0 if v{tag} < 2 => {{ continue; }} _ => {{ break; }} }} }} {record}"
@@ -75,6 +75,13 @@ impl Extender {
                     "let group{tag}: [Peer] = {name}.(list_peers({mask}, context)); group{tag}.{gather}; {record}"
                 )
             }
+            11 => format!(
+                "{name}.{{ self.change_storage(context, {tag}, &[0]); }} \
+                 wait {name}.(context.get_entry_range().is_none_or(|range| range.end > 1)); \
+                 if {name}.(context.get_entry_range().is_some()) {{ {name}.{{ context.request_entries(1); }} \
+                 wait {name}.(context.has_supplied_entries()) timeout (DELAY) else {{}} \
+                 {name}.{{ self.record_archived_changes(context, {tag}); }} }}"
+            ),
             // The durations of one step vary together in the checker, so each read gets its own step.
             _ => format!(
                 "yield {name}; {name}.{{ self.record_hint(context, {tag}, {}); }}",

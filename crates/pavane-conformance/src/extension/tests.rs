@@ -34,7 +34,10 @@ fn list_declared_forms(source: &str) -> BTreeSet<String> {
             Item::Enum(item) => {
                 for variant in item.variants {
                     let name = variant.ident.to_string();
-                    values.entry(item.ident.to_string()).or_default().push(name.clone());
+                    values
+                        .entry(item.ident.to_string())
+                        .or_default()
+                        .push(name.clone());
                     owners.push((name, variant.fields));
                 }
             }
@@ -60,21 +63,35 @@ fn is_punctuation(token: &TokenTree, expected: char) -> bool {
 /// Removes the forms that occur in `tokens`, the `Debug` text of a syntax tree.
 fn remove_printed_forms(tokens: &[TokenTree], forms: &mut BTreeSet<String>) {
     for (index, token) in tokens.iter().enumerate() {
-        let TokenTree::Group(group) = token else { continue };
+        let TokenTree::Group(group) = token else {
+            continue;
+        };
         let owner = match &tokens[..index] {
             // Only the types of `syn` print a path, such as `Expr::If`.
-            [.., first, second, _] if is_punctuation(first, ':') && is_punctuation(second, ':') => continue,
-            preceding => preceding.last().map(TokenTree::to_string).unwrap_or_default(),
+            [.., first, second, _] if is_punctuation(first, ':') && is_punctuation(second, ':') => {
+                continue;
+            }
+            preceding => preceding
+                .last()
+                .map(TokenTree::to_string)
+                .unwrap_or_default(),
         };
         let contents = Vec::from_iter(group.stream());
-        for (position, field) in contents.split(|token| is_punctuation(token, ',')).enumerate() {
+        for (position, field) in contents
+            .split(|token| is_punctuation(token, ','))
+            .enumerate()
+        {
             let (name, value) = match field {
                 [name, colon, value, ..] if is_punctuation(colon, ':') => (name.to_string(), value),
                 [value, ..] => (position.to_string(), value),
                 [] => continue,
             };
             let value = match value {
-                TokenTree::Group(list) if list.delimiter() == Delimiter::Bracket && !list.stream().is_empty() => "[..]".into(),
+                TokenTree::Group(list)
+                    if list.delimiter() == Delimiter::Bracket && !list.stream().is_empty() =>
+                {
+                    "[..]".into()
+                }
                 other => other.to_string(),
             };
             forms.remove(&format!("{owner}.{name} = {value}"));
@@ -92,7 +109,11 @@ fn remove_used_forms(choreography: TokenStream, forms: &mut BTreeSet<String>) {
 #[test]
 fn programs_use_every_form_of_the_syntax_tree() {
     let mut forms = list_declared_forms(include_str!("../../../pavane-compiler/src/ast.rs"));
-    for form in ["Statement.kind = Defer", "Procedure.limit = Some", "Break.0 = None"] {
+    for form in [
+        "Statement.kind = Defer",
+        "Procedure.limit = Some",
+        "Break.0 = None",
+    ] {
         assert!(forms.contains(form), "`{form}` is not among {forms:?}");
     }
     for source in SHARED_SOURCES {
@@ -104,7 +125,10 @@ fn programs_use_every_form_of_the_syntax_tree() {
     }
     for seed in 0..SEED_LIMIT {
         let mut remaining = forms.clone();
-        remove_used_forms(print_extended_program(seed).parse().unwrap(), &mut remaining);
+        remove_used_forms(
+            print_extended_program(seed).parse().unwrap(),
+            &mut remaining,
+        );
         if remaining != forms && emit_extended_choreography(seed).is_some() {
             forms = remaining;
         }

@@ -62,3 +62,29 @@ A run of 10,000 programs had not ended after 40 minutes, and printed its totals 
 the first round were still running after 98 and 201 s. Stack samples of slow batches were in the search, expanding deferred steps and
 stale messages, which the limit of states does not count. A round waits for its slowest batch. With a limit of 3 s for each search,
 every round ended. The first guess, a cluster that never settles, was wrong: no run reached the new limit of 5,000 active ticks.
+
+## Every construct
+
+The first campaign had one ordered role, intact disks and one engine, and no `defer`, header clause or hint. A list of constructs
+in the docs had not prevented that. A test now reads the compiler's `ast.rs`, and requires each enum variant, both values of each
+`Option` and `bool`, and an element in each `Vec`, in some valid program. It does not see attributes or methods of `Context`.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How does a symmetric program name a peer? | `choose_member`. The role is unordered, and ordered programs host a role that includes it | A second role: all shared procedures and local code would exist twice |
+| How is the verification of symmetry tested? | Some programs record their member's id, so the reduction must be refuted | |
+| What is recorded of a duration? | Its comparison with a threshold, one in each step | Its value: the checker has three samples |
+| What is recorded of archived entries? | Whether they change one field | Their number: a node batches steps, and the checker has an entry for each |
+| A refusal by a header | The client retries, up to 8 times | Reporting it: it is no step of the checker |
+
+The pruning machine had not forwarded the methods for gathers, so the first campaign ran without the reductions of join gathers.
+
+The first 150 widened programs showed two false passes.
+
+- `get_rank` was never `None` in the checker (seeds 71 and 104).
+- A request whose responder was dropped counted toward `limit` for ever, so no further request ran (seed 22). A node refuses it
+  and accepts the next. It is now an abandonment, enabled only at the limit. It sends no refusal: the check of quiescence fires
+  abandonments, so a refusal would hide the deadlock.
+
+Symmetric programs cost more, because a node may have the records of any other. In 300 programs on a loaded machine, 45 of 758 pruned
+searches of symmetric programs stopped at a limit, and 22 of 1,152 others. Such a search now runs again without symmetry.

@@ -54,6 +54,13 @@ class RequestRefusedError(Exception):
     """The store refused a request, and a retry would be refused too."""
 
 
+class HistoryLostError(Exception):
+    """The store lacks a state that this client has seen, and no operator has accepted the loss.
+
+    The calls that were in progress when the client found that may have taken effect.
+    """
+
+
 @dataclass(frozen=True)
 class Item:
     """A key with its value and version. Both are None for an absent key."""
@@ -299,6 +306,27 @@ def _is_remote(address: str) -> bool:
     return False
 
 
+def _select_later_watermark(first: str, second: str) -> str | None:
+    """Return None if the two have different epochs. An empty string is no watermark."""
+    if not first or not second:
+        return first or second
+    first_epoch, _, first_count = first.rpartition("-")
+    second_epoch, _, second_count = second.rpartition("-")
+    if first_epoch != second_epoch:
+        return None
+    return second if int(first_count) < int(second_count) else first
+
+
+@dataclass(frozen=True)
+class _Response:
+    """If the connection failed, `status` is None and `text` is the error."""
+
+    status: int | None
+    text: str
+    watermark: str = ""
+    is_history_lost: bool = False
+
+
 class _Process:
     """The state of a client in one process. A child process never uses that of its parent."""
 
@@ -339,6 +367,9 @@ class MetastoreClient:
         self._attempt_timeout_seconds = attempt_timeout_seconds
         # By process id. A child could inherit its parent's lock in the locked state.
         self._processes: dict[int, _Process] = {}
+        # Covers every response that the client has returned. A child process inherits it.
+        self._watermark = ""
+        self._has_found_loss = False
 
     def __getstate__(self) -> dict[str, Any]:
         """Keep the connections and ids out of a copied or pickled client."""
@@ -415,15 +446,15 @@ class MetastoreClient:
         deadline = time.monotonic() + self._timeout_seconds
         process = self._get_process()
         balancer = process.balancer
-        results: queue.SimpleQueue[tuple[_Gateway, int | None, str]] = queue.SimpleQueue()
+        results: queue.SimpleQueue[tuple[_Gateway, _Response]] = queue.SimpleQueue()
         with process.lock:
             call, targets = balancer.start_call(_classify_request(name, request), time.monotonic())
 
         def run_attempt(gateway: _Gateway) -> None:
-            status, text = self._post_request(process, gateway, name, body)
+            response = self._post_verified_request(process, gateway, name, body)
             with process.lock:
-                balancer.record_status(call, gateway, status, time.monotonic())
-            results.put((gateway, status, text))
+                balancer.record_status(call, gateway, response.status, time.monotonic())
+            results.put((gateway, response))
 
         cause = "the gateway did not answer"
         while True:
@@ -437,9 +468,15 @@ class MetastoreClient:
                 targets.append(decision)
                 continue
             try:
-                gateway, status, text = results.get(timeout=min(decision, remaining))
+                gateway, response = results.get(timeout=min(decision, remaining))
             except queue.Empty:
                 continue
+            status, text = response.status, response.text
+            if response.is_history_lost:
+                raise HistoryLostError(
+                    f"the store has lost history that this client has seen (watermark {text}); "
+                    "put its current data back, or run `pavane cluster accept-loss`"
+                )
             if status == http.client.OK:
                 with process.lock:
                     balancer.finish_call(call, gateway, time.monotonic())
@@ -461,10 +498,42 @@ class MetastoreClient:
             return http.client.HTTPSConnection(address, timeout=timeout, context=self._tls_context)
         return http.client.HTTPConnection(address, timeout=timeout)
 
+    def _post_verified_request(
+        self, process: _Process, gateway: _Gateway, name: str, body: bytes
+    ) -> _Response:
+        """Return the response, unless the history at `gateway` may lack this client's watermark."""
+        if self._has_found_loss and (failure := self._verify_history(process, gateway)):
+            return failure
+        response = self._post_request(process, gateway, name, body)
+        with process.lock:
+            later = _select_later_watermark(self._watermark, response.watermark)
+            if later is not None:
+                self._watermark = later
+                return response
+        return self._verify_history(process, gateway, response.watermark) or response
+
+    def _verify_history(
+        self, process: _Process, gateway: _Gateway, *received: str
+    ) -> _Response | None:
+        """Return None if neither this client's watermark nor `received` is lost."""
+        verified = self._watermark
+        body = json.dumps({"watermarks": [verified, *received]}).encode()
+        response = self._post_request(process, gateway, "verify_history", body)
+        if response.status != http.client.OK:
+            return response
+        history = json.loads(response.text)
+        self._has_found_loss = history["status"] == "lost"
+        if history["status"] == "lost":
+            return _Response(response.status, verified, is_history_lost=True)
+        with process.lock:
+            # A concurrent call may have raised it since. The next response verifies that.
+            unverified = "" if self._watermark == verified else self._watermark
+            self._watermark = _select_later_watermark(unverified, history["watermark"]) or unverified
+        return None
+
     def _post_request(
         self, process: _Process, gateway: _Gateway, name: str, body: bytes
-    ) -> tuple[int | None, str]:
-        """Return the status and text of the response, or None and the error of the connection."""
+    ) -> _Response:
         while True:
             try:
                 connection, is_reused = gateway.idle_connections.pop(), True
@@ -479,11 +548,11 @@ class MetastoreClient:
                 # A healthy gateway closes idle connections.
                 if is_reused and not isinstance(error, TimeoutError):
                     continue
-                return None, str(error)
+                return _Response(None, str(error))
             gateway.idle_connections.append(connection)
             if self._processes.get(os.getpid()) is not process:
                 connection.close()
-            return response.status, text
+            return _Response(response.status, text, response.getheader("Pavane-Watermark", ""))
 
 
 def increment_counter(client: MetastoreClient, key: str) -> int:
@@ -503,7 +572,7 @@ def main() -> None:
     try:
         client = MetastoreClient.open_directory(arguments.data_directory)
         print(increment_counter(client, arguments.key))
-    except (OSError, ValueError, RequestRefusedError) as error:
+    except (OSError, ValueError, RequestRefusedError, HistoryLostError) as error:
         sys.exit(f"error: {error}")
 
 

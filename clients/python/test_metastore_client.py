@@ -1,6 +1,7 @@
 """Tests the client against a real cluster with mutual TLS. `pavane` must be on the PATH."""
 
 import multiprocessing
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -12,6 +13,7 @@ from pathlib import Path
 
 import metastore_client
 from metastore_client import (
+    HistoryLostError,
     Item,
     MetastoreClient,
     RequestRefusedError,
@@ -126,6 +128,25 @@ class ClientTest(unittest.TestCase):
         self.run_cluster_command("kill", "gateway-0", "gateway-1")
         with self.assertRaisesRegex(TimeoutError, "`read` failed for 0.1 s"):
             self.create_client(timeout_seconds=0.1).read_keys(["a"])
+
+    def test_rollback_is_refused_until_the_loss_is_accepted(self) -> None:
+        nodes, snapshot = self.data_directory / "nodes", self.data_directory / "snapshot"
+        self.client.commit_writes({"rollback": "old"})
+        self.run_cluster_command("down")
+        # A node would recognize the copy by these files and by its marker.
+        shutil.copytree(nodes, snapshot, ignore=shutil.ignore_patterns("start", "lineage.json"))
+        self.run_cluster_command("up")
+        self.client.commit_writes({"rollback": "new"})
+        self.run_cluster_command("down")
+        shutil.rmtree(nodes)
+        shutil.rmtree(self.data_directory / "markers")
+        snapshot.rename(nodes)
+        self.run_cluster_command("up")
+        self.assertRaises(HistoryLostError, self.client.read_keys, ["rollback"])
+        self.assertRaises(HistoryLostError, self.client.commit_writes, {"rollback": "refused"})
+        for command in ("down", "accept-loss", "up"):
+            self.run_cluster_command(command)
+        self.assertEqual(self.client.read_keys(["rollback"])[0].value, "old")
 
     def test_program_prints_the_counter(self) -> None:
         command = (sys.executable, metastore_client.__file__, self.data_directory, "visits")

@@ -18,11 +18,12 @@ use metastore::{
 };
 use pavane::runtime::client::{Client, ClientConfig, ClientError};
 use pavane::runtime::config::ClusterDirectory;
-use pavane::{Call, RefusalKind};
+use pavane::{Call, RefusalKind, Watermark};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::balancer::{Balancer, Decision, Duplication};
+use crate::witness::Witness;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A gateway whose name takes longer to resolve does not count as local.
@@ -89,6 +90,13 @@ pub enum StoreError {
     /// A retry would fail in the same way: the request is invalid, or its data has expired.
     #[error(transparent)]
     Permanent(ClientError),
+    /// The store lacks a state that this client has seen, and no operator has restored it or accepted
+    /// the loss. The calls that were in progress when the client found that may have taken effect.
+    #[error(
+        "the store has lost history that this client has seen (watermark {0}); put its current data back, \
+         or run `pavane cluster accept-loss`"
+    )]
+    HistoryLost(Watermark),
     /// No gateway answered in time. A commit may or may not take effect.
     #[error("no result within {timeout:?}; the last attempt ended with: {last_error}")]
     Timeout {
@@ -123,6 +131,7 @@ struct Pool {
     origin: Instant,
     balancer: Mutex<Balancer>,
     connections: Vec<Mutex<Connection>>,
+    witness: Witness,
 }
 
 #[derive(Default)]
@@ -133,7 +142,7 @@ struct Connection {
     silence_start: Option<Instant>,
 }
 
-fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder of the lock panics")
 }
 
@@ -175,15 +184,16 @@ impl Pool {
             })
     }
 
-    /// Sends the call `id` to `gateway`, and reports the result to the balancer.
+    /// Sends the call `id` to `gateway`, and reports the result to the balancer. `None` stands for
+    /// [`StoreError::HistoryLost`].
     async fn run_attempt<C: Call>(
         self: Arc<Self>,
         id: u64,
         gateway: usize,
         request: Arc<[u8]>,
-    ) -> (usize, Result<C::Response, ClientError>) {
+    ) -> (usize, Result<Option<C::Response>, ClientError>) {
         let result = match self.get_client(gateway).await {
-            Ok(client) => client.call_encoded::<C>(&request).await,
+            Ok(client) => self.witness.run_call::<C>(&client, &request).await,
             Err(error) => Err(error),
         };
         let (mut balancer, now_us) = (lock_mutex(&self.balancer), self.get_time_us());
@@ -323,7 +333,8 @@ impl StoreClient {
                 () = sleep_until(wake_time.min(deadline)) => continue,
             };
             match result {
-                Ok(response) => {
+                Ok(None) => return Err(StoreError::HistoryLost(pool.witness.get_watermark())),
+                Ok(Some(response)) => {
                     lock_mutex(&pool.balancer).finish_request(
                         &attempts,
                         gateway,
@@ -359,6 +370,7 @@ impl StoreClient {
             origin: Instant::now(),
             balancer: Mutex::new(Balancer::new(gateway_count, &near_gateways, rand::random())),
             connections: (0..gateway_count).map(|_| Mutex::default()).collect(),
+            witness: Witness::default(),
         })
     }
 }

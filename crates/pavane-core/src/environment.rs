@@ -87,6 +87,7 @@ pub(crate) struct Environment {
     pub entry_reads: EntryReads,
     pub is_voting: Option<bool>,
     pub interruption: Option<&'static str>,
+    pub watermark: crate::Watermark,
     /// The options to take in checked mode; choices past its end take option 0.
     pub choices: Vec<usize>,
     pub observations: Observations,
@@ -130,6 +131,7 @@ impl Environment {
             entry_reads: EntryReads::default(),
             is_voting: None,
             interruption: None,
+            watermark: Default::default(),
             choices: Vec::new(),
             observations: Observations::default(),
             is_tracing: false,

@@ -39,6 +39,7 @@ mod storage;
 mod system;
 mod timer;
 mod timing;
+mod watermark;
 
 pub use activity::{Activity, ActivityKind};
 pub use address::{FrameId, GroupName, Name, PartId, RoleId};
@@ -86,4 +87,5 @@ pub use slots::Slots;
 pub use system::{HostedRole, KindInfo, NodeKind, RoleProgram, System};
 pub use timer::{Timer, TimerSource, Timers};
 pub use timing::{Fidelity, Timing, TimingReads, TimingSample};
+pub use watermark::Watermark;
 pub use {borsh, bytes, serde};

@@ -7,13 +7,13 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pavane_core::{Call, Header, Refusal, encode_into};
+use pavane_core::{Call, Header, Refusal, Watermark, encode_into};
 
 use crate::config::ClusterId;
 use crate::network::Announcement;
 
 /// The version of this protocol. Both sides must have the same one.
-pub const WIRE_VERSION: u8 = 3;
+pub const WIRE_VERSION: u8 = 4;
 /// The first bytes of a connection. No HTTP request or TLS record starts with the first of them.
 pub(crate) const PREAMBLE: [u8; 5] = [0xF0, b'P', b'V', b'N', WIRE_VERSION];
 /// The longest encoded request, and the longest HTTP body: 16 MiB.
@@ -93,6 +93,8 @@ pub(crate) enum Packet {
     Control { cluster_id: u128 },
     /// A message that was not delivered, because the sender does not run its group's replicated role.
     Returned(Header),
+    /// The watermark of the following responses.
+    Watermark(Watermark),
 }
 
 /// Bytes that violate the protocol. The connection cannot be used afterwards.

@@ -39,6 +39,7 @@
 
 #[doc(inline)]
 pub use pavane_checker as checker;
+pub use pavane_core::Watermark;
 pub use pavane_core::{
     BootNonce, Call, Cell, Changeable, Condition, Context, Data, Durable, Event, Gauge, Gauges,
     Join, Joined, Logged, Max, Member, MemberMap, MemberSet, Min, NodeKind, Ordered, PHASE_COUNT,

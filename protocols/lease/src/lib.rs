@@ -116,12 +116,14 @@ choreography! {
             let grantor: Grantor = coordinator.(shard);
             coordinator.((key.clone(), token)) -> grantor.lease: Lease;
             let stale_leases: Option<Vec<Lease>> = call confirm_leases(vec![lease]) at grantor;
-            grantor.(stale_leases.map(|leases| leases.is_empty()))? -> coordinator.is_current: bool
+            grantor.(stale_leases.map(|leases| (leases.is_empty(), self.participant.source.get_watermark())))?
+                -> coordinator.answer: (bool, pavane::Watermark)
                 timeout (self.get_reply_timeout(failures)) else {
                     coordinator.{ failures.count_missing_reply(); }
                     continue;
                 }
-            return coordinator.(Some(is_current));
+            coordinator.{ context.raise_watermark(answer.1); }
+            return coordinator.(Some(answer.0));
         }
         return coordinator.(None);
     }

@@ -120,6 +120,7 @@ impl Gateway {
         reply: &mut BatchReply,
         context: &mut Context,
     ) -> Option<u64> {
+        context.raise_watermark(reply.watermark);
         let covered_count = self
             .coordinator
             .subscriber

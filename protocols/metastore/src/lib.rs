@@ -26,6 +26,7 @@ pub use responses::{
 };
 pub use routing::compute_shard_index;
 pub use scenarios::list_scenarios;
+pub use sequencer::{HistoryResponse, HistoryStatus};
 pub use two_phase_commit::{ByteString, ClientId, Condition, Item, Key, LogEntry, Value, Write};
 
 use backlog::Backlog;
@@ -352,6 +353,20 @@ choreography! {
         when (!self.commit_backlog.is_empty() || !self.read_backlog.is_empty() || self.coordinator.subscriber.is_contact_due())
     {
         call sequencer::check_contact() at gateway;
+    }
+
+    /// Returns whether the store's history contains the responses that carried `watermarks`.
+    on request verify_history(watermarks: Vec<pavane::Watermark>) -> HistoryResponse
+        at gateway: Gateway limit (self.page_limit)
+    {
+        if let Err(refusal) = gateway.(limits::validate_watermark_count(watermarks.len())) {
+            refuse gateway.(refusal);
+        }
+        let response: Option<HistoryResponse> = call sequencer::verify_watermarks(watermarks) at gateway;
+        match gateway.(response) {
+            Some(response) => { return gateway.(response); }
+            None => { refuse gateway.(refuse_as_unavailable()); }
+        }
     }
 
     /// Returns the numbers of shards and nodes.

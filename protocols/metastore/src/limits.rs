@@ -18,6 +18,8 @@ pub const MAX_KEY_COUNT: usize = 10_000;
 pub const MAX_PAGE_LENGTH: usize = 65_536;
 /// The total length of the keys and values in the response to a read. Pages end far below it.
 pub const MAX_RESPONSE_BYTES: usize = 16 << 20;
+/// The number of watermarks in a `verify_history`.
+pub const MAX_WATERMARK_COUNT: usize = 16;
 /// The time to live of a lease: one year.
 pub const MAX_TTL_MS: u64 = 365 * 24 * 3600 * 1000;
 
@@ -42,6 +44,10 @@ fn refuse_above_limit(quantity: &str, actual: usize, limit: usize) -> Refusal {
     refuse_as_invalid(format!(
         "{quantity} is {actual}, above the limit of {limit}"
     ))
+}
+
+pub(crate) fn validate_watermark_count(count: usize) -> Result<(), Refusal> {
+    check_limit("the number of watermarks", count, MAX_WATERMARK_COUNT)
 }
 
 pub(crate) fn validate_key(key: &[u8]) -> Result<(), Refusal> {

@@ -241,6 +241,7 @@ impl Batch {
         };
         Notice {
             cut: cut.number,
+            watermark: sequencer.get_watermark(),
             runs: self.appenders.iter().map(get_run).collect(),
             verdicts: verdicts
                 .map(|(entry, verdict)| (entry.1, verdict))

@@ -6,7 +6,7 @@ use crate::{
     Batch, Cut, Decision, Health, Report, Run, Sequencer, SessionId, Slice, Source, Transaction,
     format_members,
 };
-use pavane::prelude::*;
+use pavane::{Watermark, prelude::*};
 
 const REMEDY: &str = "Stop the whole group and put all of its current data directories back, or run `pavane cluster restore` or `pavane cluster accept-loss`";
 
@@ -53,6 +53,7 @@ impl Sequencer {
             let recovery = context.get_recovery();
             self.recovery_id = recovery.id;
             self.restore_time_ms = recovery.restore_time_ms;
+            self.operator_time_ms = recovery.operator_time_ms;
             self.accepts_loss = recovery.accepts_loss;
         }
         context.set_problem(self.get_health(context).into_problem());
@@ -61,6 +62,17 @@ impl Sequencer {
     /// Whether no source has a cut that the ledger lacks.
     pub fn is_serving(&self) -> bool {
         self.sessions.recovery_id == self.recovery_id
+    }
+
+    pub(crate) fn get_watermark(&self) -> Watermark {
+        if self.trusts_disks {
+            return Watermark::default();
+        }
+        Watermark {
+            epoch: self.recovery_id,
+            restore_time_ms: self.sessions.restore_time_ms,
+            count: self.ledger.cut_number,
+        }
     }
 
     fn get_record(&self, source: Member) -> SessionRecord {
@@ -154,6 +166,7 @@ impl Sequencer {
             .join_values(|mismatch| Min(mismatch.clone()))
             .and_then(|mismatch| mismatch.0);
         if self.mismatch.is_none() && self.list_awaited_sources(context).is_empty() {
+            self.end_epoch(self.sessions.recovery_id);
             self.sessions.recovery_id = self.recovery_id;
             self.sessions.restore_time_ms = last_restore_time_ms.max(self.restore_time_ms);
             self.open_claimed_sessions(accepts_loss);

@@ -14,6 +14,7 @@
 mod batch;
 mod comparison;
 mod contact;
+mod epochs;
 mod gauges;
 mod health;
 mod ledger;
@@ -27,6 +28,7 @@ mod types;
 pub use batch::Batch;
 pub use comparison::Sessions;
 pub use contact::Contact;
+pub use epochs::{Epochs, HistoryResponse, HistoryStatus};
 pub use health::Health;
 pub use ledger::{Cut, Ledger};
 pub use scenarios::{describe_system, list_scenarios, nodes};
@@ -36,7 +38,7 @@ pub use subscriber::RecentRuns;
 pub use types::*;
 
 use health::format_members;
-use pavane::prelude::*;
+use pavane::{Watermark, prelude::*};
 use std::collections::{BTreeMap, VecDeque};
 
 /// The default of `retained_bytes`.
@@ -60,10 +62,14 @@ choreography! {
         durable sessions: Cell<Sessions>,
         /// The position from which every source can serve the log, according to their reports.
         durable log_start: Cell<u64>,
+        /// The earlier epochs, which clients ask about.
+        durable epochs: Cell<Epochs>,
         /// [`Recovery::id`].
         recovery_id: RecoveryId,
         /// [`Recovery::restore_time_ms`].
         restore_time_ms: u64,
+        /// [`Recovery::operator_time_ms`].
+        operator_time_ms: u64,
         /// [`Recovery::accepts_loss`].
         accepts_loss: bool,
         /// The claims since the recovery, until every source has made one.
@@ -229,12 +235,22 @@ choreography! {
     procedure fetch_snapshot() -> Option<Snapshot> at subscriber: Subscriber {
         let sequencer: Sequencer = subscriber.(context.get_single_member::<Sequencer>());
         subscriber.(()) -> sequencer._: () when (self.is_serving());
-        sequencer.(self.get_snapshot()) -> subscriber.snapshot: Snapshot
+        sequencer.((self.get_snapshot(), self.get_watermark())) -> subscriber.answer: (Snapshot, Watermark)
             timeout (self.cut_timeout) else
         {
             return subscriber.(None);
         }
-        return subscriber.(Some(snapshot));
+        subscriber.{ context.raise_watermark(answer.1); }
+        return subscriber.(Some(answer.0));
+    }
+
+    /// Returns whether the history contains `watermarks`, or `None` after a timeout.
+    procedure verify_watermarks(watermarks: Vec<Watermark>) -> Option<HistoryResponse> at subscriber: Subscriber {
+        let sequencer: Sequencer = subscriber.(context.get_single_member::<Sequencer>());
+        subscriber.(watermarks) -> sequencer.watermarks: Vec<Watermark> when (self.is_serving());
+        sequencer.(self.classify_watermarks(&watermarks)) -> subscriber.response: HistoryResponse
+            timeout (CLAIM_TIMEOUT) else { return subscriber.(None); }
+        return subscriber.(Some(response));
     }
 
     // Sessions. A failover ends none, and so sends none of these messages.

@@ -65,6 +65,7 @@ impl Subscriber {
     }
 
     pub(crate) fn handle_notice(&mut self, notice: &Notice, context: &mut Context) {
+        context.raise_watermark(notice.watermark);
         self.cut_number = self.cut_number.max(notice.cut);
         for &(source, session, run) in &notice.runs {
             let recent = self.runs.get_or_default(source);

@@ -142,6 +142,8 @@ pub struct Slice {
 pub struct Notice {
     /// The number of the cut.
     pub cut: u64,
+    /// The history up to this cut.
+    pub watermark: pavane::Watermark,
     /// The entries that it covers, with the current session of their source.
     pub runs: Vec<(Member, SessionId, Run)>,
     /// The verdicts on this subscriber's transactions.

@@ -62,6 +62,8 @@ impl From<Reply> for Receipt {
 pub struct BatchReply {
     /// The session to which its indices and counts belong.
     pub session: SessionId,
+    /// Covers the positions that the shard knew.
+    pub watermark: pavane::Watermark,
     /// One for each key.
     pub readings: Vec<Option<Reading<Range<u32>>>>,
     /// The values of `readings`, which therefore need no allocation of their own.
@@ -97,6 +99,7 @@ impl Participant {
             values,
             receipts: receipts.collect(),
             session: self.source.get_session_id(),
+            watermark: self.source.get_watermark(),
             prepared,
             read_mark,
         }

@@ -36,7 +36,7 @@ pub use transaction::Plan;
 pub use undo::UndoQueue;
 
 use participant::{OUTCOME_MARK_COUNT, Obstacle};
-use pavane::prelude::*;
+use pavane::{Watermark, prelude::*};
 use reads::get_required_count;
 use sequencer::{SessionId, Transaction, TransactionId, Verdict};
 use shard_store::{Archive, ArchiveReader, ArchiveWriter};
@@ -185,8 +185,8 @@ choreography! {
                 let resolved: Reply = call await_position(reply.into()) at participant;
                 participant.{ reply = resolved; }
             }
-            participant.((self.source.get_session_id(), reply, prepared))
-                -> coordinator.answer: (SessionId, Reply, Vec<Transaction>)
+            participant.((self.source.get_session_id(), reply, prepared, self.source.get_watermark()))
+                -> coordinator.answer: (SessionId, Reply, Vec<Transaction>, Watermark)
                 timeout (self.get_reply_timeout(failures)) else {
                     coordinator.{ failures.count_missing_reply(); }
                     continue;
@@ -194,6 +194,7 @@ choreography! {
 
             // Counted in advance: the loop continues from here only if the attempt has failed.
             coordinator.{ failures.count_failure(); }
+            coordinator.{ context.raise_watermark(answer.3); }
             let session: SessionId = coordinator.(answer.0);
             let reply: Reply = coordinator.(answer.1);
             if let Reply::Finished(outcome) = coordinator.(reply) {
@@ -237,6 +238,7 @@ choreography! {
             let is_answered: bool = coordinator.(votes.is_met());
             let vote: Vote = coordinator.(votes.into_value().unwrap_or(Vote::new(Tally::TimedOut)));
             let tally: Tally = coordinator.(vote.tally);
+            coordinator.{ context.raise_watermark(vote.watermark.unwrap_or_default()); }
             coordinator.{ retries.min_base_cut = retries.min_base_cut.max(vote.abort_floor); }
 
             // Phase 2: the cut decides, and the shards learn it from their slices.
@@ -331,14 +333,15 @@ choreography! {
             wait participant.(self.source.is_covered(get_required_count(&readings)))
                 timeout (self.wait_timeout) else {}
         }
-        participant.((self.source.get_session_id(), self.confirm_coverage(readings)))
-            -> coordinator.answer: (SessionId, Vec<Option<Reading>>)
+        participant.((self.source.get_session_id(), self.confirm_coverage(readings), self.source.get_watermark()))
+            -> coordinator.answer: (SessionId, Vec<Option<Reading>>, Watermark)
             timeout (self.get_reply_timeout(Failures::count_before(query.is_retry))) else {
                 return coordinator.(None);
             }
         wait coordinator.(self.subscriber.is_covered(shard, answer.0, get_required_count(&answer.1)))
             timeout (self.subscriber.cut_timeout) else {}
-        return coordinator.(Some(self.list_covered_items(shard, query.keys, answer)));
+        coordinator.{ context.raise_watermark(answer.2); }
+        return coordinator.(Some(self.list_covered_items(shard, query.keys, (answer.0, answer.1))));
     }
 
     /// Returns the newest item of `key` once it has a position, or `None` if the retries run out.

@@ -336,15 +336,18 @@ impl Participant {
                     None => Tally::Busy,
                 })
             },
-            Some(Reply::Finished(outcome)) => Vote::new(
-                self.find_legacy_tally(&attempt, outcome)
-                    .unwrap_or(match outcome {
-                        Outcome::Conflict if !attempt.is_home() => Tally::Conflict,
-                        Outcome::Conflict | Outcome::Expired => Tally::Rejected(outcome),
-                        Outcome::Reused => Tally::Reused,
-                        _ => Tally::Finished(outcome),
-                    }),
-            ),
+            Some(Reply::Finished(outcome)) => {
+                let tally = match outcome {
+                    Outcome::Conflict if !attempt.is_home() => Tally::Conflict,
+                    Outcome::Conflict | Outcome::Expired => Tally::Rejected(outcome),
+                    Outcome::Reused => Tally::Reused,
+                    _ => Tally::Finished(outcome),
+                };
+                Vote {
+                    watermark: Some(self.source.get_watermark()),
+                    ..Vote::new(self.find_legacy_tally(&attempt, outcome).unwrap_or(tally))
+                }
+            }
             Some(Reply::Appended { .. } | Reply::Prepared | Reply::TimedOut) => {
                 Vote::new(Tally::TimedOut)
             }

@@ -2,7 +2,7 @@
 
 use crate::backoff::{compute_max_backoff, compute_start_cut, scale_busy_limit};
 use crate::{Action, Attempt, Commit, Coordinator, Failures, Header, Outcome, Part};
-use pavane::prelude::*;
+use pavane::{Watermark, prelude::*};
 use sequencer::{Progress, SessionId, Transaction};
 use shard_store::combine_hashes;
 
@@ -58,6 +58,8 @@ pub(crate) struct Vote {
     pub sessions: MemberMap<SessionId>,
     /// The least base cut that the next attempt needs, or 0.
     pub abort_floor: u64,
+    /// Covers the outcomes that the shards found. It is `None` if they are in different epochs.
+    pub watermark: Option<Watermark>,
 }
 
 impl Vote {
@@ -67,6 +69,7 @@ impl Vote {
             uncovered: MemberMap::new(),
             sessions: MemberMap::new(),
             abort_floor: 0,
+            watermark: Some(Watermark::default()),
         }
     }
 }
@@ -80,6 +83,8 @@ impl Join for Vote {
         if tally != Tally::Prepared {
             return Self {
                 abort_floor,
+                watermark: (self.watermark.zip(other.watermark))
+                    .and_then(|(own, other)| own.select_later(other)),
                 ..Self::new(tally)
             };
         }

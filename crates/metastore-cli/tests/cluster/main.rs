@@ -14,5 +14,6 @@ mod lost_history;
 mod lost_machines;
 mod overload;
 mod placement;
+mod rollback;
 mod support;
 mod upgrade;

@@ -4,7 +4,7 @@
 //! or [`ClientConfig::connect_stream`](super::ClientConfig::connect_stream), or start your own
 //! with [`encode_hello`]. Requests may follow at once. Responses arrive in any order.
 
-use pavane_core::{Call, Refusal, encode_into};
+use pavane_core::{Call, Refusal, Watermark, encode_into};
 
 use crate::config::ClusterId;
 use crate::wire::{
@@ -51,6 +51,14 @@ pub fn encode_request_with<C: Call>(
 /// Splits the first response off `input`, or returns `None` if it is incomplete. In both cases
 /// `input` is left at the first byte that must be kept.
 pub fn decode_response<'a>(input: &mut &'a [u8]) -> Result<Option<Response<'a>>, WireError> {
+    decode_response_with_watermark(input, &mut Watermark::default())
+}
+
+/// Like [`decode_response`], but keeps `watermark` at the last one that the connection has received.
+pub fn decode_response_with_watermark<'a>(
+    input: &mut &'a [u8],
+    watermark: &mut Watermark,
+) -> Result<Option<Response<'a>>, WireError> {
     while let Some((packet, payload)) = decode_packet(input, MAX_PAYLOAD_BYTES)? {
         match packet {
             Packet::Response { id } => {
@@ -65,6 +73,7 @@ pub fn decode_response<'a>(input: &mut &'a [u8]) -> Result<Option<Response<'a>>,
                     result: Err(refusal),
                 }));
             }
+            Packet::Watermark(received) => *watermark = received,
             Packet::Welcome => {}
             Packet::Rejection(reason) => return Err(WireError::Rejected(reason)),
             _ => return Err(WireError::Unexpected),

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use pavane_core::{Refusal, RefusalKind};
+use pavane_core::{Refusal, RefusalKind, Watermark};
 use slab::Slab;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, oneshot};
@@ -31,6 +31,7 @@ struct State {
     /// Indexed by request id. The node answers each request once, so ids can be reused.
     pending: Slab<oneshot::Sender<ResponseResult>>,
     close_reason: Option<String>,
+    watermark: Watermark,
 }
 
 impl Shared {
@@ -42,6 +43,10 @@ impl Shared {
 
     pub fn is_closed(&self) -> bool {
         self.lock_state().close_reason.is_some()
+    }
+
+    pub fn get_watermark(&self) -> Watermark {
+        self.lock_state().watermark
     }
 
     /// Queues the packet that `encode` appends for the given id.
@@ -115,7 +120,8 @@ impl Shared {
             let mut input = &buffer[..];
             let mut state = self.lock_state();
             while let Some(codec::Response { id, result }) =
-                codec::decode_response(&mut input).map_err(io::Error::other)?
+                codec::decode_response_with_watermark(&mut input, &mut state.watermark)
+                    .map_err(io::Error::other)?
             {
                 let sender = state.pending.try_remove(id as usize);
                 let sender = sender

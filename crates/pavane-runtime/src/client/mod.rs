@@ -20,7 +20,7 @@ mod driver;
 use std::io;
 use std::sync::Arc;
 
-use pavane_core::{Call, Refusal};
+use pavane_core::{Call, Refusal, Watermark};
 use serde::de::DeserializeOwned;
 
 use crate::admin::AdminRequest;
@@ -97,10 +97,21 @@ impl Client {
 
     /// Like [`Self::call`], for the Borsh encoding of a `C`.
     pub async fn call_encoded<C: Call>(&self, request: &[u8]) -> Result<C::Response, ClientError> {
+        let response = self.exchange_bytes::<C>(request).await?;
+        pavane_core::decode(&response).map_err(ClientError::MalformedResponse)
+    }
+
+    /// Like [`Self::call_encoded`], but returns the Borsh encoding of the response.
+    pub async fn exchange_bytes<C: Call>(&self, request: &[u8]) -> Result<Vec<u8>, ClientError> {
         let response = self.send_packet(|output, id| {
             codec::encode_request_with::<C>(output, id, |output| output.extend_from_slice(request));
         });
-        pavane_core::decode(&response.await?).map_err(ClientError::MalformedResponse)
+        response.await
+    }
+
+    /// Returns the watermark of the last response, if the node's protocol sets one.
+    pub fn get_watermark(&self) -> Watermark {
+        self.connection.shared.get_watermark()
     }
 
     /// Returns whether the connection has ended. Later calls are refused as unavailable.

@@ -251,6 +251,7 @@ impl Server {
                 }
             }
         }
+        self.connections.watermark = self.node.get_watermark();
         self.clients.send_responses(&mut self.connections, self.now);
         if let Some(cause) = self.node.take_interruption() {
             self.clients

@@ -174,6 +174,11 @@ fn list_plain_scenarios() -> Vec<Scenario> {
                     )
                     .send("gateway", read_log::Request { from: 0, limit: 1 })
                     .send("gateway", describe_store::Request {})
+                    .send(
+                        "gateway",
+                        create_verification(crate::limits::MAX_WATERMARK_COUNT + 1),
+                    )
+                    .send("gateway", create_verification(1))
                     .send("gateway", transaction())
                     .send("gateway", create_read(&[0]))
                     .send("gateway", create_read(&[0, 1]))
@@ -279,6 +284,11 @@ fn create_scan(limit: u32) -> scan::Request {
         after: None,
         limit,
     }
+}
+
+fn create_verification(watermark_count: usize) -> crate::verify_history::Request {
+    let watermarks = vec![Default::default(); watermark_count];
+    crate::verify_history::Request { watermarks }
 }
 
 fn create_log_read() -> read_log::Request {

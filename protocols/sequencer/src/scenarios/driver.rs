@@ -1,6 +1,6 @@
 //! The smallest users of the sequencer: logs that only count their entries, and their clients.
 
-use crate::{Progress, SessionId, Source};
+use crate::{HistoryResponse, HistoryStatus, Progress, SessionId, Source};
 use pavane::prelude::*;
 
 choreography! {
@@ -15,6 +15,9 @@ choreography! {
 
     role Client[] {
         include subscriber: crate::Subscriber,
+        watermark: pavane::Watermark,
+        /// The last status of `watermark`, and whether the history had become shorter.
+        verification: Option<(HistoryStatus, bool)>,
     }
 
     node writer { Writer }
@@ -42,6 +45,18 @@ choreography! {
             refuse client.(Refusal::new(RefusalKind::Unavailable, "the writer did not answer"));
         }
         return client.(count);
+    }
+
+    /// Verifies the last watermark, and replaces it with the end of the history.
+    on request verify_history() -> () at client: Client {
+        let response: Option<HistoryResponse> = call crate::verify_watermarks(vec![self.watermark]) at client;
+        client.{
+            if let Some(HistoryResponse { status, watermark }) = response {
+                self.verification = Some((status, watermark.count < self.watermark.count));
+                self.watermark = watermark;
+            }
+        }
+        return client.(());
     }
 
     /// Appends one entry to any log, and returns its position.

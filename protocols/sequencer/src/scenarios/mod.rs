@@ -4,8 +4,8 @@ mod driver;
 
 pub use driver::{describe_system, nodes};
 
-use crate::{Sequencer, Source, Subscriber};
-use driver::{Writer, append, count_entries, list_positions};
+use crate::{HistoryStatus, Sequencer, Source, Subscriber};
+use driver::{Writer, append, count_entries, list_positions, verify_history};
 use pavane::checker::prelude::*;
 
 const ANY_DISK: &[Disk] = &[Disk::Intact, Disk::Old, Disk::Empty];
@@ -14,6 +14,7 @@ const ANY_DISK: &[Disk] = &[Disk::Intact, Disk::Old, Disk::Empty];
 pub fn list_scenarios() -> Vec<Scenario> {
     let mut scenarios = list_order_scenarios();
     scenarios.extend(list_history_scenarios());
+    scenarios.extend(list_witness_scenarios());
     scenarios
 }
 
@@ -97,6 +98,38 @@ fn list_history_scenarios() -> Vec<Scenario> {
                 node.get_role::<Subscriber>()
                     .is_some_and(|subscriber| !subscriber.mismatches.is_empty())
             }),
+    ]
+}
+
+/// A client compares its watermark with the history before and after a restart of both roles.
+fn list_witness_scenarios() -> [Scenario; 2] {
+    let get_verification = |node: &NodeView| node.get_role::<driver::Client>()?.verification;
+    let create_witness_scenario = |name, disks| {
+        let client = Client::new()
+            .send("client", append::Request {})
+            .send("client", verify_history::Request {})
+            .send("client", verify_history::Request {});
+        create_cluster(name, 1, 0)
+            // Lost responses would make the requests concurrent.
+            .allow_losses(0)
+            .add_client(client)
+            .allow_restarts("writer", 1, disks)
+            .allow_restarts("sequencer", 1, disks)
+    };
+    [
+        create_witness_scenario("witnessed-rollback", ANY_DISK)
+            .add_node_invariant("a shorter history is not intact", move |node| {
+                get_verification(node) != Some((HistoryStatus::Intact, true))
+            })
+            .expect_node("the client finds the loss", move |node| {
+                get_verification(node) == Some((HistoryStatus::Lost, true))
+            }),
+        create_witness_scenario("witnessed-restart", &[Disk::Intact]).add_node_invariant(
+            "intact disks lose no watermark",
+            move |node| {
+                get_verification(node).is_none_or(|result| result == (HistoryStatus::Intact, false))
+            },
+        ),
     ]
 }
 

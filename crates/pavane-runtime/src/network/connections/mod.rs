@@ -19,6 +19,7 @@ use std::time::Duration;
 use mio::net::{TcpListener, TcpStream};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
+use pavane_core::Watermark;
 use slab::Slab;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
@@ -73,6 +74,8 @@ pub(crate) struct Connection {
     pub client_index: Option<usize>,
     /// The requests that await a response.
     pub pending_count: u32,
+    /// The last one that was sent to a typed client.
+    pub watermark: Watermark,
     /// Whether the poller has reported the end of the input.
     pub is_input_closed: bool,
     /// Whether reading waits for a response or for the output to drain.
@@ -137,6 +140,8 @@ pub(crate) struct Connections {
     next_paced_read: Duration,
     next_paced_flush: Duration,
     pub call_counts: CallCounts,
+    /// What responses to clients carry.
+    pub watermark: Watermark,
 }
 
 impl Connections {
@@ -189,6 +194,7 @@ impl Connections {
             now: Duration::ZERO,
             next_paced_read: Duration::ZERO,
             next_paced_flush: Duration::ZERO,
+            watermark: Watermark::default(),
             call_counts: CallCounts::default(),
         })
     }
@@ -293,6 +299,7 @@ impl Connections {
             http: None,
             client_index: None,
             has_new_request: false,
+            watermark: Watermark::default(),
             usage: Usage::default(),
             pending_count: 0,
             is_input_closed: false,

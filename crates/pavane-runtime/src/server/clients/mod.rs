@@ -342,9 +342,16 @@ fn send_packet_result(
     id: u64,
     result: Result<Bytes, Refusal>,
 ) {
+    let watermark = connections.watermark;
+    let has_new_watermark = (connections.find_connection(connection)).is_some_and(|connection| {
+        std::mem::replace(&mut connection.watermark, watermark) != watermark
+    });
     let Some(channel) = connections.prepare_output(connection) else {
         return;
     };
+    if has_new_watermark {
+        encode_packet(channel.get_output(), &Packet::Watermark(watermark), &[]);
+    }
     match result {
         Ok(payload) => encode_packet(channel.get_output(), &Packet::Response { id }, &payload),
         Err(refusal) => encode_packet(channel.get_output(), &Packet::Refusal { id, refusal }, &[]),

@@ -53,7 +53,12 @@ pub(super) fn send_json_result(
     id: ConnectionId,
     json: ConversionResult,
 ) {
-    let response = json.map(|json| create_response(JSON_CONTENT_TYPE, json));
+    let mut response = json.map(|json| create_response(JSON_CONTENT_TYPE, json));
+    if let (Ok(response), false) = (&mut response, connections.watermark.is_none()) {
+        let value = HeaderValue::try_from(connections.watermark.to_string());
+        let headers = response.headers_mut();
+        headers.insert("pavane-watermark", value.expect("a watermark is ASCII"));
+    }
     send_http_response(
         connections,
         id,

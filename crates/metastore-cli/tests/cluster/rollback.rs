@@ -1,0 +1,137 @@
+//! A client detects a rollback that no node can.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use metastore::{CommitResponse, Condition, Write, renew_lease};
+use metastore_cli::{StoreClient, StoreError};
+use serde_json::json;
+
+use crate::support::{Cluster, call_gateway, expect_success, list_keys_by_shard};
+
+fn copy_directory(source: &Path, destination: &Path) {
+    let mut command = Command::new("cp");
+    expect_success(
+        command
+            .arg("-aT")
+            .args([source, destination])
+            .output()
+            .unwrap(),
+    );
+}
+
+/// Returns every replica to the copy in `snapshot/`, without the files by which a node recognizes a copy.
+fn roll_back_replicas(cluster: &Cluster, replicas: &[String]) {
+    let directory = cluster.get_directory();
+    cluster.apply_action("kill", replicas);
+    fs::remove_dir_all(directory.join("markers")).unwrap();
+    for name in replicas {
+        let path = directory.join("nodes").join(name);
+        fs::remove_dir_all(&path).unwrap();
+        copy_directory(&directory.join("snapshot").join(name), &path);
+        for file_name in ["start", "lineage.json"] {
+            _ = fs::remove_file(path.join(file_name));
+        }
+    }
+    cluster.run_pavane(&["up"]);
+}
+
+async fn commit_write(
+    client: &StoreClient,
+    key: &str,
+    conditions: Vec<Condition>,
+) -> Result<CommitResponse, StoreError> {
+    let (key, value) = (key.into(), Some("value".into()));
+    client
+        .commit_writes(conditions, vec![Write { key, value }])
+        .await
+}
+
+const REQUEST_KIND_COUNT: usize = 6;
+
+/// The response to each `kind` of request gets its watermark from another message.
+async fn send_request(client: &StoreClient, kind: usize) -> Result<(), StoreError> {
+    let keys = list_keys_by_shard("key");
+    let (key, version) = (keys[0].as_str().into(), Some(u64::MAX));
+    let name = format!("{{{}}}", keys[0]).into();
+    match kind {
+        0 => commit_write(client, &keys[0], Vec::new()).await.map(drop),
+        1 => commit_write(client, &keys[1], vec![Condition { key, version }])
+            .await
+            .map(drop),
+        2 => client.read_keys(vec![key]).await.map(drop),
+        3 => client.get_log_bounds().await.map(drop),
+        4 => client
+            .call(&metastore::get_lease::Request { name })
+            .await
+            .map(drop),
+        _ => client
+            .call(&renew_lease::Request { name, token: 1 })
+            .await
+            .map(drop),
+    }
+}
+
+#[tokio::test]
+async fn clients_refuse_an_older_state_unless_an_operator_chose_it() {
+    let cluster = Cluster::start("small");
+    let directory = cluster.get_directory();
+    let replicas = cluster.list_nodes("name", |node| node["group"].is_string());
+    let clients = [(); REQUEST_KIND_COUNT].map(|()| cluster.create_client());
+    let send_requests = async || {
+        for (kind, client) in clients.iter().enumerate() {
+            send_request(client, kind).await.unwrap();
+        }
+    };
+    let earlier_client = cluster.create_client();
+    send_request(&earlier_client, 0).await.unwrap();
+    send_requests().await;
+    cluster.apply_action("kill", &replicas);
+    cluster.run_pavane(&["up"]);
+    send_requests().await;
+
+    let backup_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let backup_path = backup_directory.path().to_str().unwrap();
+    cluster.run_pavane(&["backup", backup_path]);
+    cluster.apply_action("pause", &replicas);
+    copy_directory(&directory.join("nodes"), &directory.join("snapshot"));
+    cluster.apply_action("resume", &replicas);
+    send_requests().await;
+    send_requests().await;
+
+    // The gateways and their connections survive.
+    roll_back_replicas(&cluster, &replicas);
+    let assert_loss = |result| {
+        assert!(
+            matches!(result, Err(StoreError::HistoryLost(_))),
+            "{result:?}"
+        )
+    };
+    assert_loss(send_request(&clients[2], 2).await);
+    let gateway = &cluster.list_gateways()[0];
+    // The new history becomes longer than the lost one.
+    for request_id in 1..20 {
+        let request = json!({"client_id": "other", "request_id": request_id, "writes": []});
+        call_gateway(gateway, "commit", &request);
+    }
+    for (kind, client) in clients.iter().enumerate() {
+        assert_loss(send_request(client, kind).await);
+        assert_loss(commit_write(client, "refused", Vec::new()).await.map(drop));
+    }
+    let items = earlier_client
+        .read_keys(vec!["refused".into()])
+        .await
+        .unwrap();
+    assert_eq!(items[0].value, None);
+
+    for arguments in [&["accept-loss"][..], &["restore", backup_path]] {
+        for arguments in [&["down"], arguments, &["up"]] {
+            cluster.run_pavane(arguments);
+        }
+        send_requests().await;
+    }
+    // Neither covers a later rollback.
+    roll_back_replicas(&cluster, &replicas);
+    assert_loss(send_request(&clients[1], 1).await);
+}

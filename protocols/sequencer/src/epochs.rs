@@ -1,0 +1,95 @@
+//! Lets a client verify that the history contains what it has seen. See journal/client-witness.md.
+//!
+//! An *epoch* is the period between two recoveries of the sequencer, in which no cut can be lost.
+
+use crate::{Sequencer, Source};
+use pavane::{Watermark, prelude::*};
+use std::collections::VecDeque;
+
+/// The watermark of an older epoch counts as lost.
+const MAX_EPOCH_COUNT: usize = 1024;
+
+/// The epochs that the current one continues.
+#[pavane::data]
+#[derive(Default)]
+pub struct Epochs {
+    /// The id of each, with its last cut that the next recovery found.
+    ends: VecDeque<(RecoveryId, u64)>,
+    /// When an operator last restored the cluster or accepted a loss.
+    operator_time_ms: u64,
+}
+
+/// What has become of a part of the history, from the best to the worst.
+#[pavane::data(json)]
+#[derive(Copy, PartialOrd, Ord)]
+#[serde(rename_all = "snake_case")]
+pub enum HistoryStatus {
+    /// The current history contains it.
+    Intact,
+    /// An operator has discarded it, by a restore or by accepting a loss.
+    Discarded,
+    /// It is missing, and no operator has accepted that.
+    Lost,
+}
+
+/// The result of [`verify_watermarks`](crate::verify_watermarks).
+#[pavane::data(json)]
+#[derive(Copy)]
+pub struct HistoryResponse {
+    /// The worst status of the watermarks.
+    pub status: HistoryStatus,
+    /// The end of the current history.
+    pub watermark: Watermark,
+}
+
+impl Sequencer {
+    pub(crate) fn end_epoch(&mut self, epoch: RecoveryId) {
+        let epochs = &mut *self.epochs;
+        if epochs.ends.len() == MAX_EPOCH_COUNT {
+            epochs.ends.pop_front();
+        }
+        epochs.ends.push_back((epoch, self.ledger.cut_number));
+        epochs.operator_time_ms = epochs.operator_time_ms.max(self.operator_time_ms);
+    }
+
+    pub(crate) fn classify_watermarks(&self, watermarks: &[Watermark]) -> HistoryResponse {
+        let current = self.get_watermark();
+        let classify_watermark = |watermark: &Watermark| {
+            let mut ends = self
+                .epochs
+                .ends
+                .iter()
+                .copied()
+                .chain([(current.epoch, current.count)]);
+            if watermark.is_none()
+                || ends.any(|(epoch, cut)| epoch == watermark.epoch && watermark.count <= cut)
+            {
+                HistoryStatus::Intact
+            } else if watermark.restore_time_ms < self.epochs.operator_time_ms {
+                HistoryStatus::Discarded
+            } else {
+                HistoryStatus::Lost
+            }
+        };
+        HistoryResponse {
+            status: (watermarks.iter().map(classify_watermark))
+                .fold(HistoryStatus::Intact, Ord::max),
+            watermark: current,
+        }
+    }
+}
+
+impl Source {
+    /// Returns a watermark that covers the positions that this source knows. A subscriber passes it
+    /// to [`Context::raise_watermark`] before it reveals an answer of the source.
+    pub fn get_watermark(&self) -> Watermark {
+        if self.trusts_disks || !self.is_serving() {
+            return Watermark::default();
+        }
+        Watermark {
+            epoch: self.session.sequencer_recovery,
+            restore_time_ms: self.session.restore_time_ms,
+            count: self.get_received_cut(),
+        }
+    }
+}

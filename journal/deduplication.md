@@ -41,6 +41,30 @@ Two mistakes on the way:
 - With one floor for each client, its id that is an hour ahead refuses all of its requests once that outcome leaves the
   queue. The record now also keeps the second highest id.
 
+## Outcomes from before 0.3.0
+
+Two differences remained after large upgrades: three retries became `expired`, and once 41 log entries differed from the old release's own
+recovery. To find their causes, 128 clients recorded every request and response while 2 shards × 3 of the old release were killed under
+their load, with an `outcome_window` of 512. Copies of the directories were then recovered by the old release and by the new one, and each
+log entry and retry was compared with the record.
+
+- No recovery of 7 such runs (35,841 acknowledged requests) changed an acknowledged entry. In 2 of 5 runs, three recoveries by 0.1.0 itself differed
+  from each other, in 13 and 9 entries, all above the highest acknowledged position. Those entries were at a shard without a position, and
+  the first cut orders the shards by the arrival of their reports.
+- Version 0.3.0 answered `expired` for 32 to 51 conflicts in each run that the old release still knew. A shard without the outcome had dropped
+  later ids of that client, and its `expired` outranked every conflict. That is needed for a conflict that the new home has just found, which may be
+  the effect of a forgotten commit. A conflict that the old release recorded now outranks `expired`.
+- In some runs 10 to 27 commits expired too, and 14 in one of five runs after that fix. A retry records an outcome at its new home, which pushes the oldest
+  ones out of a full window. With `outcome_window` removed, as the upgrade steps say, none did in 9 runs.
+
+The same outcomes have no content hash, and only the recording shard compared its own part with the log. A superset of an old put, or a
+transaction with another value on a second shard, was acknowledged without effect; so was a handoff to another holder, once the entry was trimmed.
+Such a commit now takes one more round, in which every shard compares its part, with the keys' current entries if the log is trimmed. Answering `expired`
+whenever the entry is trimmed would close the remaining gap, but would lose true retries at every upgrade.
+
+With hashes, other content at another home gets no wrong answer: it is applied whole and recorded there, and a shard other than the home ignores a
+hash that differs. A lease has one key, so all of its changes have one home.
+
 ## Measured
 
 One leader's and one follower's store in one thread, taking batches of 50 puts of 256 bytes on 100,000 keys. The new

@@ -528,7 +528,9 @@ class MetastoreClient:
         with process.lock:
             # A concurrent call may have raised it since. The next response verifies that.
             unverified = "" if self._watermark == verified else self._watermark
-            self._watermark = _select_later_watermark(unverified, history["watermark"]) or unverified
+            self._watermark = (
+                _select_later_watermark(unverified, history["watermark"]) or unverified
+            )
         return None
 
     def _post_request(

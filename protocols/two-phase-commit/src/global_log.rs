@@ -45,7 +45,7 @@ impl Participant {
         self.source.set_log_start(self.get_log_start());
     }
 
-    pub(crate) fn age_archive(&mut self, context: &Context) {
+    pub(crate) fn age_archive(&mut self, context: &mut Context) {
         let limits = ArchiveLimits {
             retention: self.log_retention,
             byte_count: self.retained_bytes,
@@ -57,6 +57,8 @@ impl Participant {
             writer.advance_time(&mut self.archive, &mut self.store, limits, &state);
         }
         self.archive_reader.expire_spans();
+        // A reader no longer waits for a span that was dropped.
+        context.notify(ENTRIES_LOADED);
         self.source.set_log_start(self.get_log_start());
     }
 

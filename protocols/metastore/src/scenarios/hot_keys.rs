@@ -1,4 +1,4 @@
-//! Batched reads and commits on a key whose newest write has no position yet.
+//! Batched reads and commits on a key whose newest write has no position yet, and reads of the archive.
 
 use super::{
     INTACT, create_commit, create_deletion, create_log_read, create_plain_store, create_read,
@@ -9,6 +9,13 @@ use two_phase_commit::Participant;
 pub fn list_scenarios() -> Vec<Scenario> {
     let create_transaction = |request_id| create_commit(request_id, &[], &[0, 1]);
     vec![
+        create_archive_store("archived-log"),
+        create_archive_store("archived-log-during-commit")
+            .add_request("gateway", create_commit(3, &[], &[1]))
+            .set_suite(Suite::Nightly),
+        create_archive_store("archived-log-after-failover")
+            .allow_restarts("shard", 1, INTACT)
+            .set_suite(Suite::Nightly),
         create_plain_store("concurrent-transactions", 1, 1)
             .add_client(
                 Client::new()
@@ -55,4 +62,19 @@ pub fn list_scenarios() -> Vec<Scenario> {
                     .send("gateway", create_read(&[0, 1])),
             ),
     ]
+}
+
+/// Each commit trims the earlier ones from memory, so the reader gets them from the shards' entries.
+fn create_archive_store(name: &str) -> Scenario {
+    create_plain_store(name, 1, 1)
+        .allow_archived_entries()
+        .set_parameter("min_retained_bytes", 1)
+        .add_setup(Setup::request("gateway", create_commit(1, &[], &[0, 1])))
+        .add_setup(Setup::request("gateway", create_commit(2, &[], &[0])))
+        .add_request("gateway", create_log_read())
+        .limit_starts("age_archive", 1)
+        .expect_response(
+            "the archived commits are read",
+            |_: &crate::read_log::Request, response| response.entries.len() >= 2,
+        )
 }

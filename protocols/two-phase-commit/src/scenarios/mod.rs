@@ -72,6 +72,15 @@ fn list_quick_scenarios() -> Vec<Scenario> {
         create_restart_scenario("participant-restart", "participant"),
         create_restart_scenario("sequencer-restart", "sequencer"),
         create_restart_scenario("coordinator-restart", "driver"),
+        // The boot nonces of the coordinator decide whether the retry is older than the first attempt.
+        create_scenario("retry-after-coordinator-restart", 1, 1, 1)
+            .add_client(
+                Client::new()
+                    .send("driver", create_transaction(1, true))
+                    .send("driver", create_transaction(1, true)),
+            )
+            .allow_restarts("driver", 1, INTACT)
+            .require_variants(7),
         create_scenario("aging-outcomes", 1, 1, 1)
             .set_parameter("min_outcome_count", 0)
             .set_parameter("outcome_window", 8)

@@ -227,10 +227,17 @@ These lost nothing and gave no wrong answer:
 - Deleted or truncated segments on one replica at a time. A truncated shard without replicas was refused as behind the sequencer.
 - Killed or concurrent `init`, `up`, `restore` and `replace`; a file size limit during `backup`, `restore` and a node's writes.
 - Deleting every file of all running nodes. They went on acknowledging commits into unlinked files, and a rolling restart recovered
-  all 93. Exiting at that point would have lost them, so it is not done. A larger log would need a segment that is no longer open.
+  all 93. Exiting at that point would have lost them, so it is not done.
+- Deleting the old segments of a running leader, and then moving a follower. A return from `38696e5` to 0.3.0 and back.
 - 56 malformed or borderline requests over HTTP and the command line, and 85 variants of topology and workload files.
 
-With `pids/` deleted, `down` prints "Stopped 0 nodes" and exits with 0 while the nodes run. That is not fixed.
+Not fixed:
+
+- A running node does not notice a deleted segment. With several segments deleted on all replicas, the store still acknowledged
+  a commit, and refused to serve only after a restart.
+- With `pids/` deleted, `down` prints "Stopped 0 nodes" and exits with 0 while the nodes run.
+- A start with another cluster's `cluster.json` assigns an empty node directory to that cluster. It must be emptied again.
+- Nothing warns before a certificate expires, and afterwards the cluster must stop.
 
 ### The stuck `nominate_successor`
 

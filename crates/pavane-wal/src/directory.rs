@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use crate::error::IoContext;
 use crate::manifest::{MANIFEST_NAME, Manifest};
-use crate::segment::parse_segment_sequence;
+use crate::segment::{Segment, parse_segment_sequence};
 use crate::{Error, Identity, Options, Recovery, Result};
 
 /// Stored data is accessible to its owner only.
@@ -86,6 +86,22 @@ impl Directory {
             });
         }
         Recovery::open(self.locked.clone(), manifest, options)
+    }
+
+    /// Returns whether `path` has a valid manifest, and the header of each segment that it lists.
+    /// It takes no lock, so no process may write to the directory.
+    pub fn has_all_segments(path: &Path) -> bool {
+        let verify_segments = || {
+            let (handle, path) = (File::open(path).ok()?, path.to_owned());
+            let directory = LockedDirectory { path, handle };
+            let manifest = Manifest::load(&directory).ok()??;
+            manifest.get_sequences().try_for_each(|sequence| {
+                Segment::open(&directory.path, manifest.log_id, sequence)
+                    .ok()
+                    .map(drop)
+            })
+        };
+        verify_segments().is_some()
     }
 
     /// Moves the log's files to a new subdirectory `corrupt-N` and returns its path. The next

@@ -94,7 +94,6 @@ fn assert_refused(command: &mut Command, expected: &str) {
 fn interrupted_backup_resumes_the_nodes_and_unusable_backups_are_refused() {
     check_mistake(|cluster| {
         let get_path = |name: &str| cluster.get_directory().join(name);
-        let rename_path = |from, to| fs::rename(get_path(from), get_path(to)).unwrap();
         let create_command = |action, backup_name| {
             let mut command = cluster.create_command(action);
             command.arg(get_path(backup_name)).stdout(Stdio::piped());
@@ -123,11 +122,10 @@ fn interrupted_backup_resumes_the_nodes_and_unusable_backups_are_refused() {
         assert_refused(&mut create_other_command("accept-loss"), "is running");
 
         cluster.apply_action("down", []);
-        rename_path("nodes", "unmounted");
-        fs::create_dir_all(get_path("nodes/shard-0-0")).unwrap();
+        for node in cluster.nodes.iter().filter(|node| node.kind == "shard") {
+            fs::remove_file(node.data_directory.join("000000000000.wal")).unwrap();
+        }
         assert_refused(&mut create_command("backup", "empty"), "is missing from");
-        fs::remove_dir_all(get_path("nodes")).unwrap();
-        rename_path("unmounted", "nodes");
 
         run_command(&mut create_command("restore", "backup"));
         fs::write(get_path("backup/nodes/shard-0-0/000000000000.wal"), []).unwrap();

@@ -17,8 +17,6 @@ use crate::output::{format_count, print_line};
 const FORMAT_VERSION: u32 = 1;
 /// Written last, so that an interrupted backup has none.
 const INDEX_NAME: &str = "backup.json";
-/// Every write-ahead log has this file.
-const LOG_MANIFEST_NAME: &str = "manifest";
 const STAGING_NAME: &str = "restoring";
 /// What a machine needs besides the manifest and its nodes' directories.
 const INSTALLED_DIRECTORIES: [&str; 2] = ["bin", "tls"];
@@ -50,12 +48,12 @@ fn find_other_running_node(cluster: &Cluster) -> Result<Option<&NodeEntry>> {
     Ok(index.map(|index| nodes[index]))
 }
 
-/// Fails if every node of a group that has stored data here lacks its log in `backup`.
+/// Fails if every node of a group that has stored data here lacks a segment of its log in `backup`.
 fn verify_stored_data(cluster: &Cluster, backup: &ClusterDirectory) -> Result<()> {
     for replicas in cluster.manifest.list_groups() {
         let has_log = |node: &NodeEntry| {
             let directory = backup.get_node_directory(&node.name);
-            directory.join(LOG_MANIFEST_NAME).exists()
+            pavane_wal::Directory::has_all_segments(&directory)
         };
         if replicas.iter().any(has_log) {
             continue;

@@ -244,3 +244,18 @@ Not fixed:
 Six restarts of 6 shards × 5 reproduced it, and the same for `recover`. Every such entry waited for "the message that starts" its part, and
 was gone after `abandon_timeout`. A vote may overtake the nomination, so the successor buffers one for which it has no frame. It cannot tell
 that from a vote that arrives after the majority has ended the frame. Nothing waits for the entry, so the status no longer lists it.
+
+### Disk use at a steady load
+
+The run of 30 minutes on separate machines grew by 1.5 MiB a minute for each replica over its last ten minutes. This one repeated its load
+for each shard on 2 shards × 3: `small.toml` with 6,400 commits a second and 312,500 keys, a `batch_interval` of 15 ms, on tmpfs, at `58ef56c`.
+
+| One replica of each shard, MiB | Minute 7 | 13 | 19 | 25 |
+|---|---|---|---|---|
+| Directory | 532, 504 | 625, 577 | 625, 609 | 625, 609 |
+| The preceding peak of `wal_retained_bytes` | | 567, 539 | 556, 559 | 557, 557 |
+
+It is no leak. The retained log returns to about 405 MiB after each peak, with a period of 6 minutes. By reading, passes are four times as far
+apart while the global log retains more than the checkpoint does, and the checkpoint falls behind before eight faster passes advance it.
+Freed segments are kept for reuse, so the directory stays at the highest peak, and grows by a segment of 16 MiB whenever a peak is higher.
+One such segment for each replica in ten minutes would give the observed growth; that run was not repeated. The directory is about 50% larger than the log needs.

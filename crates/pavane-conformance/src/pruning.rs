@@ -22,7 +22,11 @@ impl Machine for PrunedMachine {
         {
             let violation = self.0.inspect_state(node, &outcome.state).violation;
             if violation.is_some_and(|violation| violation.message == PREFIX_INVARIANT) {
-                *outcome = Outcome::default();
+                // The verification of symmetry counts its samples by the sites of a step.
+                *outcome = Outcome {
+                    sites: std::mem::take(&mut outcome.sites),
+                    ..Outcome::default()
+                };
             }
         }
         outcomes

@@ -29,3 +29,9 @@ On 4 threads of a loaded 32-core machine, one run each with variants or their ra
 (21 transitions) took 0.4 s, `retention` (22,746) 0.1 s and `lost-contact` (57,166) 0.2 s.
 
 A large scenario thus gets bounds and 8 random schedules, not a proof. `require_variants` buys the proof.
+
+At first every variant had independent durations. The log's steps read many, and `bootstrap-1` (320 states) then took 3 s.
+Now only the first variant has them, and its cost counts eightfold.
+
+The first search of the store's archive found a reader that was not woken when `age_archive` dropped its span. It waited for the next
+batch of entries.

@@ -22,6 +22,8 @@ const NONCE_VARIANT_COUNT: u16 = 15;
 const TRANSITION_BUDGET: u64 = 10_000;
 /// The number of random schedules of a first variant that exceeds that budget.
 const SCHEDULE_COUNT: u64 = 8;
+/// The assumed relative cost of a step with independent timing values, which only the first variant has.
+const INDEPENDENT_TIMING_FACTOR: u64 = 8;
 
 /// Returns the number of permutations under which the search of `report` has merged states.
 fn count_permutations(machine: &SystemMachine, report: &ScenarioReport) -> u64 {
@@ -100,6 +102,11 @@ impl Checker {
                 .any(|bound| bounds.has_bound(bound));
         let mut estimated_cost =
             (finding.report.transition_count).saturating_mul(permutation_count);
+        let mut schedule_count = SCHEDULE_COUNT;
+        if bounds.has_bound(Bound::CoupledSamples) {
+            estimated_cost = estimated_cost.saturating_mul(INDEPENDENT_TIMING_FACTOR);
+            schedule_count /= INDEPENDENT_TIMING_FACTOR;
+        }
         let (mut remaining_budget, mut variant_count) = (TRANSITION_BUDGET, 0);
         loop {
             let is_required = variant_count < scenario.required_variant_count;
@@ -128,7 +135,7 @@ impl Checker {
                 (arguments.time_limit).map(|limit| limit.saturating_sub(start.elapsed()));
             if is_sampled {
                 (arguments.engine, arguments.schedules) =
-                    (Some(Engine::Random), Some(SCHEDULE_COUNT));
+                    (Some(Engine::Random), Some(schedule_count));
             }
             let variant_machine = (self.create_machine(&variant, &arguments.volatile_field))
                 .expect("a variant has the nodes and budgets of its scenario");

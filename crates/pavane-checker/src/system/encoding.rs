@@ -142,7 +142,7 @@ impl SystemMachine {
         let mut node = Node::new(&self.plan.get_group(node_index).0, config);
         let is_variant = self.scenario.variant_index > 0;
         node.set_fidelity(Fidelity {
-            has_independent_samples: is_variant,
+            has_independent_samples: self.scenario.variant_index == 1,
             has_entries: is_variant || self.scenario.has_archived_entries,
             has_member_names: is_variant,
         });

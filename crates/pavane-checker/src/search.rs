@@ -311,3 +311,10 @@ pub(crate) fn describe_depth_limit(options: &SearchOptions) -> String {
         options.depth_limit
     )
 }
+
+/// Returns to the operating system what mimalloc, the allocator of `pavane check`, would keep for a while.
+#[allow(unsafe_code)]
+pub(crate) fn release_free_memory() {
+    // SAFETY: the function has no precondition, and any thread may call it at any time.
+    unsafe { libmimalloc_sys::mi_collect(true) }
+}

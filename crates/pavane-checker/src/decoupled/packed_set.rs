@@ -7,6 +7,7 @@ use super::bits::Bits;
 use super::configuration::{Configuration, Dictionary, Item};
 use super::locals::LocalId;
 use smallvec::{SmallVec, smallvec};
+use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_128;
 
 const WORD_BITS: usize = u32::BITS as usize;
@@ -151,6 +152,43 @@ impl PackedSet {
     fn list_rows(&self) -> impl ExactSizeIterator<Item = &[u32]> {
         self.words
             .chunks_exact(get_row_width(self.dictionary.len()))
+    }
+}
+
+/// Many sets in three allocations.
+pub struct SetArchive {
+    /// The fingerprint, the number of items and the number of words of each set.
+    headers: Vec<([u64; 2], usize, usize)>,
+    items: Vec<Item>,
+    words: Vec<u32>,
+}
+
+impl SetArchive {
+    pub fn new(sets: &[Arc<PackedSet>]) -> Self {
+        let create_header =
+            |set: &Arc<PackedSet>| (set.fingerprint, set.dictionary.len(), set.words.len());
+        Self {
+            headers: sets.iter().map(create_header).collect(),
+            items: Vec::from_iter(sets.iter().map(|set| &*set.dictionary)).concat(),
+            words: Vec::from_iter(sets.iter().map(|set| &*set.words)).concat(),
+        }
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        size_of_val(&*self.headers) + size_of_val(&*self.items) + size_of_val(&*self.words)
+    }
+
+    pub fn into_sets(self) -> Vec<Arc<PackedSet>> {
+        let (mut items, mut words) = (self.items.iter().copied(), self.words.iter().copied());
+        let sets = self
+            .headers
+            .into_iter()
+            .map(|(fingerprint, item_count, word_count)| PackedSet {
+                fingerprint,
+                dictionary: items.by_ref().take(item_count).collect(),
+                words: words.by_ref().take(word_count).collect(),
+            });
+        sets.map(Arc::new).collect()
     }
 }
 

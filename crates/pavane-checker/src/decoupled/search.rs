@@ -16,15 +16,15 @@ use super::settings::Settings;
 use super::state::State;
 use super::successors::Engine;
 use super::witness::Ending;
-use crate::search::{Exploration, SearchOptions, describe_depth_limit};
+use crate::search::{Exploration, SearchOptions, describe_depth_limit, release_free_memory};
 use crate::semantics::GlobalState;
 use crate::transitions::Transitions;
 use dashmap::DashSet;
 use foldhash::{HashMap, fast::RandomState};
 use std::cmp::Reverse;
 use std::mem::replace;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
 
 /// Is called with each expanded state.
 pub type Inspector<'i> = &'i (dyn Fn(&Search, &State, PathId) + Sync);
@@ -53,8 +53,6 @@ pub struct Search<'a> {
     pub dropped_set_count: usize,
     collection_count: usize,
     frontier: Frontier,
-    /// The tables before the last collection. One thread frees them while the others continue.
-    garbage: Mutex<Option<(Engine<'a>, Frontier)>>,
     /// The fingerprints of the states that were stored before the last collection.
     dropped_states: DashSet<[u64; 2], RandomState>,
     deferred: DeferredStates,
@@ -103,7 +101,6 @@ impl<'a> Search<'a> {
             dropped_set_count: 0,
             collection_count: 0,
             frontier,
-            garbage: Mutex::new(None),
             dropped_states: DashSet::default(),
             deferred: DeferredStates::default(),
             byte_limit: options.cache_bytes,
@@ -196,11 +193,10 @@ impl<'a> Search<'a> {
     }
 
     fn clear_group_tables(&mut self) {
-        // The tables before the last collection share the model.
-        self.garbage = Mutex::new(None);
         let model = Arc::get_mut(&mut self.engine.sets.model).expect("one engine remains");
         if let Some(groups) = &mut model.groups {
             groups.clear_tables();
+            release_free_memory();
         }
     }
 
@@ -209,12 +205,6 @@ impl<'a> Search<'a> {
         let next_index = AtomicUsize::new(0);
         let worker_count = workers.len().min(layer.len());
         run_workers(&mut workers[..worker_count], |worker| {
-            let garbage = self
-                .garbage
-                .lock()
-                .expect("no thread panics under this lock")
-                .take();
-            drop(garbage);
             while let Some(&id) = layer.get(next_index.fetch_add(1, Ordering::Relaxed)) {
                 if !self.frontier.is_subsumed(id) {
                     self.expand_state(worker, id, inspect);
@@ -315,25 +305,33 @@ impl<'a> Search<'a> {
         self.collection_count += 1;
         let engine = Engine::new(Arc::clone(&sets.model));
         let frontier = Frontier::new(sets.model.settings.subsumption);
-        let garbage = (
-            replace(&mut self.engine, engine),
-            replace(&mut self.frontier, frontier),
-        );
+        let old_engine = replace(&mut self.engine, engine);
+        let old_frontier = replace(&mut self.frontier, frontier);
+        std::thread::scope(|scope| {
+            scope.spawn(|| drop(old_frontier));
+            let Engine {
+                sets,
+                solver,
+                views,
+                ends,
+                symmetry,
+            } = old_engine;
+            scope.spawn(|| drop((solver, views, ends, symmetry)));
+            sets.drop_tables(scope);
+        });
         let states = workers
             .iter_mut()
             .flat_map(|worker| std::mem::take(&mut worker.deferred_states));
         self.deferred
             .push_states(states.collect(), self.options.cache_bytes);
-        self.garbage = Mutex::new(Some(garbage));
         let model = &mut self.engine.sets.model;
         // For each byte, moves take far longer to compute again than sets.
         if model.estimate_move_bytes() > self.options.cache_bytes {
-            // The old tables share the model.
-            self.garbage = Mutex::new(None);
             Arc::get_mut(model)
                 .expect("only the new tables remain")
                 .clear_moves();
         }
+        release_free_memory();
     }
 
     /// Stores `batch` in the tables. Returns its first layer, and the depth of that.

@@ -109,6 +109,19 @@ impl<'a> SetStore<'a> {
         std::mem::swap(&mut self.sets, &mut other.sets);
     }
 
+    /// Frees the tables that have an allocation for each entry in parallel.
+    pub fn drop_tables<'s>(self, scope: &'s std::thread::Scope<'s, '_>) {
+        let Self {
+            sets,
+            closures,
+            steps,
+            ..
+        } = self;
+        scope.spawn(|| drop(sets));
+        scope.spawn(|| drop(closures));
+        scope.spawn(|| drop(steps));
+    }
+
     pub fn get_set(&self, set: SetId) -> &PackedSet {
         &self.sets.get(set).packed
     }

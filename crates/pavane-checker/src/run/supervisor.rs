@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use crate::machine::Machine;
-use crate::search::Progress;
+use crate::search::{Progress, release_free_memory};
 use crate::transitions::{Transitions, Watchdog};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -50,13 +50,6 @@ pub(super) fn get_default_memory_bytes() -> usize {
         .and_then(|text| text.trim().parse().ok())
         .unwrap_or(usize::MAX);
     available.min(container) / 4 * 3
-}
-
-/// Returns to the operating system what mimalloc, the allocator of `pavane check`, would keep for a while.
-#[allow(unsafe_code)]
-fn release_free_memory() {
-    // SAFETY: the function has no precondition, and any thread may call it at any time.
-    unsafe { libmimalloc_sys::mi_collect(true) }
 }
 
 impl Supervision {

@@ -120,6 +120,8 @@ pub enum ActionKind {
         /// Whether the fault-free continuation starts it.
         is_fair: bool,
     },
+    /// A start or wake that may never happen, because it needs a certain rank or a flag of a fault.
+    Hinted,
     /// A timeout of a frame.
     Timeout,
     /// A volatile frame gives up a receive.

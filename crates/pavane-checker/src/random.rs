@@ -72,7 +72,7 @@ fn get_class(transitions: &Transitions, state: &GlobalState, enabled: &EnabledSt
         .kind
     {
         ActionKind::Internal => 0,
-        ActionKind::Start { .. } => 1,
+        ActionKind::Start { .. } | ActionKind::Hinted => 1,
         ActionKind::Timeout => 2,
         ActionKind::Abandon | ActionKind::Collect => 3,
         ActionKind::Restart | ActionKind::Backup => 4,

@@ -205,6 +205,12 @@ impl Environment {
 
     #[cold]
     fn select_hint_value(&self, hint: Hint, value_count: u64) -> u64 {
+        // Index 0 of a flag is true.
+        match (self.timing.is_fault_free, hint) {
+            (true, Hint::Stopping | Hint::Disconnected(_)) => return 1,
+            (true, Hint::Rank) | (false, _) => {}
+            (true, _) => return 0,
+        }
         let (reads, values) = &mut *self.timing_reads.borrow_mut();
         if let Some(&(_, value)) = values.iter().find(|entry| entry.0 == hint) {
             return value;

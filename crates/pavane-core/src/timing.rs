@@ -11,6 +11,8 @@ pub struct Timing {
     /// The values of the flags and the rank, as digits of a mixed-radix number in the order of their
     /// first reads. `u64::MAX` selects the last value of each.
     pub combination: u64,
+    /// Whether each flag has the value that it eventually has on a node without faults.
+    pub is_fault_free: bool,
 }
 
 /// What local code has read since a [`Timing`] was selected.

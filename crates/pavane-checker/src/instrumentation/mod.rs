@@ -9,6 +9,7 @@
 )]
 
 mod allocator;
+mod exit;
 mod library_calls;
 mod statics;
 
@@ -16,6 +17,7 @@ use std::hash::RandomState;
 
 pub use self::allocator::InstrumentedAllocator;
 pub(crate) use self::allocator::get_suspension_flag;
+pub(crate) use self::exit::ExitGuard;
 pub use self::library_calls::forward_call;
 pub(crate) use self::statics::has_shared_statics;
 pub use self::statics::watch_statics;

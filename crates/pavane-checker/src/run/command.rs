@@ -8,6 +8,7 @@ use pavane_core::System;
 use serde_json::json;
 
 use super::{CheckArguments, Checker, ReplayArguments, Verdict, pages};
+use crate::instrumentation::ExitGuard;
 use crate::scenario::Scenario;
 use crate::trace::ReplayEnd;
 
@@ -30,7 +31,9 @@ enum Command {
 /// replay, and 3 if a search is incomplete.
 pub fn run_main(package: &str, system: System, scenarios: Vec<Scenario>) -> ExitCode {
     let checker = Checker::new(package, system, &scenarios);
-    let result = match Command::parse() {
+    let command = Command::parse();
+    let _guard = ExitGuard::new(EXIT_USAGE);
+    let result = match command {
         Command::Check(arguments) if arguments.list => list_scenarios(&checker, &arguments),
         Command::Check(arguments) if arguments.conformance => run_conformance(&checker, &arguments),
         Command::Check(arguments) => run_check(&checker, &arguments),

@@ -6,8 +6,9 @@ use pavane_core::{RefusalKind, decode};
 
 use crate::lookups::{LookupKind, Lookups, collect_lookups};
 use crate::machine::{InitialState, ViewPropertyKind};
-use crate::scenario::{Occurrence, Scenario};
+use crate::scenario::{Occurrence, Scenario, SetupStep};
 use crate::search::Engine;
+use crate::system::compute_setup_refusal_site;
 use crate::transitions::{Transitions, catch_panic, compute_request_site};
 use crate::violation::{Violation, ViolationKind};
 
@@ -25,6 +26,7 @@ pub(super) fn check_vacuity(
     initial: &InitialState,
 ) -> Result<(), Violation> {
     let mut omissions = list_unaccepted_requests(transitions, scenario);
+    omissions.extend(list_refused_setup_requests(scenario, initial));
     omissions.extend(list_unexercised_monitors(transitions, scenario, initial));
     omissions.extend(list_unexercised_invariants(
         transitions,
@@ -68,6 +70,27 @@ fn list_unaccepted_requests<'a>(
         ))
     });
     omissions.collect()
+}
+
+fn list_refused_setup_requests<'a>(
+    scenario: &'a Scenario,
+    initial: &InitialState,
+) -> Vec<Omission<'a>> {
+    let names = scenario.setup.iter().filter_map(|step| match step {
+        SetupStep::Request(request) => Some(request.name),
+        _ => None,
+    });
+    let refused = names
+        .zip(0..)
+        .filter(|&(_, index)| initial.sites.contains(&compute_setup_refusal_site(index)));
+    refused
+        .map(|(name, index)| {
+            (
+                name,
+                format!("request {index} (`{name}`) of the setup is refused"),
+            )
+        })
+        .collect()
 }
 
 /// Names the types of `kind` in `lookups` if none of them ever matched.

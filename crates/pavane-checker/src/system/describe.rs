@@ -62,6 +62,14 @@ impl SystemMachine {
             .expect("the plan validated the request")
     }
 
+    /// Panics if an HTTP client would get an error instead of the result `payload`.
+    pub(super) fn verify_json_form(&self, request: &ClientRequest, payload: &[u8]) {
+        let info = self.find_request_info(request);
+        if let Err(error) = (info.format_json_response)(payload) {
+            panic!("the result of `{}` has no JSON form: {error}", info.name);
+        }
+    }
+
     pub(super) fn describe_response(
         &self,
         request: &ClientRequest,

@@ -25,6 +25,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
 pub(crate) use self::channels::adapt_scenario_to_trace;
 use self::encoding::{Envelope, Transmission};
 use self::plan::{Plan, get_procedure_key};
+pub(crate) use self::setup::compute_setup_refusal_site;
 use self::steps::NodeAction;
 use crate::machine::*;
 use crate::scenario::{Disk, EncodedRequest, Goal, NodeView, Observation, Scenario, SetupStep};
@@ -173,7 +174,21 @@ impl SystemMachine {
         self.read_node(index, state, |header, node| {
             node.set_timing(Default::default());
             let actions = self.list_actions(index, &header, node);
+            let has_hints = node.get_timing_reads().combination_count > 0;
             let timing_violation = timing::find_timing_dependence(node, &self.applied_bounds);
+            let mut infos = Vec::from_iter(
+                actions
+                    .iter()
+                    .map(|action| self.inspect_action(index, action)),
+            );
+            if has_hints {
+                let pairs = infos
+                    .iter_mut()
+                    .zip(timing::find_hinted_actions(node, &actions));
+                pairs
+                    .filter(|pair| pair.1)
+                    .for_each(|(info, _)| info.kind = ActionKind::Hinted);
+            }
             // A status request calls this in any state, so its panic would end the node.
             node.list_gauges();
             let kind_name = self.plan.get_group(index).0.name;
@@ -208,10 +223,7 @@ impl SystemMachine {
                 )
             };
             StateInfo {
-                actions: actions
-                    .iter()
-                    .map(|action| self.inspect_action(index, action))
-                    .collect(),
+                actions: infos,
                 views: scenario
                     .view_checks
                     .iter()

@@ -25,6 +25,11 @@ struct SetupRun<'a> {
     excluded: Vec<ProcedureKey>,
 }
 
+/// Returns the coverage site of a step that refuses the request at `request_index` of the setup.
+pub(crate) fn compute_setup_refusal_site(request_index: u32) -> u64 {
+    crate::transitions::compute_request_site((u32::MAX, request_index))
+}
+
 fn create_error(message: String) -> Violation {
     Violation::new(ViolationKind::Setup, message)
 }

@@ -2,7 +2,8 @@
 
 use pavane_core::{
     Action, ActionKind, Delivery, FrameId, Member, Message, Node, Output,
-    Readiness as CoreReadiness, Refusal, RefusalKind, Rejection, Timing, TimingReads, encode,
+    Readiness as CoreReadiness, RecoveryId, Refusal, RefusalKind, Rejection, Timing, TimingReads,
+    encode,
 };
 
 use super::SystemMachine;
@@ -10,7 +11,8 @@ use super::describe::get_site_id;
 use super::encoding::{ClientRequest, Envelope, StateHeader, Transmission};
 use super::failover::{DeposedLeader, Leadership};
 use super::plan::get_procedure_key;
-use super::timing::enumerate_timings;
+use super::setup::compute_setup_refusal_site;
+use super::timing::{enumerate_timings, visit_timings};
 use crate::machine::{NodeInput, Outcome, Readiness};
 use crate::scenario::{Disk, EncodedRequest, Goal, Observation, Occurrence};
 use crate::transitions::catch_panic;
@@ -40,6 +42,8 @@ struct StepBuilder<'a> {
     header: StateHeader,
     outcome: Outcome,
     has_output: bool,
+    /// Whether a failover finds a running majority, so that it is no recovery.
+    keeps_recovery: bool,
     transmission: Transmission,
 }
 
@@ -111,6 +115,24 @@ impl SystemMachine {
                 step.deliver_envelope(node, Envelope::decode_message(bytes))
             }
         });
+        let count_restarts = |state: &[u8]| StateHeader::split_state(state).0.restart_count;
+        if let NodeInput::Action(action) = input
+            && self.has_failovers(Member::from_node(index))
+            && outcomes[0].violation.is_none()
+            && count_restarts(&outcomes[0].state) > count_restarts(state)
+        {
+            let mut failovers = self.list_outcomes(index, state, |step, node| {
+                step.keeps_recovery = true;
+                step.run_action(node, action);
+            });
+            failovers.retain(|outcome| !outcomes.contains(outcome));
+            for outcome in &mut failovers {
+                outcome
+                    .notes
+                    .push("keeps the id of its recovery".to_owned());
+            }
+            outcomes.append(&mut failovers);
+        }
         if let Some(request) = self.find_losable_request(input) {
             for disconnection in [Disconnection::BeforeRequest, Disconnection::BeforeResponse] {
                 outcomes.extend(self.list_outcomes(index, state, |step, node| {
@@ -135,7 +157,7 @@ impl SystemMachine {
         let mut monitors = self.scenario.monitors.iter();
         let arrival = self.create_occurrence(&request, None);
         let is_monitored = monitors
-            .any(|monitor| monitor.name != "linearizability" && (monitor.is_interested)(&arrival));
+            .any(|monitor| !monitor.is_linearizability && (monitor.is_interested)(&arrival));
         (has_next || is_monitored).then_some(request)
     }
 
@@ -196,6 +218,7 @@ impl SystemMachine {
             header,
             outcome,
             has_output: false,
+            keeps_recovery: false,
             transmission: Transmission::First,
         };
         node.set_tracing(self.is_tracing);
@@ -250,22 +273,10 @@ impl SystemMachine {
                 self.classify_core_message(node, &message)
             }),
             // A client retries until a node accepts its request.
-            Envelope::Request(request) => self.modify_node(index, state, |_, node| {
-                node.set_choices(&[]);
-                self.send_request(node, &request);
-                let is_refused = |output: Output| match output {
-                    Output::Response {
-                        result: Err(refusal),
-                        ..
-                    } => refusal.kind != RefusalKind::Invalid,
-                    _ => false,
-                };
-                let has_started = !node.take_observations().sites.is_empty();
-                match !has_started && node.poll_output().is_some_and(is_refused) {
-                    true => Readiness::Later,
-                    false => Readiness::Ready,
-                }
-            }),
+            Envelope::Request(request) => match self.can_accept_request(index, state, &request) {
+                true => Readiness::Ready,
+                false => Readiness::Later,
+            },
             Envelope::Restore { .. } if is_replaced => Readiness::Never,
             Envelope::Restore { .. } => {
                 match (restart_count as usize) < self.plan.get_group(index).1.per_node_limit {
@@ -274,6 +285,34 @@ impl SystemMachine {
                 }
             }
         }
+    }
+
+    /// Whether the header of its procedure accepts `request` under some timing.
+    fn can_accept_request(&self, index: usize, state: &[u8], request: &ClientRequest) -> bool {
+        let is_refused = |output: Output| match output {
+            Output::Response {
+                result: Err(refusal),
+                ..
+            } => refusal.kind != RefusalKind::Invalid,
+            _ => false,
+        };
+        let mut is_accepted = false;
+        visit_timings(|timing| {
+            if is_accepted {
+                return TimingReads::default();
+            }
+            self.modify_node(index, state, |_, node| {
+                node.set_choices(&[]);
+                node.set_timing(timing);
+                self.send_request(node, request);
+                let has_started = !node.take_observations().sites.is_empty();
+                is_accepted = has_started || !node.poll_output().is_some_and(is_refused);
+                let reads = node.get_timing_reads();
+                node.set_timing(Timing::default());
+                reads
+            })
+        });
+        is_accepted
     }
 
     /// Corrects the node's classification where faults or a failover make it temporary or final.
@@ -364,10 +403,11 @@ impl StepBuilder<'_> {
         let timing = node.set_timing(Timing::default());
         let actions = self.machine.list_actions(self.index, &self.header, node);
         node.set_timing(timing);
-        match actions
+        let action = actions
             .get(action)
-            .expect("the guards of a state are deterministic")
-        {
+            .expect("the guards of a state are deterministic");
+        self.keeps_recovery &= matches!(action, NodeAction::Restart(Disk::Intact));
+        match action {
             NodeAction::Core(action) => {
                 if action.kind == ActionKind::Retransmit {
                     self.transmission = Transmission::Repeated;
@@ -508,17 +548,22 @@ impl StepBuilder<'_> {
 
     fn boot_node(&mut self, node: &mut Node, disk: Option<&[u8]>) {
         node.decode_disk(disk).expect("a node decodes its own disk");
+        // A follower reports the gauges of a replicated role that has only its durable fields.
+        node.list_gauges();
         let restart_count = u64::from(self.header.restart_count);
-        let recovery = pavane_core::Recovery {
+        let compute_nonce = |restart_count: u64| match self.machine.scenario.variant_index {
+            0 => restart_count + 1,
+            index => xxhash_rust::xxh3::xxh3_64(&encode(&(index, self.index, restart_count))),
+        };
+        let mut recovery = pavane_core::Recovery {
             generation: self.header.old_processes.len() as u64,
             has_lost_disk: disk.is_none() && restart_count > 0,
             ..Default::default()
         };
-        let boot_nonce = match self.machine.scenario.variant_index {
-            0 => restart_count + 1,
-            index => xxhash_rust::xxh3::xxh3_64(&encode(&(index, self.index, restart_count))),
-        };
-        if let Err(error) = node.start_after_recovery(boot_nonce, recovery) {
+        if self.keeps_recovery {
+            recovery.id = RecoveryId::hash_parts(&compute_nonce(restart_count - 1));
+        }
+        if let Err(error) = node.start_after_recovery(compute_nonce(restart_count), recovery) {
             panic!("the node cannot start: {error}");
         }
     }
@@ -561,6 +606,15 @@ impl StepBuilder<'_> {
             .push(machine.describe_response(request, &result));
         let (client_index, request_index) = (request.client_index, request.request_index + 1);
         let client = machine.scenario.clients.get(client_index as usize);
+        match &result {
+            Ok(payload) => machine.verify_json_form(request, payload),
+            Err(refusal) if client.is_none() && refusal.kind != RefusalKind::Unknown => {
+                self.outcome
+                    .sites
+                    .push(compute_setup_refusal_site(request.request_index));
+            }
+            Err(_) => {}
+        }
         let next = client.and_then(|client| client.requests.get(request_index as usize));
         if let Some(payload) = next.and_then(|next| (next.build)(result.as_deref().ok())) {
             let next = ClientRequest {

@@ -12,7 +12,7 @@ use crate::violation::{Violation, ViolationKind};
 pub(super) const COMBINATION_LIMIT: u64 = 256;
 
 /// Calls `run` with each timing that can change its result, the default first. It returns its reads.
-fn visit_timings(mut run: impl FnMut(Timing) -> TimingReads) {
+pub(super) fn visit_timings(mut run: impl FnMut(Timing) -> TimingReads) {
     let mut reads = TimingReads::default();
     for sample in TimingSample::ALL {
         // A combination can lead to a further read, which raises the count.
@@ -23,6 +23,7 @@ fn visit_timings(mut run: impl FnMut(Timing) -> TimingReads) {
             reads.merge_reads(run(Timing {
                 sample,
                 combination,
+                is_fault_free: false,
             }));
             if index + 1 >= reads.combination_count {
                 break;
@@ -50,6 +51,7 @@ pub(super) fn enumerate_timings(
                 let Timing {
                     sample,
                     combination,
+                    ..
                 } = timing;
                 let note = format!(
                     "reads the timing sample {sample:?} and hint combination {combination}"
@@ -91,4 +93,29 @@ pub(super) fn find_timing_dependence(node: &mut Node, bounds: &AppliedBounds) ->
         further?
     );
     Some(Violation::new(ViolationKind::Nondeterminism, message))
+}
+
+/// Returns for each of `actions`, which `node` has just listed, whether a node without faults lacks it
+/// at some rank.
+pub(super) fn find_hinted_actions(node: &mut Node, actions: &[NodeAction]) -> Vec<bool> {
+    let mut are_hinted = vec![false; actions.len()];
+    for combination in 0..COMBINATION_LIMIT {
+        node.set_timing(Timing {
+            combination,
+            is_fault_free: true,
+            ..Timing::default()
+        });
+        let enabled = node.list_actions().into_iter().map(NodeAction::Core);
+        let texts =
+            Vec::from_iter(enabled.map(|action| SystemMachine::describe_node_action(&action)));
+        for (action, is_hinted) in actions.iter().zip(&mut are_hinted) {
+            *is_hinted |= matches!(action, NodeAction::Core(action) if action.part.is_some())
+                && !texts.contains(&SystemMachine::describe_node_action(action));
+        }
+        if combination + 1 >= node.get_timing_reads().combination_count {
+            break;
+        }
+    }
+    node.set_timing(Timing::default());
+    are_hinted
 }

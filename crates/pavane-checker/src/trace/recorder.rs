@@ -149,7 +149,9 @@ impl<'a> Recorder<'a> {
                     ActionKind::Timeout | ActionKind::Abandon | ActionKind::Collect => {
                         StepKind::Timeout
                     }
-                    ActionKind::Internal | ActionKind::Start { .. } => StepKind::Local,
+                    ActionKind::Internal | ActionKind::Start { .. } | ActionKind::Hinted => {
+                        StepKind::Local
+                    }
                 }
             }
         }

@@ -1,10 +1,13 @@
 //! Programs that fail on a cluster through a behaviour of the node itself, and so must fail the check.
 
+mod clients;
 mod collector;
 mod failover;
+mod hints;
 mod limits;
 mod network;
 mod signals;
+mod starts;
 #[path = "../choreographies/support.rs"]
 #[allow(dead_code)]
 mod support;

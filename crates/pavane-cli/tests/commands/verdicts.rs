@@ -101,6 +101,12 @@ fn local_code_is_deterministic_checked_for_overflow_and_limited() {
         let expected = format!("`decrement_count` in crate `verdicts_helper` {expected}");
         assert_contains(&project.run_pavane("check", 2).stderr, &expected);
     }
+    let source = HELPER_SOURCE.replace("count - 1", "std::process::exit(count as i32)");
+    fs::write(project.directory.join("helper/src/lib.rs"), source).unwrap();
+    assert_contains(
+        &project.run_pavane("check --threads 2", 2).stderr,
+        "called `process::exit`",
+    );
     let source = HELPER_SOURCE.replace("count - 1", "struct Counter(Box<std::sync::atomic::AtomicU64>);
          static COUNTER: std::sync::LazyLock<Counter> = std::sync::LazyLock::new(|| Counter(Box::default()));
          COUNTER.0.fetch_add(count, Ordering::Relaxed)");

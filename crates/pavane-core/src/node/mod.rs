@@ -100,10 +100,13 @@ impl Node {
         self.start_after_recovery(boot_nonce, Recovery::default())
     }
 
-    /// Like [`Node::start`], with what the caller knows about the disk. The id of `recovery` is
-    /// derived from `boot_nonce`.
+    /// Like [`Node::start`], with what the caller knows about the disk. Unless `recovery` has an id, one
+    /// is derived from `boot_nonce`.
     pub fn start_after_recovery(&mut self, boot_nonce: u64, recovery: Recovery) -> io::Result<()> {
-        let id = crate::RecoveryId::hash_parts(&boot_nonce);
+        let id = match recovery.id == crate::RecoveryId::default() {
+            true => crate::RecoveryId::hash_parts(&boot_nonce),
+            false => recovery.id,
+        };
         for host_index in 0..self.hosts.len() {
             let host = &mut self.hosts[host_index];
             if !host.storage.is_whole() {

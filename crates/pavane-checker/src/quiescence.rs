@@ -266,12 +266,14 @@ fn list_timer_steps(transitions: &Transitions, state: &GlobalState) -> Vec<Step>
     steps
 }
 
-/// Like [`select_step`], and runs only the input that it picks among `steps`.
+/// Like [`select_step`], and runs only the input that it picks among `steps`. With
+/// `prefers_failure`, it takes a failing outcome of that input if there is one.
 fn select_outcome<'a>(
     semantics: &Semantics<'a>,
     state: &GlobalState,
     steps: &[Step],
     seed: u64,
+    prefers_failure: bool,
 ) -> Option<EnabledStep<'a>> {
     let transitions = semantics.transitions;
     let step = *steps
@@ -279,7 +281,11 @@ fn select_outcome<'a>(
         .min_by_key(|&&step| rank_step(transitions, step, seed))?;
     let outcomes =
         transitions.list_transitions(state.nodes[step.node as usize], step.input.get_cause()?);
-    let outcome = (rank_step(transitions, step, !seed) % outcomes.len() as u64) as u32;
+    let failure = outcomes
+        .iter()
+        .position(|outcome| prefers_failure && outcome.violation.is_some());
+    let outcome =
+        failure.unwrap_or(rank_step(transitions, step, !seed) as usize % outcomes.len()) as u32;
     semantics.find_step(state, Step { outcome, ..step })
 }
 
@@ -329,7 +335,7 @@ fn run_timers(
                 steps.retain(is_unlimited);
             }
         }
-        let Some(next) = select_outcome(semantics, &state, &steps, seed)
+        let Some(next) = select_outcome(semantics, &state, &steps, seed, checked_steps.is_some())
             .filter(|_| timer_count <= TIMER_STEP_LIMIT)
         else {
             break;

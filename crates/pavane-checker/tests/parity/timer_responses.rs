@@ -21,6 +21,7 @@ choreography! {
     on timer flush_batch at server: Server every (Duration::from_millis(1)) {
         server.{
             for responder in self.batch.drain(..) {
+                assert!(self.increment < 3 || context.choose(64) > 0);
                 self.count += self.increment;
                 responder.respond(&self.count, context);
             }
@@ -52,7 +53,7 @@ fn the_timer_steps_that_answer_a_request_are_checked() {
     for (scenario, expected) in [
         (require_counter(create_scenario(0)), ViolationKind::Monitor),
         (bounded, ViolationKind::Invariant),
-        (create_scenario(u8::MAX), ViolationKind::Panic),
+        (create_scenario(3), ViolationKind::Panic),
     ] {
         for engine in [Engine::Stateful, Engine::Dpor, Engine::Oracle] {
             let scenario = scenario.clone().set_engine(engine);

@@ -25,6 +25,9 @@ id changes, so the commit path has no further message or round. It has 24 more b
 The gateway's own last notice is not enough: a shard may get its slice first and reveal the value, and an idle cluster sends no notice after
 a restart. Every answer of a shard therefore carries the watermark of its last slice.
 
+Cut numbers in replies were expected to add states to the checker's searches. `whole-store` has 160,285 with and without them. The cost in
+throughput was not measured.
+
 ## A restore on purpose
 
 A backup may predate the client's epoch, so the list of epochs cannot say whether a restore came after it. The watermark therefore has the

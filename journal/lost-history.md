@@ -31,6 +31,10 @@ majority may have lost disks. The flag lasts until the replica votes; clearing i
 | The log's end, written at a clean stop | Rejected. After SIGKILL no copy could be shown to be current |
 | The log's end, written without a sync after each sync | Chosen. One `pwrite` of 77 bytes for each sync; its cost was not measured. It is exact within one boot, and a lower bound after that |
 
+The first scenarios let three mutations of this rule survive. Invariants on states miss a commit that every replica has forgotten, and a read
+needs a catch-up before it can answer. A monitor that relates the response to the next election does not. A replaced replica also needs
+a second `recover`, since it refuses candidates that lack its generation.
+
 A record that is copied with the directory is as old as the directory, so it holds its own inode and creation time. `cp -a` over existing
 files keeps both, so each start uses a new file name and the highest one counts.
 

@@ -62,6 +62,10 @@ impl Error {
         matches!(self, Self::Corrupt { .. })
     }
 
+    pub(crate) fn new_deletion(path: &Path) -> Self {
+        Self::new_corruption(path, "it was deleted while the log was open")
+    }
+
     pub(crate) fn new_corruption(path: &Path, cause: impl Into<String>) -> Self {
         Self::Corrupt {
             path: path.to_owned(),

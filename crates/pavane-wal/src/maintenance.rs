@@ -4,18 +4,20 @@ use std::fs;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use crate::directory::LockedDirectory;
 use crate::error::IoContext;
-use crate::manifest::{LogStart, Manifest};
+use crate::manifest::{LogStart, MANIFEST_NAME, Manifest};
 use crate::segment::{Segment, get_segment_path};
 use crate::{Error, Result};
 
 /// Free files are kept up to the number of live segments plus this count: a checkpoint frees about
 /// half of the log at once, and the log then grows back to the same size.
 const EXTRA_FREE_SEGMENT_COUNT: u64 = 2;
+const VERIFICATION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The queue is bounded by the segment count: each segment causes a few commands.
 pub(crate) enum Command {
@@ -37,7 +39,17 @@ impl Worker {
         results: &Sender<Result<Segment>>,
     ) -> Result<()> {
         self.delete_excess_files()?;
-        for command in commands {
+        loop {
+            let received = match self.manifest.get_sequences().is_empty() {
+                true => commands.recv().map_err(RecvTimeoutError::from),
+                false => commands.recv_timeout(VERIFICATION_INTERVAL),
+            };
+            self.verify_files()?;
+            let command = match received {
+                Ok(command) => command,
+                Err(RecvTimeoutError::Timeout) => continue,
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            };
             match command {
                 Command::PrepareSegment {
                     sector_count,
@@ -55,7 +67,20 @@ impl Worker {
                 }
             }
         }
-        Ok(())
+    }
+
+    /// A log that could not be recovered must acknowledge no more records.
+    fn verify_files(&self) -> Result<()> {
+        let directory = &self.directory.path;
+        let sequences = self.manifest.get_sequences();
+        let mut paths = (sequences.map(|sequence| get_segment_path(directory, sequence)))
+            .chain([directory.join(MANIFEST_NAME)]);
+        paths.try_for_each(
+            |path| match path.try_exists().add_context("inspect", &path)? {
+                true => Ok(()),
+                false => Err(Error::new_deletion(&path)),
+            },
+        )
     }
 
     fn prepare_segment(&mut self, sector_count: u32, prewrite: bool) -> Result<Segment> {

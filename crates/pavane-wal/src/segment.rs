@@ -181,6 +181,23 @@ impl Segment {
         self.file.sync_data().add_context("sync", &self.path)
     }
 
+    /// Fails if the file was deleted, which writes and syncs do not report.
+    pub fn verify_linked(&self) -> Result<()> {
+        // A request for the timestamps would make the next write update the inode.
+        #[cfg(target_os = "linux")]
+        let link_count = {
+            use rustix::fs::{AtFlags, StatxFlags, statx};
+            statx(&self.file, c"", AtFlags::EMPTY_PATH, StatxFlags::NLINK)
+                .map(|status| status.stx_nlink)
+        };
+        #[cfg(not(target_os = "linux"))]
+        let link_count = rustix::fs::fstat(&self.file).map(|status| status.st_nlink);
+        match (link_count.map_err(io::Error::from)).add_context("inspect", &self.path)? {
+            0 => Err(Error::new_deletion(&self.path)),
+            _ => Ok(()),
+        }
+    }
+
     /// Fills `sectors`, which are whole 4 KiB pages, with zeros past the end of the file.
     fn read_sectors(&self, sector_index: u32, sectors: &mut [Sector]) -> Result<()> {
         let bytes = sectors.as_flattened_mut();

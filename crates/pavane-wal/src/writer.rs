@@ -212,6 +212,7 @@ impl Writer {
         encode_batch(sectors, segment.salt, header, records);
         segment.write_sectors(header.first_sector_index, sectors)?;
         segment.sync_data()?;
+        segment.verify_linked()?;
         active.next_sector_index += sector_count;
         (self.index.lock()).add_batch(segment.sequence, header, active.next_sector_index);
 

@@ -67,3 +67,33 @@ fn newer_format_version_is_refused_and_is_not_corruption() {
         Err(Error::UnsupportedVersion { version: 3, .. })
     ));
 }
+
+#[test]
+fn append_to_a_deleted_segment_fails() {
+    let directory = tempdir().unwrap();
+    let (mut writer, _) = open_log(directory.path()).unwrap();
+    append_batch(&mut writer, &[10]);
+    fs::remove_file(&list_segments(directory.path())[0]).unwrap();
+    let error = writer.append(10, &["lost"]).unwrap_err();
+    assert!(error.to_string().contains("was deleted"), "{error}");
+}
+
+#[test]
+fn deletion_of_an_earlier_segment_or_the_manifest_ends_the_appends() {
+    for is_manifest in [false, true] {
+        let directory = tempdir().unwrap();
+        append_batch(&mut open_log(directory.path()).unwrap().0, &[10]);
+        let (mut writer, _) = open_log_with(directory.path(), Options::default()).unwrap();
+        append_batch(&mut writer, &[10]);
+        let path = match is_manifest {
+            true => directory.path().join("manifest"),
+            false => list_segments(directory.path()).remove(0),
+        };
+        fs::remove_file(path).unwrap();
+        let error = (0..120).find_map(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(500));
+            writer.append(writer.get_end_offset(), &["next"]).err()
+        });
+        assert!(error.unwrap().to_string().contains("was deleted"));
+    }
+}

@@ -64,7 +64,7 @@ fn create_renewal_scenario(name: &str, user_count: usize) -> Scenario {
         .add_progress_goal("finished operations leave no state", has_pending_state, |views| !views.contains(&true))
 }
 
-/// Whether a holder that does not restart has counted one acquisition for each response that reports one.
+/// `grant_count` counts the grants since the last response.
 fn check_acquisitions(grant_count: &mut u8, observation: &Observation) -> Result<(), String> {
     *grant_count += u8::from(observation.get_event::<Grant>().is_some());
     match observation.get_response::<take_lease::Request>() {
@@ -83,6 +83,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .add_setup(Setup::start("write_data", "user"))
             .add_setup(Setup::start("expire", "lease_shard"))
             .limit_starts("renew_grant", 1)
+            .limit_timeouts_in("send_renewals", 1)
             .add_pair_invariant("a confirmed renewal stops the expiry", get_view, |left, right| {
                 !matches!((left, right), (View::Holder(_, counters), View::Grantor(None, _)) if counters.renewal_count > 0)
             })
@@ -110,6 +111,13 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .add_pair_invariant("a holder drops a lease before it is released", get_view, |left, right| {
                 !matches!((left, right), (View::Holder(Some(_), _), View::Grantor(None, _)))
             }),
+        create_renewal_scenario("renewal-after-release", 1)
+            .limit_starts("drop_lease", 1)
+            .limit_starts("renew_grant", 2)
+            .limit_starts("hedge_renewals", 1)
+            .add_node_invariant("a cycle that the next lease would join has a timer", |node| {
+                node.get_role::<Holder>().is_none_or(|holder| holder.cycles.keys().all(|ttl_ms| holder.renewal_timers.is_set(ttl_ms)))
+            }),
         create_scenario("acquisition-after-expiry", 1)
             .add_setup(Setup::start("expire", "lease_shard"))
             .add_request("user", take_lease::Request { request_id: 2 })
@@ -132,6 +140,12 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .set_parameter("trusts_disks", false)
             .allow_restarts("lease_shard", 1, INTACT)
             .limit_starts("renew_grant", 1)
+            .add_node_invariant("a stored lease has or awaits a timer", |node| {
+                node.get_role::<Grantor>().is_none_or(|grantor| {
+                    let key = get_lease_key(b"disk");
+                    grantor.expiry_timers.is_set(&key) || grantor.participant.changed_keys.contains(&key)
+                })
+            })
             .add_node_invariant("no time to live runs while nobody can renew", |node| {
                 node.get_role::<Grantor>().is_none_or(|grantor| {
                     grantor.participant.source.is_serving() || !grantor.expiry_timers.is_set(&get_lease_key(b"disk"))

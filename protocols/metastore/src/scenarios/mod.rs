@@ -1,10 +1,14 @@
 //! What the checker explores: the store's requests on plain crashing roles, and the whole store.
 
+mod assignments;
 mod fleet;
 mod hot_keys;
 mod lease_model;
 mod leases;
 mod queries;
+mod races;
+mod script_model;
+mod scripts;
 mod whole_store;
 
 use crate::{
@@ -22,9 +26,12 @@ const INTACT: &[Disk] = &[Disk::Intact];
 pub fn list_scenarios() -> Vec<Scenario> {
     let groups = [
         list_plain_scenarios(),
+        assignments::list_scenarios(),
         hot_keys::list_scenarios(),
         leases::list_scenarios(),
         queries::list_scenarios(),
+        races::list_scenarios(),
+        scripts::list_scenarios(),
         whole_store::list_scenarios(),
         vec![fleet::create_scenario()],
     ];

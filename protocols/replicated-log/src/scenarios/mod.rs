@@ -5,6 +5,7 @@ mod lost_disks;
 mod nightly;
 mod properties;
 mod quick;
+mod timeouts;
 mod transfer;
 
 use pavane::checker::prelude::*;
@@ -29,6 +30,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         quick::list_scenarios(),
         lost_disks::list_scenarios(),
         nightly::list_scenarios(),
+        timeouts::list_scenarios(),
         transfer::list_scenarios(),
     ]
     .into_iter()

@@ -1,0 +1,107 @@
+//! Storage nodes must carry out their instructions.
+
+use super::{add_plain_nodes, create_long_key, create_scenario};
+use crate::{
+    HolderStatistics, Shard, Storage, assign_leases, get_holder_statistics, get_lease_key, nodes,
+    release_assigned_leases,
+};
+use pavane::checker::prelude::*;
+
+const NAME: &str = "disk";
+
+fn create_assignment(handoff_interval_ms: Option<u64>) -> assign_leases::Request {
+    assign_leases::Request {
+        names: vec![NAME.into()],
+        ttl_ms: 1000,
+        handoff_interval_ms,
+    }
+}
+
+/// The first of two storage nodes holds the lease.
+fn create_fleet(name: &str, handoff_interval_ms: Option<u64>) -> Scenario {
+    add_plain_nodes(create_scenario(name, 1), 1)
+        .add_nodes(nodes::storage(), 2)
+        .add_setup(Setup::request(
+            "gateway",
+            release_assigned_leases::Request {},
+        ))
+        .add_setup(Setup::request(
+            "gateway",
+            create_assignment(handoff_interval_ms),
+        ))
+        .add_setup(Setup::start("rotate_lease", "storage"))
+        .limit_starts("rotate_lease", 1)
+}
+
+fn expect_statistics(scenario: Scenario, expected: HolderStatistics) -> Scenario {
+    scenario
+        .add_request("gateway", get_holder_statistics::Request {})
+        .expect_response(
+            "the statistics count every change",
+            move |_: &get_holder_statistics::Request, total| *total == expected,
+        )
+}
+
+fn check_validation((): &mut (), observation: &Observation) -> Result<(), String> {
+    match observation.get_response::<assign_leases::Request>() {
+        Some((request, _))
+            if request.handoff_interval_ms == Some(0) || request.names[0] != NAME.into() =>
+        {
+            Err("an invalid assignment was accepted".into())
+        }
+        _ => Ok(()),
+    }
+}
+
+pub fn list_scenarios() -> Vec<Scenario> {
+    let held = HolderStatistics {
+        node_count: 2,
+        held_count: 1,
+        acquisition_count: 1,
+        ..Default::default()
+    };
+    let long_name = assign_leases::Request {
+        names: vec![create_long_key()],
+        ..create_assignment(None)
+    };
+    vec![
+        expect_statistics(
+            create_fleet("assigned-handoff", Some(1000)),
+            HolderStatistics {
+                handoff_count: 1,
+                ..held
+            },
+        )
+        .expect_node("the first node is no longer responsible", |node| {
+            node.get_role::<Storage>().is_some_and(|storage| {
+                storage.holder.counters.handoff_count == 1 && storage.policies.is_empty()
+            })
+        }),
+        expect_statistics(
+            create_fleet("assigned-expiry", None),
+            HolderStatistics {
+                acquisition_count: 2,
+                renewal_count: 1,
+                loss_count: 1,
+                ..held
+            },
+        )
+        .add_setup(Setup::start("renew_grant", "storage"))
+        .limit_starts("expire", 1)
+        .limit_starts("renew_grant", 1),
+        create_fleet("assigned-release", None)
+            .add_setup(Setup::request("gateway", create_assignment(Some(0))))
+            .add_setup(Setup::request("gateway", long_name))
+            .add_monitor("an invalid assignment is refused", check_validation)
+            .add_request("gateway", release_assigned_leases::Request {})
+            .expect_node("the lease is released", |node| {
+                node.get_role::<Shard>().is_some_and(|Shard { grantor }| {
+                    grantor.participant.counters.version > 0
+                        && grantor
+                            .participant
+                            .get_newest(&get_lease_key(NAME.as_bytes()))
+                            .is_none()
+                })
+            }),
+    ]
+}

@@ -1,0 +1,90 @@
+//! Rounds that reach no majority, and the procedures that must then restore service.
+
+use super::bounds::{Bounds, NONE, create_scenario, enable_timers};
+use crate::replica::CatchUp;
+use crate::{Leader, Replica};
+use pavane::checker::prelude::*;
+
+fn can_leader_step_down(node: &NodeView) -> bool {
+    node.get_role::<Leader>()
+        .is_none_or(|leader| leader.quorum_timer.is_set() == (leader.get_term() > 0))
+}
+
+fn has_stepped_down(node: &NodeView) -> bool {
+    let roles = node.get_role::<Replica>().zip(node.get_role::<Leader>());
+    roles.is_some_and(|(replica, leader)| replica.is_elected && leader.get_term() == 0)
+}
+
+pub fn list_scenarios() -> Vec<Scenario> {
+    let election = Bounds {
+        elections: 1,
+        use_pre_vote: false,
+        ..NONE
+    };
+    let scenarios = [
+        create_scenario(
+            "split-vote",
+            3,
+            Bounds {
+                elections: 2,
+                ..election
+            },
+        )
+        .limit_timeouts(1),
+        enable_timers(create_scenario("isolated-leader", 3, NONE))
+            .limit_starts("detect_stall", 2)
+            .expect_node("the leader steps down", has_stepped_down)
+            .expect_node("the leader notices a stall", |node| {
+                node.get_role::<Leader>()
+                    .is_some_and(|leader| leader.stall_count == 2)
+            }),
+        create_scenario("false-suspicion", 3, NONE)
+            .set_engine(Engine::Stateful)
+            .set_parameter("always_suspect_leader", false)
+            .limit_starts("suspect_leader", 1)
+            .require_progress(&["send_heartbeat"])
+            .add_progress_goal(
+                "every replica trusts the leader again",
+                |node| node.get_role().map(Replica::has_leader),
+                |views| !views.contains(&false),
+            ),
+        create_scenario(
+            "write-during-transfer",
+            2,
+            Bounds {
+                transfers: 1,
+                writes: 1,
+                ..NONE
+            },
+        )
+        .set_engine(Engine::Stateful)
+        .require_progress(&["send_heartbeat", "catch_up"]),
+        create_scenario(
+            "election-during-pull",
+            2,
+            Bounds {
+                writes: 1,
+                heartbeats: 1,
+                catch_ups: 1,
+                ..election
+            },
+        )
+        .limit_abandonments(0)
+        .set_engine(Engine::Stateful)
+        .require_progress(&["send_heartbeat", "catch_up", "step_down", "elect"])
+        .add_progress_goal(
+            "no replica waits for a pull that has ended",
+            |node| {
+                node.get_role()
+                    .map(|replica: &Replica| replica.catch_up == CatchUp::Pulling)
+            },
+            |views| !views.contains(&true),
+        ),
+    ];
+    Vec::from(scenarios.map(|scenario| {
+        scenario.add_node_invariant(
+            "exactly a leader waits for a majority",
+            can_leader_step_down,
+        )
+    }))
+}

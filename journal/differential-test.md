@@ -88,3 +88,7 @@ The first 150 widened programs showed two false passes.
 
 Symmetric programs cost more, because a node may have the records of any other. In 300 programs on a loaded machine, 45 of 758 pruned
 searches of symmetric programs stopped at a limit, and 22 of 1,152 others. Such a search now runs again without symmetry.
+
+In 1,000 programs, seeds 579 and 1188 showed a third false pass. The verification of symmetry required only that each outcome of a step has
+an image, so the outcomes `A, A` of two choices matched `A, B` on another node. The first guess, its sampling of permutations, was wrong:
+both seeds still failed with every permutation.

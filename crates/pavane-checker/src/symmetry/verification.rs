@@ -327,11 +327,19 @@ impl Renaming<'_> {
         let (node, bytes) = self.rename_state(state);
         let has_same_outcomes = |input: NodeInput<'_>| {
             let images = self.machine.run_input(node, &bytes, input);
+            // Choices can have equal outcomes, so inclusion in one direction is not enough.
+            let has_preimage = |index: usize| {
+                let mut candidates = outcomes[index..].iter().chain(&outcomes[..index]);
+                candidates.any(|outcome| {
+                    self.is_outcome_image(state.node, outcome, &images[index..=index])
+                })
+            };
             images.len() == outcomes.len()
                 && images.iter().all(|image| image.violation.is_none())
                 && outcomes
                     .iter()
                     .all(|outcome| self.is_outcome_image(state.node, outcome, &images))
+                && (images.len() == 1 || (0..images.len()).all(has_preimage))
         };
         match input {
             NodeInput::Message(message) => has_same_outcomes(NodeInput::Message(

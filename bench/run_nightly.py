@@ -23,7 +23,6 @@ from typing import Any
 
 PACKAGES = ["sequencer", "metastore", "lease", "two-phase-commit", "replicated-log"]
 ROOT = Path(__file__).resolve().parent.parent
-# The seconds on 8 cores of the jobs that take much longer than the defaults. They only balance partitions.
 DURATIONS = tomllib.loads((ROOT / "bench/nightly_durations.toml").read_text())
 DEFAULT_SCENARIO_SECONDS = 3
 DEFAULT_MUTATION_SECONDS = 20

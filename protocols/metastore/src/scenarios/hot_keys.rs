@@ -13,6 +13,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_archive_store("archived-log-during-commit")
             .add_request("gateway", create_commit(3, &[], &[1]))
             .set_suite(Suite::Nightly),
+        create_archive_store("slow-archive")
+            .limit_timeouts(1)
+            .set_suite(Suite::Nightly),
         create_archive_store("archived-log-after-failover")
             .allow_restarts("shard", 1, INTACT)
             .set_suite(Suite::Nightly),

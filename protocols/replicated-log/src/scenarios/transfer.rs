@@ -33,7 +33,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .limit_starts("probe_group", 1)
             .limit_timeouts(1),
         // A follower skips its second probe.
-        create_scenario("two-probes", 3, NONE).limit_starts("probe_group", 2).set_suite(Suite::Nightly),
+        create_scenario("two-probes", 2, NONE).limit_starts("probe_group", 2).set_suite(Suite::Nightly),
         // No timer expires at a follower, so only closed connections allow the election.
         create_scenario("disconnection", 3, Bounds { elections: 1, writes: 1, heartbeats: 1, ..NONE })
             .set_parameter("always_suspect_leader", false)

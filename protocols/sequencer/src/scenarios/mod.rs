@@ -86,6 +86,11 @@ fn list_history_scenarios() -> Vec<Scenario> {
             .allow_restarts("writer", 1, ANY_DISK)
             .limit_starts("repeat_claim", 1)
             .limit_timeouts(1),
+        // The sequencer holds the claim of one writer until that of the other arrives.
+        create_cluster("slow-comparison", 2, 0)
+            .set_suite(Suite::Nightly)
+            .allow_restarts("sequencer", 1, ANY_DISK)
+            .limit_timeouts(1),
         create_scenario("repeated-end-of-sessions", 1, 1)
             .allow_restarts("sequencer", 1, &[Disk::Intact])
             .limit_starts("repeat_end_sessions", 1)

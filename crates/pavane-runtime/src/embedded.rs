@@ -63,15 +63,19 @@ impl EmbeddedNode {
             exit,
         };
         let (directory, name) = (directory.clone(), name.to_owned());
-        thread::Builder::new().name(name.clone()).spawn(move || {
-            let result =
-                Server::open(&system, &kind, &directory, &name, control).and_then(|mut server| {
-                    server.events = Some(event_sender);
-                    _ = ready_sender.send(());
-                    server.run_until_stopped()
-                });
-            _ = exit_sender.send(result);
-        })?;
+        thread::Builder::new()
+            .name(name.clone())
+            .stack_size(crate::process::STACK_BYTES)
+            .spawn(move || {
+                let result = Server::open(&system, &kind, &directory, &name, control).and_then(
+                    |mut server| {
+                        server.events = Some(event_sender);
+                        _ = ready_sender.send(());
+                        server.run_until_stopped()
+                    },
+                );
+                _ = exit_sender.send(result);
+            })?;
         if ready.await.is_err() {
             node.wait_for_exit().await?;
         }

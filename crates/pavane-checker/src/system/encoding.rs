@@ -32,7 +32,9 @@ pub(super) struct StateHeader {
     /// Outside a variant, the boot nonce is this number plus one, which keeps the nodes symmetric.
     pub restart_count: u32,
     /// The backups since the last restart, if restarts are limited per node.
-    pub backup_count: u32,
+    pub backup_count: u16,
+    /// The latest restarts that were failovers and kept the id of the recovery.
+    pub kept_recovery_count: u16,
     /// Sorted.
     pub pending_requests: Vec<ClientRequest>,
     pub leadership: Leadership,

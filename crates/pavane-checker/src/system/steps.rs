@@ -57,8 +57,9 @@ impl SystemMachine {
     ) -> Vec<NodeAction> {
         let rule = &self.plan.get_group(index).1;
         // A backup reserves one of the remaining restarts.
-        let count_used =
-            |disk| header.restart_count + u32::from(disk == Disk::Old) * header.backup_count;
+        let count_used = |disk| {
+            header.restart_count + u32::from(disk == Disk::Old) * u32::from(header.backup_count)
+        };
         let disks = rule.disks.iter().filter(|&&disk| {
             !header.is_replaced && (count_used(disk) as usize) < rule.per_node_limit
         });
@@ -426,7 +427,7 @@ impl StepBuilder<'_> {
                 }
                 let is_per_node =
                     self.machine.plan.get_group(self.index).1.per_node_limit < usize::MAX;
-                self.header.backup_count += u32::from(is_per_node);
+                self.header.backup_count += u16::from(is_per_node);
                 let node = Member::from_node(self.index);
                 self.outcome
                     .messages
@@ -560,11 +561,17 @@ impl StepBuilder<'_> {
             has_lost_disk: disk.is_none() && restart_count > 0,
             ..Default::default()
         };
+        let kept_count = std::mem::take(&mut self.header.kept_recovery_count) + 1;
         if self.keeps_recovery {
-            recovery.id = RecoveryId::hash_parts(&compute_nonce(restart_count - 1));
+            recovery.id =
+                RecoveryId::hash_parts(&compute_nonce(restart_count - u64::from(kept_count)));
         }
         if let Err(error) = node.start_after_recovery(compute_nonce(restart_count), recovery) {
             panic!("the node cannot start: {error}");
+        }
+        // Otherwise the count would only distinguish equivalent states.
+        if self.keeps_recovery && node.get_timing_reads().has_nonce {
+            self.header.kept_recovery_count = kept_count;
         }
     }
 

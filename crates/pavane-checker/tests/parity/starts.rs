@@ -58,3 +58,21 @@ fn gauges_run_on_a_follower_without_volatile_state() {
     let scenario = create_nodes().add_request("pool", reserve::Request {});
     assert_all_engines_fail(describe_system(), &scenario, ViolationKind::Panic);
 }
+
+#[test]
+fn consecutive_failovers_may_all_keep_the_recovery_id() {
+    let create_scenario = |holds: fn(&[RecoveryId]) -> bool| {
+        create_nodes()
+            .allow_restarts("pool", 2, &[Disk::Intact])
+            .add_node_invariant("recovery ids", move |node| {
+                let ids = &node.get_role::<Pool>().unwrap().recovery_ids;
+                ids.len() < 3 || holds(ids)
+            })
+    };
+    let scenario = create_scenario(|ids| ids[0] != ids[2]);
+    assert_all_engines_fail(describe_system(), &scenario, ViolationKind::Invariant);
+    assert_passes(
+        describe_system(),
+        create_scenario(|ids| ids[0] != ids[2] || ids[0] == ids[1]),
+    );
+}

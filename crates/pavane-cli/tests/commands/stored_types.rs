@@ -17,6 +17,12 @@ fn a_changed_durable_struct_opens_correctly_or_is_refused() {
         project.replace_text("src/lib.rs", old_text, new_text);
         project.run_pavane(UP, expected_exit_code)
     };
+    // The read also needs more than the default stack, and less than the checker's.
+    project.replace_text(
+        "src/lib.rs",
+        "return primary.(*self.committed);",
+        "primary.{ std::hint::black_box(&mut [0_u8; 32 << 20]); } return primary.(*self.committed);",
+    );
     let read_register = || project.call_node("primary-0", "read", &json!({}));
     project.run_pavane(UP, 0);
     project.call_node("primary-0", "write", &json!({ "value": 7 }));

@@ -136,35 +136,59 @@ impl Verifier {
             self.compare_rebuilt(field, result, "a restart from its logged changes gives");
         }
         self.verify_pass(field, None);
-        // The changes of a phased value depend on its phase, which a pass here does not preserve.
-        if let Some(changes) = changes.filter(|_| field.get_phased_bytes().is_none()) {
-            for earlier_chunk_count in [0, 1] {
-                self.verify_pass(field, Some((earlier_chunk_count, changes)));
+        if let Some(changes) = changes {
+            // In the first pass they meet a value that lacks elements. No chunk repairs them in the last.
+            let positions: &[_] = match field.get_phased_bytes() {
+                Some(_) => &[(0, 0), (PHASE_COUNT - 1, 0), (PHASE_COUNT - 1, 1)],
+                None => &[(0, 0), (0, 1)],
+            };
+            for &(pass_index, chunk_count) in positions {
+                self.verify_pass(field, Some((pass_index, chunk_count, changes)));
             }
         }
         self.decode_field(field, &self.current);
     }
 
-    /// Rebuilds the current value from a checkpoint in the smallest chunks. With `interleaved`, the
-    /// pass starts on the logged value, and the changes follow that number of its chunks.
-    fn verify_pass(&self, field: &mut dyn Durable, interleaved: Option<(usize, &[u8])>) {
-        let (mut inputs, mut cursor, mut is_complete) = (Vec::new(), Vec::new(), false);
-        if let Some((chunk_count, changes)) = interleaved {
-            self.decode_field(field, &self.logged);
-            is_complete = write_chunks(field, &mut cursor, chunk_count, &mut inputs);
-            inputs.push(Input::Changes(changes.to_vec()));
-        }
+    /// Returns the phase of the current value.
+    fn find_phase(&self, field: &mut dyn Durable) -> u8 {
         self.decode_field(field, &self.current);
-        let is_phased = field.get_phased_bytes().is_some();
-        for phase in 0..if is_phased { PHASE_COUNT } else { 1 } {
+        let phase = (0..PHASE_COUNT).find(|&phase| {
+            field.set_phase(phase);
+            encode_field(field) == self.current
+        });
+        phase.unwrap_or(0)
+    }
+
+    /// Rebuilds the current value from a checkpoint in the smallest chunks. With `interleaved`, it starts
+    /// on the logged value, and the changes follow that number of chunks of the pass with that index.
+    fn verify_pass(&self, field: &mut dyn Durable, interleaved: Option<(u8, usize, &[u8])>) {
+        let pass_count = field.get_phased_bytes().map_or(1, |_| PHASE_COUNT);
+        // The changes depend on the phase in which they were made.
+        let first_phase = match interleaved {
+            Some((pass_index, ..)) if pass_count > 1 => {
+                self.find_phase(field) + PHASE_COUNT - pass_index
+            }
+            _ => 0,
+        };
+        self.decode_field(field, interleaved.map_or(&self.current, |_| &self.logged));
+        let mut inputs = Vec::new();
+        for pass_index in 0..pass_count {
+            let (phase, mut cursor, mut is_complete) =
+                ((first_phase + pass_index) % PHASE_COUNT, Vec::new(), false);
             field.set_phase(phase);
             inputs.push(Input::Phase(phase));
+            if let Some((_, chunk_count, changes)) =
+                interleaved.filter(|position| position.0 == pass_index)
+            {
+                is_complete = write_chunks(field, &mut cursor, chunk_count, &mut inputs);
+                inputs.push(Input::Changes(changes.to_vec()));
+                self.decode_field(field, &self.current);
+            }
             assert!(
                 is_complete || write_chunks(field, &mut cursor, MAX_CHUNK_COUNT, &mut inputs),
                 "the checkpoint pass of durable field `{}` does not end within {MAX_CHUNK_COUNT} chunks",
                 self.name
             );
-            cursor.clear();
         }
         let expected = encode_field(field);
         self.decode_field(field, &self.initial);

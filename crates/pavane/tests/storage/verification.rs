@@ -71,6 +71,49 @@ impl Durable for Custom {
     }
 }
 
+/// A phased counter whose chunk adds to the changes that precede it.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+#[borsh(crate = "pavane::borsh")]
+pub struct Phased {
+    count: u8,
+    phase: u8,
+    #[borsh(skip)]
+    is_changed: bool,
+}
+
+impl Durable for Phased {
+    fn has_changes(&self) -> bool {
+        self.is_changed
+    }
+
+    fn take_changes(&mut self, _: &mut Vec<u8>, _: Option<u64>) {
+        self.is_changed = false;
+    }
+
+    fn apply_changes(&mut self, _: &[u8], _: Option<u64>) -> io::Result<()> {
+        self.count += 1;
+        Ok(())
+    }
+
+    fn write_chunk(&self, _: &mut Vec<u8>, _: usize, output: &mut Vec<u8>) -> bool {
+        output.push(if self.phase == 7 { self.count } else { 0 });
+        true
+    }
+
+    fn apply_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+        self.count += chunk[0];
+        Ok(())
+    }
+
+    fn get_phased_bytes(&self) -> Option<u64> {
+        Some(1)
+    }
+
+    fn set_phase(&mut self, phase: u8) {
+        self.phase = phase;
+    }
+}
+
 choreography! {
     protocol Defects;
 
@@ -79,6 +122,7 @@ choreography! {
         truncated: Truncated,
         durable stored: Table<u8, Cached>,
         durable custom: Custom,
+        durable phased: Phased,
     }
 
     node server { Server }
@@ -92,6 +136,7 @@ choreography! {
                 "unreported" => self.custom.values[0] = 2,
                 "omitted from changes" => self.custom.set_value(1),
                 "omitted from chunks" => self.custom.set_value(2),
+                "phased" => (self.phased.count, self.phased.is_changed) = (1, true),
                 "replaced" => self.custom = Custom::default(),
                 _ => self.custom.set_value(0),
             }
@@ -154,6 +199,7 @@ fn state_outside_the_encoding_or_the_log_is_a_violation() {
             "`Server.stored` has state outside its encoding",
         ),
         ("unreported", "it logged no change"),
+        ("phased", "a checkpoint pass during which it changed"),
         ("replaced", "it logged no change"),
         (
             "omitted from changes",

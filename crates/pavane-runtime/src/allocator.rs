@@ -12,6 +12,8 @@ use std::ffi::{c_int, c_long};
 
 use mimalloc::MiMalloc;
 
+use crate::memory::request_next_page;
+
 /// The alignment of cached blocks, and the step between the sizes of small ones.
 const CLASS_BYTES: usize = 16;
 const SMALL_CLASS_COUNT: usize = 64;
@@ -28,8 +30,8 @@ const MAX_STACK_LENGTH: usize = 71;
 pub struct Allocator;
 
 impl Allocator {
-    /// Keeps freed memory for a minute instead of a second. On a virtual machine, faulting a huge page
-    /// in again stalls the thread for milliseconds (journal/fleet-on-one-machine.md).
+    /// Keeps freed memory for a minute instead of a second. On a virtual machine, faulting it in
+    /// again takes milliseconds for each MiB (journal/page-faults.md).
     pub fn delay_purging() {
         // The `mimalloc` crate links the library, and has no binding for this part of mimalloc.h.
         const PURGE_DELAY_OPTION: c_int = 15;
@@ -111,6 +113,17 @@ unsafe fn push_block(class: usize, block: *mut u8) -> bool {
     })
 }
 
+/// Takes a block from mimalloc.
+///
+/// # Safety
+/// As for [`GlobalAlloc::alloc`].
+#[inline(never)]
+unsafe fn allocate_block(layout: Layout) -> *mut u8 {
+    let block = unsafe { MiMalloc.alloc(layout) };
+    request_next_page(block.addr(), layout.size());
+    block
+}
+
 /// Returns a block to mimalloc, and enables the stacks at the first call of a thread.
 ///
 /// # Safety
@@ -161,9 +174,9 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let Some(class) = find_class(layout) else {
-            return unsafe { MiMalloc.alloc(layout) };
+            return unsafe { allocate_block(layout) };
         };
-        pop_block(class).unwrap_or_else(|| unsafe { MiMalloc.alloc(get_class_layout(class)) })
+        pop_block(class).unwrap_or_else(|| unsafe { allocate_block(get_class_layout(class)) })
     }
 
     #[inline]
@@ -178,7 +191,14 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { MiMalloc.alloc_zeroed(find_class(layout).map_or(layout, get_class_layout)) }
+        let class = find_class(layout);
+        if let Some(block) = class.and_then(pop_block) {
+            unsafe { block.write_bytes(0, layout.size()) };
+            return block;
+        }
+        let block = unsafe { MiMalloc.alloc_zeroed(class.map_or(layout, get_class_layout)) };
+        request_next_page(block.addr(), layout.size());
+        block
     }
 
     #[inline]

@@ -36,16 +36,28 @@ impl<T: Data> Responder<T> {
     /// checker verifies that.
     #[inline]
     pub fn respond_with_view(self, view: &(impl BorshSerialize + ?Sized), context: &mut Context) {
-        if context.environment.is_checked()
-            && let Err(error) = crate::decode::<T>(&crate::encode(view))
-        {
+        if context.environment.is_checked() {
+            Self::verify_encoding(&crate::encode(view));
+        }
+        let payload = context.environment.encode_response(view);
+        self.send_result(Ok(payload), context);
+    }
+
+    /// Like [`Self::respond_with_view`], for the `encoding` of a `T`, which is not copied.
+    pub fn respond_with_encoding(self, encoding: Vec<u8>, context: &mut Context) {
+        if context.environment.is_checked() {
+            Self::verify_encoding(&encoding);
+        }
+        self.send_result(Ok(encoding.into()), context);
+    }
+
+    fn verify_encoding(encoding: &[u8]) {
+        if let Err(error) = crate::decode::<T>(encoding) {
             panic!(
                 "the view does not have the encoding of `{}`: {error}",
                 std::any::type_name::<T>()
             );
         }
-        let payload = context.environment.encode_response(view);
-        self.send_result(Ok(payload), context);
     }
 
     /// Sends `refusal` to the client, like `refuse`. It panics where [`Self::respond`] does.

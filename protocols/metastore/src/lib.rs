@@ -34,6 +34,7 @@ use batch::{Batches, Requests, Retry};
 use contended::{DelayedReads, PreparedCommits, create_query};
 use lease::{Terms, Transfer};
 use limits::{refuse_as_invalid, validate_key, validate_transfer};
+use log_page::LogMerge;
 use pavane::prelude::*;
 use query::{Answer, Answers, Extension, Query, ShardQuery, clamp_length};
 use query_pacer::{Cost, QueryPacer, Ticket};
@@ -75,6 +76,8 @@ choreography! {
         read_backlog: Backlog,
         /// The expensive queries that wait for their turn.
         query_pacer: QueryPacer,
+        /// What `query_snapshot` passes to its caller: a result would be encoded and decoded. `None` between steps.
+        answers: Option<Answers>,
         /// The number of commits, and of reads, in progress at which further ones are refused.
         /// The default holds a stall of two seconds at 300,000 requests per second.
         parameter request_limit: usize = 3 << 18,
@@ -151,9 +154,9 @@ choreography! {
             Ok(ReadRoute::SeveralKeys(indices, routed_keys)) => {
                 let shard_indices: Vec<usize> = gateway.(indices);
                 let keys: Vec<Key> = gateway.(routed_keys);
-                let answers: Result<Answers, Refusal> = call query_snapshot(Query::Keys(keys.clone())) at gateway;
+                let result: Result<(), Refusal> = call query_snapshot(Query::Keys(keys.clone())) at gateway;
                 gateway.{ self.read_backlog.remove_request(&shard_indices); }
-                match gateway.(answers.and_then(|answers| answers.merge_keys(&keys, context))) {
+                match gateway.(self.take_answers(result).and_then(|answers| answers.merge_keys(&keys, context))) {
                     Ok(response) => { return gateway.(response); }
                     Err(refusal) => { refuse gateway.(refusal); }
                 }
@@ -247,9 +250,9 @@ choreography! {
         if let Err(refusal) = gateway.(after.iter().chain([&prefix]).try_for_each(|key| validate_key(key))) {
             refuse gateway.(refusal);
         }
-        let answers: Result<Answers, Refusal> =
+        let result: Result<(), Refusal> =
             call query_snapshot(Query::create_range(prefix, after, limit)) at gateway;
-        match gateway.(answers) {
+        match gateway.(self.take_answers(result)) {
             Ok(answers) => { return gateway.(answers.merge_range(limit)); }
             Err(refusal) => { refuse gateway.(refusal); }
         }
@@ -260,16 +263,21 @@ choreography! {
         if gateway.(from == 0) {
             refuse gateway.(refuse_as_invalid("from is 0, but positions start at 1"));
         }
-        let answers: Result<Answers, Refusal> =
+        let result: Result<(), Refusal> =
             call query_snapshot(Query::Log { from, length: clamp_length(limit) }) at gateway;
-        match gateway.(answers.and_then(|answers| answers.merge_log(from))) {
-            Ok(response) => { return gateway.(response); }
+        match gateway.(self.take_answers(result).and_then(|answers| answers.begin_log_merge(from))) {
+            Ok(started) => {
+                let mut merge: LogMerge = gateway.(started);
+                while gateway.(merge.merge_slice()) { yield gateway; }
+                defer gateway.(|responder| merge.send_response(responder, context));
+            }
             Err(refusal) => { refuse gateway.(refusal); }
         }
     }
 
     /// Obtains the newest cut, and runs `query` on the shards as they were at that cut.
-    procedure query_snapshot(query: Query) -> Result<Answers, Refusal> at gateway: Gateway {
+    /// The caller passes the result to `take_answers` in the same step.
+    procedure query_snapshot(query: Query) -> Result<(), Refusal> at gateway: Gateway {
         let mut failures: Failures = gateway.(Failures::default());
         let mut extension: Option<Extension> = gateway.(None);
         let mut has_had_turn: bool = gateway.(false);
@@ -319,8 +327,11 @@ choreography! {
                 match gateway.(answers.plan_extension(&query, extension.is_some())) {
                     Err(refusal) => { return gateway.(Err(refusal)); }
                     Ok(None) => {
-                        gateway.{ self.query_pacer.add_cost(answers.compute_extra_cost(cost.lane, extension.as_ref())); }
-                        return gateway.(Ok(answers));
+                        gateway.{
+                            self.query_pacer.add_cost(answers.compute_extra_cost(cost.lane, extension.as_ref()));
+                            self.answers = Some(answers);
+                        }
+                        return gateway.(Ok(()));
                     }
                     Ok(Some(planned)) => {
                         gateway.{

@@ -4,14 +4,14 @@
 //! and only a query that they cut short runs an extended pass, which is paced by its cost.
 
 use crate::limits::{MAX_PAGE_LENGTH, MAX_RESPONSE_BYTES, refuse_as_invalid};
-use crate::log_page::{self, LogEntries, LogPage};
+use crate::log_page::{self, LogMerge, LogPage};
 use crate::query_pacer::{Cost, Lane};
 use crate::routing::{find_shard, find_tag};
 use crate::scan_page::{
     self, ScanHints, ScanPage, compute_share, count_fitting_elements, count_item_bytes,
     find_last_fitting,
 };
-use crate::{LogResponse, ReadResponse, ScanResponse, Shard};
+use crate::{Gateway, ReadResponse, ScanResponse, Shard};
 use pavane::prelude::*;
 use sequencer::{Frontier, Snapshot};
 use two_phase_commit::{Item, Key, Page, PageLimit};
@@ -29,7 +29,7 @@ const MAX_LOG_DIVISOR: usize = 8;
 // Estimates of the processor time at a gateway.
 const SHARD_COST_NS: u64 = 2_000;
 const ITEM_COST_NS: u64 = 800;
-const LOG_ENTRY_COST_NS: u64 = 300;
+const LOG_ENTRY_COST_NS: u64 = 100;
 const KIB_COST_NS: u64 = 500;
 /// A first pass that costs more is in [`Lane::Long`].
 const MAX_SHORT_COST_NS: u64 = 1_000_000;
@@ -253,6 +253,13 @@ fn refuse_as_too_large() -> Refusal {
 
 pub(crate) fn clamp_length(limit: u32) -> usize {
     (limit as usize).min(MAX_PAGE_LENGTH)
+}
+
+impl Gateway {
+    /// Returns the answers of the `query_snapshot` that has returned `result` in this step.
+    pub(crate) fn take_answers(&mut self, result: Result<(), Refusal>) -> Result<Answers, Refusal> {
+        result.map(|()| self.answers.take().expect("query_snapshot stored the answers"))
+    }
 }
 
 impl Shard {
@@ -513,7 +520,7 @@ impl Answers {
         ScanPage::merge_pages(pages.collect(), clamp_length(limit))
     }
 
-    pub(crate) fn merge_log(self, from: u64) -> Result<LogResponse, Refusal> {
+    pub(crate) fn begin_log_merge(self, from: u64) -> Result<LogMerge, Refusal> {
         let Self {
             first_position,
             next_position,
@@ -532,11 +539,7 @@ impl Answers {
                 Answer::Fragments(page) => page,
                 _ => panic!("{shard:?} answered a log read with {answer:?}"),
             });
-        let entries = LogEntries::merge_pages(&Vec::from_iter(pages), from, log_end);
-        Ok(LogResponse {
-            entries,
-            first_position,
-            next_position,
-        })
+        let log_bounds = (first_position, next_position);
+        Ok(LogMerge::new(pages.collect(), from..log_end, log_bounds))
     }
 }

@@ -314,10 +314,13 @@ mod tests {
             client_id: vec![7; random.random_range(0..40)].into(),
             request_id: random.random(),
             version: random.random(),
-            writes: Vec::from_iter((0..random.random_range(1..5)).map(|index| Write {
-                key: vec![random.random_range(0..SHARD_COUNT); random.random_range(1..40)].into(),
-                value: (random.random_bool(0.8))
-                    .then(|| vec![index; random.random_range(0..max_value_bytes)].into()),
+            writes: Vec::from_iter((0..random.random_range(1..5)).map(|index| {
+                Write {
+                    key: vec![random.random_range(0..SHARD_COUNT); random.random_range(1..40)]
+                        .into(),
+                    value: (random.random_bool(0.8))
+                        .then(|| vec![index; random.random_range(0..max_value_bytes)].into()),
+                }
             })),
         };
         (1..=count).map(create_entry).collect()
@@ -366,7 +369,10 @@ mod tests {
             max_slice_bytes = max_slice_bytes.max(merge.encoded.len() - start);
         }
         let response: LogResponse = pavane::decode(&merge.encode_response()).unwrap();
-        assert_eq!((response.first_position, response.next_position), (1, 9_000));
+        assert_eq!(
+            (response.first_position, response.next_position),
+            (1, 9_000)
+        );
         (response.entries.into(), max_slice_bytes)
     }
 

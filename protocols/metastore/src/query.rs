@@ -258,7 +258,11 @@ pub(crate) fn clamp_length(limit: u32) -> usize {
 impl Gateway {
     /// Returns the answers of the `query_snapshot` that has returned `result` in this step.
     pub(crate) fn take_answers(&mut self, result: Result<(), Refusal>) -> Result<Answers, Refusal> {
-        result.map(|()| self.answers.take().expect("query_snapshot stored the answers"))
+        result.map(|()| {
+            self.answers
+                .take()
+                .expect("query_snapshot stored the answers")
+        })
     }
 }
 

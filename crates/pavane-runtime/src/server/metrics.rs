@@ -245,6 +245,11 @@ impl Server {
             ("socket_reads_total", "Reads of sockets", calls.reads),
             ("socket_writes_total", "Flushes of sockets", calls.writes),
             (
+                "socket_thread_writes_total",
+                "Flushes that the writer thread made",
+                calls.detached_writes,
+            ),
+            (
                 "wal_bytes_total",
                 "Bytes appended to the write-ahead log",
                 metrics.log_bytes,

@@ -64,6 +64,7 @@ fn main() {
         },
         requests::{
             pipelined_calls_get_their_own_responses,
+            writer_thread_delivers_large_and_small_responses,
             channel_and_codec_work_without_tokio,
             pipelined_http_requests_are_answered_in_order,
             http_client_that_expects_continue_gets_it,

@@ -43,6 +43,40 @@ pub async fn pipelined_calls_get_their_own_responses() {
     }
 }
 
+pub async fn writer_thread_delivers_large_and_small_responses() {
+    for has_tls in [false, true] {
+        let prefix = format!("tls = {has_tls}\n[runtime]\nwriter_thread_load_percent = 0");
+        let cluster = Cluster::start(&prefix, &[FRONT]).await;
+        let client = cluster.connect_client(FRONT).await;
+        // A response of 9 MB exceeds the socket's buffer, and pauses the connection.
+        let create_text = |index: usize| {
+            index
+                .to_string()
+                .repeat(if index % 200 == 100 { 3 << 20 } else { index })
+        };
+        let calls = Vec::from_iter((0..600).map(|index| {
+            client.call(&echo::Request {
+                text: create_text(index),
+            })
+        }));
+        for (index, call) in calls.into_iter().enumerate() {
+            assert!(call.await.unwrap() == create_text(index));
+        }
+        if !has_tls {
+            let input = format_post("echo", r#"{"text": "a"}"#).repeat(3)
+                + "GET /status HTTP/1.1\r\nConnection: close\r\n\r\n";
+            let output = cluster.exchange_bytes(FRONT, input.as_bytes()).await;
+            assert_eq!(output.matches("HTTP/1.1 200").count(), 4, "{output}");
+            assert!(
+                cluster
+                    .read_metric(FRONT, "pavane_socket_thread_writes_total")
+                    .await
+                    >= 4.0
+            );
+        }
+    }
+}
+
 pub async fn channel_and_codec_work_without_tokio() {
     for prefix in ["", "tls = true"] {
         let cluster = Cluster::start(prefix, &[FRONT]).await;

@@ -3,6 +3,7 @@
 use super::{ConnectionId, Connections, Protocol, find_slot};
 use smallvec::SmallVec;
 use std::net::Shutdown;
+use std::time::Duration;
 
 /// Holding more output than this saves nothing: copying it dominates the cost of the write.
 const UNPACED_OUTPUT_BYTES: usize = 128 << 10;
@@ -12,18 +13,60 @@ const MAX_HELD_OUTPUT_BYTES: usize = 1 << 20;
 impl Connections {
     /// Flushes the urgent connections, and the paced ones if their interval has passed.
     pub fn flush_connections(&mut self, ignore_pacing: bool) {
-        let is_due = ignore_pacing || self.is_leader || self.now >= self.next_paced_flush;
-        let mut ids = std::mem::take(&mut self.unflushed);
         self.flush_urgent_connections(ignore_pacing);
-        self.is_flush_pending = false;
+        self.flush_deadline = None;
+        // A batch that reaches its leader late waits for a whole round, so peers precede clients.
+        let is_unpaced = ignore_pacing || self.is_leader;
+        let interval = self.pacer.get_interval();
+        let due_time = if is_unpaced {
+            self.now
+        } else {
+            self.next_peer_flush
+        };
+        if self.flush_paced_connections(true, due_time, ignore_pacing) {
+            self.next_peer_flush = self.now + interval;
+        }
+        self.complete_writes(false);
+        // A late response advances a flush, but not the following one, so the rate of writes stays.
+        let due_time = match self.has_late_response {
+            _ if is_unpaced => self.now,
+            true => self.next_client_flush.saturating_sub(interval),
+            false => self.next_client_flush,
+        };
+        self.writer.begin_flush(self.unflushed.len());
+        if self.flush_paced_connections(false, due_time, ignore_pacing) {
+            self.next_client_flush =
+                self.next_client_flush.clamp(self.now, self.now + interval) + interval;
+        }
+        self.has_late_response &= self.now < due_time;
+        self.writer.submit_batch();
+        if ignore_pacing {
+            self.complete_writes(true);
+        }
+        self.shed_output();
+    }
+
+    /// Flushes the paced peers, or else the clients, which are due from `due_time` on. Returns whether
+    /// it flushed one for that reason.
+    fn flush_paced_connections(
+        &mut self,
+        is_peer: bool,
+        due_time: Duration,
+        ignore_holds: bool,
+    ) -> bool {
+        let (is_due, mut has_flushed) = (self.now >= due_time, false);
+        let mut ids = std::mem::take(&mut self.unflushed);
         ids.retain(|&id| {
             let Some(connection) = find_slot(&mut self.slots, id)
                 .filter(|connection| connection.is_flush_queued && !connection.is_urgent)
             else {
                 return false;
             };
+            if connection.is_peer() != is_peer {
+                return true;
+            }
             let (is_held, is_batch_due) = match connection.protocol {
-                Protocol::Peer(index) if !ignore_pacing => {
+                Protocol::Peer(index) if !ignore_holds => {
                     (self.schedules.is_held(index), self.schedules.is_due(index))
                 }
                 _ => (false, false),
@@ -31,18 +74,19 @@ impl Connections {
             if (is_held || !(is_due || is_batch_due))
                 && connection.channel.get_queued_bytes() < UNPACED_OUTPUT_BYTES
             {
-                self.is_flush_pending |= !is_held;
+                if !is_held {
+                    self.flush_deadline =
+                        Some(self.flush_deadline.unwrap_or(due_time).min(due_time));
+                }
                 return true;
             }
             self.pacer.record_call();
-            if is_due {
-                self.next_paced_flush = self.now + self.pacer.get_interval();
-            }
+            has_flushed |= is_due;
             self.flush_connection(id);
             false
         });
         self.unflushed = ids;
-        self.shed_output();
+        has_flushed
     }
 
     fn flush_urgent_connections(&mut self, ignore_pacing: bool) {
@@ -71,13 +115,17 @@ impl Connections {
         }
     }
 
-    fn flush_connection(&mut self, id: ConnectionId) {
+    pub(super) fn flush_connection(&mut self, id: ConnectionId) {
         let Some(connection) =
             find_slot(&mut self.slots, id).filter(|connection| connection.is_flush_queued)
         else {
             return;
         };
         connection.is_flush_queued = false;
+        if self.detach_write(id) {
+            return self.record_output(id, true);
+        }
+        let connection = &mut self.slots[id.key as usize];
         self.call_counts.writes += 1;
         let result = connection.channel.flush_output();
         self.record_output(id, true);

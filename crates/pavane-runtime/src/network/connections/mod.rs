@@ -8,6 +8,7 @@ mod flush;
 mod keepalive;
 mod limits;
 mod wait;
+mod writer;
 
 use std::collections::VecDeque;
 use std::io;
@@ -24,6 +25,7 @@ use slab::Slab;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use self::limits::{Limits, Usage};
+use self::writer::Writer;
 use super::Waker;
 use super::http::Session;
 use super::pacer::{Pacer, Share};
@@ -86,6 +88,8 @@ pub(crate) struct Connection {
     is_urgent: bool,
     is_read_queued: bool,
     is_flush_queued: bool,
+    /// Whether a flush waits for the writer thread.
+    is_flush_deferred: bool,
     is_write_blocked: bool,
 }
 
@@ -103,6 +107,8 @@ pub(crate) struct CallCounts {
     pub waits: u64,
     pub reads: u64,
     pub writes: u64,
+    /// The writes that the writer thread made.
+    pub detached_writes: u64,
 }
 
 pub(crate) struct Connections {
@@ -130,15 +136,19 @@ pub(crate) struct Connections {
     /// A leader's output leaves once for each round, so it needs no further delay.
     pub is_leader: bool,
     pub schedules: Schedules,
-    /// Whether `unflushed` has a connection that `schedules` does not hold.
-    is_flush_pending: bool,
+    /// When the first connection in `unflushed` that `schedules` does not hold is due.
+    flush_deadline: Option<Duration>,
+    pub writer: Writer,
+    /// Whether an unflushed response is among the slowest.
+    pub has_late_response: bool,
     pub surplus: SurplusReplicas,
     /// When the output that `surplus` holds is due.
     next_held_flush: Option<Duration>,
     /// The start of the current turn of the event loop.
     now: Duration,
     next_paced_read: Duration,
-    next_paced_flush: Duration,
+    next_peer_flush: Duration,
+    next_client_flush: Duration,
     pub call_counts: CallCounts,
     /// What responses to clients carry.
     pub watermark: Watermark,
@@ -172,6 +182,7 @@ impl Connections {
             poll,
             events: Events::with_capacity(1024),
             is_poll_skipped: false,
+            writer: Writer::new(settings.writer_thread_load_percent, waker.clone()),
             waker,
             listener,
             tls,
@@ -188,12 +199,14 @@ impl Connections {
             pacer: Pacer::new(share, settings.max_flush_interval),
             is_leader: false,
             schedules: Schedules::default(),
-            is_flush_pending: false,
+            flush_deadline: None,
+            has_late_response: false,
             surplus: SurplusReplicas::default(),
             next_held_flush: None,
             now: Duration::ZERO,
             next_paced_read: Duration::ZERO,
-            next_paced_flush: Duration::ZERO,
+            next_peer_flush: Duration::ZERO,
+            next_client_flush: Duration::ZERO,
             watermark: Watermark::default(),
             call_counts: CallCounts::default(),
         })
@@ -309,6 +322,7 @@ impl Connections {
             is_urgent: false,
             is_read_queued: false,
             is_flush_queued: false,
+            is_flush_deferred: false,
             is_write_blocked: matches!(protocol, Protocol::Connecting(_)),
         });
         self.start_timeout(id);
@@ -330,6 +344,11 @@ impl Connections {
         if self.find_connection(id).is_some() {
             let connection = self.slots.remove(id.key as usize);
             self.limits.release_usage(&connection.usage);
+            if connection.channel.has_detached_write() {
+                // The socket stays open until that write returns, and its token is reused before.
+                let descriptor = connection.channel.get_socket().as_raw_fd();
+                _ = self.poll.registry().deregister(&mut SourceFd(&descriptor));
+            }
             if connection.is_urgent {
                 self.urgent.retain(|&urgent| urgent != id);
             }

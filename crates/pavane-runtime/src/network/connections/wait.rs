@@ -33,7 +33,8 @@ impl Connections {
         let deadlines = [
             deadline,
             has_work.then_some(now),
-            self.is_flush_pending.then_some(self.next_paced_flush),
+            self.flush_deadline,
+            self.writer.get_next_deadline(now),
             self.schedules.get_next_deadline(),
             self.next_held_flush,
             self.accept_time,

@@ -1,9 +1,16 @@
 //! A non-blocking TCP connection with optional TLS and its buffers, for an edge-triggered poller.
 
+mod detached;
+
+use std::collections::VecDeque;
 use std::io::{self, BufRead, ErrorKind, Write};
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use mio::net::TcpStream;
 use rustix::buffer::spare_capacity;
+
+pub(crate) use detached::DetachedWrite;
 
 /// The bytes that one read asks for. It bounds the work that one connection causes at a time.
 const READ_BYTES: usize = 256 << 10;
@@ -22,14 +29,31 @@ pub enum ReadState {
     Closed,
 }
 
+/// What a channel shares with its detached writes.
+struct Transport {
+    stream: TcpStream,
+    tls: Option<Box<Mutex<rustls::Connection>>>,
+    /// Whether a detached write was incomplete, so that the following ones must not write.
+    is_stalled: AtomicBool,
+}
+
+impl Transport {
+    fn lock_tls(&self) -> Option<MutexGuard<'_, rustls::Connection>> {
+        Some(self.tls.as_ref()?.lock().expect("rustls does not panic"))
+    }
+}
+
 /// A connection that buffers output until [`Channel::flush_output`].
 pub struct Channel {
-    stream: TcpStream,
-    tls: Option<Box<rustls::Connection>>,
+    transport: Arc<Transport>,
     /// The start of an incomplete packet.
     unconsumed: Vec<u8>,
     output: Vec<u8>,
     written_bytes: usize,
+    /// The plaintext of the detached writes that have yet to return.
+    detached_bytes: usize,
+    /// What detached writes have encrypted but not written. It precedes `output`.
+    unsent: VecDeque<u8>,
 }
 
 impl Channel {
@@ -42,21 +66,27 @@ impl Channel {
             _ = socket2::SockRef::from(&stream).set_tcp_congestion(b"reno");
         }
         Ok(Self {
-            stream,
-            tls: tls.map(Box::new),
+            transport: Arc::new(Transport {
+                stream,
+                tls: tls.map(|tls| Box::new(Mutex::new(tls))),
+                is_stalled: AtomicBool::new(false),
+            }),
             unconsumed: Vec::new(),
             output: Vec::new(),
             written_bytes: 0,
+            detached_bytes: 0,
+            unsent: VecDeque::new(),
         })
     }
 
     /// Returns the socket. Register it for reading and writing.
     pub fn get_stream(&mut self) -> &mut TcpStream {
-        &mut self.stream
+        let transport = Arc::get_mut(&mut self.transport);
+        &mut transport.expect("no write is detached").stream
     }
 
     pub(crate) fn get_socket(&self) -> &TcpStream {
-        &self.stream
+        &self.transport.stream
     }
 
     /// Returns the buffer to append output to.
@@ -66,13 +96,13 @@ impl Channel {
 
     /// Returns the number of output bytes that have not been written.
     pub fn get_queued_bytes(&self) -> usize {
-        self.output.len() - self.written_bytes
+        self.output.len() - self.written_bytes + self.detached_bytes + self.unsent.len()
     }
 
     /// Returns whether the other side may act as a node: it has a node certificate, or the
     /// connection has no TLS.
     pub(crate) fn is_trusted_as_node(&self) -> bool {
-        self.tls.as_ref().is_none_or(|tls| {
+        self.transport.lock_tls().is_none_or(|tls| {
             tls.peer_certificates()
                 .and_then(<[_]>::first)
                 .is_some_and(crate::tls::is_node_certificate)
@@ -81,11 +111,10 @@ impl Channel {
 
     /// Returns whether [`Self::flush_output`] has anything to write. A read can cause TLS output.
     pub fn has_output(&self) -> bool {
-        match &self.tls {
-            Some(tls) => {
-                tls.wants_write() || (!tls.is_handshaking() && self.get_queued_bytes() > 0)
-            }
-            None => self.get_queued_bytes() > 0,
+        let has_bytes = self.output.len() > self.written_bytes || !self.unsent.is_empty();
+        match self.transport.lock_tls() {
+            Some(tls) => tls.wants_write() || (!tls.is_handshaking() && has_bytes),
+            None => has_bytes,
         }
     }
 
@@ -102,18 +131,18 @@ impl Channel {
         self.unconsumed = Vec::new();
         let start = buffer.len();
         buffer.reserve(READ_BYTES);
-        let state = match rustix::io::read(&self.stream, spare_capacity(buffer)) {
+        let state = match rustix::io::read(self.get_socket(), spare_capacity(buffer)) {
             Ok(0) => ReadState::Closed,
             Ok(_) if buffer.len() < buffer.capacity() => ReadState::Drained,
             Ok(_) | Err(rustix::io::Errno::INTR) => ReadState::Pending,
             Err(rustix::io::Errno::AGAIN) => ReadState::Drained,
             Err(error) => return Err(error.into()),
         };
-        if let Some(tls) = &mut self.tls {
-            let result = decrypt_in_place(tls, buffer, start);
-            if result.is_err() {
+        if let Some(mut tls) = self.transport.lock_tls() {
+            let result = decrypt_in_place(&mut tls, buffer, start);
+            if result.is_err() && !self.has_detached_write() && self.unsent.is_empty() {
                 // The alert tells the other side why it was refused.
-                _ = tls.write_tls(&mut self.stream);
+                _ = tls.write_tls(&mut self.get_socket());
             }
             if result? {
                 return Ok(ReadState::Closed);
@@ -138,11 +167,13 @@ impl Channel {
     /// Writes the buffered output. Returns false if the socket is full; call it again when the
     /// poller reports that the socket is writable.
     pub fn flush_output(&mut self) -> io::Result<bool> {
+        assert!(!self.has_detached_write(), "a detached write is pending");
         let result = self.write_output();
-        if self.get_queued_bytes() == 0 && self.output.capacity() > MAX_RETAINED_BYTES {
+        let remaining_bytes = self.output.len() - self.written_bytes;
+        if remaining_bytes == 0 && self.output.capacity() > MAX_RETAINED_BYTES {
             self.output = Vec::new();
             self.written_bytes = 0;
-        } else if self.written_bytes >= self.get_queued_bytes() {
+        } else if self.written_bytes >= remaining_bytes {
             self.output.drain(..self.written_bytes);
             self.written_bytes = 0;
         }
@@ -153,15 +184,21 @@ impl Channel {
     }
 
     fn write_output(&mut self) -> io::Result<()> {
+        let mut stream = &self.transport.stream;
+        while !self.unsent.is_empty() {
+            let length = stream.write(self.unsent.as_slices().0)?;
+            self.unsent.drain(..length);
+        }
+        self.unsent = VecDeque::new();
         while self.has_output() {
             let queued = &self.output[self.written_bytes..];
-            match &mut self.tls {
-                None => self.written_bytes += self.stream.write(queued)?,
-                Some(tls) => {
+            match self.transport.lock_tls() {
+                None => self.written_bytes += stream.write(queued)?,
+                Some(mut tls) => {
                     if !tls.is_handshaking() {
                         self.written_bytes += tls.writer().write(queued)?;
                     }
-                    if tls.write_tls(&mut self.stream)? == 0 {
+                    if tls.write_tls(&mut stream)? == 0 {
                         return Err(ErrorKind::WriteZero.into());
                     }
                 }

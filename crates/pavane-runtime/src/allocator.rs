@@ -12,8 +12,6 @@ use std::ffi::{c_int, c_long};
 
 use mimalloc::MiMalloc;
 
-use crate::memory::request_next_page;
-
 /// The alignment of cached blocks, and the step between the sizes of small ones.
 const CLASS_BYTES: usize = 16;
 const SMALL_CLASS_COUNT: usize = 64;
@@ -113,17 +111,6 @@ unsafe fn push_block(class: usize, block: *mut u8) -> bool {
     })
 }
 
-/// Takes a block from mimalloc.
-///
-/// # Safety
-/// As for [`GlobalAlloc::alloc`].
-#[inline(never)]
-unsafe fn allocate_block(layout: Layout) -> *mut u8 {
-    let block = unsafe { MiMalloc.alloc(layout) };
-    request_next_page(block.addr(), layout.size());
-    block
-}
-
 /// Returns a block to mimalloc, and enables the stacks at the first call of a thread.
 ///
 /// # Safety
@@ -174,9 +161,9 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let Some(class) = find_class(layout) else {
-            return unsafe { allocate_block(layout) };
+            return unsafe { MiMalloc.alloc(layout) };
         };
-        pop_block(class).unwrap_or_else(|| unsafe { allocate_block(get_class_layout(class)) })
+        pop_block(class).unwrap_or_else(|| unsafe { MiMalloc.alloc(get_class_layout(class)) })
     }
 
     #[inline]
@@ -196,9 +183,7 @@ unsafe impl GlobalAlloc for Allocator {
             unsafe { block.write_bytes(0, layout.size()) };
             return block;
         }
-        let block = unsafe { MiMalloc.alloc_zeroed(class.map_or(layout, get_class_layout)) };
-        request_next_page(block.addr(), layout.size());
-        block
+        unsafe { MiMalloc.alloc_zeroed(class.map_or(layout, get_class_layout)) }
     }
 
     #[inline]

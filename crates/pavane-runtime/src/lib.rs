@@ -36,7 +36,7 @@ mod wire;
 pub use allocator::Allocator;
 pub use embedded::EmbeddedNode;
 pub use error::NodeError;
-pub use memory::defer_huge_pages;
+pub use memory::disable_huge_pages;
 pub use pavane_core::LegacyDifference;
 pub use pavane_core::{Resolution, SuspendedInstance};
 pub use process::run_main;

@@ -76,7 +76,7 @@ fn run_query(
 /// Runs the node that the command line names (`--data-dir DIR --node NAME`), and exits the process:
 /// with 0 after SIGTERM or SIGINT, with 1 after a failure, and with 2 after a usage error.
 pub fn run_main(system: System, kind: NodeKind) -> ! {
-    crate::defer_huge_pages();
+    crate::disable_huge_pages();
     crate::Allocator::delay_purging();
     if let Ok(query) = QueryArguments::try_parse() {
         let result = run_query(&system, &kind, &query).inspect_err(|error| eprintln!("{error}"));

@@ -17,9 +17,6 @@ use crate::network::Waker;
 /// After a longer sync the next one is never inline, so that a slow disk does not block the node.
 const SLOW_SYNC_DURATION: Duration = Duration::from_millis(20);
 
-/// The replayed bytes between two checks of the size of the process.
-const MEMORY_CHECK_BYTES: u64 = 4 << 20;
-
 /// What a node does when its stored data is corrupt.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum OnCorruption {
@@ -69,9 +66,6 @@ pub(crate) fn recover_node(
         })?;
         while let Some((offset, record)) = recovery.read_record()? {
             node.recover(offset, &record).map_err(create_error)?;
-            if offset / MEMORY_CHECK_BYTES != (offset + record.len() as u64) / MEMORY_CHECK_BYTES {
-                crate::memory::update_huge_pages();
-            }
         }
         let writer = recovery.finish()?;
         let disk = LogDisk::new(

@@ -27,7 +27,7 @@ pub fn spawn_process(command: &mut Command, pid_path: &Path, log_file: File) -> 
         .stdout(log_file.try_clone()?)
         .stderr(log_file)
         .process_group(0);
-    pavane_runtime::defer_huge_pages();
+    pavane_runtime::disable_huge_pages();
     let spawned = command.spawn();
     // Closes this process's copy of the locked file.
     command.stdin(std::process::Stdio::null());

@@ -48,7 +48,6 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
 const TRANSFER_LINGER: Duration = Duration::from_millis(100);
 /// A longer turn or sync is logged, because it can cause an election.
 const STALL_DURATION: Duration = Duration::from_millis(150);
-const MEMORY_CHECK_SECONDS: u64 = 2;
 const MAX_WARNINGS_PER_SECOND: u32 = 10;
 
 /// Lets another thread or a signal handler stop the server.
@@ -147,10 +146,7 @@ impl Server {
     }
 
     fn run_turn(&mut self) -> Result<(), NodeError> {
-        let previous = std::mem::replace(&mut self.now, self.start_time.elapsed());
-        if previous.as_secs() / MEMORY_CHECK_SECONDS != self.now.as_secs() / MEMORY_CHECK_SECONDS {
-            crate::memory::update_huge_pages();
-        }
+        self.now = self.start_time.elapsed();
         self.node.set_time(self.now);
         let schedule = self.node.get_batch_schedule();
         if self.leadership.is_some() && self.now >= schedule.next_time {

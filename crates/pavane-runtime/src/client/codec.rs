@@ -4,13 +4,20 @@
 //! or [`ClientConfig::connect_stream`](super::ClientConfig::connect_stream), or start your own
 //! with [`encode_hello`]. Requests may follow at once. Responses arrive in any order.
 
+use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
+
 use pavane_core::{Call, Refusal, Watermark, encode_into};
 
 use crate::config::ClusterId;
 use crate::wire::{
-    MAX_PAYLOAD_BYTES, Packet, ProcedureId, WireError, decode_packet, encode_handshake,
+    MAX_PAYLOAD_BYTES, PREAMBLE, Packet, ProcedureId, WireError, decode_packet, encode_packet,
     encode_packet_with,
 };
+
+/// The payload of a client's `Hello`: a random number by which admission groups the connections of
+/// this process.
+static PROCESS_ID: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(()));
 
 /// The answer to one request.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,7 +30,12 @@ pub struct Response<'a> {
 
 /// Appends the first bytes of a connection. A node of a cluster other than `cluster_id` rejects it.
 pub fn encode_hello(output: &mut Vec<u8>, cluster_id: Option<ClusterId>) {
-    encode_handshake(output, cluster_id, None);
+    let hello = Packet::Hello {
+        cluster_id: cluster_id.map(|id| id.0),
+        peers: None,
+    };
+    output.extend_from_slice(&PREAMBLE);
+    encode_packet(output, &hello, &PROCESS_ID.to_le_bytes());
 }
 
 /// Appends `request`. Its response carries `id`, which the node does not interpret.

@@ -187,6 +187,9 @@ impl Server {
         match packet {
             _ if is_client => {
                 connection.protocol = Protocol::Client;
+                let process_id = payload.try_into().ok().map(u64::from_le_bytes);
+                connection.client_index =
+                    Some(self.clients.admission.add_process_client(process_id));
                 encode_packet(connection.channel.get_output(), &Packet::Welcome, &[]);
             }
             _ if !is_trusted => return Err("a peer must present a node certificate".to_owned()),

@@ -2,9 +2,10 @@
 //!
 //! A request starts at once unless the node's turn is spent or its connection's window is full. It
 //! then waits in the connection's queue, and the queues are served in rotation, by cost. A queue
-//! that stands for long is overload, and its old requests are shed; the queue after a stall drains
-//! without a refusal. See "Admission" in docs/operations.md, and journal/admission.md.
+//! that stands for long is overload, and its old requests are shed; the queue after a stall or a
+//! burst drains without a refusal. See "Admission" in docs/operations.md, and journal/admission.md.
 
+mod surge;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use slab::Slab;
 
+use self::surge::SurgeLimiter;
 use self::window::{MeanLatency, Window};
 
 /// A request costs 1, and 1 more for this many bytes of parameters.
@@ -24,10 +26,14 @@ const QUANTUM_COST: u64 = 32;
 /// The cost that one read of a connection starts without queueing.
 const BURST_COST: u64 = 256;
 const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
+/// How often the queues of a limited process are served.
+const RATE_LIMIT_INTERVAL: Duration = Duration::from_millis(2);
 /// The windows of all active connections hold at least this cost.
 const MIN_TOTAL_WINDOW: u64 = 1024;
 /// A queue is overload once it has stood for this multiple of `max_queue_delay`.
 const GRACE_FACTOR: u32 = 15;
+/// Queues below this fraction of their recent mean are draining within 10 s, which spends no grace.
+const DRAINING_FRACTION: f32 = 0.95;
 /// Overload ends after this multiple of `max_queue_delay` without a standing queue.
 const RECOVERY_FACTOR: u32 = 15;
 /// A stall extends the grace by this multiple of itself, in which its backlog drains at a
@@ -82,10 +88,19 @@ struct Client<T> {
     recent_cost: f32,
     recent_count: f32,
     is_greedy: bool,
+    /// Its process in the [`SurgeLimiter`], and whether that is limited.
+    process_index: usize,
+    is_limited: bool,
+    /// Whether a request was shed since its queue was last empty.
+    is_shedding: bool,
     is_closed: bool,
 }
 
 impl<T> Client<T> {
+    fn is_protected(&self) -> bool {
+        !self.is_greedy && !self.is_limited
+    }
+
     fn is_active(&self) -> bool {
         self.recent_count >= 0.25
     }
@@ -110,6 +125,7 @@ pub(in crate::server) struct Admission<T> {
     /// Whether [`Self::take_request`] may return a request.
     is_runnable: bool,
     queued_count: usize,
+    mean_queued_count: f32,
     queued_bytes: usize,
     running_cost: u64,
     /// Applies to each connection.
@@ -119,9 +135,11 @@ pub(in crate::server) struct Admission<T> {
     /// Applies to all greedy connections together.
     greedy_window: Window,
     greedy_running_cost: u64,
-    /// The latency of the connections that are not greedy, and its long-term mean.
+    surge_limiter: SurgeLimiter,
+    /// The latency of the connections that are neither greedy nor limited, and its long-term mean.
     protected_latency: MeanLatency,
     baseline_latency: Option<Duration>,
+    turn_time: Duration,
     update_time: Duration,
     /// When a request last succeeded, or none was running.
     progress_time: Duration,
@@ -151,14 +169,17 @@ impl<T: Copy> Admission<T> {
             burst_cost: 0,
             is_runnable: false,
             queued_count: 0,
+            mean_queued_count: 0.0,
             queued_bytes: 0,
             running_cost: 0,
             window: Window::new(u64::MAX),
             excess_latency: MeanLatency::default(),
             greedy_window: Window::new(MIN_GREEDY_WINDOW),
             greedy_running_cost: 0,
+            surge_limiter: SurgeLimiter::default(),
             protected_latency: MeanLatency::default(),
             baseline_latency: None,
+            turn_time: Duration::ZERO,
             update_time: Duration::ZERO,
             progress_time: Duration::ZERO,
             congestion_time: Duration::ZERO,
@@ -169,6 +190,11 @@ impl<T: Copy> Admission<T> {
 
     /// Returns the index of a new client, which is valid until [`Self::close_client`].
     pub fn add_client(&mut self) -> usize {
+        self.add_process_client(None)
+    }
+
+    /// Like [`Self::add_client`]. The clients with one `process_id` are limited together.
+    pub fn add_process_client(&mut self, process_id: Option<u64>) -> usize {
         self.clients.insert(Client {
             queue: VecDeque::new(),
             payloads: BytesMut::new(),
@@ -176,6 +202,9 @@ impl<T: Copy> Admission<T> {
             recent_cost: 0.0,
             recent_count: 0.0,
             is_greedy: false,
+            process_index: self.surge_limiter.add_connection(process_id),
+            is_limited: false,
+            is_shedding: false,
             is_closed: false,
         })
     }
@@ -193,7 +222,7 @@ impl<T: Copy> Admission<T> {
     pub fn count_greedy_clients(&self) -> usize {
         self.clients
             .iter()
-            .filter(|(_, client)| client.is_greedy)
+            .filter(|(_, client)| !client.is_protected())
             .count()
     }
 
@@ -204,10 +233,10 @@ impl<T: Copy> Admission<T> {
     /// Returns whether the client's connection must not be read.
     pub fn is_queue_full(&self, client_index: usize) -> bool {
         let client = &self.clients[client_index];
-        let limit = match client.is_greedy {
+        let limit = match client.is_protected() {
             _ if self.queued_bytes > MAX_TOTAL_QUEUE_BYTES => 0,
-            true => MAX_GREEDY_QUEUE_BYTES,
-            false => MAX_QUEUE_BYTES,
+            true => MAX_QUEUE_BYTES,
+            false => MAX_GREEDY_QUEUE_BYTES,
         };
         client.payloads.len() + client.queue.len() * size_of::<Request<T>>() > limit
     }
@@ -216,7 +245,10 @@ impl<T: Copy> Admission<T> {
         if self.is_runnable && self.queued_count > 0 {
             return Some(Duration::ZERO);
         }
-        (self.queued_count > 0).then(|| self.update_time + UPDATE_INTERVAL)
+        (self.queued_count > 0).then(|| match self.surge_limiter.has_limits() {
+            true => self.turn_time + RATE_LIMIT_INTERVAL,
+            false => self.update_time + UPDATE_INTERVAL,
+        })
     }
 
     /// Begins the requests of one read. They all queue unless the turn `has_time`.
@@ -227,14 +259,17 @@ impl<T: Copy> Admission<T> {
     fn has_window(&self, client: &Client<T>) -> bool {
         client.running_cost < self.window.limit
             && (!client.is_greedy || self.greedy_running_cost < self.greedy_window.limit)
+            && (!client.is_limited || self.surge_limiter.can_start(client.process_index))
     }
 
     fn has_priority(&self, request: &Request<T>) -> bool {
         self.procedures[request.procedure_index].has_priority && request.byte_count < BYTES_PER_COST
     }
 
-    fn start_request(&mut self, client_index: usize, cost: u64) -> Decision {
-        let client = &mut self.clients[client_index];
+    fn start_request(&mut self, client_index: usize, byte_count: usize) -> Decision {
+        let (cost, client) = (compute_cost(byte_count), &mut self.clients[client_index]);
+        self.surge_limiter
+            .record_start(client.process_index, byte_count);
         client.running_cost += cost;
         self.running_cost += cost;
         self.greedy_running_cost += if client.is_greedy { cost } else { 0 };
@@ -252,11 +287,14 @@ impl<T: Copy> Admission<T> {
         let (cost, client) = (compute_cost(payload.len()), &mut self.clients[client_index]);
         client.recent_cost += cost as f32;
         client.recent_count += 1.0;
+        client.is_limited = self
+            .surge_limiter
+            .record_arrival(client.process_index, payload.len());
         self.procedures[request.procedure_index].recent_cost += cost as f32;
         let client = &self.clients[client_index];
         if client.queue.is_empty() && self.burst_cost < BURST_COST && self.has_window(client) {
             self.burst_cost += cost;
-            return Some(self.start_request(client_index, cost));
+            return Some(self.start_request(client_index, payload.len()));
         }
         self.queue_request(client_index, request, payload)
     }
@@ -271,13 +309,20 @@ impl<T: Copy> Admission<T> {
         let is_late = |first: &Request<T>| {
             first.arrival_time + self.max_queue_delay / 2 < request.arrival_time
         };
-        if self.has_priority(&request)
-            && self.clients[client_index]
-                .queue
-                .front()
-                .is_some_and(is_late)
+        let (client, has_priority) = (&self.clients[client_index], self.has_priority(&request));
+        if has_priority && client.queue.front().is_some_and(is_late) {
+            return Some(self.start_request(client_index, payload.len()));
+        }
+        // This queue refills the window. A longer one would be copied, wait, and then be shed.
+        if client.is_shedding
+            && !has_priority
+            && client.queue.len() as u64 >= client.running_cost / 2 + QUANTUM_COST
+            && self.is_overloaded()
         {
-            return Some(self.start_request(client_index, 1));
+            if client.is_protected() {
+                self.congestion_time = self.turn_time;
+            }
+            return Some(Decision::Shed);
         }
         if self.queued_bytes > REFUSAL_QUEUE_BYTES {
             return Some(Decision::Shed);
@@ -311,20 +356,20 @@ impl<T: Copy> Admission<T> {
             let client = &self.clients[index];
             let request = client.queue[0];
             let is_late = now - request.arrival_time > self.max_queue_delay;
-            if is_late && !client.is_greedy {
+            if is_late && client.is_protected() {
                 self.congestion_time = now;
             }
             let has_priority = is_late && self.has_priority(&request);
             let decision = if client.is_closed || (is_late && !has_priority && self.is_overloaded())
             {
+                self.clients[index].is_shedding = true;
                 Decision::Shed
             } else if self.quantum_cost < QUANTUM_COST && (has_priority || self.has_window(client))
             {
                 payload.clear();
                 payload.extend_from_slice(&client.payloads[..request.byte_count]);
-                let cost = compute_cost(request.byte_count);
-                self.quantum_cost += cost;
-                self.start_request(index, cost)
+                self.quantum_cost += compute_cost(request.byte_count);
+                self.start_request(index, request.byte_count)
             } else {
                 self.rotation.rotate_left(1);
                 self.quantum_cost = 0;
@@ -344,7 +389,7 @@ impl<T: Copy> Admission<T> {
         self.queued_count -= 1;
         self.queued_bytes -= byte_count + size_of::<Request<T>>();
         if client.queue.is_empty() {
-            (client.queue, client.payloads) = Default::default();
+            (client.queue, client.payloads, client.is_shedding) = Default::default();
             self.rotation.pop_front();
             self.quantum_cost = 0;
         }
@@ -361,6 +406,8 @@ impl<T: Copy> Admission<T> {
     ) {
         let (cost, client) = (compute_cost(byte_count), &mut self.clients[client_index]);
         self.window.peak_cost = self.window.peak_cost.max(client.running_cost);
+        self.surge_limiter
+            .record_end(client.process_index, byte_count);
         client.running_cost -= cost;
         self.running_cost -= cost;
         self.is_runnable |= self.queued_count > 0;
@@ -381,13 +428,16 @@ impl<T: Copy> Admission<T> {
         procedure.min_latency_micros = procedure.min_latency_micros.min(micros);
         self.excess_latency
             .record_latency(micros - procedure.min_latency_micros);
-        if !client.is_greedy {
+        if client.is_protected() {
             self.protected_latency.record_latency(micros);
         }
     }
 
     /// Adapts to what has happened since the last update, if `UPDATE_INTERVAL` has passed.
     pub fn update_limits(&mut self, now: Duration) {
+        self.turn_time = now;
+        self.surge_limiter.set_time(now);
+        self.is_runnable |= self.surge_limiter.has_limits() && self.queued_count > 0;
         let elapsed = now - self.update_time;
         if elapsed < UPDATE_INTERVAL {
             return;
@@ -397,15 +447,24 @@ impl<T: Copy> Admission<T> {
         let excess_latency = self.excess_latency.take_mean();
         self.update_congestion(now, elapsed, excess_latency.is_some());
         self.clients.retain(|_, client| {
-            !client.is_closed || client.running_cost > 0 || !client.queue.is_empty()
+            let is_used = !client.is_closed || client.running_cost > 0 || !client.queue.is_empty();
+            if !is_used {
+                self.surge_limiter.remove_connection(client.process_index);
+            }
+            is_used
         });
+        let latency = self.protected_latency.take_mean();
+        let baseline = self.update_baseline(latency);
+        self.surge_limiter.update_limits(elapsed, latency, baseline);
         let active_count = self.classify_clients();
         let min_limit = MIN_TOTAL_WINDOW.div_ceil(active_count.max(1));
         self.window
             .update_limit(now, excess_latency, self.max_queue_delay, min_limit);
-        self.update_greedy_window(now);
+        self.update_greedy_window(now, latency, baseline);
 
         let decay = DECAY_FACTOR.powi(elapsed.div_duration_f32(UPDATE_INTERVAL) as i32);
+        self.mean_queued_count +=
+            (1.0 - decay) * (self.queued_count as f32 - self.mean_queued_count);
         let total_cost: f32 = self.procedures.iter().map(|load| load.recent_cost).sum();
         for procedure in &mut self.procedures {
             procedure.has_priority = procedure.recent_cost < total_cost * PRIORITY_SHARE;
@@ -429,7 +488,9 @@ impl<T: Copy> Admission<T> {
         if self.running_cost > 0 && now - self.progress_time > delay {
             self.stall_credit = MAX_STALL_CREDIT.min(self.stall_credit + elapsed * STALL_FACTOR);
         } else {
-            self.congestion_duration += elapsed.saturating_sub(self.stall_credit);
+            if self.queued_count as f32 >= self.mean_queued_count * DRAINING_FRACTION {
+                self.congestion_duration += elapsed.saturating_sub(self.stall_credit);
+            }
             self.stall_credit = self.stall_credit.saturating_sub(elapsed);
         }
         if !is_congested {
@@ -453,6 +514,7 @@ impl<T: Copy> Admission<T> {
         }
         let mut protected_cost = 0.0;
         for (_, client) in &mut self.clients {
+            client.is_limited = self.surge_limiter.is_limited(client.process_index);
             // A greedy client with a queue is not read, so its recent cost understates its demand.
             client.is_greedy = (client.is_greedy && !client.queue.is_empty())
                 || client.recent_cost > threshold.min(client.recent_count * LARGE_REQUEST_COST);
@@ -474,23 +536,33 @@ impl<T: Copy> Admission<T> {
         costs.len() as u64
     }
 
-    fn update_greedy_window(&mut self, now: Duration) {
-        let latency = self.protected_latency.take_mean();
-        let window = &mut self.greedy_window;
-        let used_cost = window.peak_cost.max(self.greedy_running_cost);
+    /// Returns the long-term mean of the protected clients' `latency`.
+    fn update_baseline(&mut self, latency: Option<Duration>) -> Duration {
         if let Some(latency) = latency {
             // A lasting load becomes the baseline, so a heavy client gets its rate in the end.
-            let weight = if used_cost == 0 { 32 } else { 512 };
+            let weight = match self.greedy_window.peak_cost.max(self.greedy_running_cost) {
+                _ if self.surge_limiter.has_limits() => 2048,
+                0 => 32,
+                _ => 512,
+            };
             let baseline = self.baseline_latency.unwrap_or(latency);
             self.baseline_latency = Some(
                 (baseline * (weight - 1) + latency.min(2 * baseline + Duration::from_micros(100)))
                     / weight,
             );
         }
-        let target = self
-            .baseline_latency
-            .unwrap_or_default()
-            .mul_f64(GREEDY_LATENCY_FACTOR);
+        self.baseline_latency.unwrap_or_default()
+    }
+
+    fn update_greedy_window(
+        &mut self,
+        now: Duration,
+        latency: Option<Duration>,
+        baseline: Duration,
+    ) {
+        let window = &mut self.greedy_window;
+        let used_cost = window.peak_cost.max(self.greedy_running_cost);
+        let target = baseline.mul_f64(GREEDY_LATENCY_FACTOR);
         window.update_limit(now, latency, target, MIN_GREEDY_WINDOW);
         window.limit = window.limit.min(MIN_GREEDY_WINDOW + 2 * used_cost);
     }

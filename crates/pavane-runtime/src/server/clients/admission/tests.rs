@@ -7,6 +7,7 @@ use super::*;
 /// The requests that the service completes in a step.
 const CAPACITY: usize = 50;
 const SERVICE_MILLIS: u64 = 10;
+const BYTES_PER_WORK: usize = 100;
 const RENEWAL_INDEX: usize = 1;
 
 #[derive(Clone, Default)]
@@ -26,6 +27,8 @@ struct Simulation {
     now: Duration,
     /// The latency of the service without a queue.
     service_millis: u64,
+    /// The length of each client's requests. Each `BYTES_PER_WORK` take the capacity of one more request.
+    byte_counts: Vec<usize>,
     /// The client, request and start time of the running requests.
     service: VecDeque<(usize, Request<()>, Duration)>,
 }
@@ -40,7 +43,16 @@ impl Simulation {
             admission,
             now: Duration::ZERO,
             service_millis: SERVICE_MILLIS,
+            byte_counts: vec![0; client_count],
             service: VecDeque::new(),
+        }
+    }
+
+    fn add_process(&mut self, connection_count: usize, byte_count: usize) {
+        let process_id = Some(self.byte_counts.len() as u64);
+        for _ in 0..connection_count {
+            self.admission.add_process_client(process_id);
+            self.byte_counts.push(byte_count);
         }
     }
 
@@ -63,15 +75,16 @@ impl Simulation {
                     continue;
                 }
                 admission.begin_read(true);
+                let payload = vec![0; self.byte_counts[index]];
                 let renewal = (step % 100 == 0).then_some(RENEWAL_INDEX);
                 for procedure_index in std::iter::repeat_n(0, rate).chain(renewal) {
                     let request = Request {
                         destination: (),
                         procedure_index,
-                        byte_count: 0,
+                        byte_count: payload.len(),
                         arrival_time: now,
                     };
-                    let decision = admission.add_request(index, request, &[]);
+                    let decision = admission.add_request(index, request, &payload);
                     decisions.extend(decision.map(|decision| (index, request, decision)));
                 }
             }
@@ -86,21 +99,19 @@ impl Simulation {
                     outcomes[index].shed_count += 1;
                 }
             }
-            for _ in 0..if stall_steps.contains(&step) {
-                0
-            } else {
-                CAPACITY
-            } {
+            let mut work = 0;
+            while work < CAPACITY && !stall_steps.contains(&step) {
                 let is_done = |entry: &mut (_, _, Duration)| {
                     now - entry.2 >= Duration::from_millis(self.service_millis)
                 };
                 let Some((index, request, start_time)) = self.service.pop_front_if(is_done) else {
                     break;
                 };
+                work += 1 + request.byte_count / BYTES_PER_WORK;
                 admission.complete_request(
                     index,
                     request.procedure_index,
-                    0,
+                    request.byte_count,
                     Some((now - start_time, 0)),
                 );
                 outcomes[index].latencies.push(now - request.arrival_time);
@@ -158,6 +169,68 @@ fn flood_gets_the_spare_capacity_without_delaying_others() {
     );
     assert!(outcomes[3].latencies.len() > 3000 * CAPACITY * 9 / 10);
     assert_eq!(simulation.admission.count_greedy_clients(), 1);
+}
+
+/// Returns the outcomes of a process with 8 requests a step, and then those of each connection of
+/// a process that starts later, from `delay_steps` after that start.
+fn run_surge(
+    connection_count: usize,
+    rate: usize,
+    byte_count: usize,
+    delay_steps: u64,
+) -> Vec<Outcomes> {
+    let mut simulation = Simulation::new(0);
+    simulation.service_millis = 30;
+    simulation.add_process(1, 50);
+    simulation.add_process(connection_count, byte_count);
+    simulation.run_steps(5000, &[8], 0..0);
+    let rates = [vec![8], vec![rate; connection_count]].concat();
+    simulation.run_steps(delay_steps, &rates, 0..0);
+    simulation.run_steps(4000, &rates, 0..0)
+}
+
+#[test]
+fn flood_on_many_connections_or_of_costly_requests_does_not_delay_others() {
+    for (connection_count, rate, byte_count) in [(64, 16, 50), (1, 200, 400)] {
+        let outcomes = run_surge(connection_count, rate, byte_count, 1000);
+        let mut latencies = outcomes[0].latencies.clone();
+        latencies.sort();
+        let p99 = latencies[latencies.len() * 99 / 100];
+        assert!(p99.as_millis() <= 39, "{connection_count}: {p99:?}");
+        let flood_count: usize = outcomes[1..].iter().map(|one| one.latencies.len()).sum();
+        let flood_work = flood_count * (1 + byte_count / BYTES_PER_WORK);
+        println!("{connection_count} connections: p99 {p99:?}, flood work {flood_work}");
+        assert!(flood_work > 4000 * CAPACITY / 2, "{flood_work}");
+    }
+}
+
+#[test]
+fn process_that_arrives_with_the_load_of_another_is_not_delayed() {
+    let outcomes = run_surge(8, 1, 50, 0);
+    assert!(outcomes.iter().all(|one| one.get_max_millis() == 30));
+}
+
+#[test]
+fn heavy_process_keeps_its_rate_alone_or_beside_a_light_one() {
+    for light_rate in [0, 1] {
+        let mut simulation = Simulation::new(1);
+        simulation.add_process(3, 0);
+        simulation.run_steps(5000, &[light_rate], 0..0);
+        // A loaded service batches.
+        simulation.service_millis = 20;
+        let outcomes = simulation.run_steps(3000, &[light_rate, 15, 15, 15], 0..0);
+        assert_eq!(outcomes[1].get_max_millis(), 20);
+    }
+}
+
+#[test]
+fn backlog_of_a_burst_drains_without_a_refusal() {
+    let mut simulation = Simulation::new(5);
+    for (step_count, rate) in [(1000, 5), (1000, 50), (9000, 5)] {
+        let outcomes = simulation.run_steps(step_count, &[rate; 5], 0..0);
+        assert!(outcomes.iter().all(|client| client.shed_count == 0));
+    }
+    assert_eq!(simulation.admission.get_queued_count(), 0);
 }
 
 #[test]

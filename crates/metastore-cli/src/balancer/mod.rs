@@ -38,6 +38,10 @@ const MIN_BACKOFF_US: u64 = 2_000;
 const MAX_BACKOFF_US: u64 = 250_000;
 /// The least time between two decisions about a request that is waiting.
 const POLL_INTERVAL_US: u64 = 20_000;
+/// While all gateways refuse, the requests that lack a token ask again in turn, this far apart. Their
+/// polling would otherwise take most of an overloaded client's time.
+const OVERLOAD_POLL_GAP_US: u64 = 25;
+const MAX_OVERLOAD_POLL_DELAY_US: u64 = 5_000_000;
 
 /// What a concurrent duplicate of a request does to the store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -112,6 +116,8 @@ pub struct Balancer {
     probe_time_us: u64,
     unprobed_count: u32,
     tokens: f64,
+    /// The latest turn that `OVERLOAD_POLL_GAP_US` has given a request.
+    overload_poll_time_us: u64,
     update_time_us: u64,
     sample_count: f64,
     mean_latency_us: f64,
@@ -139,6 +145,7 @@ impl Balancer {
             probe_time_us: 0,
             unprobed_count: 0,
             tokens: INITIAL_TOKENS,
+            overload_poll_time_us: 0,
             update_time_us: 0,
             sample_count: 0.0,
             mean_latency_us: 0.0,
@@ -275,6 +282,11 @@ impl Balancer {
         });
         let is_cheap = is_retry && !self.gateways[gateway].is_refusing(now_us);
         if !self.spend_tokens(if is_cheap { RETRY_COST } else { 1.0 }) {
+            if is_retry && !is_cheap {
+                self.overload_poll_time_us = (self.overload_poll_time_us + OVERLOAD_POLL_GAP_US)
+                    .clamp(now_us, now_us + MAX_OVERLOAD_POLL_DELAY_US);
+                return Decision::Wait(poll_time_us.max(self.overload_poll_time_us));
+            }
             return Decision::Wait(poll_time_us);
         }
         // The gateways that are down may have recovered, and no new request may come to probe them.

@@ -272,6 +272,24 @@ fn three_times_the_capacity_causes_few_retries() {
 }
 
 #[test]
+fn backlog_of_refused_requests_takes_few_decisions() {
+    const REQUEST_COUNT: usize = 100_000;
+    let mut balancer = Balancer::new(1, &[], 0);
+    let mut attempts = balancer.start_request(0, Duplication::Cheap, 0);
+    attempts.mark_refused(0, 0);
+    let mut times_us = BinaryHeap::from(vec![Reverse(MIN_BACKOFF_US); REQUEST_COUNT]);
+    let mut decision_count = 0;
+    while let Some(Reverse(now_us)) = times_us.pop().filter(|time| time.0 < 4 * SECOND_US) {
+        decision_count += 1;
+        balancer.record_refusal(0, 0, now_us);
+        if let Decision::Wait(time_us) = balancer.decide_attempt(&mut { attempts }, now_us) {
+            times_us.push(Reverse(time_us));
+        }
+    }
+    assert!(decision_count < 3 * REQUEST_COUNT, "{decision_count}");
+}
+
+#[test]
 fn harmful_request_is_not_duplicated_before_the_longest_hedge_delay() {
     let mut balancer = Balancer::new(2, &[0], 0);
     let mut attempts = balancer.start_request(0, Duplication::Harmful, 0);

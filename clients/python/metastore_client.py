@@ -14,6 +14,7 @@ import math
 import os
 import queue
 import random
+import select
 import socket
 import ssl
 import sys
@@ -23,10 +24,14 @@ import uuid
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import Enum
+from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any, TypeVar
+from urllib.parse import quote
 
 RETRIABLE_STATUS_CODES = frozenset({429, 500, 503, 504})
+# A request body of this length fits an idle socket's buffer, so sending it never blocks.
+MAX_DIRECT_BODY_BYTES = 8192
 
 # The policy and its constants are those of the Rust client, in crates/metastore-cli/src/balancer.
 REQUESTS_PER_PROBE = 64
@@ -97,7 +102,7 @@ class _Gateway:
     """What one process knows about a gateway. Times are those of `time.monotonic`."""
 
     address: str
-    idle_connections: list[http.client.HTTPConnection] = field(default_factory=list)
+    idle_connections: list[HTTPConnection] = field(default_factory=list)
     # The process uses the gateway while its relative weight exceeds this.
     threshold: float = field(default_factory=random.SystemRandom().random)
     weight: float = 1.0
@@ -215,7 +220,7 @@ class _Balancer:
             delay = MAX_HEDGE_SECONDS * min(factor, 4)
         else:
             factor *= 2 if call.duplication is _Duplication.COSTLY else 1
-            delay = min(self._get_hedge_delay() * factor, MAX_HEDGE_SECONDS)
+            delay = min(self.get_hedge_delay() * factor, MAX_HEDGE_SECONDS)
         if now < call.last_time + delay:
             return min(call.last_time + delay - now, POLL_SECONDS)
 
@@ -260,12 +265,12 @@ class _Balancer:
                     first.silence_deadline = now + silence
         is_last = gateway is call.last_gateway and not call.is_refused
         latency = now - (call.last_time if is_last else call.first_time)
-        error = min(latency, 2 * self._get_hedge_delay()) - self._mean_latency
+        error = min(latency, 2 * self.get_hedge_delay()) - self._mean_latency
         self._sample_count = min(self._sample_count + 1, LATENCY_SAMPLE_COUNT)
         self._mean_latency += error / self._sample_count
         self._latency_deviation += (abs(error) - self._latency_deviation) / self._sample_count
 
-    def _get_hedge_delay(self) -> float:
+    def get_hedge_delay(self) -> float:
         if not self._sample_count:
             return INITIAL_HEDGE_SECONDS
         delay = self._mean_latency + max(self._mean_latency, 6 * self._latency_deviation)
@@ -342,6 +347,35 @@ class _Process:
 def _decode_bytes(value: Any) -> Any:
     """Convert JSON's form of bytes that are not UTF-8, an array of numbers."""
     return bytes(value) if isinstance(value, list) else value
+
+
+def _format_request(gateway: _Gateway, name: str, body: bytes) -> bytes:
+    """`HTTPConnection.request` would send the head and the body in separate packets."""
+    head = f"POST /v1/{quote(name)} HTTP/1.1\r\nHost: {gateway.address}\r\n"
+    return f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
+
+
+def _send_without_blocking(gateway: _Gateway, name: str, body: bytes) -> HTTPConnection | None:
+    """Return the idle connection on which the request was sent, or None if it was not."""
+    if len(body) > MAX_DIRECT_BODY_BYTES or not hasattr(select, "POLLRDHUP"):
+        return None
+    try:
+        connection = gateway.idle_connections.pop()
+    except IndexError:
+        return None
+    try:
+        connection.send(_format_request(gateway, name, body))
+    except OSError:
+        connection.close()
+        return None
+    return connection
+
+
+def _wait_for_response(connection: HTTPConnection, timeout_seconds: float) -> bool:
+    """Return whether `connection` has input within `timeout_seconds`, and is still open."""
+    poller = select.poll()
+    poller.register(connection.sock, select.POLLIN | select.POLLRDHUP)
+    return any(event == select.POLLIN for _, event in poller.poll(max(timeout_seconds, 0) * 1000))
 
 
 class MetastoreClient:
@@ -450,11 +484,23 @@ class MetastoreClient:
         with process.lock:
             call, targets = balancer.start_call(_classify_request(name, request), time.monotonic())
 
-        def run_attempt(gateway: _Gateway) -> None:
-            response = self._post_verified_request(process, gateway, name, body)
+        def run_attempt(gateway: _Gateway, connection: HTTPConnection | None = None) -> None:
+            response = self._post_verified_request(process, gateway, name, body, connection)
             with process.lock:
                 balancer.record_status(call, gateway, response.status, time.monotonic())
             results.put((gateway, response))
+
+        # A thread costs more than a request, so only an attempt that may be hedged gets one.
+        is_direct = len(targets) == 1 and call.duplication is _Duplication.CHEAP
+        if (is_direct and not self._has_found_loss) and (
+            connection := _send_without_blocking(targets[0], name, body)
+        ):
+            attempt = (targets.pop(), connection)
+            timeout_seconds = min(balancer.get_hedge_delay(), self._timeout_seconds)
+            if _wait_for_response(connection, timeout_seconds):
+                run_attempt(*attempt)
+            else:
+                threading.Thread(target=run_attempt, args=attempt, daemon=True).start()
 
         cause = "the gateway did not answer"
         while True:
@@ -492,19 +538,25 @@ class MetastoreClient:
         process = self._processes.get(os.getpid())
         return process or self._processes.setdefault(os.getpid(), _Process(self._addresses))
 
-    def _create_connection(self, address: str) -> http.client.HTTPConnection:
+    def _create_connection(self, address: str) -> HTTPConnection:
         timeout = self._attempt_timeout_seconds
         if self._tls_context:
             return http.client.HTTPSConnection(address, timeout=timeout, context=self._tls_context)
-        return http.client.HTTPConnection(address, timeout=timeout)
+        return HTTPConnection(address, timeout=timeout)
 
     def _post_verified_request(
-        self, process: _Process, gateway: _Gateway, name: str, body: bytes
+        self,
+        process: _Process,
+        gateway: _Gateway,
+        name: str,
+        body: bytes,
+        sent_connection: HTTPConnection | None,
     ) -> _Response:
         """Return the response, unless the history at `gateway` may lack this client's watermark."""
-        if self._has_found_loss and (failure := self._verify_history(process, gateway)):
+        needs_verification = self._has_found_loss and not sent_connection
+        if needs_verification and (failure := self._verify_history(process, gateway)):
             return failure
-        response = self._post_request(process, gateway, name, body)
+        response = self._post_request(process, gateway, name, body, sent_connection)
         with process.lock:
             later = _select_later_watermark(self._watermark, response.watermark)
             if later is not None:
@@ -534,25 +586,35 @@ class MetastoreClient:
         return None
 
     def _post_request(
-        self, process: _Process, gateway: _Gateway, name: str, body: bytes
+        self,
+        process: _Process,
+        gateway: _Gateway,
+        name: str,
+        body: bytes,
+        sent_connection: HTTPConnection | None = None,
     ) -> _Response:
+        """`sent_connection`, if any, already carries the request."""
         while True:
             try:
-                connection, is_reused = gateway.idle_connections.pop(), True
+                connection, is_reused = sent_connection or gateway.idle_connections.pop(), True
             except IndexError:
                 connection, is_reused = self._create_connection(gateway.address), False
             try:
-                connection.request("POST", f"/v1/{name}", body)
-                response = connection.getresponse()
-                text = response.read().decode()
+                if not sent_connection:
+                    connection.send(_format_request(gateway, name, body))
+                sent_connection = None
+                with http.client.HTTPResponse(connection.sock) as response:
+                    response.begin()
+                    text = response.read().decode()
             except (OSError, http.client.HTTPException) as error:
                 connection.close()
                 # A healthy gateway closes idle connections.
                 if is_reused and not isinstance(error, TimeoutError):
                     continue
                 return _Response(None, str(error))
-            gateway.idle_connections.append(connection)
-            if self._processes.get(os.getpid()) is not process:
+            if not response.will_close:
+                gateway.idle_connections.append(connection)
+            if response.will_close or self._processes.get(os.getpid()) is not process:
                 connection.close()
             return _Response(response.status, text, response.getheader("Pavane-Watermark", ""))
 

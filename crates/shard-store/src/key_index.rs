@@ -39,22 +39,30 @@ impl<'a> Cursor<'a> {
         }
     }
 
-    /// Moves to the next key. At the end it returns false, and `range` is empty.
-    fn advance(&mut self) -> bool {
+    /// Like [`Self::advance`], but returns the suffix instead of updating `key`.
+    #[inline]
+    fn read_suffix(&mut self) -> Option<&'a [u8]> {
         let start = self.range.end;
         let (shared_length, suffix_length, header_length) = match self.block[start..] {
             [shared, LONG_SUFFIX, low, high, ..] => (shared, u16::from_le_bytes([low, high]), 4),
             [shared, suffix, ..] => (shared, suffix.into(), 2),
             _ => {
                 self.range = start..start;
-                return false;
+                return None;
             }
         };
         self.range = start..start + header_length + usize::from(suffix_length);
         self.shared_length = shared_length.into();
+        Some(&self.block[start + header_length..self.range.end])
+    }
+
+    /// Moves to the next key. At the end it returns false, and `range` is empty.
+    fn advance(&mut self) -> bool {
+        let Some(suffix) = self.read_suffix() else {
+            return false;
+        };
         self.key.truncate(self.shared_length);
-        self.key
-            .extend_from_slice(&self.block[start + header_length..self.range.end]);
+        self.key.extend_from_slice(suffix);
         true
     }
 
@@ -62,15 +70,19 @@ impl<'a> Cursor<'a> {
     /// the key before it shares with `target`.
     fn seek(&mut self, target: &[u8]) -> usize {
         let mut shared_length = 0;
-        while self.advance() {
+        while let Some(suffix) = self.read_suffix() {
             // Such a key differs from `target` in the same byte as its predecessor.
             if self.shared_length > shared_length {
                 continue;
             }
-            if self.key.as_slice() >= target {
+            let (prefix, rest) = target.split_at(self.shared_length);
+            let count = count_shared_bytes(suffix, rest);
+            if suffix.get(count) >= rest.get(count) {
+                prefix.clone_into(self.key);
+                self.key.extend_from_slice(suffix);
                 break;
             }
-            shared_length = count_shared_bytes(self.key, target);
+            shared_length = prefix.len() + count;
         }
         shared_length
     }

@@ -14,7 +14,7 @@ use std::{fmt, io, ops::Range};
 const PAGE_LENGTH: u64 = 1024;
 const MIN_BUCKET_COUNT: usize = 16;
 /// The elements that each append moves to the first table, while there are several.
-const REHASH_STEP_COUNT: u64 = 16;
+const REHASH_STEP_COUNT: u64 = 4;
 /// An append prefetches the element that lies this far ahead.
 const PREFETCH_DISTANCE: usize = 8;
 

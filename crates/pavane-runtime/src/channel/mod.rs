@@ -1,4 +1,4 @@
-//! A non-blocking TCP connection with optional TLS and its buffers, for an edge-triggered poller.
+//! A non-blocking connection with optional TLS and its buffers, for an edge-triggered poller.
 
 mod detached;
 
@@ -9,6 +9,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use mio::net::TcpStream;
 use rustix::buffer::spare_capacity;
+
+use crate::network::stream::Stream;
 
 pub(crate) use detached::DetachedWrite;
 
@@ -31,7 +33,7 @@ pub enum ReadState {
 
 /// What a channel shares with its detached writes.
 struct Transport {
-    stream: TcpStream,
+    stream: Stream,
     tls: Option<Box<Mutex<rustls::Connection>>>,
     /// Whether a detached write was incomplete, so that the following ones must not write.
     is_stalled: AtomicBool,
@@ -59,12 +61,11 @@ pub struct Channel {
 impl Channel {
     /// Wraps `stream`, whose connect may still be in progress.
     pub fn new(stream: TcpStream, tls: Option<rustls::Connection>) -> io::Result<Self> {
-        stream.set_nodelay(true)?;
-        // Loopback has no congestion, and the pacing timers of BBR would only delay each batch.
-        #[cfg(target_os = "linux")]
-        if stream.local_addr()?.ip().is_loopback() {
-            _ = socket2::SockRef::from(&stream).set_tcp_congestion(b"reno");
-        }
+        Self::from_stream(Stream::Tcp(stream), tls)
+    }
+
+    pub(crate) fn from_stream(stream: Stream, tls: Option<rustls::Connection>) -> io::Result<Self> {
+        stream.set_options()?;
         Ok(Self {
             transport: Arc::new(Transport {
                 stream,
@@ -80,12 +81,12 @@ impl Channel {
     }
 
     /// Returns the socket. Register it for reading and writing.
-    pub fn get_stream(&mut self) -> &mut TcpStream {
+    pub fn get_stream(&mut self) -> &mut dyn mio::event::Source {
         let transport = Arc::get_mut(&mut self.transport);
-        &mut transport.expect("no write is detached").stream
+        transport.expect("no write is detached").stream.get_source()
     }
 
-    pub(crate) fn get_socket(&self) -> &TcpStream {
+    pub(crate) fn get_socket(&self) -> &Stream {
         &self.transport.stream
     }
 

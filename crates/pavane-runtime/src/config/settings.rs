@@ -84,6 +84,9 @@ declare_settings! {
     /// The longest time for which SIGTERM waits for durable instances to end.
     #[serde(with = "humantime_serde")]
     drain_timeout: Duration = Duration::from_secs(5),
+    /// Whether nodes with the same IP address connect through Unix domain sockets, on Linux. Turn it
+    /// off where packet filters or captures must see that traffic.
+    use_unix_sockets: bool = true,
     /// Whether an unreplicated node serves after its disk was emptied. Off by default, because it would
     /// answer as if it had never stored anything. Turn it on for a kind that the protocol's scenarios
     /// restart with `Disk::Empty` (journal/lost-history.md).

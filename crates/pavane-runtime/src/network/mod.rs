@@ -5,6 +5,7 @@ pub(crate) mod http;
 mod pacer;
 mod peers;
 mod schedule;
+pub(crate) mod stream;
 mod surplus;
 mod waker;
 

@@ -10,7 +10,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use mio::net::TcpStream;
+use socket2::SockRef;
 
 use super::connections::Closure;
 use super::{ConnectionId, Connections, Protocol, Waker};
@@ -240,14 +240,17 @@ impl Peers {
         now: Duration,
     ) {
         connections.reserve_descriptor();
-        let result = TcpStream::connect(address).and_then(|stream| {
-            let session = self
-                .tls
-                .as_ref()
-                .map(tls::create_client_session)
-                .transpose()?;
-            connections.add_connection(stream, session, Protocol::Connecting(index))
-        });
+        let result = connections
+            .listener
+            .connect_stream(address)
+            .and_then(|stream| {
+                let session = self
+                    .tls
+                    .as_ref()
+                    .map(tls::create_client_session)
+                    .transpose()?;
+                connections.add_connection(stream, session, Protocol::Connecting(index))
+            });
         match result {
             Ok(id) => connections.set_write_timeout(id, WRITE_TIMEOUT),
             Err(error) => self.handle_failed_attempt(index, &error, now),
@@ -264,7 +267,7 @@ impl Peers {
         let Some(channel) = connections.prepare_output(id) else {
             return;
         };
-        let socket = channel.get_socket();
+        let socket = SockRef::from(channel.get_socket());
         if let Some(error) = socket
             .take_error()
             .unwrap_or_else(Some)

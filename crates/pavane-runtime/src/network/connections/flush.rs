@@ -2,6 +2,7 @@
 
 use super::{ConnectionId, Connections, Protocol, find_slot};
 use smallvec::SmallVec;
+use socket2::SockRef;
 use std::net::Shutdown;
 use std::time::Duration;
 
@@ -131,10 +132,10 @@ impl Connections {
         self.record_output(id, true);
         let connection = &mut self.slots[id.key as usize];
         match result {
-            Ok(false) => connection.is_write_blocked = true,
+            Ok(false) => self.set_write_blocked(id, true),
             Ok(true) if connection.is_finished => self.close_connection(id, None),
             Ok(true) if connection.protocol == Protocol::Closing => {
-                _ = connection.channel.get_socket().shutdown(Shutdown::Write);
+                _ = SockRef::from(connection.channel.get_socket()).shutdown(Shutdown::Write);
                 if connection.is_paused {
                     self.queue_read(id);
                 }

@@ -4,7 +4,7 @@
 //! stalled clients cannot lock out other clients, peers or the log.
 
 use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use hyper::StatusCode;
@@ -126,9 +126,10 @@ impl Connections {
         let mut limit = self.limits.get_connection_limit();
         // A new connection is read before later ones can displace it.
         for _ in 0..(limit / NEW_CLIENT_DIVISOR / 4).clamp(1, MAX_ACCEPTS_PER_TURN) {
-            let result = self.listener.accept().and_then(|(stream, _)| {
+            let result = self.listener.accept_stream().and_then(|stream| {
                 // The kernel assigns the lowest free descriptor, so all lower ones are open.
-                let other_count = (stream.as_raw_fd() as usize).saturating_sub(self.slots.len());
+                let other_count =
+                    (stream.as_fd().as_raw_fd() as usize).saturating_sub(self.slots.len());
                 if other_count > self.limits.other_descriptor_count {
                     self.limits.other_descriptor_count = other_count;
                     limit = self.limits.get_connection_limit();

@@ -17,12 +17,11 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
 use std::time::Duration;
 
-use mio::net::{TcpListener, TcpStream};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use pavane_core::Watermark;
 use slab::Slab;
-use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use socket2::SockRef;
 
 use self::limits::{Limits, Usage};
 use self::writer::Writer;
@@ -30,14 +29,13 @@ use super::Waker;
 use super::http::Session;
 use super::pacer::{Pacer, Share};
 use super::schedule::Schedules;
+use super::stream::{Listener, Stream};
 use super::surplus::SurplusReplicas;
 use crate::channel::Channel;
 use crate::config::Settings;
 
 const LISTENER_TOKEN: Token = Token(usize::MAX);
 const WAKER_TOKEN: Token = Token(usize::MAX - 1);
-const LISTEN_BACKLOG: i32 = 4096;
-const KEEPALIVE_TIME: Duration = Duration::from_secs(120);
 
 /// Identifies a connection, also after its slot has been reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,7 +115,7 @@ pub(crate) struct Connections {
     /// Whether the last wait ended without looking at the paced connections.
     is_poll_skipped: bool,
     waker: Waker,
-    listener: TcpListener,
+    pub listener: Listener,
     pub tls: Option<Arc<rustls::ServerConfig>>,
     pub limits: Limits,
     accept_time: Option<Duration>,
@@ -162,17 +160,13 @@ impl Connections {
         settings: &Settings,
         share: Share,
     ) -> io::Result<Self> {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        socket.set_reuse_address(true)?;
-        socket.set_nonblocking(true)?;
-        // Accepted sockets inherit it.
-        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
-        socket.bind(&address.into())?;
-        socket.listen(LISTEN_BACKLOG)?;
-        let mut listener = TcpListener::from_std(socket.into());
         let poll = Poll::new()?;
-        poll.registry()
-            .register(&mut listener, LISTENER_TOKEN, Interest::READABLE)?;
+        let listener = Listener::bind(
+            address,
+            settings.use_unix_sockets,
+            poll.registry(),
+            LISTENER_TOKEN,
+        )?;
         poll.registry().register(
             &mut SourceFd(&waker.as_fd().as_raw_fd()),
             WAKER_TOKEN,
@@ -290,16 +284,22 @@ impl Connections {
 
     pub fn add_connection(
         &mut self,
-        stream: TcpStream,
+        stream: Stream,
         tls: Option<rustls::Connection>,
         protocol: Protocol,
     ) -> io::Result<ConnectionId> {
-        let mut channel = Channel::new(stream, tls)?;
+        let mut channel = Channel::from_stream(stream, tls)?;
         let key = self.slots.vacant_key();
         self.poll.registry().register(
             channel.get_stream(),
             Token(key),
             Interest::READABLE | Interest::WRITABLE,
+        )?;
+        let is_write_blocked = matches!(protocol, Protocol::Connecting(_));
+        channel.get_socket().set_write_interest(
+            self.poll.registry(),
+            Token(key),
+            is_write_blocked,
         )?;
         self.next_generation = self.next_generation.wrapping_add(1);
         let id = ConnectionId {
@@ -323,14 +323,14 @@ impl Connections {
             is_read_queued: false,
             is_flush_queued: false,
             is_flush_deferred: false,
-            is_write_blocked: matches!(protocol, Protocol::Connecting(_)),
+            is_write_blocked,
         });
         self.start_timeout(id);
         Ok(id)
     }
 
     /// Makes the kernel end the connection if its output, or a keepalive probe while it is idle, is
-    /// not acknowledged within `timeout`.
+    /// not acknowledged within `timeout`. It has no effect on a Unix socket, which loses nothing.
     pub fn set_write_timeout(&mut self, id: ConnectionId, timeout: Duration) {
         if let Some(connection) = self.find_connection(id) {
             _ = keepalive::detect_dead_peer(
@@ -340,13 +340,23 @@ impl Connections {
         }
     }
 
+    /// Sets whether the output of `id` waits until its socket is writable.
+    fn set_write_blocked(&mut self, id: ConnectionId, is_blocked: bool) {
+        let connection = &mut self.slots[id.key as usize];
+        connection.is_write_blocked = is_blocked;
+        let (stream, token) = (connection.channel.get_socket(), Token(id.key as usize));
+        if let Err(error) = stream.set_write_interest(self.poll.registry(), token, is_blocked) {
+            self.close_connection(id, Some(error));
+        }
+    }
+
     pub fn close_connection(&mut self, id: ConnectionId, error: Option<io::Error>) {
         if self.find_connection(id).is_some() {
             let connection = self.slots.remove(id.key as usize);
             self.limits.release_usage(&connection.usage);
             if connection.channel.has_detached_write() {
                 // The socket stays open until that write returns, and its token is reused before.
-                let descriptor = connection.channel.get_socket().as_raw_fd();
+                let descriptor = connection.channel.get_socket().as_fd().as_raw_fd();
                 _ = self.poll.registry().deregister(&mut SourceFd(&descriptor));
             }
             if connection.is_urgent {

@@ -147,12 +147,12 @@ impl Connections {
         connection.is_input_closed |= event.is_read_closed() || event.is_error();
         let is_connecting = matches!(connection.protocol, Protocol::Connecting(_));
         let has_input = event.is_readable() || connection.is_input_closed || is_connecting;
-        if (event.is_writable() || event.is_error())
-            && std::mem::take(&mut connection.is_write_blocked)
-        {
+        let is_paused = connection.is_paused;
+        if (event.is_writable() || event.is_error()) && connection.is_write_blocked {
+            self.set_write_blocked(id, false);
             self.prepare_output(id);
         }
-        if has_input && !self.slots[key].is_paused {
+        if has_input && !is_paused {
             self.queue_read(id);
         }
     }

@@ -95,6 +95,8 @@ pub(crate) enum Packet {
     Returned(Header),
     /// The watermark of the following responses.
     Watermark(Watermark),
+    /// The following messages are meant for the batch at this time of the receiver's clock.
+    TargetBatch { time_us: u64 },
 }
 
 /// Bytes that violate the protocol. The connection cannot be used afterwards.

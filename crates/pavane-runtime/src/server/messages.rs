@@ -15,6 +15,8 @@ use crate::wire::{MAX_PAYLOAD_BYTES, Packet, WireError};
 pub(super) struct Subscriber {
     leadership: Option<u64>,
     batch_time: Duration,
+    /// See [`Announcement`].
+    is_missed: Option<bool>,
 }
 
 impl Server {
@@ -61,6 +63,11 @@ impl Server {
         if header.sender.get_group_index().is_some() {
             self.update_subscriber(node_index);
         }
+        if header.receiver.get_group_index().is_some()
+            && let Some(time_us) = self.connections.schedules.take_target_time(node_index)
+        {
+            self.send_packet(node_index, Packet::TargetBatch { time_us }, Bytes::new());
+        }
         self.metrics.sent_message_count += 1;
         self.send_packet(node_index, Packet::Message(header), payload);
     }
@@ -70,12 +77,11 @@ impl Server {
         let subscriber = self.subscribers.entry(node_index).or_default();
         let is_known =
             std::mem::replace(&mut subscriber.batch_time, schedule.next_time) == schedule.next_time;
+        let is_missed = subscriber.is_missed.take_if(|_| !is_known);
         if subscriber.leadership != self.leadership {
             self.announce_leadership(node_index);
         }
-        if !is_known
-            && let Some(announcement) = Announcement::new(schedule, self.get_lead_time(), self.now)
-        {
+        if !is_known && let Some(announcement) = Announcement::new(schedule, is_missed, self.now) {
             self.send_packet(node_index, Packet::NextBatch(announcement), Bytes::new());
         }
     }
@@ -178,12 +184,13 @@ impl Server {
                 self.router.handle_failure(group_index, source, self.now);
                 self.send_message(Message { header, payload });
             }
-            Packet::NextBatch(announcement) => self.connections.schedules.handle_announcement(
-                source,
-                self.membership.get_group_index(source),
-                announcement,
-                self.start_time.elapsed(),
-            ),
+            Packet::NextBatch(announcement) => self.handle_announcement(source, announcement),
+            Packet::TargetBatch { time_us } => {
+                if let Some(subscriber) = self.subscribers.get_mut(&source) {
+                    let is_missed = self.rounds.batch_time >= Duration::from_micros(time_us);
+                    *subscriber.is_missed.get_or_insert_default() |= is_missed;
+                }
+            }
             Packet::Placement => drop(
                 self.receive_placement(&payload)
                     .map_err(WireError::Placement)?,

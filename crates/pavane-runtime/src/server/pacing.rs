@@ -5,6 +5,7 @@ use std::time::Duration;
 use pavane_core::BatchCounts;
 
 use super::Server;
+use crate::network::Announcement;
 
 /// The replicated role's batches, as the server last saw them.
 #[derive(Default)]
@@ -12,6 +13,8 @@ pub(super) struct Rounds {
     counts: BatchCounts,
     /// When the replication of the uncommitted batch began.
     start_time: Option<Duration>,
+    /// The start of the turn that took the latest batch.
+    pub batch_time: Duration,
 }
 
 impl Server {
@@ -24,11 +27,11 @@ impl Server {
             .update_interval(self.now, connections.is_leader);
         let interval = connections.pacer.get_interval();
         self.node.set_batch_interval(interval);
-        connections.schedules.update_holds(
-            self.start_time.elapsed(),
-            connections.pacer.get_read_interval(),
-            |group_index, is_held| self.node.set_group_held(group_index, is_held),
-        );
+        connections
+            .schedules
+            .update_holds(self.start_time.elapsed(), |group_index, is_held| {
+                self.node.set_group_held(group_index, is_held)
+            });
     }
 
     /// Reports the round that has ended in this turn, and the one that has begun.
@@ -46,6 +49,7 @@ impl Server {
                 .record_duration(self.now.saturating_sub(start_time));
         }
         if counts.taken_count != previous.taken_count {
+            self.rounds.batch_time = self.now;
             let now = *self.rounds.start_time.insert(self.start_time.elapsed());
             pacer.record_messages((counts.output_count - previous.output_count) as u32);
             surplus.begin_round(now, pacer.get_typical_round());
@@ -66,9 +70,17 @@ impl Server {
         Some(wake_time.unwrap_or(self.now + wait))
     }
 
-    /// Returns how long before its next batch this leader asks its peers to write.
-    pub(super) fn get_lead_time(&self) -> Duration {
-        let pacer = &self.connections.pacer;
-        pacer.get_typical_round().min(pacer.get_interval() / 2)
+    /// A leader writes once in each of its own rounds, so it holds nothing for a faster one.
+    pub(super) fn handle_announcement(&mut self, source: usize, announcement: Announcement) {
+        let connections = &mut self.connections;
+        if self.leadership.is_none()
+            || connections.pacer.get_interval() <= announcement.get_period()
+        {
+            let (group_index, now) = (
+                self.membership.get_group_index(source),
+                self.start_time.elapsed(),
+            );
+            (connections.schedules).handle_announcement(source, group_index, announcement, now);
+        }
     }
 }

@@ -73,7 +73,7 @@ impl Server {
     }
 
     fn update_subscriber(&mut self, node_index: usize) {
-        let schedule = self.node.get_batch_schedule();
+        let schedule = self.predict_schedule();
         let subscriber = self.subscribers.entry(node_index).or_default();
         let is_known =
             std::mem::replace(&mut subscriber.batch_time, schedule.next_time) == schedule.next_time;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pavane_core::BatchCounts;
+use pavane_core::{BatchCounts, BatchSchedule};
 
 use super::Server;
 use crate::network::Announcement;
@@ -68,6 +68,19 @@ impl Server {
             false => Duration::ZERO,
         };
         Some(wake_time.unwrap_or(self.now + wait))
+    }
+
+    /// Returns the future batches. A late round does not end the peers' holds, since a loaded machine needs them most.
+    pub(super) fn predict_schedule(&self) -> BatchSchedule {
+        let schedule = self.node.get_batch_schedule();
+        let period = schedule.period.max(self.connections.pacer.get_interval());
+        let delay = self.now.checked_sub(schedule.next_time);
+        let past_count =
+            delay.and_then(|delay| (delay + period).as_nanos().checked_div(period.as_nanos()));
+        BatchSchedule {
+            next_time: schedule.next_time + period * past_count.unwrap_or(0) as u32,
+            period,
+        }
     }
 
     /// A leader writes once in each of its own rounds, so it holds nothing for a faster one.

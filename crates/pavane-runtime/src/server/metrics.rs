@@ -191,6 +191,11 @@ impl Server {
                 "The current pacing interval",
                 self.connections.get_flush_interval().as_secs_f64(),
             ),
+            (
+                "lead_time_seconds",
+                "How long before a leader's batch this node writes to it",
+                self.connections.schedules.get_lead_time().as_secs_f64(),
+            ),
         ] {
             output.add_family(name, "gauge", help);
             output.add_sample(name, &[], value);
@@ -230,6 +235,11 @@ impl Server {
                 "round_bypasses_total",
                 "Late rounds that were sent to the surplus followers at once",
                 self.connections.surplus.bypass_count,
+            ),
+            (
+                "missed_batches_total",
+                "Held writes that reached a leader after the batch that they were meant for",
+                self.connections.schedules.miss_count,
             ),
             (
                 "leader_probes_total",

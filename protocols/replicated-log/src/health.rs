@@ -31,6 +31,14 @@ const LOAD_MARGIN: u32 = 16;
 /// Afterwards the baseline follows with this time constant.
 const BASELINE_TICKS: u32 = 256;
 
+/// A follower reports its highest values of the last one to two such periods. The nodes of a group
+/// that was slow as a whole recover at different times.
+const PEAK_TICKS: u32 = 32;
+/// The same for steal, whose bursts on a shared host recur. A transfer to such a host gains nothing.
+const STEAL_PEAK_TICKS: u32 = 360;
+/// The limit on such past steal, so that a leader that loses half of its CPU time still transfers.
+const MAX_PAST_STEAL_PERMILLE: u32 = 150;
+
 /// How slow a node is. No metric includes the time that the node spends on its own work.
 #[pavane::data]
 #[derive(Copy, Default)]
@@ -86,6 +94,8 @@ impl Metrics {
 #[derive(Copy)]
 pub struct HealthReport {
     metrics: Metrics,
+    /// The recent maxima of `metrics`, which a leader must exceed to count as slow.
+    peaks: Metrics,
     rank: u32,
     is_leader: bool,
     /// Whether this leader appears slow, and so needs current reports.
@@ -110,6 +120,26 @@ impl Samples {
     }
 }
 
+/// The maxima of a metric in the current period and in the previous one.
+#[pavane::data]
+#[derive(Default)]
+struct Peak {
+    maxima: (u32, u32),
+    sample_count: u32,
+}
+
+impl Peak {
+    /// Returns the new maximum. A period has `period_ticks` samples.
+    fn add_sample(&mut self, value: u32, period_ticks: u32) -> u32 {
+        if self.sample_count == period_ticks {
+            (self.maxima, self.sample_count) = ((0, self.maxima.0), 0);
+        }
+        self.sample_count += 1;
+        self.maxima.0 = self.maxima.0.max(value);
+        self.maxima.0.max(self.maxima.1)
+    }
+}
+
 fn convert_to_microseconds(duration: Duration) -> u32 {
     duration.as_micros().try_into().unwrap_or(u32::MAX)
 }
@@ -131,10 +161,14 @@ pub struct Health {
     steals: Samples,
     contentions: Samples,
     retransmissions: Samples,
+    /// One for each field of [`Metrics`].
+    peaks: [Peak; 5],
     /// The latest report of each other node, and its age in ticks.
     reports: MemberMap<(HealthReport, u32)>,
     /// The replicas that were not ready for a transfer, until their next report.
     unready_peers: MemberSet,
+    /// Whether this stopping leader has found no replica ready.
+    pub(crate) has_asked_all: bool,
     is_leader: bool,
     /// The time since `is_leader` changed.
     role_ticks: u32,
@@ -163,6 +197,22 @@ impl Health {
                 .retransmissions
                 .add_sample(pressure.retransmission_permille),
         };
+    }
+
+    fn update_peaks(&mut self) -> Metrics {
+        let (metrics, [round_trip, sync, steal, contention, retransmission]) =
+            (self.metrics, &mut self.peaks);
+        Metrics {
+            round_trip_us: round_trip.add_sample(metrics.round_trip_us, PEAK_TICKS),
+            sync_us: sync.add_sample(metrics.sync_us, PEAK_TICKS),
+            steal_permille: steal
+                .add_sample(metrics.steal_permille, STEAL_PEAK_TICKS)
+                .min(MAX_PAST_STEAL_PERMILLE)
+                .max(metrics.steal_permille),
+            contention_permille: contention.add_sample(metrics.contention_permille, PEAK_TICKS),
+            retransmission_permille: retransmission
+                .add_sample(metrics.retransmission_permille, PEAK_TICKS),
+        }
     }
 
     fn update_baseline(&mut self, output_count: u32) {
@@ -201,7 +251,7 @@ impl Health {
 
     /// Whether this leader is slower both than the sender of `report` and than its own baseline.
     fn is_slower_leader_than(&self, report: &HealthReport) -> bool {
-        let (other, baseline) = (report.metrics, self.baseline);
+        let (other, baseline) = (report.peaks, self.baseline);
         self.metrics.is_slower_than(&Metrics {
             round_trip_us: other.round_trip_us.max(baseline.round_trip_us),
             contention_permille: other.contention_permille.max(baseline.contention_permille),
@@ -295,7 +345,7 @@ impl Leader {
         health.advance_tick(context.get_port().is_running());
         health.update_baseline(context.get_output_count());
         health.ticks_until_probe = health.ticks_until_probe.saturating_sub(1);
-        let mut metrics = health.metrics;
+        let (mut metrics, mut peaks) = (health.metrics, health.update_peaks());
         if !health.is_leader {
             if health.ticks_until_probe > 0 && health.count_reports(|report| report.is_slow) == 0 {
                 return None;
@@ -303,10 +353,12 @@ impl Leader {
             // A follower probes rarely, so its median lags behind the leader's.
             let latest_us = health.round_trips.0.front().copied().unwrap_or(0);
             metrics.round_trip_us = metrics.round_trip_us.max(latest_us);
+            peaks.round_trip_us = peaks.round_trip_us.max(latest_us);
         }
         health.ticks_until_probe = FOLLOWER_PROBE_TICKS;
         Some(HealthReport {
             metrics,
+            peaks,
             rank,
             is_leader: health.is_leader,
             is_slow: health.slow_probe_count > 0,
@@ -369,10 +421,13 @@ impl Leader {
         costs.select_members(|_, &cost| Some(Min(cost)) == least_cost)
     }
 
-    /// A leader that stops takes any successor.
+    /// A leader that stops takes any successor, and asks all again if none was ready.
     pub(crate) fn choose_successor(&mut self, context: &mut Context) -> Option<Member> {
         let must_be_better = std::mem::take(&mut self.health.is_transfer_due);
         let successors = self.list_successors(must_be_better, context);
+        if successors.is_empty() && !must_be_better {
+            self.health.has_asked_all |= !std::mem::take(&mut self.health.unready_peers).is_empty();
+        }
         (!successors.is_empty()).then(|| context.choose_member(&successors))
     }
 }

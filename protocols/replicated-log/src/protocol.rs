@@ -55,6 +55,8 @@ choreography! {
         voting_status: VotingStatus,
         /// Whether this node won the election of `term`.
         is_elected: bool,
+        /// Whether the leader of `term` is stopping, and waits for this node's rebuild.
+        is_needed_as_successor: bool,
         /// Whether entries are missing.
         catch_up: CatchUp,
         /// The appends that arrived while entries before them were missing.
@@ -253,8 +255,8 @@ choreography! {
 
     procedure ask_successor(member: Member) -> bool at leader: Leader {
         let successor: Replica = leader.(member);
-        leader.(self.get_term()) -> successor.term: Term;
-        successor.(self.is_ready_to_lead(term, context)) -> leader.is_ready: bool
+        leader.((self.get_term(), self.health.has_asked_all)) -> successor.request: (Term, bool);
+        successor.(self.prepare_to_lead(request, context)) -> leader.is_ready: bool
             timeout (SUCCESSOR_TIMEOUT) else { return leader.(false); }
         return leader.(is_ready);
     }

@@ -88,7 +88,9 @@ impl Replica {
         if self.catch_up == CatchUp::Idle {
             self.catch_up = CatchUp::Needed;
         }
-        let is_awaited = append.is_stalled && self.voting_status != VotingStatus::Joining;
+        // The commit index is 0 until the first entry of the term is committed, and nobody serves meanwhile.
+        let is_awaited = (append.is_stalled || append.commit_index == 0)
+            && self.voting_status != VotingStatus::Joining;
         let is_idle = append.entries.is_empty() && append.commit_index == append.previous.index;
         let credit_bytes = match (is_awaited, is_idle) {
             (true, _) => usize::MAX,

@@ -27,7 +27,7 @@ impl Replica {
     pub(super) fn observe_term(&mut self, term: Term) {
         if term > *self.term {
             self.term.set(term);
-            self.is_elected = false;
+            (self.is_elected, self.is_needed_as_successor) = (false, false);
             self.leader = None;
             self.catch_up = CatchUp::Idle;
             self.backlog = Backlog::default();
@@ -89,12 +89,19 @@ impl Replica {
     }
 
     /// Whether this replica could serve at once as the successor of the leader of `term`.
-    pub(crate) fn is_ready_to_lead(&self, term: Term, context: &Context) -> bool {
+    /// If the request `is_urgent`, a rebuild continues at full speed.
+    pub(crate) fn prepare_to_lead(
+        &mut self,
+        (term, is_urgent): (Term, bool),
+        context: &Context,
+    ) -> bool {
+        let is_role_current = self.commit_index
+            <= context.get_port().get_applied_index() + MAX_SUCCESSOR_UNAPPLIED_COUNT;
+        self.is_needed_as_successor = is_urgent && !is_role_current;
         *self.term == term
             && self.is_voting()
             && self.catch_up == CatchUp::Idle
-            && self.commit_index
-                <= context.get_port().get_applied_index() + MAX_SUCCESSOR_UNAPPLIED_COUNT
+            && is_role_current
             && !context.is_stopping()
     }
 

@@ -94,9 +94,13 @@ impl Replica {
         self.get_next_unapplied_index(context) + MAX_CANDIDATE_UNAPPLIED_COUNT <= self.commit_index
     }
 
+    fn may_lead_soon(&self) -> bool {
+        self.is_elected || self.is_needed_as_successor || !self.has_leader()
+    }
+
     /// A follower leaves the disk and the processors to others, unless its group may wait for it.
     pub(crate) fn get_apply_interval(&self, context: &Context) -> Duration {
-        match self.is_elected || !self.has_leader() {
+        match self.may_lead_soon() {
             true => Duration::from_millis(1),
             false => Duration::from_millis(16).max(self.get_catch_up_interval(context)),
         }
@@ -105,7 +109,7 @@ impl Replica {
     /// Applies committed entries of at most about `apply_bytes`, and drops those that a checkpoint replaces.
     pub(crate) fn apply_entries(&mut self, context: &mut Context) {
         // The replicas of many groups may rebuild at once, on processors that leaders need.
-        let byte_limit = match self.is_elected || !self.has_leader() {
+        let byte_limit = match self.may_lead_soon() {
             true => self.apply_bytes,
             false => self.apply_bytes / count_groups(context).isqrt(),
         };

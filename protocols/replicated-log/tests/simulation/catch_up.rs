@@ -4,7 +4,7 @@ use crate::cluster::Cluster;
 use crate::{SECOND, wait_for_new_leader};
 use pavane::prelude::*;
 use pavane_core::Membership;
-use pavane_simulation::Simulation;
+use pavane_simulation::{Simulation, TICK};
 
 const GROUP_COUNT: usize = 64;
 
@@ -32,13 +32,24 @@ fn run_period(cluster: &mut Cluster, leader: usize, value_bytes: usize) -> [u64;
     [0, 1, 2].map(|index| cluster.get_replica(index).get_last().index)
 }
 
-/// Returns the most entries that a follower stores in one period after it has missed 20, as a
-/// multiple of the leader's. It must catch up within as many periods as it has missed.
-fn measure_catch_up(value_bytes: usize) -> u64 {
+/// Starts group 0 of many, whose ranks are its node indices. Node 0 leads term 1.
+fn start_group() -> Cluster {
     let membership = Membership::new(&describe_system(), &[("shard", 3); GROUP_COUNT]).unwrap();
     let mut cluster = Cluster::new(Simulation::start(membership, |_| nodes::shard(), [], 0));
     (3..3 * GROUP_COUNT).for_each(|index| cluster.kill_node(index));
+    for index in 0..3 {
+        cluster.machines[index].rank = Some(index as u32);
+        cluster.restart_node(index);
+    }
     wait_for_new_leader(&mut cluster, 0, SECOND);
+    assert_eq!(cluster.find_leader(), Some((1, 0)));
+    cluster
+}
+
+/// Returns the most entries that a follower stores in one period after it has missed 20, as a
+/// multiple of the leader's. It must catch up within as many periods as it has missed.
+fn measure_catch_up(value_bytes: usize) -> u64 {
+    let mut cluster = start_group();
     let (term, leader) = cluster.find_leader().unwrap();
     let follower = (leader + 1) % 3;
     cluster.cut_links.insert((leader, follower));
@@ -67,4 +78,35 @@ fn follower_catches_up_at_a_small_multiple_of_the_write_rate() {
 #[test]
 fn follower_catches_up_with_a_hot_group() {
     measure_catch_up(100_000);
+}
+
+#[test]
+fn follower_that_a_new_leader_needs_is_not_paced() {
+    let mut cluster = start_group();
+    // A loaded leader holds its output to a surplus follower for up to one period.
+    cluster.cut_links.insert((0, 2));
+    run_period(&mut cluster, 0, 6_000);
+    cluster.kill_node(0);
+    (1..3).for_each(|index| cluster.get_node(index).handle_disconnection(0));
+    let elapsed = wait_for_new_leader(&mut cluster, 1, SECOND);
+    println!("a new leader with a late follower after {elapsed:?}");
+    assert!(elapsed <= 100 * TICK, "{elapsed:?}");
+}
+
+#[test]
+fn stopping_leader_makes_its_restarted_followers_rebuild_at_once() {
+    let mut cluster = start_group();
+    (0..150).for_each(|_| _ = run_period(&mut cluster, 0, 2_000));
+    for follower in [1, 2] {
+        cluster.restart_node(follower);
+        cluster.run_until(SECOND, |cluster| cluster.get_replica(follower).is_voting());
+    }
+    cluster.get_node(0).handle_stop_request();
+    let mut downtime = Duration::ZERO;
+    let elapsed = cluster.run_until(60 * SECOND, |cluster| {
+        downtime += TICK * u32::from(cluster.find_leader().is_none());
+        cluster.find_leader().is_some_and(|(term, _)| term == 2)
+    });
+    println!("a rebuilt successor after {elapsed:?}, no leader for {downtime:?}");
+    assert!(elapsed <= 200 * TICK && downtime <= 20 * TICK);
 }

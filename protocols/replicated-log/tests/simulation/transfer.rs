@@ -203,11 +203,49 @@ fn slowdown_that_causes_retries_is_not_learned_as_the_baseline() {
 #[test]
 fn ordinary_steal_of_a_shared_host_causes_no_transfer() {
     let mut cluster = start_ranked_group(5);
-    cluster.get_node(0).set_machine_pressure(MachinePressure {
-        steal_permille: 180,
-        ..MachinePressure::default()
-    });
+    set_steal(&mut cluster, 0, 180);
     assert_stable_leader(&mut cluster, 4 * SECOND);
+}
+
+fn set_steal(cluster: &mut Cluster, index: usize, steal_permille: u32) {
+    let pressure = MachinePressure {
+        steal_permille,
+        ..MachinePressure::default()
+    };
+    cluster.get_node(index).set_machine_pressure(pressure);
+}
+
+#[test]
+fn bursts_of_steal_on_all_hosts_cause_no_transfer_but_a_worse_one_does() {
+    let mut cluster = start_ranked_group(5);
+    for index in (0..5).rev().cycle().take(15) {
+        set_steal(&mut cluster, index, 350);
+        assert_stable_leader(&mut cluster, 2 * SECOND);
+        set_steal(&mut cluster, index, 20);
+        assert_stable_leader(&mut cluster, 4 * SECOND);
+    }
+    set_steal(&mut cluster, 0, 550);
+    run_load(&mut cluster, 1500 * TICK);
+    assert_eq!(cluster.find_leader(), Some((2, 1)));
+}
+
+#[test]
+fn slowdown_of_all_machines_that_ends_last_at_the_leader_causes_no_transfer() {
+    for slowdown in [Disk, Contention, Loss] {
+        let mut cluster = start_ranked_group(5);
+        run_load(&mut cluster, 3 * SECOND);
+        (0..5).for_each(|index| apply_slowdown(&mut cluster, index, slowdown));
+        run_load(&mut cluster, 3 * SECOND);
+        for indices in [1..5, 0..1] {
+            for index in indices {
+                cluster.machines[index].sync_latency = 2 * TICK;
+                let node = cluster.get_node(index);
+                node.set_machine_pressure(MachinePressure::default());
+            }
+            run_load(&mut cluster, 3 * SECOND);
+        }
+        assert_eq!(cluster.find_leader(), Some((1, 0)), "{slowdown:?}");
+    }
 }
 
 #[test]

@@ -235,9 +235,11 @@ Not fixed:
 
 - A running node does not notice a deleted segment. With several segments deleted on all replicas, the store still acknowledged
   a commit, and refused to serve only after a restart.
-- With `pids/` deleted, `down` prints "Stopped 0 nodes" and exits with 0 while the nodes run.
-- A start with another cluster's `cluster.json` assigns an empty node directory to that cluster. It must be emptied again.
 - Nothing warns before a certificate expires, and afterwards the cluster must stop.
+
+Two more were fixed later. With `pids/` deleted, `down` printed "Stopped 0 nodes" while the nodes ran; commands now also find a node by its
+working directory and its standard input in `/proc`. The lock of its data directory would also have matched an application that embeds the node.
+A start with another cluster's `cluster.json` assigned an empty node directory to that cluster; `markers/` now prevents that.
 
 ### The stuck `nominate_successor`
 

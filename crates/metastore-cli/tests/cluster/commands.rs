@@ -187,3 +187,28 @@ fn usage_errors_name_their_cause() {
         );
     }
 }
+
+#[test]
+fn commands_survive_deleted_pid_files_and_the_manifest_of_another_cluster() {
+    let cluster = Cluster::start("single");
+    let get_path = |name| cluster.get_directory().join(name);
+    let node_count = std::fs::read_dir(get_path("pids")).unwrap().count();
+    std::fs::remove_dir_all(get_path("pids")).unwrap();
+    assert_eq!(
+        cluster.run_pavane(&["down"]).trim(),
+        format!("Stopped {node_count} nodes")
+    );
+
+    let manifest_text = std::fs::read_to_string(get_path("cluster.json")).unwrap();
+    let mut manifest: serde_json::Value = serde_json::from_str(&manifest_text).unwrap();
+    manifest["cluster_id"] = "1".repeat(32).into();
+    std::fs::write(get_path("cluster.json"), manifest.to_string()).unwrap();
+    std::fs::remove_dir_all(get_path("nodes/shard-0-2")).unwrap();
+    let output = cluster
+        .create_pavane_command(&["start", "shard-0-2"])
+        .output()
+        .unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("directory belongs to cluster"));
+    std::fs::write(get_path("cluster.json"), manifest_text).unwrap();
+    cluster.run_pavane(&["up"]);
+}

@@ -261,7 +261,8 @@ impl Cluster {
     }
 
     fn find_process(&self, node: &NodeEntry) -> Result<Option<Process>> {
-        Process::find(&self.get_pid_path(node))
+        let (root, pid_path) = (self.directory.get_root(), self.get_pid_path(node));
+        Ok(Process::find(&pid_path)?.or_else(|| Process::find_without_pid_file(root, &pid_path)))
     }
 
     fn find_nodes(&self, names: &[String]) -> Result<Vec<&NodeEntry>> {

@@ -3,18 +3,21 @@
 //! A node has its locked pid file as standard input, so the lock lasts exactly as long as the
 //! process. A pid file that is stale or copied has no lock, and its pid is never signalled.
 
+use std::collections::HashMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Write};
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::process::{Pid, PidfdFlags, Signal, getpgid, pidfd_open, pidfd_send_signal};
 
 /// Starts `command` in a process group of its own, with its output appended to `log_file`.
 pub fn spawn_process(command: &mut Command, pid_path: &Path, log_file: File) -> io::Result<Child> {
@@ -42,6 +45,36 @@ pub fn spawn_process(command: &mut Command, pid_path: &Path, log_file: File) -> 
     }
     Ok(child)
 }
+
+/// The device and inode of a cluster's directory, and the name of a pid file.
+type NodeKey = (u64, u64, String);
+
+fn create_node_key(root: &Path, pid_path: &Path) -> Option<NodeKey> {
+    let name = pid_path.file_name()?.to_str()?;
+    let name = name.trim_end_matches(" (deleted)").strip_suffix(".pid")?;
+    let metadata = fs::metadata(root).ok()?;
+    Some((metadata.dev(), metadata.ino(), name.to_owned()))
+}
+
+/// A node's working directory is that of its cluster.
+fn read_node_key(pid: Pid) -> Option<NodeKey> {
+    let directory = Path::new("/proc").join(pid.as_raw_pid().to_string());
+    create_node_key(
+        &directory.join("cwd"),
+        &fs::read_link(directory.join("fd/0")).ok()?,
+    )
+}
+
+/// The nodes that ran at the first lookup. One scan serves all nodes of a command.
+static NODE_PIDS: LazyLock<HashMap<NodeKey, Pid>> = LazyLock::new(|| {
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    entries
+        .filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))
+        .filter_map(|pid| Some((read_node_key(pid)?, pid)))
+        // A child of a node inherits its key, but does not lead its process group.
+        .filter(|&(_, pid)| getpgid(Some(pid)) == Ok(pid))
+        .collect()
+});
 
 /// A running process. The handle refers to it even after its pid is reused.
 pub struct Process {
@@ -72,6 +105,15 @@ impl Process {
             Ok(is_locked(&file)?.then_some(Self { pid, handle }))
         };
         find_process().with_context(|| format!("cannot find the process of {}", pid_path.display()))
+    }
+
+    /// Returns the node of the cluster at `root` whose pid file was at `pid_path`, before it was
+    /// deleted, moved or replaced.
+    pub fn find_without_pid_file(root: &Path, pid_path: &Path) -> Option<Self> {
+        let key = create_node_key(root, pid_path)?;
+        let pid = *NODE_PIDS.get(&key)?;
+        let handle = pidfd_open(pid, PidfdFlags::empty()).ok()?;
+        (read_node_key(pid)? == key).then_some(Self { pid, handle })
     }
 
     pub fn get_pid(&self) -> u32 {

@@ -56,6 +56,9 @@ impl ClusterDirectory {
             .mode(0o700)
             .create(&self.root)
             .map_err(|error| ConfigError::from_io(&self.root, error))?;
+        if !self.get_manifest_path().exists() && matches!(self.find_manifest(), Ok(None)) {
+            self.remove_foreign_markers(manifest.cluster_id)?;
+        }
         if manifest.tls && !self.get_tls_directory().exists() {
             tls::generate_certificates(&self.get_tls_directory(), &manifest.list_hosts())?;
         }
@@ -66,12 +69,10 @@ impl ClusterDirectory {
     /// is stored here. If `cluster.json` is lost, a node's copy takes its place.
     pub fn find_manifest(&self) -> Result<Option<Manifest>, ConfigError> {
         let entries = fs::read_dir(self.root.join("nodes")).into_iter().flatten();
-        let is_used =
-            |path: &PathBuf| fs::read_dir(path).is_ok_and(|mut files| files.next().is_some());
         let mut node_paths = entries
             .flatten()
             .map(|entry| entry.path())
-            .filter(is_used)
+            .filter(|path| has_entries(path))
             .peekable();
         let mut manifest = if self.get_manifest_path().exists() {
             self.load_manifest()?
@@ -142,6 +143,10 @@ impl ClusterDirectory {
         }
         write_file_atomically(&self.get_manifest_path(), &bytes, 0o600)
     }
+}
+
+pub(super) fn has_entries(directory: &Path) -> bool {
+    fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some())
 }
 
 /// Replaces the file at `path` and syncs it, so that a power loss leaves the old or the new one.

@@ -79,6 +79,7 @@ impl DiskHistory {
         is_replicated: bool,
     ) -> Result<Self, ConfigError> {
         let cluster_id = manifest.cluster_id;
+        directory.verify_owner(&node.name, cluster_id)?;
         let load_marker = |name: &str| {
             let marker = directory.load_storage_marker(name)?;
             Ok(marker.filter(|marker| marker.cluster_id == cluster_id))

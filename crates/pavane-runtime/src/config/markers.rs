@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::directory::has_entries;
 use super::{ClusterDirectory, ClusterId, ConfigError, write_file_atomically};
 
 const FORMAT_VERSION: u32 = 1;
@@ -54,6 +55,46 @@ impl ClusterDirectory {
     /// Reads the storage marker of the node called `name`.
     pub fn load_storage_marker(&self, name: &str) -> Result<Option<StorageMarker>, ConfigError> {
         load_marker(&self.get_storage_marker_path(name))
+    }
+
+    /// Lists the path and cluster of each readable storage marker.
+    fn list_storage_markers(&self) -> impl Iterator<Item = (PathBuf, ClusterId)> {
+        let entries = fs::read_dir(self.get_root().join("markers"));
+        entries.into_iter().flatten().flatten().filter_map(|entry| {
+            let marker: StorageMarker = load_marker(&entry.path()).ok()??;
+            Some((entry.path(), marker.cluster_id))
+        })
+    }
+
+    /// Verifies that the node called `name` has files, which name their cluster, or that it may assign
+    /// its empty directory to `cluster_id`. It may not if only another cluster has stored data here.
+    pub(super) fn verify_owner(
+        &self,
+        name: &str,
+        cluster_id: ClusterId,
+    ) -> Result<(), ConfigError> {
+        if has_entries(&self.get_node_directory(name))
+            || self.list_storage_markers().any(|(_, id)| id == cluster_id)
+        {
+            return Ok(());
+        }
+        self.list_storage_markers().next().map_or(Ok(()), |(_, stored_id)| {
+            let message = format!(
+                "the file describes cluster {cluster_id}, but this data directory belongs to cluster {stored_id}, \
+                 so node `{name}` does not start. Put that cluster's cluster.json back, or delete nodes/ and \
+                 markers/ to discard that cluster"
+            );
+            Err(ConfigError::from_message(&self.get_manifest_path(), message))
+        })
+    }
+
+    /// Deletes the storage markers of other clusters than `cluster_id`.
+    pub(super) fn remove_foreign_markers(&self, cluster_id: ClusterId) -> Result<(), ConfigError> {
+        self.list_storage_markers()
+            .filter(|&(_, id)| id != cluster_id)
+            .try_for_each(|(path, _)| {
+                fs::remove_file(&path).map_err(|error| ConfigError::from_io(&path, error))
+            })
     }
 
     /// Durably replaces the storage marker of the node called `name`.

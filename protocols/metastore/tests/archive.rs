@@ -132,7 +132,7 @@ impl Cluster {
         );
         self.simulation
             .get_node(GATEWAY)
-            .handle_leader_change(Member::from_group(node_index / 3));
+            .handle_leader_change(Member::from_group(node_index / 3), &[]);
     }
 
     fn read_page(&mut self, from: u64) -> Result<metastore::LogResponse, Refusal> {

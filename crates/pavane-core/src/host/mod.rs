@@ -9,6 +9,7 @@ mod delivery;
 mod entry;
 mod flow;
 mod keepalive;
+mod leader_change;
 mod outputs;
 mod responders;
 mod schedule;

@@ -4,7 +4,9 @@ use super::Node;
 use crate::codec::{read_slice, write_slice};
 use crate::host::Host;
 use crate::storage::refuse_unknown_name;
-use crate::{BatchCounts, BatchSchedule, Disk, FrameStatus, Member, Suspensions, encode_into};
+use crate::{
+    BatchCounts, BatchSchedule, Disk, FrameStatus, Header, Member, Suspensions, encode_into,
+};
 use std::{io, rc::Rc, time::Duration};
 
 /// The rounds of one `run_ready`. The bound returns control to the runtime while work remains.
@@ -170,11 +172,12 @@ impl Node {
     }
 
     /// Announces that `group` has a new leader. Messages to the old one may be lost, so the frames
-    /// that wait for an answer from it time out at once.
-    pub fn handle_leader_change(&mut self, group: Member) {
+    /// that wait for an answer from it time out at once, unless their request is among
+    /// `delivered_headers`, the messages that went to the new one.
+    pub fn handle_leader_change(&mut self, group: Member, delivered_headers: &[Header]) {
         for host_index in 0..self.count_active_hosts() {
             self.run_input(host_index, |host, surroundings| {
-                host.expire_timeouts_for(group, surroundings.environment.now)
+                host.expire_lost_requests(group, delivered_headers, surroundings.environment.now)
             });
         }
     }

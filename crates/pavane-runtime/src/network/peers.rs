@@ -20,6 +20,9 @@ use crate::wire::{Packet, PeerPair, encode_handshake, encode_packet};
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// The time after which an unanswered attempt gets a second socket, and that one a replacement. The kernel
+/// repeats a lost SYN only after a second. The first socket stays open, so any round trip suffices.
+const HEDGE_INTERVAL: Duration = Duration::from_millis(100);
 /// For this long after the node starts, the backlog of a peer that has never been connected
 /// survives failed attempts, so that the order in which a cluster starts loses no message.
 const STARTUP_PERIOD: Duration = Duration::from_secs(30);
@@ -41,6 +44,8 @@ struct Peer {
     retry_interval: Duration,
     /// The addresses that the current attempt has yet to try, last first.
     untried_addresses: Vec<SocketAddr>,
+    /// The sockets that are connecting to the current address, oldest first.
+    connecting_ids: Vec<ConnectionId>,
 }
 
 type Resolution = (usize, io::Result<Vec<SocketAddr>>);
@@ -57,6 +62,10 @@ pub(crate) struct Peers {
     peers: HashMap<usize, Peer>,
     /// The scheduled connection attempts.
     attempts: Vec<(Duration, usize)>,
+    /// For each peer with `connecting_ids`, the time and address of its next socket.
+    hedges: Vec<(Duration, usize, SocketAddr)>,
+    /// The connecting sockets that [`Self::connect_peers`] closes.
+    abandoned_ids: Vec<ConnectionId>,
     resolutions: (mpsc::Sender<Resolution>, mpsc::Receiver<Resolution>),
     waker: Waker,
     /// The peers that may have lost packets since the last call of [`Self::take_failed_peer`].
@@ -87,6 +96,8 @@ impl Peers {
                 .max_queue_bytes,
             peers: HashMap::default(),
             attempts: Vec::new(),
+            hedges: Vec::new(),
+            abandoned_ids: Vec::new(),
             resolutions: mpsc::channel(),
             waker,
             failed_peers: Vec::new(),
@@ -178,6 +189,7 @@ impl Peers {
         self.attempts
             .iter()
             .map(|attempt| attempt.0)
+            .chain(self.hedges.iter().map(|hedge| hedge.0))
             .chain(immediate)
             .min()
     }
@@ -202,6 +214,16 @@ impl Peers {
             } else if let Err(error) = self.spawn_resolver(index) {
                 self.handle_failed_attempt(index, &error, now);
             }
+        }
+        for (_, index, address) in
+            Vec::from_iter(self.hedges.extract_if(.., |hedge| hedge.0 <= now))
+        {
+            let peer = self.peers.entry(index).or_default();
+            self.abandoned_ids.extend(peer.connecting_ids.drain(1..));
+            self.open_connection(connections, index, address, now);
+        }
+        for id in self.abandoned_ids.drain(..) {
+            connections.close_connection(id, None);
         }
         while let Ok((index, result)) = self.resolutions.1.try_recv() {
             match result {
@@ -252,9 +274,29 @@ impl Peers {
                 connections.add_connection(stream, session, Protocol::Connecting(index))
             });
         match result {
-            Ok(id) => connections.set_write_timeout(id, WRITE_TIMEOUT),
-            Err(error) => self.handle_failed_attempt(index, &error, now),
+            Ok(id) => {
+                connections.set_write_timeout(id, WRITE_TIMEOUT);
+                self.peers.entry(index).or_default().connecting_ids.push(id);
+                self.hedges.push((now + HEDGE_INTERVAL, index, address));
+            }
+            Err(error) => {
+                self.end_connecting(index, None);
+                self.handle_failed_attempt(index, &error, now);
+            }
         }
+    }
+
+    /// Abandons the sockets that are connecting to the node `index`, except `kept_id`.
+    fn end_connecting(&mut self, index: usize, kept_id: Option<ConnectionId>) {
+        self.hedges.retain(|hedge| hedge.1 != index);
+        let ids = self
+            .peers
+            .entry(index)
+            .or_default()
+            .connecting_ids
+            .drain(..);
+        self.abandoned_ids
+            .extend(ids.filter(|&id| Some(id) != kept_id));
     }
 
     /// Continues after the poller has reported the connection `id`, which this node opened.
@@ -264,6 +306,9 @@ impl Peers {
         id: ConnectionId,
         index: usize,
     ) {
+        if self.abandoned_ids.contains(&id) {
+            return connections.close_connection(id, None);
+        }
         let Some(channel) = connections.prepare_output(id) else {
             return;
         };
@@ -288,6 +333,7 @@ impl Peers {
         peer.is_connecting = false;
         peer.untried_addresses.clear();
         peer.outgoing = Some(id);
+        self.end_connecting(index, Some(id));
         self.establish_connection(connections, id, index);
     }
 
@@ -326,7 +372,12 @@ impl Peers {
             .error
             .unwrap_or_else(|| io::Error::other("closed by the peer"));
         match closure.protocol {
-            Protocol::Connecting(index) => self.handle_failed_attempt(index, &error, now),
+            Protocol::Connecting(index)
+                if self.peers[&index].connecting_ids.contains(&closure.id) =>
+            {
+                self.end_connecting(index, None);
+                self.handle_failed_attempt(index, &error, now);
+            }
             Protocol::Peer(index) => {
                 let peer = self.peers.entry(index).or_default();
                 let is_rejected = error.kind() == io::ErrorKind::InvalidData;
@@ -381,7 +432,7 @@ pub(crate) fn resolve_addresses(address: &str) -> io::Result<Vec<SocketAddr>> {
 
 #[cfg(test)]
 mod tests {
-    use std::net::TcpListener;
+    use std::net::{IpAddr, Ipv4Addr, TcpListener};
     use std::time::Instant;
 
     use socket2::{Domain, Socket, Type};
@@ -390,48 +441,90 @@ mod tests {
     use crate::config::{ClusterDirectory, Settings, Topology};
     use crate::network::Share;
 
-    #[test]
-    fn backlog_reaches_the_second_address_of_a_host() {
+    const ANY_PORT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+
+    /// Returns the peers of a node that has a packet for node 1, whose host has `addresses`.
+    fn begin_attempt(addresses: Vec<SocketAddr>) -> (Peers, Connections) {
         let directory = tempfile::tempdir().unwrap();
         let topology =
             Topology::parse("[[group]]\nkind = 'a'\ncount = 2", "a.toml".as_ref()).unwrap();
         let manifest = ClusterDirectory::new(directory.path())
             .apply_topology(&topology)
             .unwrap();
-        let (any_port, waker) = (SocketAddr::from(([127, 0, 0, 1], 0)), Waker::new().unwrap());
+        let waker = Waker::new().unwrap();
         let share = Share::new(&manifest, &manifest.nodes[0], 1);
         let mut connections =
-            Connections::listen(any_port, None, waker.clone(), &Settings::default(), share)
+            Connections::listen(ANY_PORT, None, waker.clone(), &Settings::default(), share)
                 .unwrap();
         let mut peers = Peers::new(&manifest, 0, 0..1, None, waker);
-
-        let refusing = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-        refusing.bind(&any_port.into()).unwrap();
-        let listener = TcpListener::bind(any_port).unwrap();
-        let addresses = vec![
-            refusing.local_addr().unwrap().as_socket().unwrap(),
-            listener.local_addr().unwrap(),
-        ];
         peers.send_packet(&mut connections, 1, &Packet::Probe, &[]);
         peers.attempts.clear();
         peers.resolutions.0.send((1, Ok(addresses))).unwrap();
+        (peers, connections)
+    }
 
+    fn bind_socket() -> (Socket, SocketAddr) {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&ANY_PORT.into()).unwrap();
+        let address = socket.local_addr().unwrap().as_socket().unwrap();
+        (socket, address)
+    }
+
+    fn run_turn(peers: &mut Peers, connections: &mut Connections, elapsed: Duration) {
+        let now = 2 * STARTUP_PERIOD + elapsed;
+        connections.handle_events(now);
+        while let Some((id, _)) = connections.take_readable(false) {
+            peers.complete_connect(connections, id, 1);
+        }
+        while let Some(closure) = connections.take_closure() {
+            peers.handle_closure(closure, now);
+        }
+        assert_eq!(peers.take_failed_peer(), None);
+        peers.connect_peers(connections, now);
+        connections
+            .wait_for_events(now, Some(now + MIN_RETRY_INTERVAL), None)
+            .unwrap();
+    }
+
+    #[test]
+    fn backlog_reaches_the_second_address_of_a_host() {
+        let (_refusing, refusing_address) = bind_socket();
+        let listener = TcpListener::bind(ANY_PORT).unwrap();
+        let (mut peers, mut connections) =
+            begin_attempt(vec![refusing_address, listener.local_addr().unwrap()]);
         let start_time = Instant::now();
         while peers.peers[&1].outgoing.is_none() {
-            let now = 2 * STARTUP_PERIOD + start_time.elapsed();
-            peers.connect_peers(&mut connections, now);
-            connections
-                .wait_for_events(now, Some(now + MIN_RETRY_INTERVAL), None)
-                .unwrap();
-            connections.handle_events(now);
-            while let Some((id, _)) = connections.take_readable(false) {
-                peers.complete_connect(&mut connections, id, 1);
-            }
-            while let Some(closure) = connections.take_closure() {
-                peers.handle_closure(closure, now);
-            }
-            assert_eq!(peers.take_failed_peer(), None);
+            run_turn(&mut peers, &mut connections, start_time.elapsed());
         }
         listener.accept().unwrap();
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn new_socket_connects_after_a_partition_and_the_others_close() {
+        const BPF_RETURN_CONSTANT: u16 = 0x06;
+        let (listener, address) = bind_socket();
+        let drop_all = socket2::SockFilter::new(BPF_RETURN_CONSTANT, 0, 0, 0);
+        listener.attach_filter(&[drop_all]).unwrap();
+        listener.listen(8).unwrap();
+        let (mut peers, mut connections) = begin_attempt(vec![address]);
+        let mut newest_ids = Vec::new();
+        for turn_index in 0..5 {
+            run_turn(&mut peers, &mut connections, turn_index * HEDGE_INTERVAL);
+            newest_ids.extend(peers.peers[&1].connecting_ids.last().copied());
+        }
+        newest_ids.dedup();
+        assert_eq!(
+            peers.peers[&1].connecting_ids,
+            [newest_ids[0], newest_ids[3]]
+        );
+        listener.detach_filter().unwrap();
+        while peers.peers[&1].outgoing.is_none() {
+            run_turn(&mut peers, &mut connections, 5 * HEDGE_INTERVAL);
+        }
+        assert_eq!(
+            (connections.get_count(), peers.get_next_deadline()),
+            (1, None)
+        );
     }
 }

@@ -136,9 +136,12 @@ impl Server {
                     node_index,
                     message,
                 } => self.send_to_node(node_index, message),
-                RouterOutput::LeaderChange { group_index } => self
+                RouterOutput::LeaderChange {
+                    group_index,
+                    delivered_headers,
+                } => self
                     .node
-                    .handle_leader_change(Member::from_group(group_index)),
+                    .handle_leader_change(Member::from_group(group_index), &delivered_headers),
             }
         }
     }
@@ -162,14 +165,19 @@ impl Server {
     ) -> Result<(), WireError> {
         match packet {
             Packet::Message(header) => self.deliver_message(source, Message { header, payload }),
-            Packet::Probe => self.announce_leadership(source),
+            Packet::Probe => {
+                self.announce_leadership(source);
+                if self.leadership.is_none() {
+                    self.send_packet(source, Packet::NotLeader, Bytes::new());
+                }
+            }
             Packet::Leader { term } => {
                 let group_index = self.membership.get_group_index(source);
                 let nodes = &self.membership.list_groups()[group_index].nodes;
                 self.router
                     .handle_leader(group_index, nodes, source, term, self.now);
             }
-            Packet::NotLeader => self.router.handle_failure(
+            Packet::NotLeader => self.router.handle_not_leader(
                 self.membership.get_group_index(source),
                 source,
                 self.now,
@@ -181,7 +189,7 @@ impl Server {
                 {
                     return Err(WireError::Unexpected);
                 }
-                self.router.handle_failure(group_index, source, self.now);
+                self.router.remove_hint(group_index, source, self.now);
                 self.send_message(Message { header, payload });
             }
             Packet::NextBatch(announcement) => self.handle_announcement(source, announcement),

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use pavane_core::Message;
+use pavane_core::{Header, Message};
 
 /// The longest time for which messages wait for a leader, and for which a group is probed after
 /// the last message to it.
@@ -24,7 +24,11 @@ pub(super) enum RouterOutput {
     /// Send a message that was held.
     Send { node_index: usize, message: Message },
     /// Earlier messages to this group may be lost, and a retry can now reach its leader.
-    LeaderChange { group_index: usize },
+    /// Those with `delivered_headers` went to that leader, and need no retry.
+    LeaderChange {
+        group_index: usize,
+        delivered_headers: Vec<Header>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,12 +37,29 @@ struct Leader {
     term: u64,
 }
 
+/// A former leader says twice that it does not lead: when it resigns, and in answer to the next probe.
+/// That answer follows the last message that it returns.
+const NOTICE_COUNT: u8 = 2;
+
+/// A node that may still return messages.
+#[derive(Clone, Copy)]
+struct FormerLeader {
+    node_index: usize,
+    notice_count: u8,
+    deadline: Duration,
+}
+
 #[derive(Default)]
 struct Route {
     nodes: Range<usize>,
     hint: Option<Leader>,
     /// Whether messages were sent to a hint, so that a new hint means that some may be lost.
     has_sent: bool,
+    former_leader: Option<FormerLeader>,
+    /// The messages to the new hint, until the change of leader is reported.
+    delivered_headers: Option<Vec<Header>>,
+    /// Whether the hint has not been heard from since a probe.
+    is_silent: bool,
     last_use_time: Duration,
     /// When the group is probed, unless its leader is heard from first.
     probe_time: Option<Duration>,
@@ -47,6 +68,39 @@ struct Route {
 }
 
 impl Route {
+    fn record_delivery(&mut self, message: &Message) {
+        self.has_sent = true;
+        if let Some(headers) = &mut self.delivered_headers {
+            headers.push(message.header.clone());
+        }
+    }
+
+    fn await_returns(
+        &mut self,
+        node_index: usize,
+        next_deadline: &mut Option<Duration>,
+        time: Duration,
+    ) {
+        self.former_leader = Some(FormerLeader {
+            node_index,
+            notice_count: 0,
+            deadline: time,
+        });
+        add_deadline(next_deadline, time);
+    }
+
+    /// The change waits for the returned messages. One that follows its own retry, or the abort of its
+    /// transaction, would take locks that only a timeout releases.
+    fn take_leader_change(&mut self, group_index: usize) -> Option<RouterOutput> {
+        let delivered_headers = self
+            .delivered_headers
+            .take_if(|_| self.former_leader.is_none())?;
+        Some(RouterOutput::LeaderChange {
+            group_index,
+            delivered_headers,
+        })
+    }
+
     fn drop_held_messages(&mut self, now: Duration) {
         while let Some((_, message)) = self.held.pop_front_if(|held| now >= held.0 + HOLD_TIMEOUT) {
             self.held_bytes -= get_held_bytes(&message);
@@ -67,13 +121,17 @@ fn get_held_bytes(message: &Message) -> usize {
 pub(super) struct Router {
     probe_timeout: Duration,
     routes: HashMap<usize, Route>,
-    /// No `probe_time` is earlier.
+    /// No deadline of a route is earlier.
     next_deadline: Option<Duration>,
     outputs: VecDeque<RouterOutput>,
 }
 
 fn schedule_probe(route: &mut Route, next_deadline: &mut Option<Duration>, time: Duration) {
     route.probe_time = Some(time);
+    add_deadline(next_deadline, time);
+}
+
+fn add_deadline(next_deadline: &mut Option<Duration>, time: Duration) {
     *next_deadline = Some(next_deadline.map_or(time, |deadline| deadline.min(time)));
 }
 
@@ -118,7 +176,7 @@ impl Router {
             schedule_probe(route, &mut self.next_deadline, now + delay);
         }
         if let Some(leader) = route.hint {
-            route.has_sent = true;
+            route.record_delivery(&message);
             return Some((leader.node_index, message));
         }
         route.held_bytes += get_held_bytes(&message);
@@ -134,7 +192,7 @@ impl Router {
                 .hint
                 .is_some_and(|leader| leader.node_index == node_index)
         {
-            route.probe_time = None;
+            (route.probe_time, route.is_silent) = (None, false);
         }
     }
 
@@ -158,36 +216,80 @@ impl Router {
             return;
         }
         route.probe_time = None;
+        // This announcement may have overtaken the resignation of a leader that is alive.
+        if !std::mem::take(&mut route.is_silent)
+            && let Some(Leader { node_index, .. }) =
+                route.hint.filter(|hint| hint.node_index != node_index)
+        {
+            route.await_returns(
+                node_index,
+                &mut self.next_deadline,
+                now + self.probe_timeout,
+            );
+            self.outputs.push_back(RouterOutput::Probe { node_index });
+        }
         let leader = Some(Leader { node_index, term });
         if std::mem::replace(&mut route.hint, leader) != leader
             && std::mem::take(&mut route.has_sent)
         {
-            self.outputs
-                .push_back(RouterOutput::LeaderChange { group_index });
+            route.delivered_headers = Some(Vec::new());
         }
         route.drop_held_messages(now);
         if !route.held.is_empty() {
-            route.has_sent = true;
             route.held_bytes = 0;
-            let held = std::mem::take(&mut route.held).into_iter();
-            self.outputs
-                .extend(held.map(|(_, message)| RouterOutput::Send {
+            for (_, message) in std::mem::take(&mut route.held) {
+                route.record_delivery(&message);
+                self.outputs.push_back(RouterOutput::Send {
                     node_index,
                     message,
-                }));
+                });
+            }
             schedule_probe(route, &mut self.next_deadline, now + self.probe_timeout);
+        }
+        self.outputs.extend(route.take_leader_change(group_index));
+    }
+
+    /// Records that the connection to `node_index` failed.
+    pub fn handle_failure(&mut self, group_index: usize, node_index: usize, now: Duration) {
+        self.remove_hint(group_index, node_index, now);
+        self.count_notices(group_index, node_index, NOTICE_COUNT);
+    }
+
+    /// Records that `node_index` has stopped leading, or has answered a probe as a follower.
+    pub fn handle_not_leader(&mut self, group_index: usize, node_index: usize, now: Duration) {
+        self.remove_hint(group_index, node_index, now);
+        self.count_notices(group_index, node_index, 1);
+    }
+
+    fn count_notices(&mut self, group_index: usize, node_index: usize, count: u8) {
+        if let Some(route) = self.routes.get_mut(&group_index)
+            && let Some(former) = &mut route.former_leader
+            && former.node_index == node_index
+        {
+            former.notice_count += count;
+            route
+                .former_leader
+                .take_if(|former| former.notice_count >= NOTICE_COUNT);
+            self.outputs.extend(route.take_leader_change(group_index));
         }
     }
 
-    /// Records that `node_index` is not the group's leader, or that its connection failed.
-    pub fn handle_failure(&mut self, group_index: usize, node_index: usize, now: Duration) {
+    /// Records that `node_index` is not the group's leader.
+    pub fn remove_hint(&mut self, group_index: usize, node_index: usize, now: Duration) {
         if let Some(route) = self.routes.get_mut(&group_index)
             && route
                 .hint
                 .take_if(|leader| leader.node_index == node_index)
                 .is_some()
         {
+            route.await_returns(
+                node_index,
+                &mut self.next_deadline,
+                now + self.probe_timeout,
+            );
             schedule_probe(route, &mut self.next_deadline, now);
+            // A successor that is announced in the same turn would cancel the probe.
+            self.handle_time(now);
         }
     }
 
@@ -196,8 +298,11 @@ impl Router {
         if self.next_deadline.is_none_or(|deadline| now < deadline) {
             return;
         }
-        for route in self.routes.values_mut() {
+        for (&group_index, route) in &mut self.routes {
+            route.former_leader.take_if(|former| former.deadline <= now);
+            self.outputs.extend(route.take_leader_change(group_index));
             if route.probe_time.take_if(|time| *time <= now).is_some() {
+                route.is_silent = true;
                 route.drop_held_messages(now);
                 if now < route.last_use_time + HOLD_TIMEOUT
                     && (route.has_sent || !route.held.is_empty())
@@ -215,7 +320,13 @@ impl Router {
         self.next_deadline = self
             .routes
             .values()
-            .filter_map(|route| route.probe_time)
+            .flat_map(|route| {
+                [
+                    route.probe_time,
+                    route.former_leader.map(|former| former.deadline),
+                ]
+            })
+            .flatten()
             .min();
     }
 }
@@ -254,6 +365,16 @@ mod tests {
         Message {
             header,
             payload: vec![0; payload_bytes].into(),
+        }
+    }
+
+    fn create_change(delivered_points: &[u16]) -> RouterOutput {
+        let headers = delivered_points
+            .iter()
+            .map(|&point| create_message(point, 0).header);
+        LeaderChange {
+            group_index: GROUP,
+            delivered_headers: headers.collect(),
         }
     }
 
@@ -336,10 +457,7 @@ mod tests {
         assert_eq!(fixture.advance_time(100), PROBES);
         assert_eq!(fixture.announce_leader(4, 4), []);
         assert_eq!(fixture.send_message(1, 0), Some(3));
-        assert_eq!(
-            fixture.announce_leader(5, 6),
-            [LeaderChange { group_index: GROUP }]
-        );
+        assert_eq!(fixture.announce_leader(5, 6), [create_change(&[])]);
         assert_eq!(fixture.announce_leader(3, 5), []);
         assert_eq!(fixture.send_message(2, 0), Some(5));
     }
@@ -352,10 +470,48 @@ mod tests {
         fixture.router.handle_failure(GROUP, 3, fixture.now);
         assert_eq!(fixture.advance_time(0), PROBES);
         // The same leader again: its connection broke, so messages may be lost.
-        assert_eq!(
-            fixture.announce_leader(3, 5),
-            [LeaderChange { group_index: GROUP }]
-        );
+        assert_eq!(fixture.announce_leader(3, 5), [create_change(&[])]);
+    }
+
+    #[test]
+    fn transfer_is_reported_after_the_last_returned_message() {
+        for is_probe_answered in [true, false] {
+            let mut fixture = Fixture::with_leader();
+            fixture.router.handle_not_leader(GROUP, 3, fixture.now);
+            assert_eq!(fixture.advance_time(0), PROBES);
+            assert_eq!(fixture.send_message(1, 0), None);
+            let message = create_message(1, 0);
+            assert_eq!(
+                fixture.announce_leader(4, 6),
+                [Send {
+                    node_index: 4,
+                    message
+                }]
+            );
+            // The former leader returns the first message only now.
+            fixture.router.remove_hint(GROUP, 3, fixture.now);
+            assert_eq!(fixture.send_message(0, 0), Some(4));
+            fixture.router.handle_not_leader(GROUP, 5, fixture.now);
+            fixture.router.handle_role_message(GROUP, 4);
+            assert_eq!(fixture.advance_time(99), []);
+            if is_probe_answered {
+                fixture.router.handle_not_leader(GROUP, 3, fixture.now);
+            }
+            assert_eq!(
+                fixture.advance_time(u64::from(!is_probe_answered)),
+                [create_change(&[1, 0])]
+            );
+        }
+    }
+
+    #[test]
+    fn announcement_that_overtakes_a_resignation_also_waits_for_the_former_leader() {
+        let mut fixture = Fixture::with_leader();
+        assert_eq!(fixture.announce_leader(4, 6), [Probe { node_index: 3 }]);
+        fixture.router.handle_not_leader(GROUP, 3, fixture.now);
+        assert_eq!(fixture.advance_time(1), []);
+        fixture.router.handle_not_leader(GROUP, 3, fixture.now);
+        assert_eq!(fixture.advance_time(1), [create_change(&[])]);
     }
 
     #[test]

@@ -4,6 +4,7 @@
 mod catch_up;
 mod cluster;
 mod faults;
+mod leader_change;
 mod transfer;
 
 use cluster::Cluster;

@@ -42,8 +42,6 @@ const MAX_ROUND_COUNT: usize = 16;
 /// The time for which a graceful stop waits for client requests, which may depend on nodes that
 /// have already stopped.
 const REQUEST_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
-/// The time for which a graceful stop waits for the log to move the replicated role to another node.
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time for which the node runs after that, so that its peers read its last outputs.
 const TRANSFER_LINGER: Duration = Duration::from_millis(100);
 /// A longer turn or sync is logged, because it can cause an election.
@@ -283,9 +281,7 @@ impl Server {
             Duration::ZERO
         };
         let transfer_deadline = match self.transferable_time {
-            _ if self.node.can_transfer_role() => {
-                stop_time + self.settings.drain_timeout.min(TRANSFER_TIMEOUT)
-            }
+            _ if self.node.can_transfer_role() => stop_time + self.settings.drain_timeout,
             Some(time) => time + TRANSFER_LINGER,
             None => Duration::ZERO,
         };

@@ -51,7 +51,7 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    fn count_bytes(append: &Append) -> usize {
+    pub(super) fn count_bytes(append: &Append) -> usize {
         append
             .entries
             .iter()

@@ -1,6 +1,6 @@
 //! Storing the leader's entries and applying the committed ones.
 
-use super::catch_up::count_groups;
+use super::catch_up::{Backlog, count_groups};
 use crate::Replica;
 use crate::messages::{Append, Generations, get_entry_bytes};
 use pavane::prelude::*;
@@ -13,6 +13,10 @@ const MAX_CANDIDATE_UNAPPLIED_COUNT: u64 = 256;
 /// each application has a fixed cost (journal/shard-cost.md).
 const APPLY_BATCH_COUNT: u64 = 16;
 const APPLY_BATCH_BYTES: usize = 128 << 10;
+
+/// An append advances a rebuild by this multiple of its own size. One turn may read many appends, so a
+/// fixed size for each would block the node.
+const REBUILD_RATE_FACTOR: usize = 4;
 
 /// The old entries that one step passes to the replicated role.
 const SUPPLY_BYTES: usize = 256 << 10;
@@ -45,8 +49,11 @@ impl Replica {
             return None;
         }
         let is_idle = append.entries.is_empty();
+        let byte_count = Backlog::count_bytes(&append);
         self.store_append(append, context);
-        if is_idle || !self.can_defer_entries(context) || self.has_full_batch(context) {
+        if !is_idle && self.is_rebuilding(context) {
+            self.apply_entry_bytes(REBUILD_RATE_FACTOR * byte_count, context);
+        } else if is_idle || !self.can_defer_entries(context) || self.has_full_batch(context) {
             self.apply_entries(context);
         }
         self.is_voting().then_some(())
@@ -113,6 +120,10 @@ impl Replica {
             true => self.apply_bytes,
             false => self.apply_bytes / count_groups(context).isqrt(),
         };
+        self.apply_entry_bytes(byte_limit, context);
+    }
+
+    fn apply_entry_bytes(&mut self, byte_limit: usize, context: &mut Context) {
         let mut byte_count = 0;
         while self.has_unapplied_entries(context) && byte_count <= byte_limit {
             // A running role has applied all that its own leader committed, so this entry is a

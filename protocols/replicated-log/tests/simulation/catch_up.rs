@@ -110,3 +110,22 @@ fn stopping_leader_makes_its_restarted_followers_rebuild_at_once() {
     println!("a rebuilt successor after {elapsed:?}, no leader for {downtime:?}");
     assert!(elapsed <= 200 * TICK && downtime <= 20 * TICK);
 }
+
+#[test]
+fn queued_appends_advance_a_rebuild_by_a_multiple_of_their_size() {
+    let mut cluster = start_group();
+    (0..100).for_each(|_| _ = run_period(&mut cluster, 0, 1_000));
+    cluster.restart_node(1);
+    run_period(&mut cluster, 0, 1_000);
+    let get_applied_index =
+        |cluster: &mut Cluster| cluster.get_node(1).get_port().unwrap().get_applied_index();
+    let applied_index = get_applied_index(&mut cluster);
+    cluster.machines[1].is_paused = true;
+    let [leader_index, follower_index, _] = run_period(&mut cluster, 0, 1_000);
+    cluster.machines[1].is_paused = false;
+    cluster.run_tick();
+    let multiple =
+        (get_applied_index(&mut cluster) - applied_index) / (leader_index - follower_index);
+    // Entries differ in size, since some hold parts of a checkpoint. A whole slice has about 30.
+    assert!((4..16).contains(&multiple), "{multiple}");
+}

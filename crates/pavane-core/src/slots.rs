@@ -92,6 +92,12 @@ impl<T> Slots<T> {
         values.filter_map(|(slot, value)| Some((slot, value.as_ref()?)))
     }
 
+    /// Like [`Self::iter`], mutably.
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (usize, &mut T)> {
+        let values = self.values.iter_mut().enumerate();
+        values.filter_map(|(slot, value)| Some((slot, value.as_mut()?)))
+    }
+
     /// Iterates over the values, mutably.
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
         self.values.iter_mut().flatten()

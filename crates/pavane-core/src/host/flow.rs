@@ -120,7 +120,7 @@ impl Host {
                 continue;
             }
             let (entry, waiters) = (&self.entries.slots[slot], &mut self.services.waiters);
-            self.next_timeout = self.next_timeout.min(entry.get_deadline());
+            self.deadlines.add_deadline(slot, entry.get_deadline());
             waiters.ready.push_back(slot);
             if entry.wait == Wait::Yield {
                 waiters.yielded.push(slot);

@@ -5,6 +5,7 @@ mod canonical;
 mod channels;
 mod children;
 mod collector;
+mod deadlines;
 mod delivery;
 mod entry;
 mod flow;
@@ -106,8 +107,7 @@ pub(crate) struct Host {
     tasks: VecDeque<step::Task>,
     held: outputs::HeldOutputs,
     decoded: canonical::DecodedState,
-    /// No timeout of a frame expires before this time.
-    next_timeout: Duration,
+    deadlines: deadlines::Deadlines,
     /// Frames are not scanned for expired timeouts before this time.
     next_scan: Duration,
 }
@@ -168,7 +168,7 @@ impl Host {
             tasks: VecDeque::new(),
             held: Default::default(),
             decoded: Default::default(),
-            next_timeout: Duration::MAX,
+            deadlines: Default::default(),
             next_scan: Duration::ZERO,
         }
     }

@@ -1,11 +1,12 @@
 //! The production scheduler: it runs, in one fixed order, the actions that the checker permutes.
 
+use super::entry::Entry;
 use super::{Host, Surroundings};
 use crate::{Member, Readiness, TriggerKind, Wait, Wake, prefetch_value};
 use std::time::Duration;
 
-/// The least time between two scans for expired timeouts, per frame. Most timeouts are cancelled,
-/// so a rare scan is cheaper than a priority queue; this keeps scans below a tenth of the time.
+/// The least time between two scans for expired timeouts, per scanned frame. It
+/// keeps scans below a tenth of the time.
 const SCAN_PAUSE_PER_FRAME: Duration = Duration::from_nanos(200);
 /// The number of expired keys of one timer field that start in one round.
 const TIMER_BATCH_SIZE: usize = 256;
@@ -95,15 +96,16 @@ impl Host {
 
     fn fire_expired_timeouts(&mut self, surroundings: &mut Surroundings) -> Duration {
         let now = surroundings.environment.now;
-        if now >= self.next_timeout.max(self.next_scan) {
-            self.next_scan = now + SCAN_PAUSE_PER_FRAME * self.entries.slots.len() as u32;
-            self.next_timeout = Duration::MAX;
+        if now >= self.deadlines.get_earliest().max(self.next_scan) {
+            self.next_scan = now;
             let mut expired_slots = Vec::new();
-            for (slot, entry) in self.entries.slots.iter() {
-                match entry.get_deadline() {
-                    deadline if deadline <= now => expired_slots.push((deadline, slot)),
-                    deadline => self.next_timeout = self.next_timeout.min(deadline),
+            for slot in self.deadlines.take_due_slots(now).into_iter().flatten() {
+                match self.entries.slots.get(slot).map(Entry::get_deadline) {
+                    Some(deadline) if deadline <= now => expired_slots.push((deadline, slot)),
+                    Some(deadline) => self.deadlines.add_deadline(slot, deadline),
+                    None => continue,
                 }
+                self.next_scan += SCAN_PAUSE_PER_FRAME;
             }
             expired_slots.sort_unstable();
             for (_, slot) in expired_slots {
@@ -126,7 +128,7 @@ impl Host {
                 }
             }
         }
-        self.next_timeout.max(self.next_scan)
+        self.deadlines.get_earliest().max(self.next_scan)
     }
 
     fn fire_due_triggers(&mut self, surroundings: &mut Surroundings) -> Duration {
@@ -174,7 +176,7 @@ impl Host {
     /// Expires the innermost timeout of each frame that waits for an answer from `group`.
     pub fn expire_timeouts_for(&mut self, group: Member, now: Duration) {
         self.services.channels.next_retransmission = Some(now);
-        for entry in self.entries.slots.values_mut() {
+        for (slot, entry) in self.entries.slots.iter_mut() {
             let is_awaiting = entry.awaited_groups.may_contain(group);
             if let Some(timeout) = entry
                 .timeouts
@@ -182,7 +184,7 @@ impl Host {
                 .filter(|_| is_awaiting && entry.wait == Wait::Message)
             {
                 timeout.deadline = now;
-                self.next_timeout = now;
+                self.deadlines.add_deadline(slot, now);
             }
         }
     }

@@ -420,7 +420,7 @@ impl Host {
         } else {
             Duration::MAX
         };
-        self.next_timeout = self.next_timeout.min(entry.get_deadline());
+        self.deadlines.add_deadline(slot, entry.get_deadline());
         if entry.wait == Wait::Yield {
             self.services.waiters.yielded.push(slot);
         }

@@ -138,7 +138,7 @@ impl Host {
     pub(super) fn add_suspect(&mut self, slot: usize, now: Duration) {
         let entry = &mut self.entries.slots[slot];
         entry.abandon_deadline = now.saturating_add(self.settings.abandon_timeout);
-        self.next_timeout = self.next_timeout.min(entry.abandon_deadline);
+        self.deadlines.add_deadline(slot, entry.abandon_deadline);
         self.collector.suspects.insert(entry.id);
     }
 

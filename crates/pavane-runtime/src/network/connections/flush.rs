@@ -28,18 +28,14 @@ impl Connections {
             self.next_peer_flush = self.now + interval;
         }
         self.complete_writes(false);
-        // A late response advances a flush, but not the following one, so the rate of writes stays.
-        let due_time = match self.has_late_response {
-            _ if is_unpaced => self.now,
-            true => self.next_client_flush.saturating_sub(interval),
-            false => self.next_client_flush,
+        let due_time = match is_unpaced {
+            true => self.now,
+            false => self.response_timing.get_due_time(interval),
         };
         self.writer.begin_flush(self.unflushed.len());
         if self.flush_paced_connections(false, due_time, ignore_pacing) {
-            self.next_client_flush =
-                self.next_client_flush.clamp(self.now, self.now + interval) + interval;
+            self.response_timing.record_flush(self.now, interval);
         }
-        self.has_late_response &= self.now < due_time;
         self.writer.submit_batch();
         if ignore_pacing {
             self.complete_writes(true);

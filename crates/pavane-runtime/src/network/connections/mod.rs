@@ -6,6 +6,7 @@
 
 mod flush;
 mod keepalive;
+mod lateness;
 mod limits;
 mod wait;
 mod writer;
@@ -23,6 +24,7 @@ use pavane_core::Watermark;
 use slab::Slab;
 use socket2::SockRef;
 
+use self::lateness::ResponseTiming;
 use self::limits::{Limits, Usage};
 use self::writer::Writer;
 use super::Waker;
@@ -137,8 +139,7 @@ pub(crate) struct Connections {
     /// When the first connection in `unflushed` that `schedules` does not hold is due.
     flush_deadline: Option<Duration>,
     pub writer: Writer,
-    /// Whether an unflushed response is among the slowest.
-    pub has_late_response: bool,
+    pub response_timing: ResponseTiming<ConnectionId>,
     pub surplus: SurplusReplicas,
     /// When the output that `surplus` holds is due.
     next_held_flush: Option<Duration>,
@@ -146,7 +147,6 @@ pub(crate) struct Connections {
     now: Duration,
     next_paced_read: Duration,
     next_peer_flush: Duration,
-    next_client_flush: Duration,
     pub call_counts: CallCounts,
     /// What responses to clients carry.
     pub watermark: Watermark,
@@ -194,13 +194,12 @@ impl Connections {
             is_leader: false,
             schedules: Schedules::default(),
             flush_deadline: None,
-            has_late_response: false,
+            response_timing: ResponseTiming::new(),
             surplus: SurplusReplicas::default(),
             next_held_flush: None,
             now: Duration::ZERO,
             next_paced_read: Duration::ZERO,
             next_peer_flush: Duration::ZERO,
-            next_client_flush: Duration::ZERO,
             watermark: Watermark::default(),
             call_counts: CallCounts::default(),
         })
@@ -248,6 +247,7 @@ impl Connections {
     /// Returns the next connection that may have input, and how long a client has been waiting for
     /// this read. The caller reads it once.
     pub fn take_readable(&mut self, prefer_client: bool) -> Option<(ConnectionId, Duration)> {
+        self.response_timing.current_peer = None;
         loop {
             let is_client_next = self.readable_peers.is_empty()
                 || (prefer_client && !self.readable_clients.is_empty());
@@ -262,6 +262,7 @@ impl Connections {
             connection.is_read_queued = false;
             self.call_counts.reads += 1;
             if !connection.is_urgent {
+                self.response_timing.current_peer = connection.is_peer().then_some(id);
                 self.pacer.record_call();
                 self.next_paced_read = self.now + self.pacer.get_read_interval();
             } else if let Protocol::Peer(node_index) = connection.protocol {

@@ -98,11 +98,24 @@ impl Connections {
             flags.set(PollFlags::OUT, connection.is_write_blocked);
             descriptors.push(PollFd::new(connection.channel.get_socket(), flags));
         }
+        let watched = (self.response_timing.get_watched_peer())
+            .filter(|_| !self.is_leader)
+            .and_then(|id| {
+                self.slots
+                    .get(id.key as usize)
+                    .filter(|slot| slot.generation == id.generation)
+            });
+        descriptors
+            .extend(watched.map(|slot| PollFd::new(slot.channel.get_socket(), PollFlags::IN)));
         wait_for_descriptors(&mut descriptors, timeout);
-        let events: SmallVec<[_; 16]> = descriptors
+        let mut events: SmallVec<[_; 16]> = descriptors
             .into_iter()
             .map(|descriptor| descriptor.revents())
             .collect();
+        if watched.is_some() && events.pop().is_some_and(|flags| !flags.is_empty()) {
+            self.response_timing.has_source_woken = true;
+            return false;
+        }
         let all_flags = PollFlags::from_iter(events.iter().copied());
         if all_flags != PollFlags::IN {
             return is_idle_turn && all_flags.is_empty();

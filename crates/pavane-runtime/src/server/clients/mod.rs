@@ -2,7 +2,6 @@
 
 mod admission;
 mod converter;
-mod lateness;
 mod routes;
 
 use std::time::Duration;
@@ -12,7 +11,6 @@ use pavane_core::{Refusal, RefusalKind, RequestInfo, Slots, prefetch_value};
 
 use self::admission::{Admission, Decision};
 use self::converter::{Conversion, Converter};
-use self::lateness::Lateness;
 use self::routes::{format_result, send_json_result};
 use super::Server;
 use super::metrics::ProcedureMetrics;
@@ -74,7 +72,6 @@ pub(super) struct Clients {
     /// Reused, so that shedding a request allocates nothing.
     shed_packet: Packet,
     converter: Converter,
-    lateness: Lateness,
     max_queue_bytes: usize,
 }
 
@@ -94,7 +91,6 @@ impl Clients {
             arrival_time: Duration::ZERO,
             is_saturated: false,
             converter: Converter::new(waker),
-            lateness: Lateness::default(),
             shed_packet: Packet::Refusal {
                 id: 0,
                 refusal: create_shed_refusal(),
@@ -184,7 +180,7 @@ impl Clients {
         let (client_index, request) = self.pending.remove(token as usize);
         self.pending_bytes -= request.byte_count;
         let latency = now - request.arrival_time;
-        connections.has_late_response |= self.lateness.record_latency(latency);
+        connections.response_timing.record_response(latency);
         let success = result.as_ref().ok().map(|payload| (latency, payload.len()));
         self.admission.complete_request(
             client_index,

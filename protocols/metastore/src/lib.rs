@@ -15,6 +15,7 @@ mod responses;
 mod routing;
 mod scan_page;
 mod scenarios;
+mod snapshots;
 mod storage_node;
 mod transactions;
 
@@ -41,6 +42,7 @@ use query_pacer::{Cost, QueryPacer, Ticket};
 use responses::{convert_lease_outcome, refuse_as_unavailable};
 use routing::{ReadRoute, Route, find_shard, plan_commit};
 use sequencer::{Snapshot, Transaction, Verdict};
+use snapshots::{Share, Snapshots};
 use std::collections::BTreeMap;
 use storage_node::{Instruction, Policy, Rotation, get_successor};
 use transactions::{RequestIds, Transactions};
@@ -76,6 +78,8 @@ choreography! {
         read_backlog: Backlog,
         /// The expensive queries that wait for their turn.
         query_pacer: QueryPacer,
+        /// The queries' fetches of the newest cut.
+        snapshots: Snapshots,
         /// What `query_snapshot` passes to its caller: a result would be encoded and decoded. `None` between steps.
         answers: Option<Answers>,
         /// The number of commits, and of reads, in progress at which further ones are refused.
@@ -85,6 +89,8 @@ choreography! {
         parameter page_limit: usize = 1024,
         /// The items of a scan's first pass. A scan that finds more waits for a second one.
         parameter first_pass_length: usize = 256,
+        /// While this many fetches of the newest cut run, further queries share the next one.
+        parameter fetch_limit: usize = 4,
         /// An expensive query that would wait longer for its turn is refused.
         parameter max_query_wait: Duration = Duration::from_secs(2),
     }
@@ -285,7 +291,7 @@ choreography! {
             if let Err(refusal) = gateway.(self.coordinator.subscriber.verify_health(|_| false, context)) {
                 return gateway.(Err(refusal));
             }
-            let fetched: Option<Snapshot> = call sequencer::fetch_snapshot() at gateway;
+            let fetched: Option<Snapshot> = call share_snapshot() at gateway;
             if gateway.(fetched.is_none()) {
                 gateway.{ failures.count_failure(); }
                 continue;
@@ -343,6 +349,27 @@ choreography! {
             }
         }
         return gateway.(Err(refuse_as_unavailable()));
+    }
+
+    /// Returns the end of the global log at some time after the call, or `None` after a timeout.
+    procedure share_snapshot() -> Option<Snapshot> at gateway: Gateway {
+        let mut fetch_id: Option<u64> = gateway.(None);
+        match gateway.(self.snapshots.join_fetch(self.fetch_limit)) {
+            None => {}
+            Some(Share::Fetch(id)) => {
+                gateway.{ fetch_id = Some(id); }
+                wait gateway.(self.snapshots.can_send(self.fetch_limit));
+            }
+            Some(Share::Wait(id)) => {
+                let awaited_id: u64 = gateway.(id);
+                wait gateway.(self.snapshots.has_result(awaited_id));
+                return gateway.(self.snapshots.take_result(awaited_id));
+            }
+        }
+        gateway.{ self.snapshots.begin_fetch(); }
+        let snapshot: Option<Snapshot> = call sequencer::fetch_snapshot() at gateway;
+        gateway.{ self.snapshots.end_fetch(fetch_id, &snapshot, context); }
+        return gateway.(snapshot);
     }
 
     /// Waits until an expensive query may start. Returns whether its snapshot has become old meanwhile.

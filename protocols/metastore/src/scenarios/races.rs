@@ -33,7 +33,10 @@ fn has_pending_state(node: &NodeView) -> Option<bool> {
     if let Some(gateway) = node.get_role::<Gateway>() {
         let has_verdicts = !gateway.coordinator.subscriber.verdicts.is_empty();
         return Some(
-            has_verdicts || !gateway.commit_backlog.is_empty() || !gateway.read_backlog.is_empty(),
+            has_verdicts
+                || !gateway.snapshots.is_empty()
+                || !gateway.commit_backlog.is_empty()
+                || !gateway.read_backlog.is_empty(),
         );
     }
     let shard = node.get_role::<Participant>()?;
@@ -132,6 +135,15 @@ pub fn list_scenarios() -> Vec<Scenario> {
                     })
                 },
             ),
+        // The last read may begin while a fetch that it could have shared is running.
+        require_responses(create_plain_store("shared-snapshot", 1, 1))
+            .set_parameter("fetch_limit", 1)
+            .add_request("gateway", create_read(&[]))
+            .add_request("gateway", create_read(&[]))
+            .add_client(create_client(
+                create_commit(1, &[], &[0]),
+                create_read(&[0, 0]),
+            )),
         create_filled_store("batch-of-reads", 1)
             .add_request("gateway", create_read(&[0]))
             .add_request(

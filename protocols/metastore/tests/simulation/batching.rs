@@ -102,3 +102,28 @@ fn a_read_waits_for_the_cut_of_its_value_but_not_for_that_of_its_batch() {
         );
     }
 }
+
+#[test]
+fn concurrent_queries_share_fetches_of_the_newest_cut() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.call(&create_put(1, &[("a", "1")])).unwrap();
+    let request = read::Request {
+        keys: vec!["a".into(), "b".into()],
+    };
+    let tokens = [(); 100].map(|()| Simulation::send_request(&mut cluster, GATEWAYS[0], &request));
+    let mut message_count = 0;
+    for _ in 0..4 {
+        for message in withhold_cuts(&mut cluster) {
+            let receiver = message.header.receiver.get_node_index();
+            if receiver == Some(GATEWAYS[0]) {
+                message_count += 1;
+                cluster.machines[GATEWAYS[0]].inbox.extend([message]);
+            }
+        }
+    }
+    assert!(message_count < 10, "{message_count}");
+    for token in tokens {
+        let response = cluster.take_response::<read::Request>(token).unwrap();
+        assert_eq!(response.unwrap().items[0].value, Some("1".into()));
+    }
+}

@@ -1,6 +1,6 @@
-//! The outstanding requests of one thread, by id and by age.
+//! The outstanding requests of one thread, by id, by age and by the time of their next decision.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use slab::Slab;
 
@@ -8,6 +8,8 @@ use super::recorder::Request;
 
 /// No request has this id, because no slot has this index.
 const VACANT_ID: u64 = u64::MAX;
+/// The resolution of [`DecisionQueue`].
+const BUCKET_US: u64 = 1_000;
 
 /// An id has a slot index in its low half, and a sequence number in its high half. A late response
 /// therefore never matches the next request of its slot.
@@ -93,5 +95,38 @@ impl RequestTable {
                 return Some(id);
             }
         }
+    }
+}
+
+/// The times and ids of the next decisions about retries and hedges.
+///
+/// Under overload it holds hundreds of thousands of entries. A binary heap would then miss the cache
+/// a dozen times for each.
+#[derive(Default)]
+pub struct DecisionQueue {
+    /// Times and request ids, by the time divided by `BUCKET_US` and rounded up.
+    buckets: BTreeMap<u64, Vec<(u64, u64)>>,
+    count: usize,
+}
+
+impl DecisionQueue {
+    pub fn get_count(&self) -> usize {
+        self.count
+    }
+
+    pub fn insert_decision(&mut self, time_us: u64, id: u64) {
+        let bucket = self.buckets.entry(time_us.div_ceil(BUCKET_US));
+        bucket.or_default().push((time_us, id));
+        self.count += 1;
+    }
+
+    /// Returns the earliest entries, if they are due.
+    pub fn take_due_bucket(&mut self, now_us: u64) -> Option<Vec<(u64, u64)>> {
+        let first = self.buckets.first_entry();
+        let bucket = first
+            .filter(|entry| entry.key() * BUCKET_US <= now_us)?
+            .remove();
+        self.count -= bucket.len();
+        Some(bucket)
     }
 }

@@ -1,7 +1,5 @@
 //! The event loop of one load thread.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
@@ -11,7 +9,7 @@ use pavane::{Refusal, RefusalKind};
 use super::connections::Connections;
 use super::generator::Generator;
 use super::recorder::{Recorder, Request};
-use super::request_table::RequestTable;
+use super::request_table::{DecisionQueue, RequestTable};
 use super::run::Run;
 use super::statistics::{Outcome, Statistics};
 use super::verification::Input;
@@ -26,6 +24,8 @@ const MAX_OUTSTANDING_COUNT: usize = 1_000_000;
 const MAX_WAITING_COUNT: usize = MAX_OUTSTANDING_COUNT / 4;
 /// Bounds the time for which a thread that is behind its schedule reads no response.
 const MAX_ARRIVALS_PER_ITERATION: usize = 4096;
+/// The requests whose cache misses overlap before their decisions.
+const PREFETCH_COUNT: usize = 32;
 /// The interval of timeouts, retries, hedges, reconnections and handovers to the verifier.
 const MAINTENANCE_INTERVAL_US: u64 = 5_000;
 
@@ -38,8 +38,8 @@ pub struct Worker<'a> {
     verifier: Sender<Input>,
     requests: RequestTable,
     balancer: Balancer,
-    /// The times and ids of the next decisions. One is stale unless it has its request's `decision_time_us`.
-    decisions: BinaryHeap<Reverse<(u64, u64)>>,
+    /// An entry is stale unless it has its request's `decision_time_us`.
+    decisions: DecisionQueue,
 }
 
 impl<'a> Worker<'a> {
@@ -60,7 +60,7 @@ impl<'a> Worker<'a> {
             verifier,
             requests: RequestTable::default(),
             balancer,
-            decisions: BinaryHeap::new(),
+            decisions: DecisionQueue::default(),
         }
     }
 
@@ -151,7 +151,7 @@ impl<'a> Worker<'a> {
     fn schedule_decision(&mut self, id: u64, time_us: u64) {
         if let Some(request) = self.requests.find_request(id) {
             request.decision_time_us = time_us;
-            self.decisions.push(Reverse((time_us, id)));
+            self.decisions.insert_decision(time_us, id);
         }
     }
 
@@ -203,11 +203,13 @@ impl<'a> Worker<'a> {
         if !matches!(refusal.kind, RefusalKind::Unknown | RefusalKind::Expired) {
             request.undecided_count = request.undecided_count.saturating_sub(1);
         }
+        let is_overload = refusal.kind == RefusalKind::Overloaded;
         self.recorder.statistics.record_refusal(refusal);
         let needs_retry = request.attempts.mark_refused(gateway, now_us);
         request.is_refused |= needs_retry;
-        // A request that is already waiting takes no further room.
-        let is_full = self.decisions.len() >= MAX_WAITING_COUNT && request.decision_time_us == 0;
+        // A request that is already waiting takes no further room, but under overload it would keep its own.
+        let is_full = self.decisions.get_count() >= MAX_WAITING_COUNT
+            && (is_overload || request.decision_time_us == 0);
         if is_permanent || (needs_retry && is_full) {
             self.recorder
                 .record_failure(request, Outcome::Refused, now_us);
@@ -227,11 +229,13 @@ impl<'a> Worker<'a> {
         while let Some(id) = self.requests.take_late_request(late_time_us) {
             self.apply_decision(id, 0, now_us);
         }
-        while let Some(&Reverse((time_us, id))) = self.decisions.peek()
-            && time_us <= now_us
-        {
-            self.decisions.pop();
-            self.apply_decision(id, time_us, now_us);
+        while let Some(bucket) = self.decisions.take_due_bucket(now_us) {
+            for chunk in bucket.chunks(PREFETCH_COUNT) {
+                (chunk.iter()).for_each(|&(_, id)| self.requests.prefetch_request(id));
+                for &(time_us, id) in chunk {
+                    self.apply_decision(id, time_us, now_us);
+                }
+            }
         }
         Ok(())
     }

@@ -199,6 +199,10 @@ impl<'a> Generator<'a> {
         self.next_time_us as u64
     }
 
+    pub fn end_arrivals(&mut self) {
+        self.next_time_us = f64::INFINITY;
+    }
+
     /// Makes `key`, which a commit deleted, a candidate for `create` operations.
     pub fn recycle_key(&mut self, key: u32) {
         if self.deleted_keys.len() < self.run.workload.keys.spare_count as usize {

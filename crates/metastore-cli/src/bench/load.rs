@@ -101,16 +101,23 @@ impl Load<'_> {
         let start_cpu_seconds = get_cpu_seconds();
         let mut statistics =
             Statistics::new(run, u64::from(self.options.timeline_interval.get()) * 1_000);
+        let has_load = !self.options.dedicated_coordinator || self.options.process_index > 0;
+        if !has_load {
+            statistics.rate = 0.0;
+        }
         std::thread::scope(|scope| {
             let mut threads = Vec::new();
             for (index, connections) in (0..).zip(connections) {
                 let stream = u64::from(self.options.process_index) << 32 | u64::from(index);
-                let generator = Generator::new(
+                let mut generator = Generator::new(
                     run,
                     &samplers,
                     split_range(clients.count, index, thread_count),
                     stream,
                 );
+                if !has_load {
+                    generator.end_arrivals();
+                }
                 let recorder = Recorder::new(
                     run,
                     start_us,

@@ -93,6 +93,9 @@ pub struct Options {
     /// log reader, and start together.
     #[arg(long, value_name = "HOST:PORT", conflicts_with_all = ["serve_log", "log_source"])]
     pub coordinator: Option<String>,
+    /// Process 0 only follows the log and assigns the leases, and the others share the whole load.
+    #[arg(long, requires = "coordinator")]
+    pub dedicated_coordinator: bool,
     /// Listen here, and forward a digest of the log to the processes that name it as --log-source.
     #[arg(long, value_name = "HOST:PORT")]
     pub serve_log: Option<String>,
@@ -122,7 +125,11 @@ pub async fn run_bench(
     options: Options,
 ) -> Result<Report> {
     workload.validate()?;
-    workload.divide_load(options.process_count);
+    let load_process_count = options.process_count.get() - u32::from(options.dedicated_coordinator);
+    workload.divide_load(
+        NonZeroU32::new(load_process_count)
+            .context("--dedicated-coordinator needs a --process-count of at least 2")?,
+    );
     let faults = FaultSchedule::new(
         &workload.faults,
         data_directory.as_deref(),
@@ -323,6 +330,7 @@ async fn form_group(
     let settings = [
         count.into(),
         options.reuse_keys.into(),
+        options.dedicated_coordinator.into(),
         workload.duration_seconds.to_bits(),
         workload
             .leases

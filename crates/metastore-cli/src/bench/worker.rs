@@ -73,7 +73,11 @@ impl<'a> Worker<'a> {
                 .map(|time_us| start_us + time_us)
         };
         let mut maintenance_time_us = 0;
-        while get_arrival_time_us(&self.generator).is_some() || self.requests.get_count() > 0 {
+        // A thread without arrivals also runs to the end, since the verifier's replay waits for each thread.
+        while get_arrival_time_us(&self.generator).is_some()
+            || self.requests.get_count() > 0
+            || self.run.get_time_us() < start_us + duration_us
+        {
             let sent = self.run.get_send_point();
             for _ in 0..MAX_ARRIVALS_PER_ITERATION {
                 match get_arrival_time_us(&self.generator) {

@@ -97,7 +97,7 @@ fn several_processes_share_the_reference_mix_and_one_log_reader() {
 fn coordinated_processes_share_the_preload_and_their_reports_are_pooled() {
     let cluster = Cluster::start("small");
     let workload_path = get_protocol_path("workloads/file-system.toml");
-    for option in ["--seed=1", "--reuse-keys"] {
+    for option in ["--dedicated-coordinator", "--reuse-keys"] {
         let address = TcpListener::bind("127.0.0.1:0")
             .unwrap()
             .local_addr()
@@ -149,6 +149,11 @@ fn coordinated_processes_share_the_preload_and_their_reports_are_pooled() {
         }
         assert_eq!(pooled["faults"].as_array().unwrap().len(), 1);
         assert!(pooled["leases"].is_object());
+        assert_eq!(pooled["rate"], 450.0);
+        assert_eq!(
+            reports[0]["commits"]["success_count"] == 0,
+            option == "--dedicated-coordinator"
+        );
         assert_eq!(pool_reports(&paths[..2]).status.code(), Some(2));
     }
 }

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-/// Decoding the log allocates for every entry, and the key tables gain from huge pages.
+/// Decoding the log allocates for every entry.
 #[global_allocator]
 static ALLOCATOR: pavane::runtime::Allocator = pavane::runtime::Allocator;
 

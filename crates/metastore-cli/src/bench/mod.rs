@@ -124,6 +124,7 @@ pub async fn run_bench(
     data_directory: Option<PathBuf>,
     options: Options,
 ) -> Result<Report> {
+    pavane::runtime::disable_huge_pages();
     workload.validate()?;
     let load_process_count = options.process_count.get() - u32::from(options.dedicated_coordinator);
     workload.divide_load(

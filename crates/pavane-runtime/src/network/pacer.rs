@@ -14,7 +14,7 @@ use crate::config::{Manifest, NodeEntry};
 /// The calls per second and core that all nodes of one kind may make: about a tenth of the core.
 const CORE_CALL_RATE: f64 = 12_000.0;
 /// The socket calls per second that one event loop may make.
-const THREAD_CALL_RATE: f64 = 30_000.0;
+const THREAD_CALL_RATE: f64 = 90_000.0;
 /// The cost of a round's syncs and wakeups in socket calls, at a contention of 1.
 const ROUND_CALL_COUNT: f64 = 40.0;
 /// With fewer messages in a round, one client at a time is being served, and a delay merges nothing.
@@ -47,6 +47,10 @@ pub(crate) struct Share {
     core_count: f64,
     /// The cluster's groups of this kind.
     group_count: f64,
+    /// Whether the node's group has a replica on another machine.
+    pub spans_machines: bool,
+    /// The cluster's nodes of all kinds.
+    pub node_count: usize,
 }
 
 impl Share {
@@ -57,12 +61,14 @@ impl Share {
 
     pub fn new(manifest: &Manifest, node: &NodeEntry, core_count: usize) -> Self {
         let list_nodes = || manifest.list_nodes(&node.kind);
-        let replicas = list_nodes().filter(|other| other.is_same_group(node));
-        let replica_count = replicas.count().max(1) as f64;
+        let list_replicas = || list_nodes().filter(|other| other.is_same_group(node));
+        let replica_count = list_replicas().count().max(1) as f64;
         let neighbors = list_nodes().filter(|other| other.get_host() == node.get_host());
         Self {
             core_count: core_count as f64 / (neighbors.count() as f64 / replica_count).max(1.0),
             group_count: list_nodes().count() as f64 / replica_count,
+            node_count: manifest.nodes.len(),
+            spans_machines: list_replicas().any(|other| other.get_host() != node.get_host()),
         }
     }
 }
@@ -132,9 +138,12 @@ impl Pacer {
         self.interval / READS_PER_INTERVAL
     }
 
-    /// Returns the time between a loaded leader's rounds, or zero if it serves one client at a time.
-    pub fn get_round_period(&self) -> Duration {
+    /// Returns the time between a loaded leader's rounds, or zero if every follower should get each round
+    /// at once. The only group of its kind saves few syncs with a surplus, and on separate machines its
+    /// rounds are a quarter shorter if the fastest followers decide each one.
+    pub fn get_surplus_period(&self) -> Duration {
         match self.is_sequential {
+            _ if self.share.spans_machines && self.share.group_count <= 1.0 => Duration::ZERO,
             true => self.interval,
             false => self.interval.max(self.typical_round),
         }
@@ -242,6 +251,8 @@ mod tests {
             Share {
                 core_count,
                 group_count,
+                spans_machines: false,
+                node_count: 1,
             },
             MAX_INTERVAL,
         )
@@ -284,7 +295,7 @@ mod tests {
 
     #[test]
     fn interval_converges_to_the_budget_of_the_thread_or_the_machine() {
-        for (core_count, connection_count) in [(32.0, 30), (1.0, 12)] {
+        for (core_count, connection_count) in [(32.0, 90), (1.0, 12)] {
             let interval = simulate_load(
                 &mut create_pacer(core_count, 1.0),
                 connection_count,
@@ -315,6 +326,18 @@ mod tests {
         assert_eq!(simulate_rounds(&mut create_pacer(32.0, 1.0), 12, 1_000), 0);
         let interval_us = simulate_rounds(&mut create_pacer(1.5, 64.0), 12, 1_000);
         assert!((9_000..12_000).contains(&interval_us), "{interval_us}");
+    }
+
+    #[test]
+    fn lone_group_on_separate_machines_has_no_surplus() {
+        for (group_count, spans_machines, expected) in
+            [(1.0, true, false), (1.0, false, true), (64.0, true, true)]
+        {
+            let mut pacer = create_pacer(4.0, group_count);
+            pacer.share.spans_machines = spans_machines;
+            simulate_rounds(&mut pacer, 12, 1_000);
+            assert_eq!(!pacer.get_surplus_period().is_zero(), expected);
+        }
     }
 
     #[test]

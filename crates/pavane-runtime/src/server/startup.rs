@@ -57,8 +57,6 @@ impl Server {
             .filter(|other| other.group.is_some() && other.get_host() == entry.get_host())
             .count();
         let rank = manifest.rank_replicas()[node_index] as u32;
-        let mut replicas = manifest.nodes[group.nodes.clone()].iter();
-        let spans_machines = replicas.any(|node| node.get_host() != entry.get_host());
         let create_node = || {
             let mut node = Node::new(kind, config.clone());
             node.set_rank(rank);
@@ -139,7 +137,7 @@ impl Server {
             now: Duration::ZERO,
             stop_time: None,
             transferable_time: None,
-            pressure_sampler: spans_machines.then(Default::default),
+            pressure_sampler: share.spans_machines.then(Default::default),
             warning_count: (0, 0),
             input_buffer: Vec::new(),
         })

@@ -108,7 +108,7 @@ impl Connections {
         }
         if has_flushed {
             self.surplus
-                .record_flush(self.now, self.pacer.get_round_period());
+                .record_flush(self.now, self.pacer.get_surplus_period());
         }
     }
 

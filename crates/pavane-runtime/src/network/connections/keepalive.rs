@@ -6,15 +6,25 @@ use std::{io, time::Duration};
 
 use socket2::{SockRef, TcpKeepalive};
 
-/// The silence after which the kernel sends probes. Linux counts it toward the timeout, and a
-/// single lost probe must not end the connection.
-const IDLE_TIME: Duration = Duration::from_secs(1);
+/// The least silence after which the kernel sends probes.
+const MIN_IDLE_TIME: Duration = Duration::from_secs(1);
+/// The probes per second of a node that has an idle connection to every other one.
+const MAX_PROBE_RATE: usize = 50;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Makes `socket` fail once its output or its probes are unacknowledged for `timeout`.
-pub(super) fn detect_dead_peer(socket: SockRef, timeout: Duration) -> io::Result<()> {
+fn compute_idle_time(node_count: usize) -> Duration {
+    Duration::from_secs((node_count / MAX_PROBE_RATE) as u64).max(MIN_IDLE_TIME)
+}
+
+/// Makes `socket` fail once its output or its probes are unacknowledged for `timeout`. Linux counts
+/// the idle time toward `timeout`, so with a large `node_count` one lost probe ends an idle connection.
+pub(super) fn detect_dead_peer(
+    socket: SockRef,
+    timeout: Duration,
+    node_count: usize,
+) -> io::Result<()> {
     let keepalive = TcpKeepalive::new()
-        .with_time(IDLE_TIME)
+        .with_time(compute_idle_time(node_count))
         .with_interval(PROBE_INTERVAL)
         .with_retries(timeout.div_duration_f32(PROBE_INTERVAL).ceil() as u32);
     #[cfg(target_os = "linux")]
@@ -32,11 +42,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_large_cluster_probes_less_often() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let get_idle_seconds = |node_count| {
+            detect_dead_peer(SockRef::from(&listener), Duration::from_secs(3), node_count).unwrap();
+            SockRef::from(&listener)
+                .tcp_keepalive_time()
+                .unwrap()
+                .as_secs()
+        };
+        assert_eq!([5, 1_000].map(get_idle_seconds), [1, 20]);
+    }
+
+    #[test]
     fn an_idle_connection_to_a_silent_peer_fails() {
         const BPF_RETURN_CONSTANT: u16 = 0x06;
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        detect_dead_peer(SockRef::from(&stream), Duration::from_secs(1)).unwrap();
+        detect_dead_peer(SockRef::from(&stream), Duration::from_secs(1), 2).unwrap();
         let (peer, _) = listener.accept().unwrap();
         let drop_all = SockFilter::new(BPF_RETURN_CONSTANT, 0, 0, 0);
         SockRef::from(&peer).attach_filter(&[drop_all]).unwrap();

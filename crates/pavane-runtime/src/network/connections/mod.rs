@@ -133,6 +133,8 @@ pub(crate) struct Connections {
     unflushed: Vec<ConnectionId>,
     closures: Vec<Closure>,
     pub pacer: Pacer,
+    /// The size of the cluster.
+    node_count: usize,
     /// A leader's output leaves once for each round, so it needs no further delay.
     pub is_leader: bool,
     pub schedules: Schedules,
@@ -191,6 +193,7 @@ impl Connections {
             unflushed: Vec::new(),
             closures: Vec::new(),
             pacer: Pacer::new(share, settings.max_flush_interval),
+            node_count: share.node_count,
             is_leader: false,
             schedules: Schedules::default(),
             flush_deadline: None,
@@ -333,10 +336,11 @@ impl Connections {
     /// Makes the kernel end the connection if its output, or a keepalive probe while it is idle, is
     /// not acknowledged within `timeout`. It has no effect on a Unix socket, which loses nothing.
     pub fn set_write_timeout(&mut self, id: ConnectionId, timeout: Duration) {
-        if let Some(connection) = self.find_connection(id) {
+        if let Some(connection) = find_slot(&mut self.slots, id) {
             _ = keepalive::detect_dead_peer(
                 SockRef::from(connection.channel.get_socket()),
                 timeout,
+                self.node_count,
             );
         }
     }

@@ -149,8 +149,11 @@ fn main() {
         "reads" => (768, 0, 0),
         "puts" => (0, 768, 0),
         "mixed" => (576, 192, 0),
+        "reference" => (576, 192, 20),
         "transactions" => (0, 0, 20),
-        _ => panic!("workload is {workload:?}, expected reads, puts, mixed or transactions"),
+        _ => panic!(
+            "workload is {workload:?}, expected reads, puts, mixed, reference or transactions"
+        ),
     };
     let (mut cluster, random) = (Cluster::start(), &mut ChaCha8Rng::seed_from_u64(1));
     let preload = (0..KEY_COUNT).map(|index| create_commit(index, &[format_key(index)], random));

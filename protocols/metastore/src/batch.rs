@@ -1,4 +1,4 @@
-//! A gateway's single-key reads and single-shard commits, batched by shard.
+//! A gateway's single-key reads, single-shard commits and parts of transactions, batched by shard.
 //!
 //! The requests that reach a gateway together share one message to each shard, one frame at each
 //! end, and their timeouts. A request to which its batch gives no result runs again by itself.
@@ -7,7 +7,9 @@ use crate::responses::{convert_outcome, refuse_as_unavailable};
 use crate::{CommitResponse, Gateway, ReadResponse};
 use pavane::prelude::*;
 use std::collections::VecDeque;
-use two_phase_commit::{Action, Attempt, Batch, BatchReply, Commit, Item, Key, Outcome};
+use two_phase_commit::{
+    Action, Attempt, Batch, BatchReply, Commit, DirectPart, Item, Key, Outcome,
+};
 
 /// A batch takes no more operations once it has this many, or this many bytes of keys and values.
 const MAX_OPERATION_COUNT: usize = 64;
@@ -31,7 +33,8 @@ pub struct Requests {
 
 impl Requests {
     fn is_full(&self) -> bool {
-        self.byte_count >= MAX_BYTES || self.reads.len() + self.commits.len() >= MAX_OPERATION_COUNT
+        let operation_count = self.reads.len() + self.commits.len() + self.batch.parts.len();
+        self.byte_count >= MAX_BYTES || operation_count >= MAX_OPERATION_COUNT
     }
 }
 
@@ -103,6 +106,12 @@ impl Batches {
         requests.batch.commits.push(commit);
     }
 
+    pub(crate) fn queue_part(&mut self, shard_index: usize, part: DirectPart) {
+        let requests = self.get_open_batch(shard_index);
+        requests.byte_count += part.count_bytes();
+        requests.batch.parts.push(part);
+    }
+
     /// Removes the shard's oldest batch.
     pub(crate) fn take_batch(&mut self, shard_index: usize) -> Requests {
         let requests = self.queues[shard_index].pop_front();
@@ -121,6 +130,7 @@ impl Gateway {
         context: &mut Context,
     ) -> Option<u64> {
         context.raise_watermark(reply.watermark);
+        (self.coordinator).add_part_replies(&mut requests.batch, reply, context);
         let covered_count = self
             .coordinator
             .subscriber

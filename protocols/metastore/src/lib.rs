@@ -46,7 +46,9 @@ use snapshots::{Share, Snapshots};
 use std::collections::BTreeMap;
 use storage_node::{Instruction, Policy, Rotation, get_successor};
 use transactions::{RequestIds, Transactions};
-use two_phase_commit::{Action, Attempt, Batch, BatchReply, Commit, Failures, Mark, Outcome};
+use two_phase_commit::{
+    Action, Attempt, Batch, BatchReply, Commit, DirectPart, Failures, Mark, Outcome, Plan,
+};
 
 choreography! {
     protocol Metastore;
@@ -119,7 +121,7 @@ choreography! {
     #[scalable]
     node storage { Storage }
 
-    // Commits and reads of keys. Those on one shard join a batch, and run alone only if it fails them.
+    // Commits and reads of keys. Commits and single-key reads join batches, and run alone only if those fail them.
 
     /// Applies `writes` atomically if all `conditions` hold. A retry with the same ids applies once.
     on request commit(
@@ -137,13 +139,20 @@ choreography! {
             }
             Ok(Route::SeveralShards(indices, commit)) => {
                 let shard_indices: Vec<usize> = gateway.(indices);
-                let ids: RequestIds = gateway.((commit.hash_content(), commit.request_id, commit.client_id.clone()));
+                let mut plan: Plan = gateway.(plan_commit(commit, context));
+                let ids: RequestIds = gateway.(plan.identify_request());
                 if gateway.(!self.transactions.begin_transaction(&ids)) {
                     // A retry shares the outcome of the running request with its ids and content.
                     defer gateway.(|responder| self.transactions.join_transaction(&ids, (shard_indices, responder)));
                 }
-                let outcome: Outcome =
-                    call two_phase_commit::commit_across_shards(plan_commit(commit, context)) at gateway;
+                gateway.{ self.coordinator.begin_direct_attempt(&mut plan, context); }
+                let mut offsets = gateway.(0..shard_indices.len());
+                while let Some(shard_index) = gateway.(offsets.next().map(|offset| shard_indices[offset])) {
+                    if gateway.(self.batches.open_batch(shard_index)) { spawn run_part_batch(shard_index) at gateway; }
+                    let part: DirectPart = gateway.(plan.create_direct_part(context.get_member_at::<Shard>(shard_index)));
+                    gateway.{ self.batches.queue_part(shard_index, part); }
+                }
+                let outcome: Outcome = call two_phase_commit::commit_across_shards(plan) at gateway;
                 defer gateway.(|responder| self.end_transaction(&ids, (shard_indices, responder), outcome, context));
             }
         }
@@ -178,7 +187,14 @@ choreography! {
         let mut requests: Requests = gateway.(self.batches.take_batch(shard_index));
         let shard: Shard = gateway.(context.get_member_at::<Shard>(shard_index));
         gateway.(requests.batch) -> shard.batch: Batch;
-        shard.(self.grantor.participant.run_batch(batch, context)) -> gateway.mut reply: BatchReply
+        let was_idle: bool = shard.(!self.grantor.participant.source.is_slice_expected());
+        let mut waiting_parts: Vec<DirectPart> = shard.(Vec::new());
+        let reply: BatchReply = shard.(self.grantor.participant.run_batch(batch, &mut waiting_parts, context));
+        if shard.(!waiting_parts.is_empty()) { spawn two_phase_commit::continue_parts(waiting_parts) at shard; }
+        // A busy shard sends one report for all batches of its turn. A separate step on an idle one would only
+        // multiply the checker's states (journal/direct-votes.md).
+        if shard.(was_idle && self.grantor.participant.source.can_report()) { call sequencer::send_report() at shard; }
+        shard.(reply) -> gateway.mut reply: BatchReply
             timeout (self.coordinator.reply_timeout) else {
                 gateway.{ self.answer_requests((shard_index, shard), &mut requests, &mut BatchReply::default(), context); }
                 spawn retry_requests(shard_index, requests.retries) at gateway;
@@ -203,6 +219,12 @@ choreography! {
                     gateway.{ reply = BatchReply::default(); }
                 }
         }
+    }
+
+    /// Runs a batch that a transaction has opened. These instances are numbered apart, so that the checker's
+    /// states do not depend on the order in which transactions and other requests arrive.
+    procedure run_part_batch(shard_index: usize) at gateway: Gateway {
+        call run_batch(shard_index) at gateway;
     }
 
     /// Has the cut order the `commits` of one batch among the transactions that write their keys.

@@ -2,8 +2,8 @@
 
 use crate::ledger::{Boundary, SourceRecord};
 use crate::{
-    Cut, Decision, Ledger, Notice, Progress, Report, Run, Sequencer, Slice, Transaction,
-    TransactionId, Verdict,
+    Cut, Decision, DirectVote, Ledger, Notice, Progress, Report, Run, Sequencer, Slice,
+    Transaction, TransactionId, Verdict,
 };
 use pavane::prelude::*;
 
@@ -66,7 +66,7 @@ impl Batch {
         )
     }
 
-    fn get_abort_floor(&self, ledger: &Ledger, source: Member) -> u64 {
+    pub(crate) fn get_abort_floor(&self, ledger: &Ledger, source: Member) -> u64 {
         let stored = ledger
             .sources
             .get(source)
@@ -115,15 +115,9 @@ impl Batch {
             base_cut,
             ref sources,
             ref uncovered,
+            byte_count,
             ..
         } = *transaction;
-        let aborted =
-            sources.select_members(|source| base_cut < self.get_abort_floor(ledger, source));
-        if !aborted.is_empty() {
-            self.refused.push((subscriber, id));
-            return;
-        }
-
         // The entries that a source appended before it voted precede the transaction. Their own
         // report has usually arrived, and any order of the remaining sources is valid.
         let mut unreported = uncovered
@@ -133,9 +127,34 @@ impl Batch {
             unreported.remove(source);
             self.add_progress(ledger, source, uncovered[source]);
         }
-
-        let decision = Decision {
+        let vote = DirectVote {
             id,
+            subscriber,
+            base_cut,
+            source_count: sources.len() as u32,
+            byte_count,
+        };
+        self.decide_transaction(ledger, &vote, sources);
+    }
+
+    pub(crate) fn refuse_transaction(&mut self, subscriber: Member, id: TransactionId) {
+        self.refused.push((subscriber, id));
+    }
+
+    /// Commits the transaction for which all of its `sources` have cast `vote`, unless one has aborted it.
+    pub(crate) fn decide_transaction(
+        &mut self,
+        ledger: &Ledger,
+        vote: &DirectVote,
+        sources: &MemberSet,
+    ) {
+        let aborted =
+            sources.select_members(|source| vote.base_cut < self.get_abort_floor(ledger, source));
+        if !aborted.is_empty() {
+            return self.refuse_transaction(vote.subscriber, vote.id);
+        }
+        let decision = Decision {
+            id: vote.id,
             position: self.accepted.len() as u64,
             version: 0,
         };
@@ -143,8 +162,8 @@ impl Batch {
             .merge(&sources.map_members(|_| ()), |update, ()| {
                 update.decisions.push(decision)
             });
-        self.accepted.push((subscriber, id));
-        self.transaction_bytes += transaction.byte_count;
+        self.accepted.push((vote.subscriber, vote.id));
+        self.transaction_bytes += vote.byte_count;
     }
 
     pub(crate) fn build_cut(

@@ -95,7 +95,13 @@ impl Sequencer {
 
     pub(crate) fn handle_report(&mut self, source: Member, report: &Report) {
         if self.is_current(source, report.session) {
+            if report.abort_floor > self.batch.get_abort_floor(&self.ledger, source) {
+                self.refuse_votes(source, report.abort_floor);
+            }
             self.batch.add_report(&self.ledger, source, report);
+            for vote in &report.votes {
+                self.add_vote(source, vote);
+            }
             self.raise_log_start(report.log_start);
         }
     }
@@ -191,6 +197,8 @@ impl Sequencer {
     }
 
     fn open_session(&mut self, source: Member, claim: &Claim) {
+        // The source may have lost the parts that it voted for.
+        self.refuse_votes(source, u64::MAX);
         let record = self.create_record(source, claim);
         self.sessions.records.insert(source, record);
     }

@@ -24,6 +24,7 @@ mod session;
 mod source;
 mod subscriber;
 mod types;
+mod votes;
 
 pub use batch::Batch;
 pub use comparison::Sessions;
@@ -36,6 +37,7 @@ pub use session::{Claim, Grant, Session, SessionId};
 pub use source::AppliedState;
 pub use subscriber::RecentRuns;
 pub use types::*;
+pub use votes::{DirectVote, PartialVotes};
 
 use health::format_members;
 use pavane::{Watermark, prelude::*};
@@ -78,6 +80,12 @@ choreography! {
         mismatch: Option<String>,
         /// What has arrived since the last cut. Sources repeat their reports if it is lost.
         batch: Batch,
+        /// The votes of undecided transactions. If they are lost, the sources ask for an abort.
+        partial_votes: PartialVotes,
+        /// A transaction that lacks a vote this many cuts after its base cut is refused.
+        parameter vote_cut_limit: u64 = 1024,
+        /// The number of such transactions beyond which a cut refuses the oldest.
+        parameter partial_vote_limit: usize = 1 << 16,
         /// The least time between two cuts.
         parameter cut_interval: Duration = Duration::ZERO,
         /// The bytes of the global log that sources must retain whatever their age. They may keep more.
@@ -124,6 +132,8 @@ choreography! {
         dropped_count: u64,
         /// The abort floor that was requested and has not yet arrived in a slice, or 0.
         requested_floor: u64,
+        /// The votes for the next report.
+        votes: Vec<DirectVote>,
         /// Whether the sequencer has yet to be told of a change.
         is_report_due: bool,
         /// Whether a prepared transaction waits for its decision.
@@ -169,8 +179,13 @@ choreography! {
         parameter cut_timeout: Duration = Duration::from_millis(500),
     }
 
-    /// Tells the sequencer of new entries, or asks it to raise the abort floor.
-    on condition report at source: Source when (self.is_report_due && self.has_session()) {
+    /// Tells the sequencer of new entries and votes, or asks it to raise the abort floor.
+    on condition report at source: Source when (self.can_report()) {
+        call send_report() at source;
+    }
+
+    /// Sends the report that [`Source::can_report`] announces.
+    procedure send_report() at source: Source {
         let sequencer: Sequencer = source.(context.get_single_member::<Sequencer>());
         source.(self.take_report()) -> sequencer.report: Report;
         sequencer.{ self.handle_report(source, &report); }
@@ -180,6 +195,7 @@ choreography! {
     on condition create_cut at sequencer: Sequencer
         when (self.batch.is_cut_needed()) interval (self.cut_interval)
     {
+        sequencer.{ self.evict_votes(); }
         let batch: Batch = sequencer.(std::mem::take(&mut self.batch));
         let cut: Cut =
             sequencer.(batch.build_cut(&self.ledger, self.get_required_bytes(), self.sessions.version_offset));
@@ -214,6 +230,7 @@ choreography! {
     /// Asks for prepared transactions to be committed, and returns their verdicts. Pass each id at most once.
     procedure decide(transactions: Vec<Transaction>) -> Vec<Verdict> at subscriber: Subscriber {
         let ids: Vec<TransactionId> = subscriber.(self.add_proposals(transactions));
+        subscriber.{ self.watch_sequencer(context); }
         wait subscriber.(self.has_verdicts(&ids)) timeout (self.cut_timeout) else {}
         return subscriber.(ids.iter().map(|&id| self.take_verdict(id)).collect());
     }

@@ -1,6 +1,6 @@
 //! The transactions that a [`Subscriber`] asks the sequencer to commit.
 
-use crate::{Subscriber, Transaction, TransactionId};
+use crate::{Sequencer, Subscriber, Transaction, TransactionId};
 use pavane::prelude::*;
 
 impl Subscriber {
@@ -13,6 +13,11 @@ impl Subscriber {
         self.verdicts.extend(ids.iter().map(|&id| (id, None)));
         self.proposals.append(&mut transactions);
         ids
+    }
+
+    /// Ends the following wait for a verdict when the sequencer fails over, which loses undecided votes.
+    pub fn watch_sequencer(&self, context: &mut Context) {
+        context.watch_leader(context.get_single_member::<Sequencer>());
     }
 
     /// Holds once the transactions of one call of `decide` have verdicts. They share a cut.

@@ -173,8 +173,14 @@ impl Source {
             .map_or(self.applied.cut, |slice| slice.cut)
     }
 
-    pub(crate) fn is_slice_expected(&self) -> bool {
+    /// Whether an entry or a prepared transaction waits for a cut.
+    pub fn is_slice_expected(&self) -> bool {
         self.get_uncovered_progress().is_some() || self.has_prepared
+    }
+
+    /// Whether the sequencer has yet to be told of a change, and can be.
+    pub fn can_report(&self) -> bool {
+        self.is_report_due && self.has_session()
     }
 
     pub(crate) fn take_report(&mut self) -> Report {
@@ -185,6 +191,7 @@ impl Source {
             applied_cut: self.applied.cut,
             abort_floor: self.requested_floor,
             log_start: self.dropped_count + 1,
+            votes: std::mem::take(&mut self.votes),
         }
     }
 

@@ -83,18 +83,30 @@ impl Subscriber {
             context.notify_level(COVERED.with(&source), run.get_end_index());
         }
         for &(id, verdict) in &notice.verdicts {
-            if let Some(slot) = self.verdicts.get_mut(&id) {
-                *slot = Some(verdict);
-                context.notify(DECIDED.with(&id));
-            }
+            self.set_verdict(id, verdict, context);
         }
     }
 
-    pub(crate) fn has_verdict(&self, id: TransactionId) -> Condition {
+    /// Keeps the verdict on `id` from its arrival until [`Self::take_verdict`].
+    pub fn expect_verdict(&mut self, id: TransactionId) {
+        self.verdicts.insert(id, None);
+    }
+
+    /// Records `verdict`, if one on `id` is expected and none is known.
+    pub fn set_verdict(&mut self, id: TransactionId, verdict: Verdict, context: &mut Context) {
+        if let Some(slot @ (None | Some(Verdict::Unknown))) = self.verdicts.get_mut(&id) {
+            *slot = Some(verdict);
+            context.notify(DECIDED.with(&id));
+        }
+    }
+
+    /// Holds once the expected verdict on `id` is recorded.
+    pub fn has_verdict(&self, id: TransactionId) -> Condition {
         DECIDED.with(&id).until(self.verdicts[&id].is_some())
     }
 
-    pub(crate) fn take_verdict(&mut self, id: TransactionId) -> Verdict {
+    /// Returns what is known of `id`, and ends the expectation of its verdict.
+    pub fn take_verdict(&mut self, id: TransactionId) -> Verdict {
         self.verdicts
             .remove(&id)
             .flatten()

@@ -1,6 +1,6 @@
 //! The messages between sources, the sequencer and subscribers.
 
-use crate::SessionId;
+use crate::{DirectVote, SessionId};
 use pavane::prelude::*;
 
 /// The length of a source's log.
@@ -13,9 +13,9 @@ pub struct Progress {
     pub byte_count: u64,
 }
 
-/// The state of a source. Every field only grows, so reports may be lost and reordered.
+/// The state of a source. Every number only grows, so reports may be lost and reordered.
 #[pavane::data]
-#[derive(Copy, Default)]
+#[derive(Default)]
 pub struct Report {
     /// The session of the source.
     pub session: SessionId,
@@ -27,6 +27,8 @@ pub struct Report {
     pub abort_floor: u64,
     /// The position from which the source can serve the log.
     pub log_start: u64,
+    /// The votes since the last report. The entries of `progress` precede their transactions.
+    pub votes: Vec<DirectVote>,
 }
 
 /// Identifies one attempt of a transaction, together with its subscriber.
@@ -69,7 +71,7 @@ pub enum Verdict {
         /// [`Decision::version`].
         version: u64,
     },
-    /// It was below an abort floor, and will never commit.
+    /// It was below an abort floor or lacks a vote, and will never commit.
     Refused,
     /// The request or the cut was lost. Only its sources will learn the decision.
     Unknown,

@@ -6,11 +6,13 @@ use pavane::prelude::*;
 /// An attempt that is busy at one shard locks its keys at all others until it is aborted. Transactions
 /// on more shards than this therefore retry less often, or they would keep each other out and every
 /// hot key locked (journal/contention.md).
-const MIN_WIDTH: usize = 16;
+pub(crate) const MIN_WIDTH: usize = 16;
 /// Wider transactions retry like those on this many shards.
 const MAX_WIDTH: usize = 64;
 /// The retries that follow quickly at any width, since one short lock is the usual cause.
 const QUICK_RETRY_COUNT: u32 = 2;
+/// With this the widest transaction is older than a narrow one that has been retrying for a second.
+const CUTS_PER_SHARD: u64 = 8;
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 /// The failed attempts of one operation.
@@ -57,10 +59,10 @@ impl Coordinator {
     }
 }
 
-/// Returns the age of a transaction that starts at `base_cut`. Each shard makes it one cut older, so a
+/// Returns the age of a transaction that starts at `base_cut`. Each shard makes it older, so a
 /// wide transaction waits for the narrow ones that it meets instead of starting again (journal/hot-keys.md).
 pub(crate) fn compute_start_cut(base_cut: u64, shard_count: usize) -> u64 {
-    base_cut + MAX_WIDTH.saturating_sub(shard_count) as u64
+    base_cut + MAX_WIDTH.saturating_sub(shard_count) as u64 * CUTS_PER_SHARD
 }
 
 /// Returns the attempts with a busy lock that a transaction on `shard_count` shards may make.

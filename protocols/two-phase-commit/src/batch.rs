@@ -1,8 +1,9 @@
-//! Reads and single-shard commits that share one message to a participant.
+//! Reads, single-shard commits and parts of transactions that share one message to a participant.
 //!
 //! Nothing in a batch waits at the participant. An operation that would have to is left unanswered,
-//! and its coordinator runs it again.
+//! and its coordinator runs it again. Such a part continues in `continue_parts`.
 
+use crate::direct::{DirectPart, PartReply};
 use crate::participant::Obstacle;
 use crate::{
     Action, Attempt, Commit, Coordinator, Key, Mark, Outcome, Participant, Reading, Reply, Waiter,
@@ -22,6 +23,8 @@ pub struct Batch {
     pub keys: Vec<Key>,
     /// Commits whose keys are all on the shard.
     pub commits: Vec<Commit>,
+    /// Parts of transactions on several shards.
+    pub parts: Vec<DirectPart>,
 }
 
 /// The answer to one commit of a [`Batch`].
@@ -72,13 +75,21 @@ pub struct BatchReply {
     pub receipts: Vec<Option<Receipt>>,
     /// One for each receipt with [`Reply::Prepared`], to be passed to `sequencer::decide`.
     pub prepared: Vec<Transaction>,
+    /// One for each part, for [`Coordinator::add_part_replies`].
+    pub(crate) parts: Vec<PartReply>,
     /// If a key has no reading, the mark with which [`read_keys`](crate::read_keys) continues.
     pub read_mark: Option<Mark>,
 }
 
 impl Participant {
     /// Runs the reads first, so that they need not wait for the positions of the batch's commits.
-    pub fn run_batch(&mut self, batch: Batch, context: &mut Context) -> BatchReply {
+    /// The caller passes `waiting_parts` to `continue_parts`.
+    pub fn run_batch(
+        &mut self,
+        batch: Batch,
+        waiting_parts: &mut Vec<DirectPart>,
+        context: &mut Context,
+    ) -> BatchReply {
         self.store.prefetch_batch(&batch.keys, &batch.commits);
         if self.source.has_urgent_slice() {
             self.apply_slices(context);
@@ -94,10 +105,14 @@ impl Participant {
         let mut prepared = Vec::new();
         let commits = batch.commits.into_iter();
         let receipts = commits.map(|commit| self.try_commit(commit, &mut prepared, context));
+        let receipts = receipts.collect();
+        let parts = batch.parts.into_iter();
+        let parts = parts.map(|part| self.try_part(part, waiting_parts, context));
         BatchReply {
             readings,
             values,
-            receipts: receipts.collect(),
+            receipts,
+            parts: parts.collect(),
             session: self.source.get_session_id(),
             watermark: self.source.get_watermark(),
             prepared,

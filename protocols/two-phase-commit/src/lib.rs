@@ -10,6 +10,7 @@
 mod backoff;
 mod batch;
 mod claims;
+mod direct;
 mod gauges;
 mod global_log;
 mod legacy_outcomes;
@@ -23,6 +24,7 @@ mod undo;
 
 pub use backoff::Failures;
 pub use batch::{Batch, BatchReply, Receipt};
+pub use direct::{DirectPart, PartReplies};
 pub use locks::{Blocker, Locks, Mark, Waiter};
 pub use participant::Counters;
 pub use reads::{KeyQuery, Page, PageLimit, Reading};
@@ -35,12 +37,13 @@ pub use shard_store::{
 pub use transaction::Plan;
 pub use undo::UndoQueue;
 
+use direct::PartReply;
 use participant::{OUTCOME_MARK_COUNT, Obstacle};
 use pavane::{Watermark, prelude::*};
 use reads::get_required_count;
-use sequencer::{SessionId, Transaction, TransactionId, Verdict};
+use sequencer::{DirectVote, SessionId, Transaction, TransactionId, Verdict};
 use shard_store::{Archive, ArchiveReader, ArchiveWriter};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use transaction::{Retries, Tally, Vote};
 
 choreography! {
@@ -51,6 +54,8 @@ choreography! {
     role Coordinator[] {
         /// Learns positions and verdicts.
         include subscriber: sequencer::Subscriber,
+        /// The answers to the running direct attempts, by the numbers in their ids.
+        part_replies: BTreeMap<u64, PartReplies>,
         /// The wait for a participant's reply, and half that of a retry. A change of its leader ends it early.
         parameter reply_timeout: Duration = Duration::from_secs(2),
         /// The weight of [`Failures`] at which an operation gives up.
@@ -128,6 +133,7 @@ choreography! {
         wait participant.(self.source.can_serve()) timeout (self.wait_timeout) else {
             return participant.((attempt, Some(Reply::TimedOut)));
         }
+        participant.{ self.shorten_earlier_attempt(&attempt, context); }
         let mut waiter: Waiter = participant.(Waiter::default());
         let mut rejection: Option<Receipt> = participant.(None);
         while participant.(rejection.is_none()) {
@@ -136,12 +142,13 @@ choreography! {
                 // A condition has failed, or the request already has an outcome.
                 Some(Obstacle::Answered(receipt)) => { participant.{ rejection = Some(receipt); } }
                 // A transaction waits only for younger ones ("wait-die", Rosenkrantz et al., 1978), so
-                // waits form no cycle. A commit on one shard holds no lock, and counts as the oldest.
+                // waits form no cycle. A commit on one shard holds no lock, and may always wait.
                 Some(Obstacle::Blocked(Blocker { is_older: true, .. })) => {
                     participant.{ rejection = Some(Reply::Busy.into()); }
                 }
                 Some(Obstacle::Blocked(blocker)) => {
                     let blocker: Blocker = participant.(blocker);
+                    participant.{ waiter.set_age(&attempt, self.source.get_base_cut()); }
                     participant.{ self.locks.add_waiter(&attempt, &mut waiter); }
                     wait participant.(self.locks.is_released(blocker, waiter)) timeout (self.wait_timeout) else {
                         participant.{ rejection = Some(Reply::TimedOut.into()); }
@@ -228,32 +235,43 @@ choreography! {
             }
 
             // Phase 1: every shard checks its conditions, takes its locks and votes.
-            let header: Header = coordinator.(self.create_header(&plan, &mut retries, context));
-            let participants: [Participant] = coordinator.(plan.list_shards());
-            coordinator.(|shard| plan.create_prepare(shard, header, &retries)) -> participants.attempt: Attempt;
-
-            let admission: (Attempt, Option<Reply>) = call admit_attempt(attempt) at participants;
-            participants.(self.prepare_part(admission.0, admission.1, context)) -> coordinator.votes: join Vote
-                until all or timeout (self.get_reply_timeout(retries.failures));
-            let is_answered: bool = coordinator.(votes.is_met());
-            let vote: Vote = coordinator.(votes.into_value().unwrap_or(Vote::new(Tally::TimedOut)));
-            let tally: Tally = coordinator.(vote.tally);
-            coordinator.{ context.raise_watermark(vote.watermark.unwrap_or_default()); }
-            coordinator.{ retries.min_base_cut = retries.min_base_cut.max(vote.abort_floor); }
-
             // Phase 2: the cut decides, and the shards learn it from their slices.
-            if coordinator.(tally == Tally::Prepared) {
-                let verdicts: Vec<Verdict> =
-                    call sequencer::decide(vec![plan.create_transaction(header, vote)]) at coordinator;
-                if let Some(outcome) = coordinator.(convert_verdict(verdicts[0])) {
-                    return coordinator.(outcome);
-                }
-                if coordinator.(verdicts[0] == Verdict::Unknown) {
-                    // It may have committed, so it must not be aborted. The home shard will know.
-                    coordinator.{ retries.failures.count_failure(); }
-                    continue;
+            let direct_header: Option<Header> = coordinator.(plan.direct_header.filter(|_| retries.is_first_attempt()));
+            let header: Header = coordinator.(direct_header.unwrap_or_else(|| self.create_header(&plan, &retries, context)));
+            coordinator.{ retries.record_attempt(header); }
+            let mut verdict: Verdict = coordinator.(Verdict::Refused);
+            let mut vote: Option<Vote> = coordinator.(None);
+            if coordinator.(direct_header.is_some()) {
+                // The caller has sent the parts, and the shards vote in their reports.
+                coordinator.{ self.subscriber.watch_sequencer(context); }
+                wait coordinator.(self.subscriber.has_verdict(header.id)) timeout (self.reply_timeout) else {}
+                coordinator.{ (verdict, vote) = self.end_direct_attempt(header.id); }
+            } else {
+                let participants: [Participant] = coordinator.(plan.list_shards());
+                coordinator.(|shard| plan.create_prepare(shard, header, &retries)) -> participants.attempt: Attempt;
+
+                let admission: (Attempt, Option<Reply>) = call admit_attempt(attempt) at participants;
+                participants.(self.prepare_part(admission.0, admission.1, context)) -> coordinator.votes: join Vote
+                    until all or timeout (self.get_reply_timeout(retries.failures));
+                coordinator.{ vote = votes.into_value(); }
+                if let Some(transaction) = coordinator.(plan.create_transaction(header, &mut vote)) {
+                    let verdicts: Vec<Verdict> = call sequencer::decide(vec![transaction]) at coordinator;
+                    coordinator.{ verdict = verdicts[0]; }
                 }
             }
+            if let Some(outcome) = coordinator.(convert_verdict(verdict)) {
+                return coordinator.(outcome);
+            }
+            if coordinator.(verdict == Verdict::Unknown) {
+                // It may have committed, so it must not be aborted. The home shard will know.
+                coordinator.{ retries.failures.count_failure(); }
+                continue;
+            }
+            let is_answered: bool = coordinator.(vote.is_some());
+            let joined: Vote = coordinator.(vote.unwrap_or(Vote::new(Tally::TimedOut)));
+            let tally: Tally = coordinator.(joined.tally);
+            coordinator.{ context.raise_watermark(joined.watermark.unwrap_or_default()); }
+            coordinator.{ retries.min_base_cut = retries.min_base_cut.max(joined.abort_floor); }
 
             // This attempt can no longer commit. A lost abort is repaired by `expire_part`.
             let voters: [Participant] = coordinator.(plan.list_shards());
@@ -279,6 +297,22 @@ choreography! {
             }
         }
         return coordinator.(Outcome::Unknown);
+    }
+
+    /// Runs each of the `parts` of a batch by itself, because it must wait for a lock or a position.
+    procedure continue_parts(parts: Vec<DirectPart>) at participant: Participant {
+        let mut parts = participant.(parts.into_iter());
+        while let Some(part) = participant.(parts.next()) {
+            spawn continue_part(part.create_vote(), part.attempt) at participant;
+        }
+    }
+
+    procedure continue_part(vote: DirectVote, attempt: Attempt) at participant: Participant {
+        let admission: (Attempt, Option<Reply>) = call admit_attempt(attempt) at participant;
+        let coordinator: Coordinator = participant.(vote.subscriber);
+        participant.((vote.id, self.vote_directly(vote, admission, context)))
+            -> coordinator.answer: (TransactionId, PartReply);
+        coordinator.{ self.add_part_reply(answer.0, Some(answer.1), context); }
     }
 
     /// Applies decisions at once. Other slices wait for the shard's next write.

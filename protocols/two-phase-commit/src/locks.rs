@@ -4,6 +4,7 @@
 //! may have a condition on it. Only a write and a condition exclude each other. Locks are on hashes
 //! of keys; a collision only causes a needless wait.
 
+use crate::backoff::{MIN_WIDTH, compute_start_cut};
 use crate::claims::Claims;
 use crate::{Attempt, Commit, Key};
 use pavane::prelude::*;
@@ -118,6 +119,18 @@ pub struct Waiter {
     /// Taken before its first wait, and unique among waiters.
     pub(crate) first_mark: Mark,
     last_mark: Mark,
+    /// The age with which a commit on one shard reserves the keys of its conditions.
+    start_cut: u64,
+}
+
+impl Waiter {
+    /// Gives a commit on one shard the age of a moderately wide transaction, from the wait that first
+    /// reserves its conditions. A hot key always has such waiters, and a wide transaction must not die at them.
+    pub(crate) fn set_age(&mut self, attempt: &Attempt, base_cut: u64) {
+        if self.wait_count == UNRESERVED_WAIT_COUNT && attempt.get_part().is_none() {
+            self.start_cut = compute_start_cut(base_cut, MIN_WIDTH);
+        }
+    }
 }
 
 impl Default for Waiter {
@@ -126,6 +139,7 @@ impl Default for Waiter {
             wait_count: 0,
             first_mark: Mark::LATEST,
             last_mark: Mark::LATEST,
+            start_cut: 0,
         }
     }
 }
@@ -266,6 +280,12 @@ impl Locks {
             .next()
     }
 
+    /// Returns the undecided transaction with the ids of `commit`.
+    pub(crate) fn find_request_holder(&self, commit: &Commit) -> Option<TransactionId> {
+        let mut holders = self.claims.iter_holders((commit.hash_ids(), Mode::Request));
+        holders.next().map(|holder| holder.1)
+    }
+
     fn iter_blocking_holders(&self, lock: Lock, rank: Rank) -> impl Iterator<Item = Blocker> {
         self.claims.iter_holders(lock).map(move |(_, id)| Blocker {
             cause: if lock.1 == Mode::Write {
@@ -331,8 +351,12 @@ impl Locks {
         }
         let locks = iter_key_locks(&attempt.commit)
             .filter(|lock| lock.1 == Mode::Write || waiter.wait_count > UNRESERVED_WAIT_COUNT);
+        let get_rank = |mode| match (mode, attempt.get_part()) {
+            (Mode::Condition, None) => Rank([waiter.start_cut, 0, 0, 0, 0]),
+            _ => Rank::from(attempt),
+        };
         self.reservations
-            .extend(locks.map(|lock| ((lock, waiter.first_mark), Rank::from(attempt))));
+            .extend(locks.map(|lock| ((lock, waiter.first_mark), get_rank(lock.1))));
     }
 
     /// Ends the reservations of `attempt`, if it has waited.

@@ -16,6 +16,9 @@ pub(crate) const TRANSACTION_APPLIED: Signal = Signal::new("participant.transact
 const PREPARE_SYNC_COUNT: u32 = 8;
 /// The multiple of `prepare_timeout` after which it expires in any case.
 const MAX_PREPARE_TIMEOUT_FACTOR: u32 = 4;
+/// Once its retry has arrived, a part expires after this fraction of `prepare_timeout`. An abort floor
+/// at once would also abort the shard's recent transactions.
+const RETRIED_TIMEOUT_DIVISOR: u32 = 10;
 
 /// The age of outcomes is measured in this fraction of `outcome_retention`.
 pub(crate) const OUTCOME_MARK_COUNT: u32 = 16;
@@ -64,7 +67,9 @@ impl Participant {
         );
         for (&id, attempt) in self.store.get_parts() {
             self.locks.acquire_locks(id, attempt);
-            self.prepare_timers.set(id, self.prepare_timeout, context);
+            // Its vote or its coordinator may have been lost with the previous leader.
+            self.prepare_timers
+                .set(id, self.prepare_timeout / 4, context);
         }
         self.open_archive(context);
     }
@@ -289,7 +294,7 @@ impl Participant {
         });
     }
 
-    fn store_part(&mut self, attempt: Attempt, context: &mut Context) {
+    pub(crate) fn store_part(&mut self, attempt: Attempt, context: &mut Context) {
         let id = attempt
             .get_part()
             .expect("only parts are prepared")
@@ -364,6 +369,22 @@ impl Participant {
             .request_abort(self.find_header(id).expect("the part is prepared").base_cut);
     }
 
+    /// Makes an undecided attempt expire soon if `attempt` is its retry, since nobody waits for its verdict.
+    /// An attempt of another coordinator proves no such thing.
+    pub(crate) fn shorten_earlier_attempt(&mut self, attempt: &Attempt, context: &Context) {
+        let Some(id) = self.locks.find_request_holder(&attempt.commit) else {
+            return;
+        };
+        let coordinator = self.find_header(id).map(|header| header.coordinator);
+        let is_retry = (attempt.get_part()).map_or(attempt.is_retry, |part| {
+            coordinator == Some(part.header.coordinator) && id.number < part.header.id.number
+        });
+        if is_retry && self.prepare_timers.is_set(&id) {
+            let timeout = self.prepare_timeout / RETRIED_TIMEOUT_DIVISOR;
+            self.prepare_timers.set(id, timeout, context);
+        }
+    }
+
     /// Ids never repeat at one coordinator, so a delayed abort cannot affect a later attempt.
     pub(crate) fn abort_part(
         &mut self,
@@ -405,7 +426,10 @@ impl Participant {
                 self.store_commit(Append::Part(decision));
                 context.notify_level(TRANSACTION_APPLIED, decision.position);
             }
-            None => self.store.abort_part(id),
+            None => {
+                self.store.abort_part(id);
+                self.source.cancel_vote(id);
+            }
         }
         self.prepare_timers.cancel(&id);
         self.source.has_prepared = !self.store.get_parts().is_empty();

@@ -1,7 +1,7 @@
 //! How a coordinator splits a commit over several shards, and combines their votes.
 
 use crate::backoff::{compute_max_backoff, compute_start_cut, scale_busy_limit};
-use crate::{Action, Attempt, Commit, Coordinator, Failures, Header, Outcome, Part};
+use crate::{Action, Attempt, ClientId, Commit, Coordinator, Failures, Header, Outcome, Part};
 use pavane::{Watermark, prelude::*};
 use sequencer::{Progress, SessionId, Transaction};
 use shard_store::combine_hashes;
@@ -112,8 +112,10 @@ pub struct Plan {
     pub(crate) home: Member,
     /// Each shard's part, and the index of each of its writes in the whole commit.
     parts: MemberMap<Box<(Commit, Vec<u32>)>>,
-    byte_count: u64,
+    pub(crate) byte_count: u64,
     content_hash: u64,
+    /// The header of a [direct](crate::direct) first attempt.
+    pub(crate) direct_header: Option<Header>,
 }
 
 impl Plan {
@@ -139,6 +141,7 @@ impl Plan {
             parts,
             byte_count,
             content_hash,
+            direct_header: None,
         }
     }
 
@@ -153,6 +156,7 @@ impl Plan {
             parts: parts.map_values(|_, part| Box::new((part.clone(), Vec::new()))),
             byte_count: byte_counts.list_sorted_values().into_iter().sum(),
             content_hash: combine_hashes(hashes.list_sorted_values().into_iter().copied()),
+            direct_header: None,
         }
     }
 
@@ -160,6 +164,17 @@ impl Plan {
     pub(crate) fn draw_backoff(&self, busy_count: u32, context: &Context) -> Duration {
         let maximum = compute_max_backoff(busy_count, self.parts.len());
         context.draw_duration(maximum / 4, maximum)
+    }
+
+    /// Returns the content hash, the request id and the client id.
+    pub fn identify_request(&self) -> (u64, u64, ClientId) {
+        let commit = &self.parts[self.home].0;
+        let client_id = commit.client_id.clone();
+        (self.content_hash, commit.request_id, client_id)
+    }
+
+    pub(crate) fn count_shards(&self) -> usize {
+        self.parts.len()
     }
 
     pub(crate) fn list_shards(&self) -> MemberSet {
@@ -192,21 +207,26 @@ impl Plan {
         Attempt::new(ids, Action::RecordConflict { content_hash })
     }
 
-    pub(crate) fn create_transaction(&self, header: Header, vote: Vote) -> Transaction {
-        let Vote {
-            uncovered,
-            sessions,
-            ..
-        } = vote;
+    /// Returns the proposal for the sequencer, if all shards have prepared.
+    pub(crate) fn create_transaction(
+        &self,
+        header: Header,
+        vote: &mut Option<Vote>,
+    ) -> Option<Transaction> {
+        let vote = vote.as_mut().filter(|vote| vote.tally == Tally::Prepared)?;
+        let (uncovered, sessions) = (
+            std::mem::take(&mut vote.uncovered),
+            std::mem::take(&mut vote.sessions),
+        );
         let (sources, byte_count) = (self.list_shards(), self.byte_count);
-        Transaction {
+        Some(Transaction {
             id: header.id,
             base_cut: header.base_cut,
             sources,
             sessions,
             uncovered,
             byte_count,
-        }
+        })
     }
 }
 
@@ -222,6 +242,18 @@ pub(crate) struct Retries {
     start_cut: Option<u64>,
 }
 
+impl Retries {
+    pub fn is_first_attempt(&self) -> bool {
+        self.start_cut.is_none()
+    }
+
+    pub fn record_attempt(&mut self, header: Header) {
+        // The next attempt must stay above the floor that may abort this one.
+        self.min_base_cut = header.base_cut + 1;
+        self.start_cut = Some(header.start_cut);
+    }
+}
+
 impl Coordinator {
     pub(crate) fn can_retry(&self, plan: &Plan, retries: &Retries) -> bool {
         self.can_attempt(retries.failures)
@@ -231,21 +263,19 @@ impl Coordinator {
     pub(crate) fn create_header(
         &mut self,
         plan: &Plan,
-        retries: &mut Retries,
+        retries: &Retries,
         context: &Context,
     ) -> Header {
         let base_cut = self.subscriber.cut_number.max(retries.min_base_cut);
-        // The next attempt must stay above the floor that may abort this one.
-        retries.min_base_cut = base_cut + 1;
         Header {
             id: self
                 .subscriber
                 .allocate_transaction_id(plan.parts[plan.home].0.hash_ids(), context),
             coordinator: context.get_member(),
             base_cut,
-            start_cut: *retries
+            start_cut: retries
                 .start_cut
-                .get_or_insert(compute_start_cut(base_cut, plan.parts.len())),
+                .unwrap_or(compute_start_cut(base_cut, plan.parts.len())),
         }
     }
 }

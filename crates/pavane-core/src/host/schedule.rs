@@ -177,12 +177,10 @@ impl Host {
     pub fn expire_timeouts_for(&mut self, group: Member, now: Duration) {
         self.services.channels.next_retransmission = Some(now);
         for (slot, entry) in self.entries.slots.iter_mut() {
-            let is_awaiting = entry.awaited_groups.may_contain(group);
-            if let Some(timeout) = entry
-                .timeouts
-                .last_mut()
-                .filter(|_| is_awaiting && entry.wait == Wait::Message)
-            {
+            let is_awaiting = entry.awaited_groups.may_contain(group)
+                && (entry.wait == Wait::Message
+                    || (entry.wait == Wait::Condition && entry.awaited_groups.is_watched()));
+            if let Some(timeout) = entry.timeouts.last_mut().filter(|_| is_awaiting) {
                 timeout.deadline = now;
                 self.deadlines.add_deadline(slot, now);
             }

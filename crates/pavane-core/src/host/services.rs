@@ -3,7 +3,9 @@
 use super::{channels::Channels, responders::ResponderSweeps, waiters::Waiters};
 use crate::environment::Environment;
 use crate::responder::DeferredRequests;
-use crate::{Frame, FrameId, Lineage, Member, Message, Output, PartId, PartInfo, Refusal, RoleId};
+use crate::{
+    Context, Frame, FrameId, Lineage, Member, Message, Output, PartId, PartInfo, Refusal, RoleId,
+};
 use bytes::Bytes;
 use std::time::Duration;
 
@@ -38,6 +40,16 @@ pub(super) enum AwaitedGroups {
     One(Member),
     /// A superset: the bit of each group's index modulo 64.
     Several(u64),
+    /// Set by [`Context::watch_leader`]. It also concerns a frame that waits for a condition.
+    Watched(Member),
+}
+
+impl Context<'_> {
+    /// Expires the timeout of the `wait` that ends this step as soon as the replicated `member` has a new
+    /// leader. Use it where another frame receives the awaited answer. The checker fires timeouts at any time.
+    pub fn watch_leader(&mut self, member: Member) {
+        self.services.awaited_groups = AwaitedGroups::Watched(member);
+    }
 }
 
 impl AwaitedGroups {
@@ -47,17 +59,21 @@ impl AwaitedGroups {
 
     fn add_group(self, group: Member) -> Self {
         match self {
-            Self::None => Self::One(group),
+            Self::None | Self::Watched(_) => Self::One(group),
             Self::One(other) if other == group => self,
             Self::One(other) => Self::Several(Self::get_bit(other) | Self::get_bit(group)),
             Self::Several(bits) => Self::Several(bits | Self::get_bit(group)),
         }
     }
 
+    pub fn is_watched(self) -> bool {
+        matches!(self, Self::Watched(_))
+    }
+
     pub fn may_contain(self, group: Member) -> bool {
         match self {
             Self::None => false,
-            Self::One(other) => other == group,
+            Self::One(other) | Self::Watched(other) => other == group,
             Self::Several(bits) => bits & Self::get_bit(group) != 0,
         }
     }

@@ -290,6 +290,18 @@ fn wide_transactions_on_skewed_keys_commit() {
 }
 
 #[test]
+fn wide_transactions_do_not_die_at_the_waiters_of_a_hot_key() {
+    let mut load = Load::new(64, Some("hot".into()));
+    load.set_streams(&[
+        (Kind::Put(64), 20),
+        (Kind::CompareAndSet(1), 1000),
+        (Kind::CompareAndSet(2), 1000),
+    ]);
+    load.run_for(Duration::from_secs(2));
+    load.verify_streams(&[5, 14, 20]);
+}
+
+#[test]
 fn fenced_writes_on_skewed_keys_do_not_delay_other_requests() {
     let mut load = Load::new(16, None);
     let token = load.acquire_lease(600_000);

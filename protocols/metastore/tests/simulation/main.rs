@@ -9,6 +9,7 @@ mod hot_keys;
 mod leases;
 mod requests;
 mod retries;
+mod transactions;
 
 use cluster::SHARD_COUNT;
 use metastore::{Condition, Write, commit, compute_shard_index};

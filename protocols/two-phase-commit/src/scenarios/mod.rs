@@ -1,5 +1,6 @@
 //! What the checker explores, on plain crashing roles.
 
+mod direct;
 mod driver;
 mod model;
 
@@ -16,6 +17,7 @@ const INTACT: &[Disk] = &[Disk::Intact];
 pub fn list_scenarios() -> Vec<Scenario> {
     let mut scenarios = list_quick_scenarios();
     scenarios.extend(list_hot_key_scenarios());
+    scenarios.extend(direct::list_scenarios());
     scenarios.extend(list_larger_scenarios());
     scenarios
 }

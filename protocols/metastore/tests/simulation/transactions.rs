@@ -1,0 +1,78 @@
+//! The hops of a transaction, and its recovery from lost votes.
+
+use crate::cluster::{Cluster, GATEWAYS, SEQUENCER};
+use crate::{create_put, find_key};
+use metastore::{CommitResponse, commit};
+use pavane::Member;
+use pavane_simulation::Simulation;
+use std::time::Duration;
+
+const GATEWAY: usize = GATEWAYS[0];
+
+fn send_transaction(cluster: &mut Cluster, request_id: u64) -> u64 {
+    let keys = [0, 1].map(|shard_index| find_key("key", shard_index));
+    let request = create_put(request_id, &[(&keys[0], "1"), (&keys[1], "2")]);
+    Simulation::send_request(cluster, GATEWAY, &request)
+}
+
+fn assert_first_commit(cluster: &mut Cluster, token: u64, max_latency: Duration) {
+    cluster.run_for(max_latency);
+    let response = cluster.take_response::<commit::Request>(token);
+    assert!(
+        matches!(
+            response,
+            Some(Ok(CommitResponse::Committed { position: 1, .. }))
+        ),
+        "the response after {max_latency:?} is {response:?}"
+    );
+}
+
+#[test]
+fn transactions_share_one_message_to_each_shard() {
+    let mut cluster = Cluster::start(0, &[]);
+    for request_id in 1..=10 {
+        send_transaction(&mut cluster, request_id);
+    }
+    cluster.run_tick();
+    let receivers =
+        (cluster.messages.values()).map(|message| message.header.receiver.get_node_index());
+    assert_eq!(
+        receivers.filter(|&index| index < Some(SEQUENCER)).count(),
+        2
+    );
+}
+
+#[test]
+fn votes_reach_the_sequencer_without_the_gateway() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.broken_links = vec![(0, GATEWAY), (1, GATEWAY), (GATEWAY, SEQUENCER)];
+    let token = send_transaction(&mut cluster, 1);
+    assert_first_commit(&mut cluster, token, Duration::from_millis(20));
+}
+
+#[test]
+fn a_transaction_commits_once_soon_after_a_failover_of_the_sequencer() {
+    let lost_vote = vec![(0, SEQUENCER)];
+    let lost_votes = vec![(0, SEQUENCER), (1, SEQUENCER)];
+    let lost_cut = vec![(SEQUENCER, 0), (SEQUENCER, 1), (SEQUENCER, GATEWAY)];
+    for broken_links in [lost_vote, lost_votes, lost_cut] {
+        let mut cluster = Cluster::start(0, &[]);
+        cluster.broken_links = broken_links;
+        let token = send_transaction(&mut cluster, 1);
+        cluster.run_for(Duration::from_millis(30));
+        cluster.broken_links.clear();
+        cluster.restart_node(SEQUENCER);
+        (cluster.get_node(GATEWAY)).handle_leader_change(Member::from_node(SEQUENCER), &[]);
+        assert_first_commit(&mut cluster, token, Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn the_expiry_of_a_part_ends_the_wait_for_a_lost_vote() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.broken_links = vec![(0, SEQUENCER)];
+    let token = send_transaction(&mut cluster, 1);
+    cluster.run_for(Duration::from_millis(30));
+    cluster.broken_links.clear();
+    assert_first_commit(&mut cluster, token, Duration::from_millis(550));
+}

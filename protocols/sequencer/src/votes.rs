@@ -1,0 +1,89 @@
+//! Votes that reach the sequencer in the sources' reports, without a hop through the subscriber
+//! (Gray and Lamport, "Consensus on Transaction Commit"). See journal/direct-votes.md.
+//!
+//! A source sends each vote at most once. So a transaction commits at most once, and never after the
+//! sequencer has dropped one of its votes.
+
+use crate::{Sequencer, Source, TransactionId};
+use pavane::prelude::*;
+use std::collections::{BTreeMap, btree_map::Entry};
+
+/// Tells the sequencer that a source has prepared its part of a transaction.
+#[pavane::data]
+#[derive(Copy)]
+pub struct DirectVote {
+    /// [`Transaction::id`](crate::Transaction::id). It must not be passed to `decide` as well.
+    pub id: TransactionId,
+    /// The receiver of the verdict.
+    pub subscriber: Member,
+    /// [`Transaction::base_cut`](crate::Transaction::base_cut).
+    pub base_cut: u64,
+    /// The number of votes that commit the transaction.
+    pub source_count: u32,
+    /// [`Transaction::byte_count`](crate::Transaction::byte_count).
+    pub byte_count: u64,
+}
+
+/// The transactions that have some of their votes.
+#[pavane::data]
+#[derive(Default)]
+pub struct PartialVotes {
+    /// The subscriber and the voters, by base cut and id.
+    transactions: BTreeMap<(u64, TransactionId), (Member, MemberSet)>,
+}
+
+impl Source {
+    /// Adds `vote` to the next report. Its part must be stored in the same step.
+    pub fn queue_vote(&mut self, vote: DirectVote) {
+        self.votes.push(vote);
+        self.is_report_due = true;
+    }
+
+    /// Drops the vote for the aborted transaction `id`, unless it was sent.
+    pub fn cancel_vote(&mut self, id: TransactionId) {
+        self.votes.retain(|vote| vote.id != id);
+    }
+}
+
+impl Sequencer {
+    /// Counts a vote of `source`, whose report has been added to the batch.
+    pub(crate) fn add_vote(&mut self, source: Member, vote: &DirectVote) {
+        let transactions = &mut self.partial_votes.transactions;
+        let mut entry = match transactions.entry((vote.base_cut, vote.id)) {
+            Entry::Occupied(entry) => entry,
+            Entry::Vacant(entry) => entry.insert_entry((vote.subscriber, MemberSet::new())),
+        };
+        let (subscriber, voters) = entry.get_mut();
+        if *subscriber != vote.subscriber {
+            return self.batch.refuse_transaction(vote.subscriber, vote.id);
+        }
+        voters.insert(source);
+        if voters.len() == vote.source_count as usize {
+            let (_, voters) = entry.remove();
+            self.batch.decide_transaction(&self.ledger, vote, &voters);
+        }
+    }
+
+    /// Refuses the transactions below `end_cut` that have a vote of `source` and lack another.
+    pub(crate) fn refuse_votes(&mut self, source: Member, end_cut: u64) {
+        let refused = (self.partial_votes.transactions)
+            .extract_if(..(end_cut, TransactionId::default()), |_, (_, voters)| {
+                voters.contains(source)
+            });
+        for ((_, id), (subscriber, _)) in refused {
+            self.batch.refuse_transaction(subscriber, id);
+        }
+    }
+
+    /// Refuses the oldest transactions that lack a vote. Usually a source has rejected them.
+    pub(crate) fn evict_votes(&mut self) {
+        let transactions = &mut self.partial_votes.transactions;
+        let min_base_cut = self.ledger.cut_number.saturating_sub(self.vote_cut_limit);
+        while let Some((&(base_cut, id), &(subscriber, _))) = transactions.first_key_value()
+            && (base_cut < min_base_cut || transactions.len() > self.partial_vote_limit)
+        {
+            transactions.pop_first();
+            self.batch.refuse_transaction(subscriber, id);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Transactions whose first attempt is [direct](crate::direct), as those of a gateway are.
+
+use super::driver::get;
+use super::{
+    Bounds, INTACT, create_contended_scenario, create_put, create_restart_scenario,
+    create_scenario, create_transaction,
+};
+use crate::{Outcome, Participant};
+use pavane::checker::prelude::*;
+
+pub fn list_scenarios() -> impl Iterator<Item = Scenario> {
+    let write_and_read = |number| {
+        Client::new()
+            .send("driver", create_transaction(number, false))
+            .send("driver", get::Request {})
+    };
+    let bounds = Bounds {
+        transactions: 1,
+        timeouts: 1,
+        expiries: 0,
+        role_restarts: 1,
+        shard_restarts: 1,
+    };
+    let scenarios = [
+        create_scenario("direct-conflict", 2, 1, 1)
+            .add_request("driver", create_transaction(1, true))
+            .add_request("driver", create_transaction(2, true))
+            .expect_response("a conflict", |_: &super::transact::Request, outcome| {
+                *outcome == Outcome::Conflict
+            })
+            .expect_node("a part waits for a lock", |node| {
+                node.get_role::<Participant>()
+                    .is_some_and(|shard| shard.locks.has_waiter())
+            }),
+        create_scenario("direct-after-put", 1, 1, 1)
+            .add_client(write_and_read(1))
+            .add_request("driver", create_put(2, false)),
+        create_scenario("direct-retry", 2, 2, 1)
+            .add_request("driver", create_transaction(1, false))
+            .limit_starts("expire_part", 1)
+            .limit_timeouts(1),
+        create_scenario("direct-eviction", 2, 1, 1)
+            .set_parameter("partial_vote_limit", 0)
+            .add_request("driver", create_transaction(1, false))
+            .add_request("driver", create_transaction(2, false)),
+        create_scenario("direct-old-participant", 2, 1, 1)
+            .set_parameter("trusts_disks", false)
+            .add_setup(Setup::settle())
+            .add_client(write_and_read(1))
+            .allow_restarts("participant", 1, &[Disk::Intact, Disk::Old, Disk::Empty]),
+        create_restart_scenario("direct-participant-restart", "participant"),
+        create_restart_scenario("direct-sequencer-restart", "sequencer"),
+        create_restart_scenario("direct-coordinator-restart", "driver"),
+        create_scenario("direct-retry-after-restart", 1, 1, 1)
+            .add_client(
+                Client::new()
+                    .send("driver", create_transaction(1, true))
+                    .send("driver", create_transaction(1, true)),
+            )
+            .allow_restarts("driver", 1, INTACT),
+        create_contended_scenario("direct-twelve-shards", 12, bounds).set_suite(Suite::Nightly),
+        create_contended_scenario(
+            "direct-expiry-3",
+            3,
+            Bounds {
+                expiries: 1,
+                ..bounds
+            },
+        )
+        .set_suite(Suite::Nightly),
+        create_contended_scenario(
+            "direct-contention-2",
+            2,
+            Bounds {
+                transactions: 2,
+                ..bounds
+            },
+        )
+        .set_suite(Suite::Nightly),
+    ];
+    (scenarios.into_iter()).map(|scenario| scenario.set_parameter("is_direct", true))
+}

@@ -107,6 +107,10 @@ impl Coordinator {
         let Some(replies) = self.part_replies.get_mut(&id.number).filter(|_| is_own) else {
             return;
         };
+        // A waiting part is counted twice if its batch times out. `has_lost_reply` then voids the join.
+        if replies.missing_count == 0 {
+            return;
+        }
         match reply {
             Some(PartReply::Waiting) => return,
             Some(PartReply::Prepared) => {}

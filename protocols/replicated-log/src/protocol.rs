@@ -71,6 +71,8 @@ choreography! {
         election_timer: Timer,
         /// Starts `recover`.
         recovery_timer: Timer,
+        /// Starts `apply_batch`.
+        apply_timer: Timer,
 
         /// The time without a message from the leader after which it is presumed dead.
         parameter election_timeout: Duration = Duration::from_millis(350),
@@ -92,6 +94,8 @@ choreography! {
         parameter catch_up_buffer_bytes: usize = 32 << 20,
         /// The most entries that one step applies.
         parameter apply_bytes: usize = 1 << 20,
+        /// The committed entries that a busy follower collects before it applies them.
+        parameter apply_batch_bytes: usize = 128 << 10,
         /// Presumes the leader dead at all times. Off by default, because a cluster would hold
         /// elections without end. Scenarios turn it on: it allows every election that the timers
         /// allow, and keeps `leader_timer` out of the state (journal/log-design.md).
@@ -317,6 +321,11 @@ choreography! {
     on condition apply_entries at replica: Replica when (self.has_overdue_entries(context))
         interval (self.get_apply_interval(context))
     {
+        replica.{ self.apply_entries(context); }
+    }
+
+    /// Applies a busy follower's entries in a step of their own, which delays no acknowledgement.
+    on timer apply_batch at replica: Replica from self.apply_timer {
         replica.{ self.apply_entries(context); }
     }
 

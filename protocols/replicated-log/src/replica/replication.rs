@@ -9,10 +9,13 @@ use std::task::Poll;
 /// With more unapplied entries, a replica that won an election could not serve at once.
 const MAX_CANDIDATE_UNAPPLIED_COUNT: u64 = 256;
 
-/// A busy follower applies entries once it has so many, or so many bytes. It runs on cold caches, so
+/// A busy follower applies entries once it has so many, or `apply_batch_bytes`. It runs on cold caches, so
 /// each application has a fixed cost (journal/shard-cost.md).
 const APPLY_BATCH_COUNT: u64 = 16;
-const APPLY_BATCH_BYTES: usize = 128 << 10;
+/// A larger batch does not wait for the acknowledgement, because that sync may evict its payloads.
+const MAX_DEFERRED_BYTES: usize = 512 << 10;
+/// Any positive delay ends after the turn that acknowledges the append, or starts its sync.
+const APPLY_DELAY: Duration = Duration::from_micros(1);
 
 /// An append advances a rebuild by this multiple of its own size. One turn may read many appends, so a
 /// fixed size for each would block the node.
@@ -53,8 +56,10 @@ impl Replica {
         self.store_append(append, context);
         if !is_idle && self.is_rebuilding(context) {
             self.apply_entry_bytes(REBUILD_RATE_FACTOR * byte_count, context);
-        } else if is_idle || !self.can_defer_entries(context) || self.has_full_batch(context) {
+        } else if is_idle || !self.can_defer_entries(context) {
             self.apply_entries(context);
+        } else {
+            self.schedule_full_batch(context);
         }
         self.is_voting().then_some(())
     }
@@ -79,13 +84,20 @@ impl Replica {
         self.has_leader()
             && !self.is_elected
             && !context.get_port().is_running()
-            && self.get_next_unapplied_index(context) + APPLY_BATCH_COUNT > self.commit_index
+            && self.get_next_unapplied_index(context) + 2 * APPLY_BATCH_COUNT > self.commit_index
     }
 
-    fn has_full_batch(&self, context: &Context) -> bool {
-        let indices = self.get_next_unapplied_index(context)..=self.commit_index;
+    fn schedule_full_batch(&mut self, context: &mut Context) {
+        let indices = self.get_next_unapplied_index(context)..self.commit_index + 1;
+        let entry_count = indices.end.saturating_sub(indices.start);
         let lengths = indices.filter_map(|index| self.log.get_payload_length(index));
-        lengths.sum::<usize>() >= APPLY_BATCH_BYTES
+        let byte_count: usize = lengths.sum();
+        let is_full = entry_count >= APPLY_BATCH_COUNT || byte_count >= self.apply_batch_bytes;
+        if byte_count > MAX_DEFERRED_BYTES {
+            self.apply_entries(context);
+        } else if is_full && !self.apply_timer.is_set() {
+            self.apply_timer.set(APPLY_DELAY, context);
+        }
     }
 
     pub(crate) fn has_overdue_entries(&self, context: &Context) -> bool {

@@ -1,6 +1,7 @@
 //! Rounds that reach no majority, and the procedures that must then restore service.
 
 use super::bounds::{Bounds, NONE, create_scenario, enable_timers};
+use crate::register::Register;
 use crate::replica::CatchUp;
 use crate::{Leader, Replica};
 use pavane::checker::prelude::*;
@@ -13,6 +14,16 @@ fn can_leader_step_down(node: &NodeView) -> bool {
 fn has_stepped_down(node: &NodeView) -> bool {
     let roles = node.get_role::<Replica>().zip(node.get_role::<Leader>());
     roles.is_some_and(|(replica, leader)| replica.is_elected && leader.get_term() == 0)
+}
+
+/// The first write is at index 2.
+fn is_first_write_applied_or_scheduled(node: &NodeView) -> bool {
+    let roles = node.get_role::<Replica>().zip(node.get_role::<Register>());
+    roles.is_none_or(|(replica, register)| {
+        replica.commit_index < 2
+            || replica.apply_timer.is_set()
+            || register.values.get(&0).is_some()
+    })
 }
 
 pub fn list_scenarios() -> Vec<Scenario> {
@@ -48,6 +59,32 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 |node| node.get_role().map(Replica::has_leader),
                 |views| !views.contains(&false),
             ),
+        create_scenario("deferred-apply", 2, Bounds { writes: 2, ..NONE })
+            .set_engine(Engine::Stateful)
+            .set_parameter("always_suspect_leader", false)
+            .set_parameter("apply_batch_bytes", 1)
+            .limit_starts("apply_batch", UNLIMITED)
+            .expect_node("a follower defers a full batch", |node| {
+                node.get_role::<Replica>()
+                    .is_some_and(|replica| replica.apply_timer.is_set())
+            })
+            .add_node_invariant(
+                "a committed write is applied or scheduled",
+                is_first_write_applied_or_scheduled,
+            ),
+        create_scenario(
+            "deferred-apply-and-election",
+            2,
+            Bounds {
+                writes: 2,
+                reads: 1,
+                ..election
+            },
+        )
+        .set_parameter("always_suspect_leader", false)
+        .set_parameter("apply_batch_bytes", 1)
+        .limit_starts("apply_batch", UNLIMITED)
+        .limit_starts("suspect_leader", 1),
         create_scenario(
             "write-during-transfer",
             2,

@@ -116,16 +116,16 @@ fn queued_appends_advance_a_rebuild_by_a_multiple_of_their_size() {
     let mut cluster = start_group();
     (0..100).for_each(|_| _ = run_period(&mut cluster, 0, 1_000));
     cluster.restart_node(1);
-    run_period(&mut cluster, 0, 1_000);
+    cluster.run_until(SECOND, |cluster| cluster.get_replica(1).is_voting());
     let get_applied_index =
         |cluster: &mut Cluster| cluster.get_node(1).get_port().unwrap().get_applied_index();
     let applied_index = get_applied_index(&mut cluster);
     cluster.machines[1].is_paused = true;
-    let [leader_index, follower_index, _] = run_period(&mut cluster, 0, 1_000);
+    let [leader_index, follower_index, _] = run_period(&mut cluster, 0, 100);
     cluster.machines[1].is_paused = false;
     cluster.run_tick();
     let multiple =
         (get_applied_index(&mut cluster) - applied_index) / (leader_index - follower_index);
-    // Entries differ in size, since some hold parts of a checkpoint. A whole slice has about 30.
-    assert!((4..16).contains(&multiple), "{multiple}");
+    // Each small append applies one old entry, and the timer applies one slice.
+    assert!((1..=3).contains(&multiple), "{multiple}");
 }

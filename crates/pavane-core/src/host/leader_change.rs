@@ -1,44 +1,52 @@
 //! Decides which frames a change of leader interrupts.
 
-use super::{Host, services::AwaitedGroups};
+use super::{Host, entry::Entry};
 use crate::{Header, Member, Wait};
 use std::time::Duration;
 
+/// Whether the message needs no earlier one, which the former leader may have received.
+fn is_first_message(header: &Header) -> bool {
+    header.point == 0 && header.iteration.iter().all(|&index| index == 0)
+}
+
+/// Whether one of `requests`, which are sorted by counter, has the instance and procedure of `entry`.
+/// Callers of one procedure can share a counter. A false match only leaves a timeout its full duration.
+fn has_request_of(entry: &Entry, requests: &[&Header]) -> bool {
+    let id = entry.id;
+    let start = requests.partition_point(|header| header.frame.counter < id.counter);
+    requests[start..]
+        .iter()
+        .take_while(|header| header.frame.counter == id.counter)
+        .any(|header| {
+            (header.frame.origin, header.frame.nonce) == (id.origin, id.nonce)
+                && header.part.has_same_procedure(entry.part.id)
+        })
+}
+
 impl Host {
-    /// Like [`Host::expire_timeouts_for`], without the frames whose exchange with `group` began with one of
-    /// `delivered_headers`. The new leader answers those, and a timeout would run their requests twice.
-    pub fn expire_lost_requests(
+    /// Expires the innermost timeout of each frame that waits for an answer from `group`, unless its request
+    /// is among `delivered_headers`. The new leader answers those, and a timeout would run them twice.
+    pub fn expire_timeouts_for(
         &mut self,
         group: Member,
         delivered_headers: &[Header],
         now: Duration,
     ) {
-        let is_first = |header: &&Header| {
-            header.point == 0 && header.iteration.iter().all(|&index| index == 0)
-        };
-        let mut requests = Vec::from_iter(delivered_headers.iter().filter(is_first));
+        self.services.channels.next_retransmission = Some(now);
+        let mut requests = Vec::from_iter(delivered_headers);
+        requests.retain(|header| is_first_message(header));
         requests.sort_unstable_by_key(|header| header.frame.counter);
-        let mut exempt_slots = Vec::new();
-        for (slot, entry) in self.entries.slots.iter() {
-            let id = entry.id;
-            let start = requests.partition_point(|header| header.frame.counter < id.counter);
-            let is_delivered = requests[start..]
-                .iter()
-                .take_while(|header| header.frame.counter == id.counter)
-                .any(|header| {
-                    (header.frame.origin, header.frame.nonce) == (id.origin, id.nonce)
-                        && header.part.has_same_procedure(entry.part.id)
-                });
-            if is_delivered && entry.wait == Wait::Message {
-                exempt_slots.push((slot, entry.awaited_groups));
+        for (slot, entry) in self.entries.slots.iter_mut() {
+            let is_awaiting = entry.awaited_groups.may_contain(group)
+                && match entry.wait {
+                    Wait::Message => !has_request_of(entry, &requests),
+                    Wait::Condition => entry.awaited_groups.is_watched(),
+                    _ => false,
+                };
+            if let Some(timeout) = entry.timeouts.last_mut().filter(|_| is_awaiting) {
+                timeout.deadline = now;
+                self.deadlines.add_deadline(slot, now);
             }
-        }
-        for &(slot, _) in &exempt_slots {
-            self.entries.slots[slot].awaited_groups = AwaitedGroups::None;
-        }
-        self.expire_timeouts_for(group, now);
-        for (slot, awaited_groups) in exempt_slots {
-            self.entries.slots[slot].awaited_groups = awaited_groups;
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::entry::Entry;
 use super::{Host, Surroundings};
-use crate::{Member, Readiness, TriggerKind, Wait, Wake, prefetch_value};
+use crate::{Readiness, TriggerKind, Wait, Wake, prefetch_value};
 use std::time::Duration;
 
 /// The least time between two scans for expired timeouts, per scanned frame. It
@@ -171,19 +171,5 @@ impl Host {
         *channels
             .next_retransmission
             .get_or_insert(now + self.settings.retransmit_interval)
-    }
-
-    /// Expires the innermost timeout of each frame that waits for an answer from `group`.
-    pub fn expire_timeouts_for(&mut self, group: Member, now: Duration) {
-        self.services.channels.next_retransmission = Some(now);
-        for (slot, entry) in self.entries.slots.iter_mut() {
-            let is_awaiting = entry.awaited_groups.may_contain(group)
-                && (entry.wait == Wait::Message
-                    || (entry.wait == Wait::Condition && entry.awaited_groups.is_watched()));
-            if let Some(timeout) = entry.timeouts.last_mut().filter(|_| is_awaiting) {
-                timeout.deadline = now;
-                self.deadlines.add_deadline(slot, now);
-            }
-        }
     }
 }

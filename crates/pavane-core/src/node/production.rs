@@ -177,7 +177,7 @@ impl Node {
     pub fn handle_leader_change(&mut self, group: Member, delivered_headers: &[Header]) {
         for host_index in 0..self.count_active_hosts() {
             self.run_input(host_index, |host, surroundings| {
-                host.expire_lost_requests(group, delivered_headers, surroundings.environment.now)
+                host.expire_timeouts_for(group, delivered_headers, surroundings.environment.now)
             });
         }
     }

@@ -6,7 +6,7 @@
 //! valgrind --tool=callgrind --toggle-collect='*run_gateway' target/release/examples/request_cost mixed
 //! ```
 
-use metastore::{Condition, Key, Write, commit, describe_system, nodes, read};
+use metastore::{Condition, Key, Write, commit, describe_system, nodes, read, read_log};
 use pavane::borsh::BorshDeserialize;
 use pavane::bytes::Bytes;
 use pavane::{Call, encode, encode_into, read_slice};
@@ -151,12 +151,25 @@ fn main() {
         "mixed" => (576, 192, 0),
         "reference" => (576, 192, 20),
         "transactions" => (0, 0, 20),
+        "log" => (1, 0, 0),
         _ => panic!(
-            "workload is {workload:?}, expected reads, puts, mixed, reference or transactions"
+            "workload is {workload:?}, expected reads, puts, mixed, reference, transactions or log"
         ),
     };
     let (mut cluster, random) = (Cluster::start(), &mut ChaCha8Rng::seed_from_u64(1));
-    let preload = (0..KEY_COUNT).map(|index| create_commit(index, &[format_key(index)], random));
+    let preload = (0..KEY_COUNT).map(|index| {
+        // A tenth of the entries of a page are transactions.
+        let key_count = if workload == "log" && index % 10 == 0 {
+            2
+        } else {
+            1
+        };
+        create_commit(
+            index,
+            &[index, KEY_COUNT + index].map(format_key)[..key_count],
+            random,
+        )
+    });
     cluster.run_turn(GATEWAY, &Vec::from_iter(preload));
     while cluster.response_count < KEY_COUNT as usize {
         cluster.now += TURN_INTERVAL;
@@ -171,6 +184,13 @@ fn main() {
             id += 1;
             let keys = vec![format_key(random.random_range(0..KEY_COUNT))];
             match random.random_range(0..round_length) {
+                _ if workload == "log" => {
+                    let (from, limit) = (1, KEY_COUNT as u32);
+                    (
+                        read_log::Request::NAME,
+                        encode(&read_log::Request { from, limit }),
+                    )
+                }
                 index if index < read_count => {
                     (read::Request::NAME, encode(&read::Request { keys }))
                 }

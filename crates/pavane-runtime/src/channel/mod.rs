@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use mio::net::TcpStream;
 use rustix::buffer::spare_capacity;
+use rustix::net::{RecvFlags, recv};
 
 use crate::network::stream::Stream;
 
@@ -132,7 +133,13 @@ impl Channel {
         self.unconsumed = Vec::new();
         let start = buffer.len();
         buffer.reserve(READ_BYTES);
-        let state = match rustix::io::read(self.get_socket(), spare_capacity(buffer)) {
+        // Unlike `read`, this call passes no file system layer.
+        let result = recv(
+            self.get_socket(),
+            spare_capacity(buffer),
+            RecvFlags::empty(),
+        );
+        let state = match result.map(|(length, _)| length) {
             Ok(0) => ReadState::Closed,
             Ok(_) if buffer.len() < buffer.capacity() => ReadState::Drained,
             Ok(_) | Err(rustix::io::Errno::INTR) => ReadState::Pending,

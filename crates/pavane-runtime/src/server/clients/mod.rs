@@ -7,7 +7,7 @@ mod routes;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pavane_core::{Refusal, RefusalKind, RequestInfo, Slots, prefetch_value};
+use pavane_core::{Refusal, RefusalKind, RequestInfo, Slots, prefetch_range};
 
 use self::admission::{Admission, Decision};
 use self::converter::{Conversion, Converter};
@@ -31,6 +31,8 @@ const PAUSE_DIVISOR: usize = 16;
 /// request adds `REQUEST_OVERHEAD_BYTES`.
 const BYTES_PER_CLOCK_READ: usize = 32 << 10;
 const REQUEST_OVERHEAD_BYTES: usize = 1 << 10;
+/// The length, tag and id of a response packet.
+const RESPONSE_HEADER_BYTES: usize = 13;
 
 #[derive(Clone, Copy)]
 enum ReplyFormat {
@@ -164,9 +166,24 @@ impl Clients {
 
     pub fn send_responses(&mut self, connections: &mut Connections, now: Duration) {
         let mut responses = std::mem::take(&mut self.responses);
-        for (token, result) in responses.drain(..) {
-            self.complete_request(connections, token, result, now);
+        // The responses to many connections interleave, so the processor detects no sequential access.
+        for (token, result) in &responses {
+            let id = self.pending[*token as usize].1.destination.connection;
+            if let (Some(connection), Ok(payload)) = (connections.find_connection(id), result) {
+                let end = connection.channel.get_output().as_ptr_range().end;
+                prefetch_range(end, RESPONSE_HEADER_BYTES + payload.len());
+            }
         }
+        for (token, result) in &responses {
+            self.complete_request(
+                connections,
+                *token,
+                result.as_ref().map_err(Refusal::clone),
+                now,
+            );
+        }
+        // Dropping a payload is an atomic operation, which would wait for each copy to reach the cache.
+        responses.clear();
         self.responses = responses;
     }
 
@@ -174,7 +191,7 @@ impl Clients {
         &mut self,
         connections: &mut Connections,
         token: u64,
-        result: Result<Bytes, Refusal>,
+        result: Result<&Bytes, Refusal>,
         now: Duration,
     ) {
         let (client_index, request) = self.pending.remove(token as usize);
@@ -215,7 +232,7 @@ impl Clients {
                     is_request: false,
                     input_bytes: payload.len(),
                 };
-                let info = procedure.info;
+                let (info, payload) = (procedure.info, payload.clone());
                 match self
                     .converter
                     .queue_conversion(conversion, move || format_result(&info, &payload))
@@ -305,7 +322,7 @@ impl Procedure {
         &mut self,
         connections: &mut Connections,
         Destination { connection, format }: Destination,
-        result: Result<Bytes, Refusal>,
+        result: Result<&Bytes, Refusal>,
     ) {
         if matches!(format, ReplyFormat::Discarded)
             || !self.end_request(
@@ -328,11 +345,11 @@ impl Procedure {
         &self,
         connections: &mut Connections,
         connection: ConnectionId,
-        result: Result<Bytes, Refusal>,
+        result: Result<&Bytes, Refusal>,
     ) {
         let json = result
             .map_err(HttpError::from)
-            .and_then(|payload| format_result(&self.info, &payload));
+            .and_then(|payload| format_result(&self.info, payload));
         send_json_result(connections, connection, json);
     }
 }
@@ -341,7 +358,7 @@ fn send_packet_result(
     connections: &mut Connections,
     connection: ConnectionId,
     id: u64,
-    result: Result<Bytes, Refusal>,
+    result: Result<&Bytes, Refusal>,
 ) {
     let watermark = connections.watermark;
     let has_new_watermark = (connections.find_connection(connection)).is_some_and(|connection| {
@@ -354,11 +371,9 @@ fn send_packet_result(
         encode_packet(channel.get_output(), &Packet::Watermark(watermark), &[]);
     }
     match result {
-        Ok(payload) => encode_packet(channel.get_output(), &Packet::Response { id }, &payload),
+        Ok(payload) => encode_packet(channel.get_output(), &Packet::Response { id }, payload),
         Err(refusal) => encode_packet(channel.get_output(), &Packet::Refusal { id, refusal }, &[]),
     }
-    // The responses to many connections interleave, so the processor detects no sequential access.
-    prefetch_value(channel.get_output().spare_capacity_mut());
 }
 
 impl Server {
@@ -488,7 +503,7 @@ impl Server {
                         &mut self.connections,
                         connection,
                         id,
-                        result.map(Bytes::from),
+                        result.map(Bytes::from).as_ref().map_err(Refusal::clone),
                     );
                 }
                 _ => return Err(WireError::Unexpected),

@@ -130,12 +130,22 @@ pub(crate) fn encode_packet_with(
     packet: &Packet,
     write_payload: impl FnOnce(&mut Vec<u8>),
 ) {
+    encode_packet_start(output, packet, 0, write_payload);
+}
+
+/// Like [`encode_packet_with`], for a payload whose last `remaining_bytes` the caller sends afterwards.
+pub(crate) fn encode_packet_start(
+    output: &mut Vec<u8>,
+    packet: &Packet,
+    remaining_bytes: usize,
+    write_payload: impl FnOnce(&mut Vec<u8>),
+) {
     output.extend_from_slice(&[0; LENGTH_BYTES]);
     let start = output.len();
     encode_into(packet, output);
     write_payload(output);
     // A saturated length is past every limit, so the receiver refuses it.
-    let length = u32::try_from(output.len() - start).unwrap_or(u32::MAX);
+    let length = u32::try_from(output.len() - start + remaining_bytes).unwrap_or(u32::MAX);
     output[start - LENGTH_BYTES..start].copy_from_slice(&length.to_le_bytes());
 }
 

@@ -13,7 +13,7 @@ use std::ops::{Deref, Range};
 use two_phase_commit::{LogEntry, PageLimit, Participant};
 
 /// A step of a merge ends with the entry that reaches this size.
-const SLICE_BYTES: usize = 128 << 10;
+const SLICE_BYTES: usize = 64 << 10;
 
 /// A page ends at this limit. A reader without pipelining needs such pages to follow 200,000 commits per second.
 pub(crate) const PAGE_LIMIT: PageLimit = PageLimit {

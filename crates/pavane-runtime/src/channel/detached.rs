@@ -7,6 +7,8 @@ use std::io::{self, ErrorKind, Write};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use bytes::Bytes;
+
 use super::{Channel, Transport};
 
 /// The plaintext of one TLS record. A read waits for the encryption of at most this much.
@@ -18,6 +20,8 @@ const RECORD_OVERHEAD_BYTES: usize = 32;
 pub(crate) struct DetachedWrite {
     transport: Arc<Transport>,
     plaintext: Vec<u8>,
+    /// It follows `plaintext`.
+    payload: Bytes,
     /// What the socket did not accept, after encryption.
     unsent: io::Result<Vec<u8>>,
 }
@@ -35,20 +39,30 @@ impl DetachedWrite {
 
     fn send_output(&self, ciphertext: &mut Vec<u8>) -> io::Result<Vec<u8>> {
         let transport = &*self.transport;
-        let mut remaining = self.encrypt_output(ciphertext)?;
-        while !remaining.is_empty() && !transport.is_stalled.load(Ordering::Relaxed) {
-            match (&transport.stream).write(remaining) {
-                Ok(length) => remaining = &remaining[length..],
-                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                Err(error) => return Err(error),
+        let mut unsent = Vec::new();
+        for plaintext in [&self.plaintext[..], &self.payload] {
+            let mut remaining = self.encrypt_bytes(plaintext, ciphertext)?;
+            while !remaining.is_empty()
+                && unsent.is_empty()
+                && !transport.is_stalled.load(Ordering::Relaxed)
+            {
+                match (&transport.stream).write(remaining) {
+                    Ok(length) => remaining = &remaining[length..],
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                    Err(error) => return Err(error),
+                }
             }
+            unsent.extend_from_slice(remaining);
         }
-        Ok(remaining.to_vec())
+        Ok(unsent)
     }
 
     /// Returns the bytes for the socket.
-    fn encrypt_output<'a>(&'a self, ciphertext: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
-        let mut remaining = &self.plaintext[..];
+    fn encrypt_bytes<'a>(
+        &self,
+        mut remaining: &'a [u8],
+        ciphertext: &'a mut Vec<u8>,
+    ) -> io::Result<&'a [u8]> {
         if self.transport.tls.is_none() {
             return Ok(remaining);
         }
@@ -77,10 +91,11 @@ impl Channel {
         self.detached_bytes > 0
     }
 
-    /// Takes the output, and continues in the result of `get_buffer`. Returns `None` if there is no
-    /// output, or it must follow a handshake or the rest of an earlier write.
+    /// Takes the output, followed by `payload`, and continues in the result of `get_buffer`. Returns
+    /// `None` if there is no output, or it must follow a handshake or the rest of an earlier write.
     pub(crate) fn detach_output(
         &mut self,
+        payload: &Bytes,
         get_buffer: impl FnOnce() -> Vec<u8>,
     ) -> Option<DetachedWrite> {
         let transport = &self.transport;
@@ -93,10 +108,11 @@ impl Channel {
         {
             return None;
         }
-        self.detached_bytes += self.output.len();
+        self.detached_bytes += self.output.len() + payload.len();
         Some(DetachedWrite {
             transport: transport.clone(),
             plaintext: std::mem::replace(&mut self.output, get_buffer()),
+            payload: payload.clone(),
             unsent: Ok(Vec::new()),
         })
     }
@@ -104,7 +120,7 @@ impl Channel {
     /// Takes back `write`, which has run. Returns its buffer, and whether [`Self::flush_output`] must
     /// now write what the socket did not accept.
     pub(crate) fn complete_write(&mut self, write: DetachedWrite) -> io::Result<(Vec<u8>, bool)> {
-        self.detached_bytes -= write.plaintext.len();
+        self.detached_bytes -= write.plaintext.len() + write.payload.len();
         if self.unsent.is_empty() {
             self.unsent = write.unsent?.into();
         } else {
@@ -135,8 +151,11 @@ mod tests {
         let mut channel = Channel::new(mio::net::TcpStream::from_std(stream), None).unwrap();
         let parts = [vec![1; 16 << 20], vec![2; 10], vec![3; 10]];
         let [mut first, mut second] = [0, 1].map(|index| {
-            channel.get_output().extend(&parts[index]);
-            channel.detach_output(Vec::new).unwrap()
+            let (start, payload) = parts[index].split_at(parts[index].len() / 2);
+            channel.get_output().extend(start);
+            channel
+                .detach_output(&payload.to_vec().into(), Vec::new)
+                .unwrap()
         });
 
         assert!(!first.run_write(&mut Vec::new()));
@@ -144,7 +163,7 @@ mod tests {
         receiver.read_exact(&mut received).unwrap();
         assert!(!second.run_write(&mut Vec::new()));
         channel.get_output().extend(&parts[2]);
-        assert!(channel.detach_output(Vec::new).is_none());
+        assert!(channel.detach_output(&Bytes::new(), Vec::new).is_none());
         assert!(!channel.complete_write(first).unwrap().1);
         assert!(channel.complete_write(second).unwrap().1);
         let expected = parts.concat();

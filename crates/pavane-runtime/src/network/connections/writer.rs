@@ -6,9 +6,12 @@
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use super::{ConnectionId, Connections, Protocol, find_slot};
 use crate::channel::DetachedWrite;
 use crate::network::Waker;
+use crate::wire::{Packet, encode_packet, encode_packet_start};
 
 /// The time over which the load of the event loop is measured.
 const LOAD_WINDOW: Duration = Duration::from_millis(100);
@@ -161,18 +164,47 @@ impl Writer {
 }
 
 impl Connections {
+    /// Queues `packet` for the client `id`. A large `payload` goes to the thread without a copy.
+    #[inline]
+    pub fn send_response(&mut self, id: ConnectionId, packet: &Packet, payload: &Bytes) {
+        let Some(channel) = self.prepare_output(id) else {
+            return;
+        };
+        if payload.len() < LARGE_WRITE_BYTES {
+            return encode_packet(channel.get_output(), packet, payload);
+        }
+        encode_packet_start(channel.get_output(), packet, payload.len(), |_| {});
+        if !self.detach_output(id, payload) {
+            let channel = &mut self.slots[id.key as usize].channel;
+            channel.get_output().extend_from_slice(payload);
+        }
+    }
+
     /// Returns whether the output of `id` is left to the thread, or must wait for it.
     pub(super) fn detach_write(&mut self, id: ConnectionId) -> bool {
+        if self.detach_output(id, &Bytes::new()) {
+            return true;
+        }
+        let connection = &mut self.slots[id.key as usize];
+        connection.is_flush_deferred = connection.channel.has_detached_write();
+        connection.is_flush_deferred
+    }
+
+    /// Returns whether the thread takes the output of `id`, followed by `payload`.
+    fn detach_output(&mut self, id: ConnectionId, payload: &Bytes) -> bool {
         let (connection, writer) = (&mut self.slots[id.key as usize], &mut self.writer);
         let channel = &mut connection.channel;
-        let (byte_count, is_detached) = (channel.get_output().len(), channel.has_detached_write());
+        let byte_count = channel.get_output().len() + payload.len();
+        let is_detached = channel.has_detached_write();
         let is_large = byte_count >= LARGE_WRITE_BYTES;
         if matches!(connection.protocol, Protocol::Client | Protocol::Http)
+            && !connection.is_write_blocked
             && (writer.takes_small_writes || is_large || is_detached)
             && writer.pending_batch_count < MAX_BATCH_COUNT
             && writer.pending_bytes + byte_count <= MAX_PENDING_BYTES
             && writer.start_thread()
-            && let Some(write) = channel.detach_output(|| writer.buffers.pop().unwrap_or_default())
+            && let Some(write) =
+                channel.detach_output(payload, || writer.buffers.pop().unwrap_or_default())
         {
             writer.pending_bytes += byte_count;
             writer.batch.byte_count += byte_count;
@@ -183,8 +215,7 @@ impl Connections {
             self.call_counts.detached_writes += 1;
             return true;
         }
-        connection.is_flush_deferred = is_detached;
-        is_detached
+        false
     }
 
     /// Takes back the writes that the thread has run: all of them if `should_wait`.

@@ -371,7 +371,7 @@ fn send_packet_result(
         encode_packet(channel.get_output(), &Packet::Watermark(watermark), &[]);
     }
     match result {
-        Ok(payload) => encode_packet(channel.get_output(), &Packet::Response { id }, payload),
+        Ok(payload) => connections.send_response(connection, &Packet::Response { id }, payload),
         Err(refusal) => encode_packet(channel.get_output(), &Packet::Refusal { id, refusal }, &[]),
     }
 }

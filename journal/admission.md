@@ -51,7 +51,7 @@ What failed:
 - A connection was first greedy at an eighth of the load, with a window of at least 256. The shipped clients probe every gateway,
   so light connections always exist: one busy connection was held to 58,000 requests/s with nobody to protect. By rates alone, a
   flood beside victims is the same as a busy client beside probes. The rule now needs half of the load and allows 2,048.
-  A flood thus still adds a few milliseconds, and one over many connections adds up to `max_queue_delay`. Doing better needs client identities.
+  A flood thus still adds a few milliseconds, and one over many connections adds up to `max_queue_delay`. Doing better needs [client identities](#floods-from-one-process).
 - A turn whose budget ended with the last queued request left a zero deadline, and the gateway spun.
 
 ## Queries
@@ -69,3 +69,78 @@ a small directory expensive, hence the first pass. For `limit` 100 each of 64 sh
 The first estimate of 300 ns for an item was a third of this, and JSON dominates over HTTP. The estimate is now 800 ns, and large
 bodies are converted on another thread. A leader spends 0.8 to 2.2 ms on its quarter of these. Merging is still one step, and
 the answers are encoded and decoded once more when `query_snapshot` returns; those are the next terms to remove.
+
+## Floods from one process
+
+On separate machines, reads on 64 connections raised the others' p99 2.4 times, and puts on one connection 2.5 times. No connection of
+the first had half of the load. The second had the least window of 2,048, which at 37 ms is 55,000 puts a second beside 41,200 commits.
+On 8 shards of one machine it left the gateways' CPU time unchanged, and cut socket writes from 22,000 to 13,000 a second: the
+others presumably wait for longer rounds at the leaders, and not for a gateway's turn.
+
+| Option | Verdict |
+|---|---|
+| Identify a client by its address or certificate | Rejected on paper: all clients of a machine, or of a cluster, share one |
+| The rule for greedy connections, applied to processes | Rejected on paper: a normal load process has nearly all of its gateway's load |
+| A fixed weight for writes | Rejected on paper: a flood of reads would get the weight of the others' writes, and saturate the gateway |
+| A surge above the busiest steady process, in requests or bytes, limited by a rate that follows the others' latency | Oscillates: a simulated p99 of 50 ms, against 30 without the flood |
+| The same, detected only every 50 ms | The first 50,000 requests left a queue of over 1 s in the simulation |
+| **Detected on arrival, with a guaranteed rate and a window above it** | A simulated p99 of 36 ms for both floods, which get all of the spare capacity |
+
+The guarantee lets a dead gateway's clients move to another without a limit. The cost is that a new heavy client beside steady ones
+is held back for as long as it raises their latency, even if the cluster could serve it.
+
+On the loaded machine, the victims' p99 varied fivefold between healthy seconds, so it shows no ratio. The flood of reads caused 944,000
+refusals a second before, and none afterwards, while its served rate rose from 176,000 to 274,000.
+
+## The load generator under overload
+
+The servers shared one core, and two threads offered 800,000 requests a second, far above the capacity. Single runs on the loaded machine:
+
+| Change | The generator's CPU time for a response | Share of the profile in `BinaryHeap::pop` |
+|---|---|---|
+| None | 2.3 µs | 58% |
+| Refused requests ask for a retry in turn, 40,000 a second | 4.6 µs | 75%; the heap still held every request that had waited for a hedge |
+| Also buckets of 1 ms instead of the heap, and a limit that covers those requests | 1.6 µs, at 744,000 responses a second instead of 314,000 | |
+| Also at most 8,192 waiting requests, so that they stay in the cache | 1.7 µs. Removed | |
+
+The first change thus gained nothing by itself here. It bounds the decisions about 100,000 refused requests to under three each in 4 s.
+The generator still fell 6 s behind, so the latency of admitted requests is not established. A gateway spent 0.46 µs for a response before,
+and 0.34 to 0.41 µs once it refused on arrival, with a smaller share of results.
+
+## Other workloads
+
+The variants of the reference workload ran for 8 s on 8 shards of three replicas and 2 gateways, mostly at a twentieth of their rates.
+None had a refusal, a failed commit or a wrong answer. The run was too short for a burst of `bursts.toml`.
+
+| Workload | Requests/s | Server CPU for a request, µs | Messages for a request |
+|---|---|---|---|
+| Reference, two runs | 37,000; 40,000 | 40; 50 | 0.31; 0.41 |
+| 50,000 clients | 41,000 | 49 | 0.36 |
+| All on Zipf 0.99 | 39,000 | 57 | 0.55 |
+| Mostly reads | 40,000 | 71 | 0.55 |
+| 5,000 leases of 6 s | 41,000 | 81 | 0.70 |
+| Fenced writes | 28,000 | 99 | 1.13 |
+| Directories | 17,000 | 99 | 1.48 |
+| A hot shard | 20,000 | 158 | 1.35 |
+| A hot key | 10,000 | 260 | 2.67 |
+| Mostly transactions | 20,000 | 335 | 3.49 |
+
+CPU time follows the count of rounds, which followed the machine's load, so these rows do not rank the workloads.
+
+The gap that the code showed was in directories. Each scan and each read of several keys fetched all frontiers from the sequencer, which
+would be 30,000 fetches a second on the fleet. Beyond four running fetches, a gateway's queries now share the next one: 100 concurrent reads
+take under 10 answers instead of 100. Such a query waits for up to one more round trip. Sharing within each turn would avoid that wait, but would merge
+only a few queries, and add a `yield` to every scenario with a query. With the limit, five scenarios that were compared keep their state counts.
+
+## HTTP and Python
+
+| Instructions, with a value of 256 bytes | Read | Put |
+|---|---|---|
+| Gateway, over HTTP on 64 connections | 32,000 | 45,000 |
+| Python client, with a thread for each request | 589,000 | 619,000 |
+| With a thread only for a late request, and one write | 472,000 | 489,000 |
+| `http.client` alone | 322,000 | |
+
+The client's CPU time for a read fell from 4.9 to 2.0 times that of `http.client` alone, because a thread is mostly the kernel's work.
+The cost is that a gateway that stops in the middle of a response is hedged only after the attempt's timeout.
+Of the gateway's read, hyper takes 31%, formatting the watermark 10%, escaping the value 9% and parsing the JSON 8%.

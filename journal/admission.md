@@ -104,13 +104,15 @@ The servers shared one core, and two threads offered 800,000 requests a second, 
 | Also at most 8,192 waiting requests, so that they stay in the cache | 1.7 µs. Removed | |
 
 The first change thus gained nothing by itself here. It bounds the decisions about 100,000 refused requests to under three each in 4 s.
-The generator still fell 6 s behind, so the latency of admitted requests is not established. A gateway spent 0.46 µs for a response before,
+The generator still fell 6 s behind. With four threads and 240,000 requests a second, five times the capacity, it stayed within 17 ms, and
+no lease expired. Successful commits then had a p50 of 0.8 s and a p90 of 8.5 s; over 40% of them succeeded after the load had ended.
+A gateway spent 0.46 µs for a response before,
 and 0.34 to 0.41 µs once it refused on arrival, with a smaller share of results.
 
 ## Other workloads
 
 The variants of the reference workload ran for 8 s on 8 shards of three replicas and 2 gateways, mostly at a twentieth of their rates.
-None had a refusal, a failed commit or a wrong answer. The run was too short for a burst of `bursts.toml`.
+None had a refusal, a failed commit or a wrong answer. For `bursts.toml` the bursts were 4 s apart.
 
 | Workload | Requests/s | Server CPU for a request, µs | Messages for a request |
 |---|---|---|---|

@@ -222,10 +222,12 @@ impl Pacer {
         let round_period = elapsed
             .checked_div(self.window.round_count)
             .unwrap_or_default();
+        // After a sudden load, the typical round is still that of the idle node.
+        let latest_round = self.round_durations[ROUND_SAMPLE_COUNT - 1];
         let interval = self
             .interval
             .max(MIN_INTERVAL)
-            .max(round_period.min(self.typical_round));
+            .max(round_period.min(self.typical_round.max(latest_round)));
         interval.mul_f64(load.min(MAX_GROWTH_FACTOR))
     }
 

@@ -44,6 +44,8 @@ const MAX_ROUND_COUNT: usize = 16;
 const REQUEST_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time for which the node runs after that, so that its peers read its last outputs.
 const TRANSFER_LINGER: Duration = Duration::from_millis(100);
+/// A leader that has read for this long reads again before it takes its batch.
+const SECOND_READ_DELAY: Duration = Duration::from_micros(200);
 /// A longer turn or sync is logged, because it can cause an election.
 const STALL_DURATION: Duration = Duration::from_millis(150);
 const MAX_WARNINGS_PER_SECOND: u32 = 10;
@@ -147,7 +149,8 @@ impl Server {
         self.now = self.start_time.elapsed();
         self.node.set_time(self.now);
         let schedule = self.node.get_batch_schedule();
-        if self.leadership.is_some() && self.now >= schedule.next_time {
+        let is_batch_due = self.leadership.is_some() && self.now >= schedule.next_time;
+        if is_batch_due {
             // This turn may take the batch, and unread input would wait for a whole period.
             self.connections.poll_paced_input()?;
         }
@@ -168,6 +171,12 @@ impl Server {
         self.poll_storage()?;
         self.node.set_sync_delay(self.storage.get_sync_delay());
         self.read_connections();
+        if is_batch_due && self.start_time.elapsed() > self.now + SECOND_READ_DELAY {
+            // What arrived during those steps is still in time for the batch.
+            self.connections.poll_events(Some(Duration::ZERO))?;
+            self.connections.handle_events(self.now);
+            self.read_connections();
+        }
         self.connections.expire_connections();
         self.handle_failures();
         self.update_pacing();

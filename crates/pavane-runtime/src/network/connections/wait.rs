@@ -79,7 +79,7 @@ impl Connections {
         self.poll_events(Some(Duration::ZERO))
     }
 
-    fn poll_events(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+    pub fn poll_events(&mut self, timeout: Option<Duration>) -> io::Result<()> {
         self.is_poll_skipped = false;
         match self.poll.poll(&mut self.events, timeout) {
             Err(error) if error.kind() != ErrorKind::Interrupted => Err(error),

@@ -78,7 +78,8 @@ impl ClusterDirectory {
         {
             return Ok(());
         }
-        self.list_storage_markers().next().map_or(Ok(()), |(_, stored_id)| {
+        // Other nodes of this cluster may have written markers since that listing.
+        self.list_storage_markers().find(|(_, id)| *id != cluster_id).map_or(Ok(()), |(_, stored_id)| {
             let message = format!(
                 "the file describes cluster {cluster_id}, but this data directory belongs to cluster {stored_id}, \
                  so node `{name}` does not start. Put that cluster's cluster.json back, or delete nodes/ and \

@@ -44,6 +44,11 @@ of the whole mix, these took extra rounds. Together they are 0.11%, too few to s
 
 The run had no puts. A put on a key with undecided writers still goes through the gateway ([hot-keys.md](hot-keys.md)).
 
+## Failovers
+
+On real processes (8 shards of three replicas, 10,000 commits a second, data in memory, a loaded 32-core AMD EPYC), the slowest commit took
+160 and 126 ms after two kills of the sequencer's leader, and 174 ms in a rolling restart of its group. The earlier version was not run at this size.
+
 ## Instructions
 
 For each transaction on two shards: `request_cost reference` minus `request_cost mixed`, under Callgrind.
@@ -70,6 +75,7 @@ Each step that sends is a global step, and a direct attempt has more of them. Th
 | **The same, but only an idle shard reports in the batch's step** | 15,721 |
 
 The last keeps one report for each turn of a busy shard. With it `whole-store` has 238,219 states, in 120 processor seconds.
+`two-transactions` was stopped at 434,603 states after 1,900 processor seconds, about the time in which it used to finish.
 
 Votes in reports are no gather, so the checker cannot count them. One direct transaction on 12 shards takes 27,493 states, and two on three
 shards had not finished at 74,000. `contention-12` therefore still explores only attempts whose votes go through the coordinator.

@@ -46,6 +46,15 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 node.get_role::<Participant>()
                     .is_some_and(|shard| shard.own_part_count > 0)
             }),
+        // The sequencer commits a transaction whose batch has timed out at the gateway.
+        create_plain_store("lost-part-reply", 1, 1)
+            .add_request("gateway", create_transaction(1))
+            .add_client(
+                Client::new()
+                    .send("gateway", create_read(&[0]))
+                    .send("gateway", create_read(&[1])),
+            )
+            .limit_timeouts(1),
         // A read continues at a new leader, with the mark of the old one.
         create_plain_store("read-across-failover", 1, 1)
             .add_client(

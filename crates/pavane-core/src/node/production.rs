@@ -148,6 +148,7 @@ impl Node {
             .for_each(|host| host.handle_synced(end_offset));
         if let (Some(port), Some(disk)) = (&mut self.port, &self.environment.disk) {
             port.host.storage.retention.free_bytes = disk.get_free_bytes();
+            port.host.storage.retention.sync_delay = self.environment.sync_delay;
         }
     }
 

@@ -24,9 +24,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// Version 2 adds [`Section::PhaseBegin`], and version 3 the sections after it.
 const FORMAT_VERSION: u8 = 3;
 const MAXIMUM_CHUNK_BYTES: usize = 4 << 20;
-/// A phased pass writes little, so its chunks are this many times smaller. It then spans most of the
-/// time to the next one, and the disk sees no burst.
-const PHASED_CHUNK_DIVISOR: usize = 4;
 /// A pass that frees nothing still shortens recovery. It follows changes of this many times its size.
 const PINNED_PASS_FACTOR: u64 = 64;
 
@@ -288,8 +285,6 @@ impl Storage {
     ) -> Markers {
         let has_begin = self.pass.is_none();
         let is_phased = fields.get_phased_bytes().is_some();
-        let is_slowed = is_phased && !self.retention.is_pass_urgent(settings);
-        let byte_limit = byte_limit / if is_slowed { PHASED_CHUNK_DIVISOR } else { 1 };
         if has_begin {
             let mut names = Vec::new();
             fields.visit_durable(&mut |name, _| names.push(name));
@@ -301,6 +296,10 @@ impl Storage {
             (self.logged_bytes, self.pass_bytes) = (0, 0);
             self.retention.begin_pass();
         }
+        let divisor = self
+            .retention
+            .get_chunk_divisor(self.logged_bytes, settings);
+        let byte_limit = byte_limit / if is_phased { divisor } else { 1 };
         let mut pass = self.pass.take().unwrap_or_default();
         let (mut field_count, mut chunk_bytes) = (0, 0);
         let mut is_paused = false;

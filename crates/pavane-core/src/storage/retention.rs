@@ -6,6 +6,7 @@
 use super::DurableFields;
 use crate::PHASE_COUNT;
 use crate::settings::Settings;
+use std::time::Duration;
 
 /// The factor by which retained entries lengthen the interval between two passes.
 const RETAINED_INTERVAL_FACTOR: u64 = 4;
@@ -13,12 +14,22 @@ const RETAINED_INTERVAL_FACTOR: u64 = 4;
 const FREE_SPACE_DIVISOR: u64 = 6;
 /// With less free space than this, or than the phased fields take, no entry is retained.
 const MIN_RESERVED_BYTES: u64 = 64 << 20;
+/// Phased fields below this fraction of the free space may share one phase.
+const SINGLE_PHASE_DIVISOR: u64 = 24;
+/// A phased pass writes little, so its chunks are this many times smaller. It then spans most of the
+/// time to the next one, and the disk sees no burst.
+const PHASED_CHUNK_DIVISOR: usize = 4;
+/// The same while syncs take longer than `CONGESTED_SYNC_DELAY`.
+const CONGESTED_CHUNK_DIVISOR: usize = 64;
+const CONGESTED_SYNC_DELAY: Duration = Duration::from_millis(30);
 
 /// The inputs of these decisions. They have no effect in the checker, where no field retains entries.
 #[derive(Debug, Default)]
 pub(crate) struct Retention {
     /// This node's share of the free disk space, if it is known.
     pub free_bytes: Option<u64>,
+    /// The duration of this node's latest sync.
+    pub sync_delay: Duration,
     /// The least result of `Durable::get_retained_index`.
     requested_index: Option<u64>,
     phased_bytes: u64,
@@ -63,7 +74,9 @@ impl Retention {
     pub(super) fn get_interval_bytes(&self, checkpoint_index: u64, settings: &Settings) -> u64 {
         let is_retained = (self.requested_index).is_some_and(|index| index <= checkpoint_index);
         // No phase gets more than half of the elements, so that the log can be freed gradually.
-        let has_doubled = self.phased_bytes >= 2 * self.pass_phased_bytes;
+        // Passes over a smaller state would only advance the cycle, and with it the first rewrite.
+        let min_bytes = self.free_bytes.unwrap_or(0) / SINGLE_PHASE_DIVISOR;
+        let has_doubled = self.phased_bytes >= min_bytes.max(2 * self.pass_phased_bytes);
         let factor = match is_retained && !has_doubled {
             true => RETAINED_INTERVAL_FACTOR,
             false => 1,
@@ -73,8 +86,23 @@ impl Retention {
             .max(settings.checkpoint_bytes.div_ceil(PHASE_COUNT.into()))
     }
 
+    /// Returns the divisor of the chunk size of a phased pass that began `logged_bytes` of changes ago.
+    /// Slow syncs delay it by at most the usual interval, and only while that much space is spare.
+    pub(super) fn get_chunk_divisor(&self, logged_bytes: u64, settings: &Settings) -> usize {
+        let usual_bytes = self.get_usual_interval(settings);
+        let max_delay_bytes =
+            usual_bytes.min(self.get_interval_limit().saturating_sub(usual_bytes));
+        if self.is_pass_urgent(settings) {
+            1
+        } else if self.sync_delay > CONGESTED_SYNC_DELAY && logged_bytes < max_delay_bytes {
+            CONGESTED_CHUNK_DIVISOR
+        } else {
+            PHASED_CHUNK_DIVISOR
+        }
+    }
+
     /// Whether so little space is free that a pass must outrun the changes.
-    pub(super) fn is_pass_urgent(&self, settings: &Settings) -> bool {
+    fn is_pass_urgent(&self, settings: &Settings) -> bool {
         self.get_interval_limit() < self.get_usual_interval(settings) / 2
     }
 }
@@ -83,6 +111,43 @@ impl Retention {
 mod tests {
     use super::*;
     use crate::{Mode, Parameters};
+
+    fn create_retention(free_mib: u64, phased_mib: u64) -> Retention {
+        Retention {
+            free_bytes: Some(free_mib << 20),
+            requested_index: Some(1),
+            phased_bytes: phased_mib << 20,
+            ..Retention::default()
+        }
+    }
+
+    #[test]
+    fn doubling_shortens_the_interval_only_if_the_state_is_large_for_the_disk() {
+        let settings = Settings::new(&Parameters::default(), Mode::Production);
+        for (free_mib, expected_mib) in [(1000, 16), (200, 4)] {
+            let interval_bytes = create_retention(free_mib, 16).get_interval_bytes(1, &settings);
+            assert_eq!(interval_bytes, expected_mib << 20);
+        }
+    }
+
+    #[test]
+    fn slow_syncs_delay_a_pass_within_the_interval_and_the_free_space() {
+        let settings = Settings::new(&Parameters::default(), Mode::Production);
+        for (sync_ms, free_mib, logged_mib, expected) in [
+            (5, 1000, 0, PHASED_CHUNK_DIVISOR),
+            (100, 1000, 11, CONGESTED_CHUNK_DIVISOR),
+            (100, 1000, 12, PHASED_CHUNK_DIVISOR),
+            (100, 60, 0, PHASED_CHUNK_DIVISOR),
+            (100, 10, 0, 1),
+        ] {
+            let mut retention = create_retention(free_mib, 48);
+            retention.sync_delay = Duration::from_millis(sync_ms);
+            assert_eq!(
+                retention.get_chunk_divisor(logged_mib << 20, &settings),
+                expected
+            );
+        }
+    }
 
     #[test]
     fn retention_and_interval_shrink_with_the_free_space() {
@@ -99,6 +164,7 @@ mod tests {
                 requested_index: Some(200),
                 phased_bytes: 48 << 20,
                 pass_phased_bytes: 47 << 20,
+                ..Retention::default()
             };
             let actual = (
                 retention.get_retained_index(1000),

@@ -15,7 +15,7 @@ faulted a huge page, and a backlog brings new sizes. One stall thus caused the n
 
 ## Options
 
-| Option | Longest turns | Follower's memory | Server CPU for a commit |
+| Option | Longest turns | Follower's memory in overload | Server CPU for a commit |
 |---|---|---|---|
 | Huge pages from 16 MiB on (before) | 25 and 27 ms in a run without overload | 153 to 169 MiB | 47.7 µs on `put.toml` at 25,000 a second |
 | A thread populates the next huge page of the small and medium blocks, and all other faults get small pages (a8c9ff3) | No huge fault on a leader | 106 to 121 MiB | 240 and 252 µs on the cluster above |
@@ -27,3 +27,17 @@ elections and refused 28% of their commits, and the third refused under 1%.
 
 The populating thread gained nothing over small pages, so it was removed. A host that backs its guests with huge pages may
 give another result, which was not measured.
+
+In a pair of 60 s without elections, turns over 4 ms fell from 11 to 2 on leaders, from 52 to 1 on followers and from 27 to 3 on gateways, and a
+follower's memory from 105 to 97 MiB. The second build also had Unix sockets and `apply_batch`. Turns of 3 to 5 ms remain when mimalloc purges, once a minute.
+
+## An idle node
+
+Of an idle node's resident set, 1.3 to 1.7 MiB is private. The rest is shared code, which the kernel maps 64 KiB at a time. Link-time
+optimization saved 0.1 to 0.4 MiB, and folding identical functions 4% of the executable; neither was adopted. A node now unmaps its unmodified
+file pages after its start. **That frees no private memory**: the pages stay in the page cache until the kernel needs them.
+
+| Resident MiB, with frame pointers, after status and metrics requests | Storage node | Gateway | Shard follower | Shard leader |
+|---|---|---|---|---|
+| Before | 8.9 | 9.6 | 10.6 | 10.8 |
+| After | 5.2 | 6.1 | 7.9 | 8.7 |

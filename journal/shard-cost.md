@@ -50,3 +50,16 @@ commits a round, a follower took 2 µs and a leader 10.
 
 A deposed leader with an uncommitted batch still rebuilds its role. Keeping the batch would rarely help: under load the
 role has further changes behind it.
+
+## Later changes
+
+| Change | Gain by itself |
+|---|---|
+| A follower applies its batch in `apply_batch`, after its acknowledgement | Not timed alone. It takes 1 to 2 ms out of one round in 6 to 16, and adds one turn for each batch |
+| An append rehashes 4 outcomes instead of 16 | Not measured alone |
+| The key index seeks without copying keys | Not measured alone. The copies were the largest item in the profile of a rebuild |
+| No passes for doubling while the state is below a 24th of the free space | 370 to 359 logged bytes for each commit, in one pair of 60 s after a preload, with 170 MB of disk for each replica |
+| Chunks are 16 times smaller while syncs take over 30 ms, for at most one usual interval | Not measured |
+
+A preload had taken six of a cycle's eight passes, so rewriting began within a minute of load. The fourth change postpones that. It does not
+lower the bytes of a long run, in which each cycle still writes the state once.

@@ -117,6 +117,7 @@ fn run_node(system: &System, kind: &NodeKind, arguments: &Arguments) -> Result<S
         signal_hook::flag::register(signal, control.is_stop_requested.clone())?;
         control.waker.wake_on_signal(signal)?;
     }
+    crate::memory::unmap_file_pages();
     server.run_until_stopped()?;
     Ok(server)
 }

@@ -27,11 +27,12 @@ The 32-core AMD EPYC virtual machine had a load average of 40 to 85, and the gat
 | Writes to clients, with their encryption, on a second thread | That thread's share of the samples, without TLS | | 25%, 18% |
 | `recv` instead of `read` | Samples in the layers above TCP | 1.8% | 0.5% |
 | Client buffers prefetched for a batch of responses; payloads dropped after all copies | Samples in those functions; `memmove` rose by 0.9 points | 3.3% | 2.2% |
-| The first two, with the next two, beside a reader that asks for 200,000 entries/s | Entries/s | 102,000 | 195,000 |
+| Pages, the thread, the flush order and the timeout index together, beside a reader that asks for 200,000 entries/s | Entries/s | 102,000 | 195,000 |
 | | CPU time of a turn: p99, maximum | 48, 122 ms | 12, 17 ms |
 | Peers flushed before clients; a cut read and answered at once | Not measured by itself | | |
 | Timeouts indexed by block of 32 frames | Not measured by itself | | |
-| A payload of 256 KiB or more goes to the thread without a copy; slices of 64 KiB instead of 128 | Not measured. `memmove` took 4 ms of the longest 3% of the turns before it | | |
+| A payload of 256 KiB or more goes to the thread without a copy; slices of 64 KiB instead of 128 | `memmove` in the longest 3% of the turns, beside that reader | 4.0 ms | 2.2 ms |
+| | CPU time of a turn: p99, maximum | 12, 17 ms | 9, 14 ms |
 
 **Pages.** The result of a `call` is encoded and decoded, so `query_snapshot` leaves its answers in a field that its caller empties in
 the same step. A merge yields after each slice, and a turn runs four slices of each page. A shard's share, about 20 KiB
@@ -57,6 +58,10 @@ a frame table that a burst had enlarged.
 
 ## What remains
 
+- A Python reader with 16 pages in flight got 313,000 entries/s beside 5,000 commits/s, against 189,000 before. 800,000 is not shown.
+  Slices bound each page, not their sum, so the p99 of a turn was then 14 ms, against 28.
+- One run with TLS, in which the gateway kept up, took 72 µs for a commit, 42% of it on the writer thread. It has no baseline. Runs
+  without TLS took 38 µs after the changes and 40 before.
 - TLS had 10% of an overloaded gateway's samples, without its copies. Input is copied four times, which the unbuffered API of rustls would avoid.
 - `update_holds` has 0.25%.
 - Panic and target settings were not tried.

@@ -63,3 +63,7 @@ role has further changes behind it.
 
 A preload had taken six of a cycle's eight passes, so rewriting began within a minute of load. The fourth change postpones that. It does not
 lower the bytes of a long run, in which each cycle still writes the state once.
+
+Outside rewriting, one follower's files held about 360 bytes for each commit at 25 commits a round: 327 of the store's changes (289 are values),
+7 of counters, runs and slices, 4 of passes over the runs, 4 of passes over the log's index, and the rest framing and padding. On paper, a mask for
+repeated header bytes would save 7 more, and deriving the content hash 6. Neither was built.

@@ -34,6 +34,8 @@ pub fn compute_thread_count(workload: &Workload, options: &Options) -> u32 {
     const SECONDS_PER_REQUEST: f64 = 0.5e-6;
     /// For one socket write and the read of its responses.
     const SECONDS_PER_WRITE: f64 = 15e-6;
+    /// With TLS and 10 million keys, a slow core reaches about twice this.
+    const MAX_THREAD_REQUEST_RATE: f64 = 150_000.0;
     let clients = &workload.clients;
     let burst_factor = workload
         .bursts
@@ -45,7 +47,8 @@ pub fn compute_thread_count(workload: &Workload, options: &Options) -> u32 {
         request_rate.min(coalesced_write_rate.max(clients.coalescing_threshold.into()));
     let busy_core_count = request_rate * SECONDS_PER_REQUEST + write_rate * SECONDS_PER_WRITE;
     let core_count = std::thread::available_parallelism().map_or(1, |count| count.get() as u32);
-    let estimate = ((busy_core_count * 2.0).ceil() as u32).min(core_count / 2);
+    let thread_count = (busy_core_count * 2.0).max(request_rate / MAX_THREAD_REQUEST_RATE);
+    let estimate = (thread_count.ceil() as u32).min(core_count / 2);
     options
         .threads
         .map_or(estimate, NonZeroU32::get)

@@ -47,26 +47,31 @@ pub(crate) struct Share {
     core_count: f64,
     /// The cluster's groups of this kind.
     group_count: f64,
+    /// Those of them that have a replica on this machine.
+    local_group_count: f64,
     /// Whether the node's group has a replica on another machine.
     pub spans_machines: bool,
     /// The cluster's nodes of all kinds.
     pub node_count: usize,
 }
 
-impl Share {
-    /// Returns the weight of a round: one group's rounds never queue behind each other, and many groups' do.
-    fn get_contention(&self) -> f64 {
-        (self.group_count - 1.0).sqrt() / 2.0
-    }
+/// Returns the weight of a round: one group's rounds never queue behind each other, and many groups' do.
+fn compute_contention(group_count: f64) -> f64 {
+    (group_count - 1.0).sqrt() / 2.0
+}
 
+impl Share {
     pub fn new(manifest: &Manifest, node: &NodeEntry, core_count: usize) -> Self {
         let list_nodes = || manifest.list_nodes(&node.kind);
         let list_replicas = || list_nodes().filter(|other| other.is_same_group(node));
         let replica_count = list_replicas().count().max(1) as f64;
         let neighbors = list_nodes().filter(|other| other.get_host() == node.get_host());
+        let neighbor_count = neighbors.count() as f64;
+        let group_count = list_nodes().count() as f64 / replica_count;
         Self {
-            core_count: core_count as f64 / (neighbors.count() as f64 / replica_count).max(1.0),
-            group_count: list_nodes().count() as f64 / replica_count,
+            core_count: core_count as f64 / (neighbor_count / replica_count).max(1.0),
+            group_count,
+            local_group_count: group_count.min(neighbor_count),
             node_count: manifest.nodes.len(),
             spans_machines: list_replicas().any(|other| other.get_host() != node.get_host()),
         }
@@ -212,7 +217,7 @@ impl Pacer {
             get_rate(self.window.round_count),
         );
         let machine_load = (call_rate
-            + round_rate * ROUND_CALL_COUNT * self.share.get_contention())
+            + round_rate * ROUND_CALL_COUNT * compute_contention(self.share.group_count))
             / (CORE_CALL_RATE * self.share.core_count);
         let load = machine_load.max(call_rate / THREAD_CALL_RATE);
         if load <= 1.0 {
@@ -234,7 +239,7 @@ impl Pacer {
     fn compute_congestion_term(&self) -> Duration {
         match self.base_round {
             Some(base) if self.window.round_count > 0 => {
-                let gain = self.share.get_contention();
+                let gain = compute_contention(self.share.local_group_count);
                 self.typical_round.saturating_sub(base).mul_f64(gain)
             }
             _ => Duration::ZERO,
@@ -253,6 +258,7 @@ mod tests {
             Share {
                 core_count,
                 group_count,
+                local_group_count: group_count,
                 spans_machines: false,
                 node_count: 1,
             },
@@ -340,6 +346,14 @@ mod tests {
             simulate_rounds(&mut pacer, 12, 1_000);
             assert_eq!(!pacer.get_surplus_period().is_zero(), expected);
         }
+    }
+
+    #[test]
+    fn queueing_counts_less_with_fewer_groups_on_the_machine() {
+        let mut pacer = create_pacer(32.0, 64.0);
+        pacer.share.local_group_count = 13.0;
+        simulate_rounds(&mut pacer, 12, 3_000);
+        assert!(simulate_rounds(&mut pacer, 12, 6_000) < 6_000);
     }
 
     #[test]

@@ -36,7 +36,7 @@ pub struct Plan {
     pub seed: u64,
     /// The number of concurrent requests.
     pub client_count: usize,
-    /// Whether each client then sends [`report`].
+    /// Whether each client then sends `report`.
     pub has_reports: bool,
     /// Whether each member is a group of two replicas.
     pub is_replicated: bool,

@@ -36,8 +36,10 @@ fn wait_for_report(bench: Child) -> Value {
         report["violation_count"] == 0 && report["unverified_count"] == 0,
         "{report:#}"
     );
-    assert!(
+    // A dedicated coordinator offers no load, so its `rate` is 0.
+    assert_eq!(
         report["commits"]["success_count"].as_u64() > Some(0),
+        report["rate"] != 0.0 || report["share"]["process_index"] != 0,
         "{report:#}"
     );
     report

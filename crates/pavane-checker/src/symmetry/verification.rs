@@ -41,13 +41,15 @@ pub(crate) enum CompletedCall<'a> {
 
 /// Repeats calls under permutations, and stops the search at the first difference.
 pub(crate) struct SymmetryVerifier {
-    /// The first one reverses each class, which changes the order of every pair of nodes.
+    /// The first one reverses each class, which changes the order of every pair of nodes. The second
+    /// one rotates each class, and so has no fixed point.
     permutations: Vec<Vec<usize>>,
     /// The interchangeable nodes, in the form of [`Member::take_exposed_ids`].
     symmetric_ids: u64,
     /// The number of calls so far, by the hash of their path.
     path_counts: Box<[AtomicU8]>,
-    /// One in this many of the remaining calls is verified under the first permutation.
+    /// One in this many of the remaining calls is verified under the reversal, and under the
+    /// rotation if the reversal fixes one of its nodes: the middle one of a class of odd size.
     sample_interval: u64,
     progress: Arc<Progress>,
     asymmetry: OnceLock<String>,
@@ -151,13 +153,19 @@ impl SymmetryVerifier {
         let is_new_path = count
             .fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment)
             .is_ok();
-        let permutations = match has_seen_ids || is_new_path {
-            true => &self.permutations[..],
-            false if (key as u64).is_multiple_of(self.sample_interval) => &self.permutations[..1],
-            false => return None,
+        let is_full = has_seen_ids || is_new_path;
+        if !is_full && !(key as u64).is_multiple_of(self.sample_interval) {
+            return None;
+        }
+        let nodes = call.list_nodes();
+        let permutations = match &self.permutations[..] {
+            [reversal, rotation, ..] if !is_full => {
+                let is_middle = |&node: &usize| reversal[node] == node && rotation[node] != node;
+                &self.permutations[..1 + usize::from(nodes.iter().any(is_middle))]
+            }
+            permutations => permutations,
         };
         // Permutations that agree on the nodes of the call are the same test.
-        let nodes = call.list_nodes();
         let mut images = BTreeSet::from([Vec::from_iter(nodes.iter().copied())]);
         let permutations = Vec::from_iter(permutations.iter().filter(|permutation| {
             images.insert(nodes.iter().map(|&node| permutation[node]).collect())

@@ -1,11 +1,17 @@
 //! Code that tells the members of a family apart gets the verdict of a search without symmetry.
 
+use std::sync::Arc;
+
 use pavane::checker::prelude::*;
 use pavane::checker::run::Verdict;
 use pavane::checker::violation::ViolationKind;
 use pavane::prelude::*;
+use pavane_checker::search::SearchOptions;
+use pavane_checker::semantics::{Semantics, StepList};
+use pavane_checker::system::SystemMachine;
+use pavane_checker::transitions::Transitions;
 
-use crate::support::check_with;
+use crate::support::{assert_passes, check_with};
 
 /// Its join keeps the left operand.
 #[pavane::data]
@@ -21,7 +27,7 @@ choreography! {
     protocol Tickets;
 
     role Office { tickets: MemberMap<u8>, winner: u8 }
-    role Worker[] { is_registered: bool, is_promoted: bool }
+    role Worker[] { is_registered: bool, is_promoted: bool, tick_count: u8, number: u8 }
     role Shard[ordered] {}
 
     node office { Office }
@@ -44,9 +50,29 @@ choreography! {
         assert office.(self.winner != forbidden_ticket);
     }
 
+    on request count(special_id: u8) at worker: Worker {
+        while worker.(self.tick_count < 60) {
+            worker.{
+                self.tick_count += 1;
+                self.is_promoted = self.tick_count == 50 && get_id(context) == special_id;
+            }
+            yield worker;
+        }
+    }
+
+    on request pick(special_id: u8) at worker: Worker {
+        let number: u8 = choose worker.(vec![0, 1]);
+        worker.{ self.number = number * u8::from(get_id(context) == special_id); }
+    }
+
     on request promote() at worker: Worker {
         worker.{ self.is_promoted = true; }
     }
+}
+
+/// Reads the id without the call being recorded as one that exposes ids.
+fn get_id(context: &Context) -> u8 {
+    *pavane::encode(&context.get_member()).last().unwrap()
 }
 
 fn select_ticket(tickets: &MemberMap<u8>, method: &str) -> u8 {
@@ -122,4 +148,42 @@ fn an_invariant_that_orders_members_is_checked_for_every_order() {
         report.violation.map(|violation| violation.kind),
         Some(ViolationKind::Invariant)
     );
+}
+
+fn create_workers() -> Scenario {
+    Scenario::new("workers")
+        .add_nodes(nodes::worker(), 3)
+        .limit_starts("register", 0)
+}
+
+#[test]
+fn a_late_call_of_the_middle_node_is_verified() {
+    let machine = SystemMachine::new(
+        &describe_system(),
+        &create_workers().add_request("worker", count::Request { special_id: 1 }),
+        &[],
+    );
+    let transitions = Transitions::new(Arc::new(machine.unwrap()));
+    transitions.enable_symmetry_verification(Engine::Stateful, &SearchOptions::default());
+    let semantics = Semantics::new(&transitions);
+    let (mut state, mut list) = (
+        semantics.create_initial_state().unwrap(),
+        StepList::default(),
+    );
+    for _ in 0..50 {
+        assert_eq!(transitions.get_asymmetry(), None);
+        semantics.list_steps(&state, &mut list);
+        let step = list.steps.iter().find(|enabled| enabled.step.node == 1);
+        semantics.apply_step(&mut state, step.unwrap()).unwrap();
+    }
+    assert!(transitions.get_asymmetry().is_some());
+}
+
+#[test]
+fn equal_outcomes_hide_no_further_outcome_of_another_node() {
+    for special_id in 0..3 {
+        let scenario = create_workers().add_request("worker", pick::Request { special_id });
+        let report = assert_passes(describe_system(), scenario);
+        assert!(!report.reductions.contains(&"symmetry"), "{report:#}");
+    }
 }

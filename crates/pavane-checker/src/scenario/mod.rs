@@ -143,7 +143,8 @@ pub(crate) struct Limits {
     pub abandonments: Option<usize>,
     pub collections: Option<usize>,
     pub restarts: Vec<Restarts>,
-    pub duplicates: usize,
+    pub total_restarts: Option<usize>,
+    pub duplicates: Option<usize>,
     pub losses: Option<usize>,
 }
 
@@ -352,6 +353,12 @@ impl Scenario {
         self.add_restarts(kind_name, limit, disks, true)
     }
 
+    /// Bounds the restarts and failovers of all kinds together. Each also counts toward the limit of its kind.
+    pub fn limit_restarts(mut self, limit: usize) -> Self {
+        self.limits.total_restarts = Some(limit);
+        self
+    }
+
     fn add_restarts(
         mut self,
         kind_name: &str,
@@ -372,9 +379,10 @@ impl Scenario {
         self
     }
 
-    /// Allows `limit` duplications or retransmissions of durable messages.
+    /// Allows `limit` duplications or retransmissions of durable messages. The default is 1 if a
+    /// node can restart with a disk that is not intact, and 0 otherwise.
     pub fn allow_duplicates(mut self, limit: usize) -> Self {
-        self.limits.duplicates = limit;
+        self.limits.duplicates = Some(limit);
         self
     }
 

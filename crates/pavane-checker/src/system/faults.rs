@@ -31,6 +31,7 @@ impl Plan {
         if !self.membership.is_replication_enabled() {
             self.resolve_failovers(scenario, budgets)?;
         }
+        self.resolve_total_restarts(scenario, budgets)?;
         self.resolve_early_timeouts(scenario, budgets)?;
         self.resolve_losses(scenario, budgets)?;
         self.resolve_channels(scenario, budgets)
@@ -69,6 +70,26 @@ impl Plan {
             {
                 group.1 = rule.clone();
             }
+        }
+        Ok(())
+    }
+
+    fn resolve_total_restarts(
+        &mut self,
+        scenario: &Scenario,
+        budgets: &mut BudgetTable,
+    ) -> Result<(), String> {
+        let Some(limit) = scenario.limits.total_restarts else {
+            return Ok(());
+        };
+        if limit > 0 && self.groups.iter().all(|group| group.1.disks.is_empty()) {
+            return Err(format!(
+                "`limit_restarts({limit})` has no effect, because no `allow_restarts` names a kind"
+            ));
+        }
+        let mask = budgets.add_budget("restarts of all kinds", limit)?;
+        for (_, rule) in &mut self.groups {
+            rule.budgets |= mask;
         }
         Ok(())
     }
@@ -179,11 +200,13 @@ impl Plan {
         let collection_limit = limits.collections.unwrap_or(0);
         self.collection_budgets = budgets.add_budget("collections", collection_limit)?;
         let names = ["mailbox_limit", "unacknowledged_limit", "frame_limit"];
-        let has_channels = limits.duplicates > 0
+        // A disk that is not intact has forgotten which messages its node has taken.
+        let duplicate_limit = limits.duplicates.unwrap_or(self.has_disk_faults.into());
+        let has_channels = duplicate_limit > 0
             || collection_limit > 0
             || names.iter().any(|name| has_node_parameter(scenario, name));
-        self.duplicate_budgets =
-            has_channels.then_some(budgets.add_budget("duplicates", limits.duplicates)?);
+        let mask = budgets.add_budget("duplicates", duplicate_limit)?;
+        self.duplicate_budgets = has_channels.then_some(mask);
         Ok(())
     }
 }

@@ -335,7 +335,7 @@ impl Machine for SystemMachine {
                     // Only a retransmission repairs the loss.
                     true => {
                         is_remote
-                            && self.scenario.limits.duplicates > 0
+                            && self.scenario.limits.duplicates > Some(0)
                             && transmission != Transmission::Persistent
                     }
                     false => is_remote || self.has_failovers(header.receiver),

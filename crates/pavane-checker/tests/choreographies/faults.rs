@@ -38,6 +38,12 @@ choreography! {
         return coordinator.(false);
     }
 
+    durable on request notify() at coordinator: Coordinator {
+        let shards: [Shard] = coordinator.(context.list_members::<Shard>());
+        coordinator.(()) -> shards._: ();
+        emit shards.(true);
+    }
+
     /// The interruption leaves `shards` waiting for the second message.
     durable on request interrupt() at coordinator: Coordinator {
         within coordinator.(Duration::from_secs(1)) {
@@ -112,6 +118,43 @@ fn c11_a_volatile_lock_is_found_when_each_of_twelve_shards_may_restart() {
         Verdict::Passed
     );
     assert_passes(describe_system(), per_node);
+}
+
+#[test]
+fn one_budget_bounds_the_restarts_of_all_kinds() {
+    let create_scenario = |limit| {
+        create_lock_scenario(2)
+            .allow_restarts("coordinator", UNLIMITED, &[Disk::Intact])
+            .allow_restarts_per_node("shard", 1, &[Disk::Empty])
+            .limit_restarts(limit)
+    };
+    for engine in [Engine::Stateful, Engine::Dpor, Engine::Decoupled] {
+        let report = assert_passes(describe_system(), create_scenario(1).set_engine(engine));
+        assert!(report.to_string().contains("restarts of all kinds <= 1"));
+        let scenario = create_scenario(2).set_engine(engine);
+        assert_fails(describe_system(), scenario, ViolationKind::Monitor);
+    }
+}
+
+#[test]
+fn a_disk_that_is_not_intact_takes_a_durable_message_again() {
+    let create_scenario = |disk| {
+        create_nodes(1)
+            .add_request("coordinator", notify::Request {})
+            .allow_restarts("shard", 1, &[disk])
+            .add_event_monitor("one delivery", |is_delivered: &mut bool, _: &bool| {
+                match std::mem::replace(is_delivered, true) {
+                    true => Err("a second delivery".to_owned()),
+                    false => Ok(()),
+                }
+            })
+    };
+    assert_passes(describe_system(), create_scenario(Disk::Intact));
+    for scenario in [Disk::Old, Disk::Empty].map(create_scenario) {
+        assert_fails(describe_system(), scenario.clone(), ViolationKind::Monitor);
+        let report = assert_passes(describe_system(), scenario.allow_duplicates(0));
+        assert!(report.to_string().contains("duplicates <= 0"));
+    }
 }
 
 #[test]

@@ -15,6 +15,13 @@ pub type BudgetMask = u64;
 /// A set of indices into [`Layout::goals`].
 pub type GoalMask = u64;
 
+/// A set of the clusters on which a fault-free continuation runs. Bit 0 is the one in which a node's
+/// rank is its index in its group, and bit 1 the one without a placement.
+pub type PlacementMask = u8;
+
+/// Both bits of a [`PlacementMask`].
+pub const ALL_PLACEMENTS: PlacementMask = 0b11;
+
 /// What is constant during an exploration.
 #[derive(Clone, Debug, Default)]
 pub struct Layout {
@@ -228,6 +235,8 @@ pub struct Outcome {
     /// The step only stored a reply in the gather [`MessageInfo::gather`]. It commutes with every
     /// step of the node that belongs to another gather or to none, and with other partial steps.
     pub is_partial: bool,
+    /// The placements under which a node without faults never has this outcome.
+    pub excluded_placements: PlacementMask,
     /// The coverage sites that the step reached.
     pub sites: Vec<u64>,
     /// What a trace prints besides the messages and the state changes.

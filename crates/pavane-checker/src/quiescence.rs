@@ -4,11 +4,13 @@
 //! judged at the end of a *continuation*: one fair schedule without faults that ignores the budgets.
 //! What still waits then is a violation unless the timer procedures release it.
 
+use std::cell::Cell;
+
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::machine::{ActionKind, Item, MessageKind, ViewPropertyKind};
+use crate::machine::{ActionKind, Item, MessageKind, PlacementMask, ViewPropertyKind};
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step, StepList};
-use crate::transitions::{Cause, MessageId, Transitions};
+use crate::transitions::{Cause, MessageId, Transition, Transitions};
 use crate::violation::{Violation, ViolationKind};
 
 /// The longest run of mandatory steps, for each node, before a livelock is reported.
@@ -51,6 +53,23 @@ impl MissingResult {
     }
 }
 
+/// The cluster of one continuation. The search varies a node's hints from step to step, which only
+/// adds behaviours to a safety property, but could add a way to make progress that no cluster has.
+struct Placement {
+    mask: PlacementMask,
+    /// Whether the other placement has differed in a step.
+    has_differed: Cell<bool>,
+}
+
+impl Placement {
+    fn allows_transition(&self, transition: &Transition) -> bool {
+        if transition.excluded_placements.is_power_of_two() {
+            self.has_differed.set(true);
+        }
+        transition.excluded_placements & self.mask == 0
+    }
+}
+
 /// Runs the continuation from `state` and judges its end.
 pub fn check_state(transitions: &Transitions, state: &GlobalState) -> Result<(), Violation> {
     run_continuation(transitions, state, &mut Vec::new())
@@ -62,10 +81,29 @@ pub fn run_continuation(
     state: &GlobalState,
     steps: &mut Vec<Step>,
 ) -> Result<(), Violation> {
-    let layout = transitions.get_layout();
-    if !layout.checks_quiescence {
+    if !transitions.get_layout().checks_quiescence {
         return Ok(());
     }
+    let step_count = steps.len();
+    let mut placement = Placement {
+        mask: 1,
+        has_differed: false.into(),
+    };
+    continue_under_placement(transitions, state, &placement, steps)?;
+    if placement.has_differed.get() {
+        steps.truncate(step_count);
+        placement.mask <<= 1;
+        continue_under_placement(transitions, state, &placement, steps)?;
+    }
+    Ok(())
+}
+
+fn continue_under_placement(
+    transitions: &Transitions,
+    state: &GlobalState,
+    placement: &Placement,
+    steps: &mut Vec<Step>,
+) -> Result<(), Violation> {
     let semantics = Semantics {
         ignores_budgets: true,
         ..Semantics::new(transitions)
@@ -79,8 +117,10 @@ pub fn run_continuation(
             return Ok(());
         }
         list_fair_steps(&semantics, &state, &mut list);
+        let is_allowed = |transition| placement.allows_transition(transition);
+        (list.steps).retain(|enabled| enabled.transition.is_none_or(is_allowed));
         let Some(next) = select_step(&semantics, &list, steps.len() as u64) else {
-            return judge_end(&semantics, &state, missing, steps);
+            return judge_end(&semantics, &state, placement, missing, steps);
         };
         if next.is_mandatory {
             mandatory_count += 1;
@@ -94,7 +134,7 @@ pub fn run_continuation(
             return Err(Violation::new(ViolationKind::Livelock, message));
         }
         if is_endless || optional_count > OPTIONAL_STEP_LIMIT_PER_NODE * state.nodes.len() {
-            return judge_end(&semantics, &state, missing, steps);
+            return judge_end(&semantics, &state, placement, missing, steps);
         }
         steps.push(next.step);
         semantics.apply_step(&mut state, &next)?;
@@ -271,6 +311,7 @@ fn list_timer_steps(transitions: &Transitions, state: &GlobalState) -> Vec<Step>
 fn select_outcome<'a>(
     semantics: &Semantics<'a>,
     state: &GlobalState,
+    placement: &Placement,
     steps: &[Step],
     seed: u64,
     prefers_failure: bool,
@@ -284,8 +325,10 @@ fn select_outcome<'a>(
     let failure = outcomes
         .iter()
         .position(|outcome| prefers_failure && outcome.violation.is_some());
-    let outcome =
-        failure.unwrap_or(rank_step(transitions, step, !seed) as usize % outcomes.len()) as u32;
+    let is_allowed = |&index: &usize| placement.allows_transition(&outcomes[index]);
+    let indices = Vec::from_iter((0..outcomes.len()).filter(is_allowed));
+    let choice = rank_step(transitions, step, !seed) as usize % indices.len();
+    let outcome = failure.unwrap_or(indices[choice]) as u32;
     semantics.find_step(state, Step { outcome, ..step })
 }
 
@@ -309,6 +352,7 @@ fn is_limited_start(transitions: &Transitions, state: &GlobalState, step: Step) 
 fn run_timers(
     semantics: &Semantics<'_>,
     state: &GlobalState,
+    placement: &Placement,
     trace: &mut Vec<Step>,
 ) -> Result<Option<ViolationKind>, Violation> {
     let transitions = semantics.transitions;
@@ -335,9 +379,15 @@ fn run_timers(
                 steps.retain(is_unlimited);
             }
         }
-        let Some(next) = select_outcome(semantics, &state, &steps, seed, checked_steps.is_some())
-            .filter(|_| timer_count <= TIMER_STEP_LIMIT)
-        else {
+        let Some(next) = select_outcome(
+            semantics,
+            &state,
+            placement,
+            &steps,
+            seed,
+            checked_steps.is_some(),
+        )
+        .filter(|_| timer_count <= TIMER_STEP_LIMIT) else {
             break;
         };
         next_state.clone_from(&state);
@@ -382,6 +432,7 @@ fn run_timers(
 fn judge_end(
     semantics: &Semantics<'_>,
     state: &GlobalState,
+    placement: &Placement,
     missing: Option<MissingResult>,
     steps: &mut Vec<Step>,
 ) -> Result<(), Violation> {
@@ -392,7 +443,7 @@ fn judge_end(
         Some(MissingResult::Goal(_)) => ViolationKind::Progress,
         _ if is_progress_missing && has_timers => ViolationKind::Progress,
         _ if is_progress_missing => ViolationKind::Deadlock,
-        _ => match run_timers(semantics, state, steps)? {
+        _ => match run_timers(semantics, state, placement, steps)? {
             Some(kind) => kind,
             None => return Ok(()),
         },

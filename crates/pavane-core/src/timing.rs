@@ -30,6 +30,10 @@ pub struct TimingReads {
     pub has_nonce: bool,
     /// Whether it read the name of a member.
     pub has_member_name: bool,
+    /// The result of `Context::get_rank`, if it called that. [`Self::merge_reads`] ignores it.
+    pub rank: Option<Option<u32>>,
+    /// Whether it saw a stopping process or a failed connection. [`Self::merge_reads`] ignores it.
+    pub has_fault_flag: bool,
 }
 
 impl TimingReads {

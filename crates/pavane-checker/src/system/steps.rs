@@ -248,6 +248,7 @@ impl SystemMachine {
         outcome.activities = observations.activities;
         let timing_reads = node.get_timing_reads();
         self.applied_bounds.record_reads(timing_reads);
+        outcome.excluded_placements = self.find_excluded_placements(index, timing_reads);
         node.set_timing(Timing::default());
         (outcome, observations.option_counts, timing_reads)
     }

@@ -5,7 +5,7 @@ use pavane_core::{Node, Timing, TimingReads, TimingSample};
 use super::SystemMachine;
 use super::bounds::AppliedBounds;
 use super::steps::NodeAction;
-use crate::machine::Outcome;
+use crate::machine::{ALL_PLACEMENTS, Outcome, PlacementMask};
 use crate::violation::{Violation, ViolationKind};
 
 /// The greatest number of combinations of flags and ranks with which one step runs.
@@ -46,8 +46,16 @@ pub(super) fn enumerate_timings(
             outcomes = results;
             return reads;
         }
-        for outcome in results {
-            if !outcomes.contains(&outcome) {
+        for mut outcome in results {
+            let excluded_placements = outcome.excluded_placements;
+            let is_equal = |other: &&mut Outcome| {
+                outcome.excluded_placements = other.excluded_placements;
+                **other == outcome
+            };
+            if let Some(other) = outcomes.iter_mut().find(is_equal) {
+                other.excluded_placements &= excluded_placements;
+            } else {
+                outcome.excluded_placements = excluded_placements;
                 let Timing {
                     sample,
                     combination,
@@ -65,7 +73,34 @@ pub(super) fn enumerate_timings(
     for (index, note) in notes {
         outcomes[index].notes.push(note);
     }
+    // `COMBINATION_LIMIT` may have cut off the runs of a placement.
+    let masks = outcomes.iter().map(|outcome| outcome.excluded_placements);
+    let unexplored_placements = masks.fold(ALL_PLACEMENTS, |common, mask| common & mask);
+    for outcome in &mut outcomes {
+        outcome.excluded_placements &= !unexplored_placements;
+    }
     outcomes
+}
+
+impl SystemMachine {
+    /// Returns the placements under which node `index` cannot have `reads` unless there is a fault.
+    pub(super) fn find_excluded_placements(
+        &self,
+        index: usize,
+        reads: TimingReads,
+    ) -> PlacementMask {
+        match reads.rank {
+            _ if reads.has_fault_flag => ALL_PLACEMENTS,
+            Some(rank) => {
+                let group = self
+                    .plan
+                    .get_group_nodes(self.plan.layout.nodes[index].group);
+                let own_rank = (index - group.start) as u32;
+                u8::from(rank != Some(own_rank)) | u8::from(rank.is_some()) << 1
+            }
+            None => 0,
+        }
+    }
 }
 
 /// Returns a violation if another timing enables a further action of `node`, whose actions were just

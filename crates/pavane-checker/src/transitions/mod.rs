@@ -412,6 +412,7 @@ impl Transitions {
                 .map(Box::new)
                 .or_else(|| after.violation.clone()),
             is_partial: outcome.is_partial,
+            excluded_placements: outcome.excluded_placements,
             changes_views: changed_kinds.clone().next().is_some(),
             changes_global_views: changed_kinds.any(|kind| !kind.is_pairwise()),
             sites: outcome.sites.into(),

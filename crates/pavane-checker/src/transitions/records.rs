@@ -151,6 +151,8 @@ pub struct Transition {
     pub violation: Option<Box<Violation>>,
     /// See [`crate::machine::Outcome::is_partial`].
     pub is_partial: bool,
+    /// See [`crate::machine::Outcome::excluded_placements`].
+    pub excluded_placements: crate::machine::PlacementMask,
     /// Whether the step changes a view that an invariant or a `sometimes` property reads.
     pub changes_views: bool,
     /// Whether one of those properties reads the views of all nodes, not of a pair.

@@ -27,6 +27,20 @@ choreography! {
         });
     }
 
+    on request poll_hint(hint_index: u8) at peer: Peer {
+        while peer.(!self.is_granted) {
+            peer.{
+                self.is_granted = match hint_index {
+                    0 => context.get_rank().is_none(),
+                    1 => context.get_rank().is_some(),
+                    2 => context.is_stopping(),
+                    _ => context.get_rank().is_none_or(|rank| rank == 0) && !context.is_stopping(),
+                };
+            }
+            sleep peer.(Duration::from_secs(1));
+        }
+    }
+
     on request use_grant() at peer: Peer when (self.is_granted || !context.is_stopping()) {
         peer.{ assert!(self.is_granted); }
     }
@@ -61,4 +75,19 @@ fn a_request_arrives_wherever_some_hint_satisfies_its_guard() {
         .add_request("peer", use_grant::Request {})
         .add_request("peer", grant::Request {});
     assert_all_engines_fail(describe_system(), &scenario, ViolationKind::Panic);
+}
+
+#[test]
+fn progress_must_hold_with_and_without_a_placement() {
+    let create_scenario = |hint_index| {
+        Scenario::new("hints")
+            .add_nodes(nodes::peer(), 2)
+            .add_request(Target::node("peer", 0), poll_hint::Request { hint_index })
+    };
+    for scenario in (0..3).map(create_scenario) {
+        assert_fails(describe_system(), scenario.clone(), ViolationKind::Deadlock);
+        let scenario = scenario.require_progress(&[]);
+        assert_fails(describe_system(), scenario, ViolationKind::Progress);
+    }
+    assert_passes(describe_system(), create_scenario(3).require_progress(&[]));
 }

@@ -33,6 +33,9 @@ impl Context<'_> {
     /// A guard may only delay a step, so the timing with which the checker lists steps gives true.
     fn read_flag(&self, hint: Hint, value: bool) -> bool {
         let index = self.environment.read_hint(hint, 2);
+        if index == Some(0) {
+            (self.environment).record_read(|reads| reads.has_fault_flag = true);
+        }
         index.map_or(value, |index| index == 0)
     }
 
@@ -51,7 +54,11 @@ impl Context<'_> {
         let environment = &self.environment;
         let group_size = self.get_group_size() as u64;
         match environment.read_hint(Hint::Rank, group_size + 1) {
-            Some(index) => (index < group_size).then_some(index as u32),
+            Some(index) => {
+                let rank = (index < group_size).then_some(index as u32);
+                environment.record_read(|reads| reads.rank = Some(rank));
+                rank
+            }
             None => environment.hints.rank,
         }
     }

@@ -72,7 +72,8 @@ pub struct CheckArguments {
     /// Overrides the engine of each scenario
     #[arg(long, value_enum)]
     pub engine: Option<Engine>,
-    /// Without a chosen engine, tries the other engines after this many states [default: 30000000]
+    /// Without a chosen engine, starts decoupled search beside the stateful one after this many states,
+    or else after 2 seconds [default: 3000000]
     #[arg(long, value_name = "STATES")]
     pub switch_after: Option<u64>,
     /// Turns reductions off
@@ -139,6 +140,11 @@ pub struct ReplayArguments {
 }
 
 impl CheckArguments {
+    pub(super) fn get_thread_count(&self) -> usize {
+        let count_cores = || std::thread::available_parallelism().map_or(1, usize::from);
+        self.threads.map_or_else(count_cores, usize::from)
+    }
+
     pub(super) fn get_reductions(&self) -> Reductions {
         let is_on = |reduction| !self.disable.contains(&reduction);
         Reductions {

@@ -22,6 +22,15 @@ pub struct Diagnosis {
     pub fields: Vec<(String, usize)>,
     /// Source lines, with the number of distinct transitions that begin there.
     pub lines: Vec<(String, usize)>,
+    /// The likely causes, each with what to change.
+    pub causes: Vec<String>,
+}
+
+impl Diagnosis {
+    pub(super) fn add_causes(&mut self, mut causes: Vec<String>) {
+        causes.retain(|cause| !self.causes.contains(cause));
+        self.causes.append(&mut causes);
+    }
 }
 
 fn list_largest(counts: impl Iterator<Item = (String, usize)>) -> Vec<(String, usize)> {
@@ -70,5 +79,6 @@ pub(super) fn diagnose_explosion(transitions: &Transitions) -> Diagnosis {
                 .map(|(name, values)| (name, values.len())),
         ),
         lines: list_largest(lines),
+        causes: Vec::new(),
     }
 }

@@ -5,6 +5,7 @@ mod command;
 mod diagnosis;
 mod engines;
 mod pages;
+mod race;
 mod report;
 mod strategy;
 mod supervisor;
@@ -263,10 +264,7 @@ impl Checker {
             })
         };
         SearchOptions {
-            thread_count: arguments.threads.map_or_else(
-                || std::thread::available_parallelism().map_or(1, usize::from),
-                usize::from,
-            ),
+            thread_count: arguments.get_thread_count(),
             reductions,
             cache_bytes: arguments.cache.unwrap_or(memory_bytes / 2),
             depth_limit: arguments
@@ -313,6 +311,7 @@ impl Checker {
             time_limit: None,
             state_limit: u64::MAX,
             memory_bytes: usize::MAX,
+            control: Arc::default(),
             step_timeout: step_timeout.unwrap_or(DEFAULT_STEP_TIMEOUT),
             repeat_count: if is_nondeterministic {
                 REPLAY_REPEAT_COUNT

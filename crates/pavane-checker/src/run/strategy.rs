@@ -6,7 +6,8 @@ use std::time::Instant;
 
 use pavane_html::Execution;
 
-use super::supervisor::{Supervision, get_default_memory_bytes};
+use super::race::RaceControl;
+use super::supervisor::{CANCELLATION_REASON, MEMORY_REASON_PREFIX, Supervision, get_default_memory_bytes};
 use super::{CheckArguments, Checker, DEFAULT_STEP_TIMEOUT, Reduction, ScenarioReport, Verdict};
 use super::{check_machine, diagnosis, vacuity};
 use crate::machine::Machine;
@@ -17,16 +18,12 @@ use crate::trace::{self, TraceStep};
 use crate::transitions::Transitions;
 use crate::violation::ViolationKind;
 
-/// Without a chosen engine, a system of this many nodes also gets the other engines once the
-/// stateful one has explored `DEFAULT_SWITCH_STATE_COUNT` states.
-const DECOUPLED_NODE_COUNT: usize = 5;
-const DEFAULT_SWITCH_STATE_COUNT: u64 = 30_000_000;
-/// The stateful engine then gets this many times as many states to decide deadlocks.
-const DEADLOCK_STATE_FACTOR: u64 = 10;
+/// The limit of the search for work of the collector, after decoupled search has won the race.
+const PROBE_STATE_LIMIT: u64 = 1_000_000;
 
 const DEADLOCK_UNDECIDED: &str = "decoupled search found no safety violation, but cannot decide \
-    deadlocks and leaked frames; pass `--engine stateful`, or give them up with `allow_deadlock()` \
-    or `set_engine(Engine::Decoupled)`";
+    deadlocks and leaked frames; check those with the stateful engine at a size that it finishes, \
+    and give them up here with `allow_deadlock()` or `set_engine(Engine::Decoupled)`";
 
 /// What a search leaves, without interned ids.
 pub(super) struct Finding {
@@ -34,19 +31,22 @@ pub(super) struct Finding {
     /// The schedule of the violation, and what its steps do.
     pub counterexample: Option<(Vec<TraceStep>, Execution)>,
     pub peak_steps: Vec<TraceStep>,
-    has_reached_state_limit: bool,
+    /// Whether the memory limit ended the search, while another one may have used part of it.
+    pub has_exceeded_shared_memory: bool,
     /// The code that refuted symmetry. Only a counterexample is valid then.
     asymmetry: Option<String>,
 }
 
 /// The searches of one scenario.
-struct Strategy<'a> {
-    checker: &'a Checker,
-    scenario: &'a Scenario,
-    machine: &'a Arc<dyn Machine>,
-    arguments: CheckArguments,
-    start: Instant,
-    warnings: Vec<String>,
+#[derive(Clone)]
+pub(super) struct Strategy<'a> {
+    pub checker: &'a Checker,
+    pub scenario: &'a Scenario,
+    pub machine: &'a Arc<dyn Machine>,
+    pub arguments: CheckArguments,
+    pub start: Instant,
+    pub memory_bytes: usize,
+    pub control: Arc<RaceControl>,
 }
 
 impl Checker {
@@ -65,9 +65,13 @@ impl Checker {
             None => report.result == Verdict::Passed || report.engine == Engine::Random,
         };
         // The other engines cannot decide the probe, and the report prints the bound of 0.
-        let decides_quiescence = !matches!(report.engine, Engine::Decoupled | Engine::Random);
+        let chosen_engine = arguments.engine.or(scenario.engine);
+        let decides_quiescence = !matches!(chosen_engine, Some(Engine::Decoupled | Engine::Random));
         let has_probe_failed = || {
-            machine.create_collector_probe().is_some_and(|probe| {
+            machine.create_collector_probe().is_some_and(|mut probe| {
+                if report.engine == Engine::Decoupled {
+                    probe.state_limit = Some(PROBE_STATE_LIMIT);
+                }
                 let machine = self.create_machine(&probe, &arguments.volatile_field);
                 machine.is_ok_and(|machine| {
                     let report = self
@@ -101,20 +105,22 @@ impl Checker {
         arguments: &CheckArguments,
         start: Instant,
     ) -> Finding {
-        let mut strategy = Strategy {
+        let strategy = Strategy {
             checker: self,
             scenario,
             machine,
             arguments: arguments.clone(),
             start,
-            warnings: Vec::new(),
+            memory_bytes: arguments.memory.unwrap_or_else(get_default_memory_bytes),
+            control: Arc::default(),
         };
-        let mut finding = strategy.run_engines();
+        let limited_engine = scenario.state_limit.map(|_| Engine::Stateful);
+        let mut finding = match arguments.engine.or(scenario.engine).or(limited_engine) {
+            Some(engine) => strategy.run_engine(engine),
+            None => strategy.race_engines(),
+        };
         let report = &mut finding.report;
-        report.warnings = strategy.warnings;
-        let needs_quiescence =
-            machine.get_layout().checks_quiescence && scenario.engine != Some(Engine::Decoupled);
-        if report.result == Verdict::Passed && needs_quiescence && !report.has_checked_quiescence {
+        if report.result == Verdict::Passed && strategy.needs_quiescence() && !report.has_checked_quiescence {
             report.result = Verdict::Incomplete;
             report.incomplete_reason = Some(DEADLOCK_UNDECIDED.to_owned());
         }
@@ -123,52 +129,14 @@ impl Checker {
 }
 
 impl Strategy<'_> {
-    /// Runs the engine that was asked for, or else the stateful one, which decides every property.
-    /// If many nodes prove too large for it, random schedules look for a violation, decoupled search
-    /// decides safety, and the stateful engine gets a larger limit for the remaining properties.
-    fn run_engines(&mut self) -> Finding {
-        let (chosen, layout) = (
-            self.arguments.engine.or(self.scenario.engine),
-            self.machine.get_layout(),
-        );
-        if chosen.is_some()
-            || self.scenario.variant_state_limit.is_some()
-            || layout.requires_progress
-            || layout.nodes.len() < DECOUPLED_NODE_COUNT
-        {
-            return self.run_engine(chosen.unwrap_or(Engine::Stateful), u64::MAX);
-        }
-        let state_limit = self
-            .arguments
-            .switch_after
-            .unwrap_or(DEFAULT_SWITCH_STATE_COUNT);
-        let stateful = self.run_engine(Engine::Stateful, state_limit);
-        if !stateful.has_reached_state_limit {
-            return stateful;
-        }
-        let random = self.run_engine(Engine::Random, u64::MAX);
-        if random.report.result == Verdict::Violation {
-            return random;
-        }
-        let mut decoupled = self.run_engine(Engine::Decoupled, u64::MAX);
-        if decoupled.report.result == Verdict::Passed && layout.checks_quiescence {
-            let stateful = self.run_engine(
-                Engine::Stateful,
-                state_limit.saturating_mul(DEADLOCK_STATE_FACTOR),
-            );
-            if stateful.report.result != Verdict::Incomplete {
-                return stateful;
-            }
-        }
-        decoupled.report.notes.push(format!(
-            "the stateful engine ran first, and did not finish in {state_limit} states; `set_engine` skips that"
-        ));
-        decoupled
+    /// Whether only an engine that decides deadlocks can pass the scenario.
+    pub(super) fn needs_quiescence(&self) -> bool {
+        self.machine.get_layout().checks_quiescence && self.scenario.engine != Some(Engine::Decoupled)
     }
 
     /// Runs `engine`, and again without symmetry if the code refutes it.
-    fn run_engine(&mut self, engine: Engine, state_limit: u64) -> Finding {
-        let finding = self.run_supervised(engine, state_limit);
+    pub(super) fn run_engine(&self, engine: Engine) -> Finding {
+        let finding = self.run_supervised(engine);
         let Some(cause) = finding
             .asymmetry
             .as_ref()
@@ -176,23 +144,26 @@ impl Strategy<'_> {
         else {
             return finding;
         };
-        self.warnings.push(format!(
+        let mut strategy = self.clone();
+        strategy.arguments.disable.push(Reduction::Symmetry);
+        let mut finding = strategy.run_supervised(engine);
+        finding.report.warnings.push(format!(
             "the search is slower, without symmetry, because {cause}"
         ));
-        self.arguments.disable.push(Reduction::Symmetry);
-        self.run_supervised(engine, state_limit)
+        finding
     }
 
-    fn run_supervised(&self, engine: Engine, state_limit: u64) -> Finding {
+    fn run_supervised(&self, engine: Engine) -> Finding {
         let (arguments, scenario) = (&self.arguments, self.scenario.clone());
         let supervision = Supervision {
             progress_label: (!arguments.quiet).then(|| scenario.name.clone()),
             start: self.start,
             time_limit: arguments.time_limit,
-            state_limit: scenario.variant_state_limit.unwrap_or(state_limit),
-            memory_bytes: arguments.memory.unwrap_or_else(get_default_memory_bytes),
+            state_limit: scenario.state_limit.unwrap_or(u64::MAX),
+            memory_bytes: self.memory_bytes,
             step_timeout: arguments.step_timeout.unwrap_or(DEFAULT_STEP_TIMEOUT),
             repeat_count: 1,
+            control: self.control.clone(),
         };
         let options =
             self.checker
@@ -228,7 +199,7 @@ impl Strategy<'_> {
             report: ScenarioReport::new(&transitions, engine, &exploration),
             counterexample: None,
             peak_steps: Vec::new(),
-            has_reached_state_limit: false,
+            has_exceeded_shared_memory: reason.starts_with(MEMORY_REASON_PREFIX),
             asymmetry: None,
         }
     }
@@ -280,18 +251,18 @@ fn run_search(
         counterexample = Some((steps, execution));
     }
     let mut report = ScenarioReport::new(transitions, engine, &exploration);
+    let reason = options.progress.get_stop_reason().map_or("", String::as_str);
     match report.result {
         Verdict::Passed => {
             report.estimated_orderings_log10 = crate::random::estimate_ordering_count(transitions)
         }
-        Verdict::Incomplete if engine != Engine::Random => {
+        Verdict::Incomplete if engine != Engine::Random && reason != CANCELLATION_REASON => {
             report.diagnosis = Some(diagnosis::diagnose_explosion(transitions))
         }
         _ => {}
     }
     Finding {
-        has_reached_state_limit: report.result == Verdict::Incomplete
-            && options.progress.has_reached_state_limit(),
+        has_exceeded_shared_memory: reason.starts_with(MEMORY_REASON_PREFIX),
         report,
         counterexample,
         peak_steps: trace::record_steps(transitions, &exploration.peak_steps),

@@ -5,9 +5,13 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use super::race::RaceControl;
 use crate::machine::Machine;
 use crate::search::{Progress, release_free_memory};
 use crate::transitions::{Transitions, Watchdog};
+
+pub(super) const CANCELLATION_REASON: &str = "another engine has decided the scenario";
+pub(super) const MEMORY_REASON_PREFIX: &str = "the memory limit";
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long a job may still call user code after it was asked to stop.
@@ -33,6 +37,7 @@ pub(super) struct Supervision {
     pub step_timeout: Duration,
     /// The number of further runs of each step that must give the same result.
     pub repeat_count: usize,
+    pub control: Arc<RaceControl>,
 }
 
 /// Reads a line such as `VmRSS: 4 kB` from a file of the Linux process file system.
@@ -114,6 +119,12 @@ impl Supervision {
 
     /// Asks the job to stop at a limit, and returns whether one is reached.
     fn enforce_limits(&self, progress: &Progress, resident_bytes: usize) -> bool {
+        let state_count = progress.state_count.load(Ordering::Relaxed);
+        self.control.state_count.store(state_count, Ordering::Relaxed);
+        let is_cancelled = self.control.is_cancelled.load(Ordering::Relaxed);
+        if is_cancelled {
+            progress.request_stop(CANCELLATION_REASON);
+        }
         let time_limit = self
             .time_limit
             .filter(|&limit| self.start.elapsed() > limit);
@@ -130,11 +141,11 @@ impl Supervision {
             .store(remaining_bytes.max(1), Ordering::Relaxed);
         if remaining_bytes == 0 {
             progress.request_stop(format!(
-                "the memory limit of {} MiB was reached",
+                "{MEMORY_REASON_PREFIX} of {} MiB was reached",
                 self.memory_bytes >> 20
             ));
         }
-        time_limit.is_some() || remaining_bytes == 0
+        is_cancelled || time_limit.is_some() || remaining_bytes == 0
     }
 }
 

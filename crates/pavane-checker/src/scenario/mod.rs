@@ -178,8 +178,8 @@ pub struct Scenario {
     pub(crate) required_variant_count: u16,
     /// The variant that a machine runs, or 0 for the main search.
     pub(crate) variant_index: u16,
-    /// The number of states at which the search of an optional variant stops.
-    pub(crate) variant_state_limit: Option<u64>,
+    /// The number of states at which an optional search, such as that of a variant, stops.
+    pub(crate) state_limit: Option<u64>,
     /// Whether the only frames that must end are the initiators which the collector would end.
     pub(crate) is_collector_probe: bool,
     /// The procedures that the fault-free continuation starts, if progress is required.

@@ -2,14 +2,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::panic::{self, AssertUnwindSafe};
-use std::sync::Once;
+use std::sync::{Condvar, Mutex, Once};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
 use dashmap::DashMap;
 
-use crate::instrumentation::{get_suspension_flag, run_instrumented};
+use crate::instrumentation::{get_suspension_flag, has_shared_statics, run_instrumented};
 use crate::violation::{Violation, ViolationKind};
 
 thread_local! {
@@ -53,6 +53,34 @@ pub(crate) fn format_location(file: &str, line: u32) -> String {
     format!("{}:{line}", components[start..].join("/"))
 }
 
+/// The suspension flag of the thread that has the [`StaticsLock`].
+static STATICS_OWNER: Mutex<Option<&'static AtomicBool>> = Mutex::new(None);
+static STATICS_RELEASED: Condvar = Condvar::new();
+const SUSPENSION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Serializes the calls of user code with mutable statics, across all searches. A thread that is
+/// suspended, because its call does not return, loses the lock.
+struct StaticsLock(&'static AtomicBool);
+
+impl StaticsLock {
+    fn acquire_lock() -> Self {
+        let mut owner = STATICS_OWNER.lock().expect("no thread panics under this lock");
+        while owner.is_some_and(|is_suspended| !is_suspended.load(Ordering::Relaxed)) {
+            let result = STATICS_RELEASED.wait_timeout(owner, SUSPENSION_POLL_INTERVAL);
+            owner = result.expect("no thread panics under this lock").0;
+        }
+        Self(owner.insert(get_suspension_flag()))
+    }
+}
+
+impl Drop for StaticsLock {
+    fn drop(&mut self) {
+        let mut owner = STATICS_OWNER.lock().expect("no thread panics under this lock");
+        owner.take_if(|owner| std::ptr::eq(*owner, self.0));
+        STATICS_RELEASED.notify_one();
+    }
+}
+
 struct RunningCall {
     start: Instant,
     key: u128,
@@ -80,6 +108,7 @@ impl Watchdog {
         key: u128,
         function: impl FnOnce() -> R,
     ) -> Result<R, Violation> {
+        let _lock = has_shared_statics().then(StaticsLock::acquire_lock);
         if self.is_cancelled.load(Ordering::Relaxed) {
             self.has_interrupted_call.store(true, Ordering::Release);
             panic::resume_unwind(Box::new("the search is cancelled"));

@@ -18,7 +18,6 @@ pub(crate) use self::guard::format_location;
 pub use self::guard::{Watchdog, catch_panic};
 pub(crate) use self::memo::Memo;
 pub use self::records::*;
-use crate::instrumentation::has_shared_statics;
 use crate::machine::{
     GoalMask, Item, Layout, Machine, MessageKind, NodeInput, ObserverOutcome, Outcome, Readiness,
     StateInfo, ViewPropertyKind,
@@ -57,8 +56,6 @@ pub struct Transitions {
     state_bytes: AtomicUsize,
     /// For each view property, whether an inspected state has a view.
     has_view: Box<[AtomicBool]>,
-    /// Serializes the calls of user code if it has mutable statics.
-    call_lock: Option<Arc<Mutex<()>>>,
     pub(crate) symmetry_verifier: OnceLock<SymmetryVerifier>,
 }
 
@@ -97,21 +94,13 @@ impl Transitions {
             reached_goals: AtomicU64::new(0),
             imported_sites: Mutex::default(),
             state_bytes: AtomicUsize::new(0),
-            call_lock: has_shared_statics().then(Arc::default),
             symmetry_verifier: OnceLock::new(),
         }
     }
 
     /// Creates an empty layer over the same machine.
     pub fn create_empty_copy(&self) -> Self {
-        Self {
-            call_lock: self.call_lock.clone(),
-            ..Self::with_watchdog(
-                self.machine.clone(),
-                self.watchdog.clone(),
-                self.repeat_count,
-            )
-        }
+        Self::with_watchdog(self.machine.clone(), self.watchdog.clone(), self.repeat_count)
     }
 
     /// Returns the machine.
@@ -131,7 +120,6 @@ impl Transitions {
         key: u128,
         call: impl FnOnce(&dyn Machine) -> R,
     ) -> Result<R, Violation> {
-        let _guard = self.call_lock.as_ref().map(|lock| lock.lock());
         Member::take_exposed_ids();
         self.watchdog.run_call(key, || call(&*self.machine))
     }

@@ -89,7 +89,7 @@ fn a_wait_that_a_timer_ends_beyond_its_budget_is_no_deadlock() {
 }
 
 #[test]
-fn a_change_of_engine_drops_no_property() {
+fn a_race_of_engines_drops_no_property() {
     let check_scenario = |scenario, state_count| {
         check_with(describe_system(), scenario, |arguments| {
             arguments.switch_after = Some(state_count)
@@ -101,10 +101,8 @@ fn a_change_of_engine_drops_no_property() {
         violation.map(|violation| violation.kind),
         Some(ViolationKind::Deadlock)
     );
-    assert_eq!(
-        check_scenario(create_scenario(0), 0).result,
-        Verdict::Incomplete
-    );
+    let report = check_scenario(create_scenario(0), 0);
+    assert!(report.result == Verdict::Passed && report.has_checked_quiescence);
     assert_eq!(
         check_scenario(create_scenario(0).allow_deadlock(), 0).result,
         Verdict::Passed

@@ -1,0 +1,164 @@
+//! Runs several engines side by side within one memory limit (journal/engine-race.md).
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use super::Verdict;
+use super::strategy::{Finding, Strategy};
+use crate::search::Engine;
+use crate::violation::ViolationKind;
+
+/// The stateful engine runs alone for this long, or for this many states.
+const HEAD_START: Duration = Duration::from_secs(2);
+const HEAD_START_STATE_COUNT: u64 = 3_000_000;
+/// Random schedules can only find a violation, so they wait this many times as long.
+const RANDOM_DELAY_FACTOR: u32 = 10;
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The state that a race shares with the supervisor of one engine.
+#[derive(Debug, Default)]
+pub(super) struct RaceControl {
+    /// Whether another engine has decided the scenario.
+    pub is_cancelled: AtomicBool,
+    pub state_count: AtomicU64,
+}
+
+impl Strategy<'_> {
+    /// Returns the first finding that decides every property, or else the most useful one.
+    pub(super) fn race_engines(&self) -> Finding {
+        let mut findings = self.run_side_by_side();
+        // Sharing the memory must not cost a verdict.
+        for engine in [Engine::Decoupled, Engine::Stateful, Engine::Random] {
+            let find_index = |findings: &[Finding]| {
+                (findings.iter()).position(|finding| finding.report.engine == engine)
+            };
+            let has_time = (self.arguments.time_limit).is_none_or(|limit| self.start.elapsed() < limit);
+            if !has_time || findings.iter().any(|finding| self.is_decisive(finding)) {
+                break;
+            }
+            match find_index(&findings) {
+                Some(index) if !findings[index].has_exceeded_shared_memory => {}
+                Some(index) => findings[index] = self.run_engine(engine),
+                None => findings.push(self.run_engine(engine)),
+            }
+        }
+        self.select_finding(findings)
+    }
+
+    fn is_decisive(&self, finding: &Finding) -> bool {
+        let report = &finding.report;
+        let decides_all = report.engine == Engine::Stateful || !self.needs_quiescence();
+        match &report.violation {
+            Some(violation) => decides_all || violation.kind != ViolationKind::Vacuous,
+            None => decides_all && report.result == Verdict::Passed,
+        }
+    }
+
+    /// Returns the strategy of an engine that runs beside the stateful one, and stops before it
+    /// when memory runs out.
+    fn create_companion(&self) -> Self {
+        let mut companion = self.clone();
+        let (arguments, memory_bytes) = (&mut companion.arguments, self.memory_bytes);
+        let thread_divisor = if self.needs_quiescence() { 4 } else { 2 };
+        arguments.threads = Some(arguments.get_thread_count().div_ceil(thread_divisor) as u16);
+        arguments.cache = Some(arguments.cache.unwrap_or(memory_bytes / 2) / 2);
+        arguments.quiet = true;
+        companion.memory_bytes = memory_bytes / 10 * 9;
+        companion.control = Arc::default();
+        companion
+    }
+
+    /// Runs the stateful engine, and starts the others if it takes long. Returns all their findings.
+    fn run_side_by_side(&self) -> Vec<Finding> {
+        let (start, arguments) = (Instant::now(), &self.arguments);
+        let delay = HEAD_START.min(arguments.time_limit.unwrap_or(Duration::MAX) / 4);
+        let state_limit = arguments.switch_after.unwrap_or(HEAD_START_STATE_COUNT);
+        let stateful = Self {
+            control: Arc::default(),
+            ..self.clone()
+        };
+        let companion = self.create_companion();
+        let (sender, receiver) = mpsc::channel();
+        std::thread::scope(|scope| {
+            let start_engine = |engine| {
+                let strategy = if engine == Engine::Stateful { &stateful } else { &companion };
+                let sender = sender.clone();
+                let run = std::panic::AssertUnwindSafe(move || strategy.run_engine(engine));
+                scope.spawn(move || _ = sender.send(std::panic::catch_unwind(run)));
+            };
+            let cancel_engines = || {
+                for strategy in [&stateful, &companion] {
+                    strategy.control.is_cancelled.store(true, Ordering::Relaxed);
+                }
+            };
+            start_engine(Engine::Stateful);
+            let mut waiting = vec![(Engine::Random, RANDOM_DELAY_FACTOR), (Engine::Decoupled, 1)];
+            let (mut findings, mut started_count) = (Vec::new(), 1);
+            while findings.len() < started_count {
+                let state_count = stateful.control.state_count.load(Ordering::Relaxed);
+                if let Some((engine, _)) = waiting.pop_if(|&mut (_, factor)| {
+                    start.elapsed() >= delay * factor
+                        || state_count >= state_limit.saturating_mul(factor.into())
+                }) {
+                    start_engine(engine);
+                    started_count += 1;
+                }
+                let Ok(result) = receiver.recv_timeout(POLL_INTERVAL) else {
+                    continue;
+                };
+                let mut finding: Finding = result.unwrap_or_else(|panic| {
+                    cancel_engines();
+                    std::panic::resume_unwind(panic)
+                });
+                finding.has_exceeded_shared_memory &= started_count > 1;
+                if self.is_decisive(&finding) {
+                    cancel_engines();
+                    waiting.clear();
+                } else if finding.report.result == Verdict::Passed
+                    && findings.iter().all(|other: &Finding| other.report.engine == Engine::Random)
+                    && !arguments.quiet
+                {
+                    eprintln!(
+                        "\r{}: every safety property holds; searching for deadlocks and leaked \
+                         frames, which `allow_deadlock()` skips",
+                        self.scenario.name
+                    );
+                }
+                findings.push(finding);
+            }
+            findings
+        })
+    }
+
+    fn select_finding(&self, mut findings: Vec<Finding>) -> Finding {
+        findings.sort_by_key(|finding| {
+            let report = &finding.report;
+            (
+                !self.is_decisive(finding),
+                report.result != Verdict::Violation,
+                report.result != Verdict::Passed,
+                report.engine != Engine::Stateful,
+            )
+        });
+        let mut finding = findings.remove(0);
+        if self.is_decisive(&finding) {
+            return finding;
+        }
+        for Finding { report: other, .. } in findings {
+            let (report, engine) = (&mut finding.report, format!("{:?}", other.engine));
+            report.notes.push(format!(
+                "the {} engine stopped after {} states: {}",
+                engine.to_lowercase(),
+                other.state_count,
+                other.incomplete_reason.unwrap_or_default()
+            ));
+            match (&mut report.diagnosis, other.diagnosis) {
+                (Some(diagnosis), Some(other)) => diagnosis.add_causes(other.causes),
+                (diagnosis @ None, other) => *diagnosis = other,
+                (Some(_), None) => {}
+            }
+        }
+        finding
+    }
+}

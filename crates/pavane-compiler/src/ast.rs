@@ -349,7 +349,7 @@ pub struct Threshold {
     pub pattern: Option<Pat>,
 }
 
-/// The number of replies that a threshold requires.
+/// The replies that a threshold requires.
 #[derive(Clone, Debug)]
 pub enum Quorum {
     /// `all`.
@@ -360,6 +360,8 @@ pub enum Quorum {
     Any,
     /// `count(k)`.
     Count(Box<Expr>),
+    /// `(predicate)`, which reads the replies so far in the gather's variable.
+    Predicate(Box<Expr>),
 }
 
 /// `timeout (duration) else { block }`.

@@ -454,6 +454,8 @@ pub(crate) enum Quorum {
     Majority,
     Any,
     Count(Box<Code>),
+    /// Its variables exclude the accumulator.
+    Predicate(Box<Code>),
 }
 
 pub(crate) struct Pattern {
@@ -486,7 +488,10 @@ impl ActionKind {
                 thresholds,
                 timeout,
                 ..
-            } => list_counts(thresholds).chain(timeout).collect(),
+            } => list_counts(thresholds)
+                .chain(list_predicates(thresholds))
+                .chain(timeout)
+                .collect(),
             Self::Branch { value, patterns } => {
                 let guards = patterns.iter().filter_map(|arm| arm.guard.as_ref());
                 std::iter::once(value).chain(guards).collect()
@@ -570,6 +575,16 @@ pub(crate) fn list_counts(thresholds: &[Threshold]) -> impl Iterator<Item = &Cod
         .iter()
         .filter_map(|threshold| match &threshold.quorum {
             Quorum::Count(count) => Some(&**count),
+            _ => None,
+        })
+}
+
+/// Lists the code of each `(predicate)`.
+pub(crate) fn list_predicates(thresholds: &[Threshold]) -> impl Iterator<Item = &Code> {
+    thresholds
+        .iter()
+        .filter_map(|threshold| match &threshold.quorum {
+            Quorum::Predicate(predicate) => Some(&**predicate),
             _ => None,
         })
 }

@@ -62,6 +62,8 @@ pub struct Observations {
     pub sites: Vec<(&'static ProcedureInfo, u32)>,
     /// The number of options of each choice, in order.
     pub option_counts: Vec<usize>,
+    /// Whether a gather stored a reply, and its predicate would have ended it with fewer replies.
+    pub has_ordered_reply: bool,
     /// The `Debug` text of each emitted event.
     pub event_texts: Vec<String>,
     /// What each frame did, in order, if `Node::set_tracing` is on.

@@ -125,6 +125,24 @@ impl<T> Replies<T> {
         self.replies.insert(member, reply);
     }
 
+    /// The bound `Fn` keeps `predicate` from changing or moving a variable of the frame.
+    #[doc(hidden)]
+    pub fn test_predicate(&self, predicate: impl Fn(&Self) -> bool) -> bool {
+        predicate(self)
+    }
+
+    /// Whether `predicate` holds without one of the replies.
+    pub(crate) fn has_sufficient_subset(&self, predicate: impl Fn(&Self) -> bool) -> bool
+    where
+        T: Clone,
+    {
+        self.list_members().iter_by_id().any(|member| {
+            let mut subset = self.clone();
+            subset.replies.remove(member);
+            predicate(&subset)
+        })
+    }
+
     /// Returns the size of the group that was asked.
     pub fn get_member_count(&self) -> usize {
         self.member_count as usize

@@ -19,6 +19,10 @@ impl Gather<'_> {
                 Quorum::All => self.member_count,
                 Quorum::Majority => self.member_count / 2 + 1,
                 Quorum::Count(count) => count,
+                Quorum::Weight(minimum, maximum) => {
+                    let weight = replies.iter().map(|reply| reply.1 % 3).sum();
+                    return (minimum..=maximum).contains(&weight);
+                }
             };
             replies.iter().filter(is_counted).count() >= required_count
         };
@@ -38,15 +42,17 @@ impl Gather<'_> {
             let indices = (0..sent.len()).filter(|index| mask >> index & 1 == 1);
             Vec::from_iter(indices.map(|index| sent[index]))
         };
-        let mut results = Vec::new();
+        // For each subset, whether the gather can hold it and still wait.
+        let (mut results, mut can_wait) = (Vec::new(), Vec::<bool>::new());
         for mask in 0..1 << sent.len() {
             let replies = select_replies(mask);
             let is_sufficient = self.is_sufficient(&replies);
-            let is_needed =
-                |index: usize| !self.is_sufficient(&select_replies(mask & !(1 << index)));
+            let can_be_last = |index: usize| mask >> index & 1 == 1 && can_wait[mask ^ 1 << index];
+            let is_reachable = mask == 0 || (0..sent.len()).any(can_be_last);
+            can_wait.push(is_reachable && !is_sufficient);
             let is_possible = match is_sufficient {
-                true => allows_surplus || mask == 0 || (0..sent.len()).any(is_needed),
-                false => has_timeout,
+                true => allows_surplus || is_reachable,
+                false => has_timeout && is_reachable,
             };
             let maximum = replies.iter().map(|reply| reply.1).max();
             results.extend(is_possible.then(|| match self.is_join {

@@ -182,7 +182,7 @@ pub struct Threshold {
     pub has_pattern: bool,
 }
 
-/// The number of replies that a [`Threshold`] requires.
+/// The replies that a [`Threshold`] requires.
 #[derive(Clone, Copy, Debug)]
 pub enum Quorum {
     /// One from each member.
@@ -191,6 +191,9 @@ pub enum Quorum {
     Majority,
     /// This many.
     Count(usize),
+    /// A predicate: the sum of the weights, `value % 3`, is in this inclusive range. With a small
+    /// maximum, a further reply can make it false again.
+    Weight(u32, u32),
 }
 
 /// Hashes the operands of an [`Expression::Logged`], so that a wrong input changes its value.

@@ -231,7 +231,7 @@ impl SystemMachine {
             step.outcome.state = step.header.encode_state(node);
         });
         let (observations, mut outcome) = (node.take_observations(), step.outcome);
-        outcome.is_partial &= !step.has_output && observations.sites.is_empty();
+        outcome.is_partial &= !step.has_output && observations.sites.is_empty() && !observations.has_ordered_reply;
         outcome.sites.extend(
             observations
                 .sites

@@ -131,7 +131,8 @@ impl Generator {
                 );
                 return self.add_mutant(range, replacement, change, Schema::Rebuild);
             }
-            _ => &[],
+            Quorum::Predicate(_) => &["any"],
+            Quorum::Any => &[],
         };
         for quorum in lower_quorums {
             let range = threshold.span.byte_range();

@@ -141,10 +141,10 @@ impl Checker<'_> {
         };
         self.add_action(sender, kind, output);
 
-        let thresholds = gather.thresholds.iter();
-        let thresholds =
-            thresholds.map(|threshold| self.check_threshold(threshold, is_join, receiver));
-        let thresholds = thresholds.collect();
+        let (predicates, counts): (Vec<_>, Vec<_>) = (gather.thresholds.iter())
+            .partition(|threshold| matches!(threshold.quorum, ast::Quorum::Predicate(_)));
+        let check_count = |threshold| self.check_threshold(threshold, is_join, receiver);
+        let mut thresholds = Vec::from_iter(counts.into_iter().map(check_count));
         let timeout = self.check_optional_code(gather.timeout.as_ref(), receiver);
         let reply = &self.procedure[message].ty;
         let ty: Type = match is_join {
@@ -158,6 +158,13 @@ impl Checker<'_> {
             ty: Some(ty),
         };
         let variable = self.declare_variable(&accumulator, receiver);
+        for predicate in predicates {
+            let mut threshold = self.check_threshold(predicate, is_join, receiver);
+            if let Quorum::Predicate(code) = &mut threshold.quorum {
+                code.variables.retain(|&id| Some(id) != variable);
+            }
+            thresholds.push(threshold);
+        }
         let kind = ActionKind::Gather {
             message,
             variable: variable.expect("the accumulator has a name"),
@@ -165,6 +172,26 @@ impl Checker<'_> {
             timeout,
         };
         self.add_action(receiver, kind, output);
+    }
+
+    /// Only a reply evaluates a predicate again, so it must read nothing that another step can change.
+    fn check_predicate(&mut self, predicate: &syn::Expr, is_join: bool, name: NameId) -> Quorum {
+        if is_join {
+            self.diagnostics
+                .add_error(
+                    syn::spanned::Spanned::span(predicate),
+                    "a join gather takes no predicate",
+                )
+                .set_hint("remove `join`, and combine the replies with `join_values`");
+        }
+        for (ident, _) in crate::local_code::analyze_code(predicate, None).identifiers {
+            if ident == "self" || ident == "context" {
+                self.diagnostics
+                    .add_error(ident.span(), format!("the predicate of a gather cannot read `{ident}`"))
+                    .set_hint("it can change while the gather waits; copy the value into a variable before the gather");
+            }
+        }
+        Quorum::Predicate(Box::new(self.check_code(predicate, name)))
     }
 
     fn check_threshold(
@@ -188,6 +215,7 @@ impl Checker<'_> {
             quorum: match &threshold.quorum {
                 ast::Quorum::All => Quorum::All,
                 ast::Quorum::Majority => Quorum::Majority,
+                ast::Quorum::Predicate(predicate) => self.check_predicate(predicate, is_join, name),
                 ast::Quorum::Any => Quorum::Any,
                 ast::Quorum::Count(count) => Quorum::Count(Box::new(self.check_code(count, name))),
             },

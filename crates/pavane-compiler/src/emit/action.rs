@@ -318,6 +318,7 @@ impl PartEmitter<'_> {
             Quorum::Majority => code!(#group.members.len() / 2 + 1),
             Quorum::Any => code!(1),
             Quorum::Count(count) => self.emit_value(count),
+            Quorum::Predicate(_) => unreachable!("a join gather takes no predicate"),
         });
         let least = counts.reduce(|first, second| code!(usize::min(#first, #second)));
         code!(@self.procedure[*message].ty => #declaration = pavane_core::Joined::new(#least);)

@@ -74,6 +74,22 @@ impl PartEmitter<'_> {
         )
     }
 
+    /// Returns a closure over a reference to `replies` that tests whether one of `predicates` holds.
+    pub(super) fn emit_predicates<'a>(
+        &self,
+        replies: &syn::Ident,
+        predicates: impl Iterator<Item = &'a Code>,
+    ) -> Option<TokenStream> {
+        let tests = predicates.map(|code| {
+            let (expression, opaque) =
+                dereference_variables(&code.expression, std::slice::from_ref(replies));
+            let copies = code!(#(let #opaque = ::core::clone::Clone::clone(#opaque);)*);
+            self.emit_with_members(code, copies, &expression)
+        });
+        let test = tests.reduce(|first, second| code!(#first || #second))?;
+        Some(code!(|#[allow(unused_variables)] #replies| #test))
+    }
+
     /// Returns the pattern of `state` that binds what `codes` use.
     pub(super) fn emit_borrowing_pattern<'a>(
         &self,

@@ -3,7 +3,9 @@
 
 use super::naming::{PartEmitter, create_ident, emit_payload};
 use super::procedure::HeaderMethod;
-use crate::program::{ActionId, ActionKind, Procedure, Quorum, RegionId, RegionKind};
+use crate::program::{
+    ActionId, ActionKind, Procedure, Quorum, RegionId, RegionKind, list_predicates,
+};
 use crate::project::{Fact, Flow, Instruction, Local, Update, VertexKind, Wake, list_cleanups};
 use proc_macro2::{Span, TokenStream};
 use std::collections::BTreeSet;
@@ -334,7 +336,10 @@ impl PartEmitter<'_> {
 
     fn fill_reply(&self, action: ActionId, step: &mut StepCode) {
         let ActionKind::Gather {
-            message, variable, ..
+            message,
+            variable,
+            thresholds,
+            ..
         } = &self.procedure[action].kind
         else {
             unreachable!("a reply belongs to a gather");
@@ -346,9 +351,12 @@ impl PartEmitter<'_> {
         step.decoding = code!(@ty => let reply: #ty = pavane_core::decode(payload)?;);
         let ((replies, binding), retry) = (self.emit_accumulator(*variable), &step.retry);
         let (is_complete, marks) = (self.emit_gather_test(action), self.emit_site_marks(action));
+        let context = &self.context;
+        let order_check = (self.emit_predicates(&replies, list_predicates(thresholds)))
+            .map(|predicate| code!(#context.check_reply_order(&#replies, #predicate);));
         step.prologue = code! {@ty =>
             let #binding = { let mut replies = #replies; replies.add_reply(#sender reply); replies };
-            if !#is_complete { #retry }
+            if !#is_complete { #order_check #retry }
             #marks
         };
     }
@@ -377,7 +385,7 @@ impl PartEmitter<'_> {
                 None => code!(#replies.len()),
             };
             match threshold.quorum {
-                Quorum::All => None,
+                Quorum::All | Quorum::Predicate(_) => None,
                 Quorum::Majority => Some(code!(#count > #replies.get_member_count() / 2)),
                 Quorum::Any => Some(code!(#count >= 1)),
                 Quorum::Count(_) => count_indices
@@ -385,6 +393,9 @@ impl PartEmitter<'_> {
                     .map(|index| code!(#count >= #counts[#index])),
             }
         });
+        let predicate = self.emit_predicates(&replies, list_predicates(thresholds));
+        let tests =
+            tests.chain(predicate.map(|predicate| code!(#replies.test_predicate(#predicate))));
         // No reply can follow that of the last member, so it ends the gather whatever it matches.
         code!((#replies.is_complete() #(|| #tests)*))
     }

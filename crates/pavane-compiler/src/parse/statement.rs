@@ -385,6 +385,14 @@ fn parse_thresholds(input: ParseStream, gather: &mut Gather) -> syn::Result<()> 
 
 fn parse_threshold(input: ParseStream) -> syn::Result<Threshold> {
     let span = input.span();
+    if input.peek(syn::token::Paren) {
+        let predicate = parse_group(input, Delimiter::Parenthesis, |content| content.parse())?;
+        return Ok(Threshold {
+            span,
+            quorum: Quorum::Predicate(predicate),
+            pattern: None,
+        });
+    }
     if take_keyword(input, "count") {
         return parse_group(input, Delimiter::Parenthesis, |content| {
             let quorum = Quorum::Count(content.parse()?);
@@ -407,7 +415,9 @@ fn parse_threshold(input: ParseStream) -> syn::Result<Threshold> {
     let (_, quorum) = keywords
         .into_iter()
         .find(|(keyword, _)| take_keyword(input, keyword))
-        .ok_or_else(|| input.error("expected `all`, `majority`, `any`, `count` or `timeout`"))?;
+        .ok_or_else(|| {
+            input.error("expected `all`, `majority`, `any`, `count`, `timeout` or `(predicate)`")
+        })?;
     let pattern = input.peek(syn::token::Paren).then(|| {
         parse_group(
             input,

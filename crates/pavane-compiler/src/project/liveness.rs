@@ -9,7 +9,7 @@ use super::{Part, Points};
 use crate::diagnostic::Diagnostics;
 use crate::program::{
     ActionId, ActionKind, BodyId, Code, LoopId, NameId, Procedure, RegionId, RegionKind,
-    VariableId, list_counts,
+    VariableId, list_counts, list_predicates,
 };
 use std::collections::BTreeSet;
 
@@ -193,6 +193,7 @@ impl Dataflow<'_> {
                     ..
                 } => {
                     uses.push(Local::Variable(*variable));
+                    uses.extend(self.list_code_uses(list_predicates(thresholds)));
                     uses.extend(list_iterations(
                         graph.list_message_loops(procedure, *message),
                     ));

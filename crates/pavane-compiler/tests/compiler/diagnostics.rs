@@ -51,6 +51,28 @@ fn a_warning_does_not_stop_the_projection() {
     assert_eq!(compilation.projection["procedures"][0]["name"], "run");
 }
 
+#[test]
+fn a_predicate_reads_only_the_replies_and_the_frame() {
+    for (gather, expected) in [
+        ("u32 until (xs.len() > self.limit)", "cannot read `self`"),
+        (
+            "u32 until (is_quorum(&xs, context))",
+            "cannot read `context`",
+        ),
+        ("u32 until (is_quorum!(xs => self))", "cannot read `self`"),
+        ("join () until (xs.is_met())", "takes no predicate"),
+    ] {
+        let source = wrap_body(&format!("let g: [C] = a.(all); g.(1) -> a.xs: {gather};"));
+        let diagnostics = compile_source(&source).diagnostics;
+        assert!(
+            diagnostics
+                .iter()
+                .any(|item| item.message.contains(expected)),
+            "{gather}"
+        );
+    }
+}
+
 fn collect_lines(tokens: TokenStream, name: &str, lines: &mut Vec<usize>) {
     for token in tokens {
         match token {

@@ -88,9 +88,12 @@ fn print_transfer(transfer: &Transfer, convert: impl Fn(String) -> String) -> St
     format!("n{sender}.{value} -> n{receiver}.{variable}")
 }
 
-fn print_threshold(threshold: &Threshold) -> String {
+fn print_threshold(threshold: &Threshold, variable: usize) -> String {
     let pattern = format!("0..{PATTERN_BOUND}");
     match (threshold.quorum, threshold.has_pattern) {
+        (Quorum::Weight(minimum, maximum), _) => format!(
+            "(({minimum}..={maximum}).contains(&v{variable}.list_sorted_values().into_iter().map(|value| value % 3).sum::<u32>()))"
+        ),
         (Quorum::All, false) => "all".into(),
         (Quorum::All, true) => format!("all({pattern})"),
         (Quorum::Majority, false) => "majority".into(),
@@ -176,6 +179,7 @@ impl Printer {
                 thresholds,
                 has_timeout,
             } => {
+                let variable = transfer.variable.expect("a gather has a variable");
                 let transfer = match is_join {
                     true => {
                         print_transfer(transfer, |value| format!("Max({value})"))
@@ -184,7 +188,10 @@ impl Printer {
                     false => print_transfer(transfer, |value| value) + ": u32",
                 };
                 let timeout = has_timeout.then(|| "timeout (DELAY)".into());
-                let thresholds = thresholds.iter().map(print_threshold).chain(timeout);
+                let thresholds = thresholds
+                    .iter()
+                    .map(|threshold| print_threshold(threshold, variable))
+                    .chain(timeout);
                 format!("{transfer}{};", print_list(" until ", thresholds, " or "))
             }
             Statement::Branch {

@@ -226,6 +226,19 @@ impl Context<'_> {
         }
     }
 
+    /// Records in the checker that `replies`, which do not satisfy `predicate`, would have ended their
+    /// gather in another order.
+    #[inline]
+    pub fn check_reply_order<T: Clone>(
+        &mut self,
+        replies: &crate::Replies<T>,
+        predicate: impl Fn(&crate::Replies<T>) -> bool,
+    ) {
+        if self.environment.is_checked() && replies.has_sufficient_subset(predicate) {
+            self.environment.observations.has_ordered_reply = true;
+        }
+    }
+
     /// Records that the running step executes `site` of its procedure.
     #[inline]
     pub fn mark_site(&mut self, site: u32) {

@@ -82,3 +82,27 @@ fn each_member_gathers_from_a_group_of_its_own() {
     });
     case::create_explorer().assert_outcomes(&["a:[13, 23]"]);
 }
+
+#[test]
+fn a_predicate_reads_the_replies_the_variables_and_the_names() {
+    define_case!(case {
+        let group: [Peer] = a.(list_peers(context, &[1, 2, 3]));
+        let required_weight: u32 = a.(3);
+        group.(get_own_index(context)) -> a.replies: u32
+            until (crate::gathers::list_values(&replies).iter().sum::<u32>() >= required_weight)
+            or (replies.len() > group.len());
+        emit a.(crate::gathers::list_values(&replies));
+    });
+    case::create_explorer().assert_outcomes(&["a:[1, 2]", "a:[3]", "a:[1, 3]", "a:[2, 3]"]);
+}
+
+#[test]
+fn a_predicate_is_tested_before_the_first_reply_and_overridden_by_the_last() {
+    define_case!(case {
+        let group: [Peer] = a.(list_peers(context, &[1, 2]));
+        let expected_count: usize = choose a.(vec![0, 3]);
+        group.(get_own_index(context)) -> a.replies: u32 until (replies.len() == expected_count);
+        emit a.(replies.len());
+    });
+    case::create_explorer().assert_outcomes(&["a:0", "a:2"]);
+}

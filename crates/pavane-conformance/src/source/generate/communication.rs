@@ -109,6 +109,17 @@ impl Generator {
             receiver,
             variable: Some(self.declare_variable(scope, receiver, false)),
         };
+        // A further draw would change the program of every seed.
+        if let Some(threshold) = thresholds
+            .last_mut()
+            .filter(|threshold| threshold.has_pattern)
+        {
+            threshold.quorum = match transfer.variable.map(|variable| variable % 4) {
+                Some(0) => Quorum::Weight(2, 100),
+                Some(1) => Quorum::Weight(2, 2),
+                _ => threshold.quorum,
+            };
+        }
         block.push(Statement::Gather {
             transfer,
             is_join,

@@ -58,6 +58,9 @@ impl Script {
         requests: impl IntoIterator<Item = C>,
         refusal: Option<RefusalKind>,
     ) -> Self {
+        if refusal.is_some() {
+            self.scenario = self.scenario.allow_unexercised(C::NAME);
+        }
         for request in requests {
             self.scenario = self.scenario.add_setup(Setup::request("gateway", request));
             self.refusals.push(refusal);

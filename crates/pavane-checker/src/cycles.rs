@@ -8,7 +8,7 @@ use std::collections::HashMap;
 
 use foldhash::fast::FixedState;
 
-use crate::machine::{ActionKind, MessageKind};
+use crate::machine::ActionKind;
 use crate::symmetry::Canonicalizer;
 use crate::transitions::{Cause, Transitions};
 
@@ -48,7 +48,7 @@ pub fn may_contain_cycle(transitions: &Transitions) -> bool {
             {
                 None
             }
-            Cause::Message(id) if transitions.get_message(id).info.kind != MessageKind::Restore => {
+            Cause::Message(id) if !transitions.get_message(id).info.kind.is_optional() => {
                 Some(Resource::Sent(hash_message(id)))
             }
             _ => continue,

@@ -127,7 +127,8 @@ pub enum ActionKind {
         /// Whether the fault-free continuation starts it.
         is_fair: bool,
     },
-    /// A start or wake that may never happen, because it needs a certain rank or a flag of a fault.
+    /// A start or wake that may never happen, because it needs a certain rank or a flag of a fault,
+    /// or stands for any number of starts.
     Hinted,
     /// A timeout of a frame.
     Timeout,
@@ -182,6 +183,15 @@ pub enum MessageKind {
     Request,
     /// An earlier disk of the destination. Its delivery is a restart, and need never happen.
     Restore,
+    /// Any number of copies of a message. Its delivery sends it again, and need never happen.
+    Unlimited,
+}
+
+impl MessageKind {
+    /// Returns whether a state with such a message in flight can be quiescent.
+    pub fn is_optional(self) -> bool {
+        matches!(self, Self::Restore | Self::Unlimited)
+    }
 }
 
 /// What the engines need to know about one message.
@@ -405,6 +415,11 @@ pub trait Machine: Send + Sync {
         _messages: &mut dyn Iterator<Item = &[u8]>,
     ) -> Option<String> {
         None
+    }
+
+    /// Describes what may make the states infinite, and what to change.
+    fn list_unbounded_causes(&self) -> Vec<String> {
+        Vec::new()
     }
 
     /// Lists all coverage sites.

@@ -50,6 +50,10 @@ pub struct Reductions {
     pub subsumption: bool,
     /// Leaves a gather reply with its sender until the gather ends, so that replying is local.
     pub held_replies: bool,
+    /// Leaves a many-to-one message with its sender until its delivery. It needs `held_replies`.
+    pub held_messages: bool,
+    /// Counts the replies of anonymous members to a gather whose result does not identify them.
+    pub pooled_replies: bool,
     /// Ends a join gather with a constraint instead of one successor for each quorum.
     pub counted_quorums: bool,
     /// Keeps an answered message while it has no effect, so that fewer configurations are maximal.
@@ -80,6 +84,8 @@ impl Reductions {
             source_sets: is_on,
             subsumption: is_on,
             held_replies: is_on,
+            held_messages: is_on,
+            pooled_replies: is_on,
             counted_quorums: is_on,
             answered_messages: is_on,
             optional_ends: is_on,
@@ -246,6 +252,8 @@ pub struct Exploration {
     pub reductions: Vec<&'static str>,
     /// Remarks for the report.
     pub notes: Vec<String>,
+    /// The likely causes of an incomplete result, each with what to change.
+    pub causes: Vec<String>,
     /// See [`SearchOptions::collects_outcomes`].
     pub outcomes: Outcomes,
 }

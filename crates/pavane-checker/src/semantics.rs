@@ -287,12 +287,7 @@ impl<'a> Semantics<'a> {
                 if transitions.classify_message(state.nodes[node], message) != Readiness::Ready {
                     continue;
                 }
-                add(
-                    node,
-                    Input::Deliver(message),
-                    0,
-                    info.kind != MessageKind::Restore,
-                );
+                add(node, Input::Deliver(message), 0, !info.kind.is_optional());
                 if let Some(budgets) = info.duplicate_budgets {
                     add(node, Input::Duplicate(message), budgets, false);
                 }

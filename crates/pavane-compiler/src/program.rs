@@ -55,6 +55,7 @@ pub(crate) struct Procedure {
     pub regions: Vec<Region>,
     /// Whether it has a `return;` without a value.
     pub has_returns: bool,
+    pub has_loops: bool,
     pub sites: Vec<Site>,
     /// The procedure's own body, then the blocks of its `par` statements.
     pub bodies: Vec<Body>,
@@ -475,6 +476,22 @@ pub(crate) struct Call {
     pub key: Option<Code>,
     pub result: Option<VariableId>,
     pub ordinal: u32,
+}
+
+impl Procedure {
+    /// Returns the field of `ProcedureInfo` with this name.
+    pub fn has_only_plain_receives(&self) -> bool {
+        let mut receivers = std::collections::BTreeSet::new();
+        let is_plain = |action: &Action| match action.kind {
+            ActionKind::Receive {
+                guard: None,
+                timeout: None,
+                ..
+            } => receivers.insert(action.name),
+            ref kind => !kind.can_block(),
+        };
+        !self.has_loops && self.regions.is_empty() && self.actions.iter().all(is_plain)
+    }
 }
 
 impl ActionKind {

@@ -174,6 +174,8 @@ pub struct ProcedureInfo {
     pub has_regions: bool,
     /// Whether it has a `return;`, by which a member of a group can end without telling other names.
     pub has_returns: bool,
+    /// Whether it has no loop, and each name blocks at most in one receive without a guard or timeout.
+    pub has_only_plain_receives: bool,
     /// The statements and branches. [`Context::mark_site`] indexes this slice.
     pub sites: &'static [SiteInfo],
 }

@@ -5,6 +5,7 @@ use super::bits::Bits;
 use super::locals::LocalId;
 use super::model::{Model, SessionId};
 use super::moves::{Move, Moves};
+use super::settings::Fallback;
 use crate::machine::BudgetMask;
 use crate::transitions::MessageId;
 use smallvec::SmallVec;
@@ -20,7 +21,7 @@ pub enum Item {
     /// would otherwise double the set for each gather. That the copy has no effect is an assumption,
     /// checked in every configuration that has it.
     Answered(MessageId),
-    /// A gather reply from this member that has not been delivered.
+    /// A gather reply or a held message from this member that has not been delivered.
     Reply(MessageId),
     /// The member could have been in the quorum of the gather that ended with this join.
     Quorum(MessageId),
@@ -55,6 +56,8 @@ pub enum Cause {
     SharedMessage(MessageId),
     /// The same, while a copy stays in flight.
     SharedDuplicate(MessageId, BudgetMask),
+    /// The delivery of a message that its sender has held.
+    HeldMessage(MessageId),
     /// The end of a gather that has received these replies.
     Gather(SequenceId, GatherEnd),
 }
@@ -194,7 +197,10 @@ impl Dictionary {
         mut is_live: impl FnMut(MessageId) -> bool,
     ) -> bool {
         let mut is_useless = |item| match item {
-            Item::Reply(reply) => self.has_item(configuration, item) || !is_live(reply),
+            Item::Reply(reply) => {
+                self.has_item(configuration, item) && !model.is_held_message(reply)
+                    || !is_live(reply)
+            }
             _ => false,
         };
         let mut moves = model.list_delivery_moves(configuration.state, message);
@@ -218,7 +224,9 @@ impl Dictionary {
         };
         let moves = match cause {
             Cause::Budgets(budgets) => model.list_action_moves(state, budgets),
-            Cause::SharedMessage(message) => model.list_delivery_moves(state, message),
+            Cause::SharedMessage(message) | Cause::HeldMessage(message) => {
+                model.list_delivery_moves(state, message)
+            }
             Cause::SharedDuplicate(message, budgets) => {
                 model.list_duplicate_moves(state, message, budgets)
             }
@@ -262,9 +270,13 @@ impl Dictionary {
             state: next.state,
             items: source.items.clone(),
         };
-        next.items
-            .iter()
-            .for_each(|&item| self.add_item(&mut result, item));
+        for &item in &next.items {
+            if matches!(item, Item::Reply(message) if self.has_item(&result, item) && model.is_held_message(message))
+            {
+                model.request_fallback(Fallback::SentMessages);
+            }
+            self.add_item(&mut result, item);
+        }
         let Some(message) = consumed else {
             return result;
         };

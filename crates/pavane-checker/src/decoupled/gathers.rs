@@ -16,9 +16,9 @@ use crate::transitions::MessageId;
 use std::collections::BTreeSet;
 
 /// A member that holds replies to the gather, as its set has them.
-struct Holder {
-    member: usize,
-    replies: Vec<MessageId>,
+pub struct Holder {
+    pub member: usize,
+    pub replies: Vec<MessageId>,
 }
 
 impl Engine<'_> {
@@ -76,12 +76,21 @@ impl Engine<'_> {
                         .iter()
                         .any(|&budgets| expansion.check_budgets(budgets))
                     && !has_defect!(model, MissingPartialTimeouts);
+                let list_subsets =
+                    |offers: &[Offer]| {
+                        let probes = waiting.probes.iter();
+                        BTreeSet::from_iter(probes.flat_map(|&probe| {
+                            model.list_subsets(probe, offers.to_vec(), has_timeout)
+                        }))
+                    };
+                if self
+                    .add_pooled_steps(expansion, source, actor, &holders, list_subsets)
+                    .is_some()
+                {
+                    return;
+                }
                 let offers = self.list_offers(state, &holders);
-                let subsets = waiting
-                    .probes
-                    .iter()
-                    .flat_map(|&probe| model.list_subsets(probe, offers.clone(), has_timeout));
-                for subset in BTreeSet::from_iter(subsets) {
+                for subset in list_subsets(&offers) {
                     self.add_listed_steps(expansion, source, actor, &holders, &offers, subset);
                 }
             }
@@ -143,20 +152,24 @@ impl Engine<'_> {
         }
     }
 
+    /// Returns `reply`, which the set of `holder` has, under the id of `holder`.
+    pub fn assign_sender(&self, state: &State, holder: usize, reply: MessageId) -> MessageId {
+        let (model, representative) = (
+            &self.sets.model,
+            self.symmetry.get_representative(&state.center, holder),
+        );
+        representative.map_or(reply, |other| {
+            model.rename_message(reply, model.intern_swap(holder, other))
+        })
+    }
+
     /// Lists the replies of each holder under its own id.
     fn list_offers(&self, state: &State, holders: &[Holder]) -> Vec<Offer> {
-        let model = &self.sets.model;
         let create_offer = |(index, holder): (usize, &Holder)| {
-            let representative = self
-                .symmetry
-                .get_representative(&state.center, holder.member);
-            let swap = representative
-                .map(|representative| model.intern_swap(holder.member, representative));
+            let replies = holder.replies.iter();
             Offer {
-                replies: holder
-                    .replies
-                    .iter()
-                    .map(|&reply| swap.map_or(reply, |swap| model.rename_message(reply, swap)))
+                replies: replies
+                    .map(|&reply| self.assign_sender(state, holder.member, reply))
                     .collect(),
                 has_twin: index > 0
                     && state.members[holders[index - 1].member] == state.members[holder.member],

@@ -15,6 +15,7 @@ mod differential;
 mod frontier;
 mod gathers;
 mod groups;
+mod held_messages;
 mod initial;
 mod interner;
 mod locals;
@@ -25,6 +26,7 @@ mod multicover;
 mod optional_ends;
 mod packed_set;
 mod paths;
+mod pools;
 mod properties;
 mod renaming;
 mod report;
@@ -127,6 +129,14 @@ fn list_reductions(model: &model::Model) -> Vec<&'static str> {
         ("dead-messages", settings.dead_messages),
         ("subsumption", settings.subsumption),
         ("held-replies", settings.held_replies),
+        (
+            "held-messages",
+            settings.held_replies && settings.held_messages,
+        ),
+        (
+            "pooled-replies",
+            settings.held_replies && settings.pooled_replies,
+        ),
         (
             "counted-quorums",
             settings.held_replies && settings.counted_quorums,

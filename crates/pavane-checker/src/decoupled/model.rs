@@ -49,6 +49,8 @@ pub struct Route {
     pub duplicate_budgets: Option<BudgetMask>,
     /// See [`Item::Answered`].
     pub is_kept_after_answer: bool,
+    /// The site of its receive.
+    point: u64,
     join_value: OnceLock<Option<MessageId>>,
 }
 
@@ -245,22 +247,18 @@ impl<'a> Model<'a> {
             is_kept_after_answer: self.settings.answered_messages
                 && duplicate_budgets.is_none()
                 && !self.settings.consumed_points.contains(&point),
+            point,
             join_value: OnceLock::new(),
         }
     }
 
     pub fn get_point(&self, message: MessageId) -> u64 {
-        self.transitions
-            .get_machine()
-            .identify_receive(&self.transitions.get_message(message).bytes)
-            .0
+        self.get_route(message).point
     }
 
-    /// Returns the gather of a held reply.
+    /// Returns the gather of a held reply. A held message is a session by itself.
     pub fn get_session(&self, reply: MessageId) -> SessionId {
-        self.get_route(reply)
-            .session
-            .expect("a held reply has a session")
+        self.get_route(reply).session.unwrap_or(reply)
     }
 
     /// Returns `reply` without its sender, if its gather is a join.

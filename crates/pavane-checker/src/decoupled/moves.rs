@@ -376,6 +376,9 @@ impl Model<'_> {
                 label.messages.push(message);
             }
         }
+        if self.can_hold_message(step, &label, &items) {
+            items.extend(label.messages.drain(..).map(Item::Reply));
+        }
         label.messages.sort_unstable();
         let label = self.labels.intern_value(label);
         let effect = Effect {

@@ -67,6 +67,18 @@ impl Model<'_> {
         })
     }
 
+    /// Returns `message` with `replacement` instead of `member`. It serves only as a name.
+    pub fn replace_member(
+        &self,
+        message: MessageId,
+        member: usize,
+        replacement: usize,
+    ) -> MessageId {
+        let mut images: Permutation = (0..self.members.count_members() as u8).collect();
+        images[member] = replacement as u8;
+        self.rename_message(message, self.intern_permutation(images))
+    }
+
     pub fn rename_message(&self, message: MessageId, permutation: PermutationId) -> MessageId {
         let rename = || {
             self.transitions

@@ -1,13 +1,16 @@
 //! Turns what the threads found into concrete schedules and notes.
 
+use super::configuration::Cause;
 use super::locals::LocalId;
 use super::paths::PathId;
 use super::search::{Search, Worker};
+use super::successors::{Repliers, Transition};
 use super::witness::Ending;
 use crate::search::Exploration;
 use crate::semantics::{Semantics, Step};
 use crate::violation::Violation;
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 /// The number of states with the most messages from which a concrete peak is derived.
 pub const PEAK_CANDIDATE_COUNT: usize = 8;
@@ -23,7 +26,74 @@ const MIN_REPORTED_STATE_COUNT: u64 = 10_000;
 const UNCONFIRMED_VIOLATION: &str = "decoupled search found a violation that has no concrete \
     schedule; a step may depend on the order of member ids or of replies";
 
+/// A statement is a cause of an incomplete search if it has this fraction of the steps of the first.
+const CAUSE_DIVISOR: u64 = 4;
+
+/// The reason for which a step is global.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Branching {
+    Subset,
+    Quorum,
+    Delivery,
+    Budget,
+    Message,
+    Event,
+}
+
+impl Branching {
+    fn get_advice(self) -> &'static str {
+        match self {
+            Self::Subset => {
+                "is a gather whose subsets of senders are enumerated. Neither store nor send the ids of \
+                 its senders, give its replies at most four values or a `join`, and avoid an `ordered` family"
+            }
+            Self::Quorum => {
+                "is a gather that ends in many ways. Give its replies fewer values, or run fewer \
+                 instances at once"
+            }
+            Self::Delivery => {
+                "changes its receiver with the message of each member. Put the value into the reply \
+                 of a gather, or keep only a maximum or a flag instead of a count or an entry for each sender"
+            }
+            Self::Budget => {
+                "spends a shared budget. Lower it, or use `allow_restarts_per_node` and \
+                 `limit_timeouts(UNLIMITED)`, whose steps are local"
+            }
+            Self::Message => {
+                "ends a step that sends a message or takes a request. Make many-to-one messages a \
+                 gather, replace all-to-all messages by a gather and a multicast, and send requests from one client"
+            }
+            Self::Event => {
+                "ends a step that a monitor observes. Emit the event at one node, and check the others \
+                 with an invariant"
+            }
+        }
+    }
+}
+
 impl Search<'_> {
+    /// Returns the statement that makes `transition` global, and the reason.
+    pub fn classify_step(&self, transition: &Transition) -> Option<(u64, Branching)> {
+        let model = &self.engine.sets.model;
+        let label = model.labels.get_value(transition.label);
+        let branching = match transition.cause {
+            Cause::HeldMessage(message) => {
+                return Some((model.get_point(message), Branching::Delivery));
+            }
+            Cause::Gather(sequence, _) => {
+                let point = model.get_point(model.accumulators.sequences.get_value(sequence)[0]);
+                return Some(match transition.repliers {
+                    Repliers::Listed(_) => (point, Branching::Subset),
+                    _ => (point, Branching::Quorum),
+                });
+            }
+            _ if label.budgets != 0 => Branching::Budget,
+            _ if label.messages.is_empty() && !label.events.is_empty() => Branching::Event,
+            _ => Branching::Message,
+        };
+        Some((transition.site?, branching))
+    }
+
     /// Runs a schedule for `path` on the concrete semantics.
     pub fn replay_path(&self, path: PathId, ending: &Ending) -> Option<Replay> {
         let steps =
@@ -124,28 +194,26 @@ impl Search<'_> {
                 inner.model.locals.count_states()
             ));
         }
-        let count_steps = |site| {
-            workers
-                .iter()
-                .filter_map(|worker| worker.steps_by_site.get(&site))
-                .sum::<u64>()
-        };
-        let sites = sets
-            .model
-            .transitions
-            .get_machine()
-            .list_sites()
-            .into_iter();
-        let mut sites: Vec<_> = sites
-            .map(|site| (count_steps(site.id), site))
-            .filter(|pair| pair.0 > 0)
-            .collect();
-        sites.sort_by_key(|pair| Reverse(pair.0));
-        for (count, site) in sites.into_iter().take(REPORTED_SITE_COUNT) {
-            result.notes.push(format!(
-                "{count} global steps end at {} ({})",
-                site.location, site.description
-            ));
+        let mut counts = BTreeMap::<_, u64>::new();
+        for (&key, count) in workers.iter().flat_map(|worker| &worker.steps_by_site) {
+            *counts.entry(key).or_default() += count;
+        }
+        let mut counts = Vec::from_iter(counts);
+        counts.sort_by_key(|entry| Reverse(entry.1));
+        let sites = sets.model.transitions.get_machine().list_sites();
+        for &((id, branching), count) in counts.iter().take(REPORTED_SITE_COUNT) {
+            let Some(site) = sites.iter().find(|site| site.id == id) else {
+                continue;
+            };
+            let statement = format!("{} ({})", site.location, site.description);
+            result
+                .notes
+                .push(format!("{count} global steps at {statement}"));
+            if count >= counts[0].1 / CAUSE_DIVISOR {
+                result
+                    .causes
+                    .push(format!("{statement} {}", branching.get_advice()));
+            }
         }
     }
 }

@@ -11,7 +11,7 @@ use super::groups::Groups;
 use super::initial::ConcreteState;
 use super::model::Model;
 use super::paths::{Edge, PathId, Paths};
-use super::report::PEAK_CANDIDATE_COUNT;
+use super::report::{Branching, PEAK_CANDIDATE_COUNT};
 use super::settings::Settings;
 use super::state::State;
 use super::successors::Engine;
@@ -41,7 +41,7 @@ pub struct Worker {
     pub violations: Vec<(PathId, Ending)>,
     /// States with an upper bound of their messages in flight; the largest first.
     pub peak_candidates: Vec<(Reverse<usize>, PathId)>,
-    pub steps_by_site: HashMap<u64, u64>,
+    pub steps_by_site: HashMap<(u64, Branching), u64>,
 }
 
 pub struct Search<'a> {
@@ -244,8 +244,8 @@ impl<'a> Search<'a> {
             .transition_count
             .fetch_add(expansion.successors.len() as u64, Ordering::Relaxed);
         for successor in expansion.successors {
-            if let Some(site) = successor.transition.site {
-                *worker.steps_by_site.entry(site).or_default() += 1;
+            if let Some(key) = self.classify_step(&successor.transition) {
+                *worker.steps_by_site.entry(key).or_default() += 1;
             }
             let Some(draft) = successor.draft else {
                 worker

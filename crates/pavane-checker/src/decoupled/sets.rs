@@ -317,9 +317,9 @@ impl<'a> SetStore<'a> {
                         let is_redundant = next.label == LOCAL_LABEL
                             && match cause {
                                 Cause::Budgets(_) => true,
-                                Cause::SharedMessage(_) | Cause::SharedDuplicate(..) => {
-                                    !next.is_local_change()
-                                }
+                                Cause::SharedMessage(_)
+                                | Cause::SharedDuplicate(..)
+                                | Cause::HeldMessage(_) => !next.is_local_change(),
                                 Cause::Gather(sequence, _) => self
                                     .is_end_dominated(dictionary, &sources, source, next, sequence),
                             };

@@ -32,6 +32,10 @@ impl Settings {
                 self.held_replies = false;
                 "a gather reply arrives twice, crosses merged groups or outlives the setup".into()
             }
+            Fallback::SentMessages => {
+                self.held_messages = false;
+                "a member sends one message twice without a global step".into()
+            }
             Fallback::ConcreteIds => {
                 self.symmetry = false;
                 "the id of a replica occurs outside its group".into()
@@ -54,6 +58,8 @@ impl Settings {
 pub enum Fallback {
     /// A reply can arrive twice or was in flight after the setup, so replies cannot be held.
     SentReplies,
+    /// A configuration would hold two copies of a message that is no gather reply.
+    SentMessages,
     /// The id of a replica left its merged group, so the group cannot permute its nodes.
     ConcreteIds,
     /// A message to this receive could have an effect a second time.
@@ -98,6 +104,10 @@ pub enum Defect {
     LateMarks,
     /// The optional end stands for the global one even if it lacks a later reply.
     StaleMarks,
+    /// A held message is never delivered.
+    UndeliveredMessages,
+    /// One member can supply all replies of a pool.
+    UncountedPools,
 }
 
 /// Whether the settings plant the named [`Defect`]. Constant outside tests.

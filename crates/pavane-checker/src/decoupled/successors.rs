@@ -4,6 +4,7 @@ use super::configuration::Cause;
 use super::constraints::{ConstraintSolver, simplify_constraints};
 use super::model::{LOCAL_LABEL, LabelId, Model, Route, SessionId};
 use super::optional_ends::EndSummaries;
+use super::pools::PooledRepliers;
 use super::properties::ViewChecker;
 use super::sets::{Change, SetId, SetStore};
 use super::settings::Fallback;
@@ -32,6 +33,8 @@ pub enum Repliers {
     Listed(Vec<(usize, MessageId)>),
     /// Any `count` members that fit the selection.
     Counted { selection: SelectionId, count: u8 },
+    /// Some named members, and any anonymous ones that fit the pools.
+    Pooled(Box<PooledRepliers>),
 }
 
 /// A global step, in the member indices of the draft that it was applied to.
@@ -176,7 +179,10 @@ impl<'a> Engine<'a> {
                 .iter()
                 .filter(|&&session| model.get_route(session).member == Some(actor))
             {
-                self.add_gather_steps(&mut expansion, &draft, actor, session);
+                match model.is_held_message(session) {
+                    true => self.add_held_steps(&mut expansion, &draft, actor, session),
+                    false => self.add_gather_steps(&mut expansion, &draft, actor, session),
+                }
             }
         }
         expansion
@@ -249,7 +255,7 @@ impl<'a> Engine<'a> {
             }
             let consumed = match cause {
                 Cause::SharedMessage(message) | Cause::SharedDuplicate(message, _) => Some(message),
-                Cause::Budgets(_) | Cause::Gather(..) => None,
+                Cause::Budgets(_) | Cause::HeldMessage(_) | Cause::Gather(..) => None,
             };
             let has_asymmetric_images =
                 matches!(repliers, Repliers::Listed(repliers) if !repliers.is_empty());

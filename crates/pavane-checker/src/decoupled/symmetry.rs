@@ -5,7 +5,7 @@
 
 use super::model::LabelId;
 use super::renaming::{Permutation, PermutationId, invert_permutation};
-use super::sets::{SetId, SetStore};
+use super::sets::{GlobalStep, SetId, SetStore};
 use super::settings::has_defect;
 use super::state::{Center, Draft};
 use super::transforms::Transform;
@@ -95,6 +95,19 @@ impl Symmetry {
                 .get_or_insert(&(message, range.clone()), is_symmetric)
                 .1
         })
+    }
+
+    /// Whether the label and the images of `step` are the same for every order of the anonymous members.
+    pub fn is_step_symmetric(&self, sets: &SetStore, center: &Center, step: &GlobalStep) -> bool {
+        let step = PendingStep {
+            actor: 0,
+            label: step.label,
+            consumed: None,
+            images: step.images,
+            has_asymmetric_images: true,
+        };
+        (self.list_anonymous_ranges(center))
+            .all(|range| self.find_anonymous_class(sets, &step, range.clone()).len() == range.len())
     }
 
     pub fn name_all_members(&self, sets: &SetStore, draft: &mut Draft) {

@@ -43,6 +43,8 @@ pub enum Transform {
     CountReplies(SelectionId),
     /// Gives the quorum token of this value to the configurations whose reply has it.
     MarkReplies(MessageId),
+    /// Replaces a reply by the witness token of the second message.
+    PoolReply(MessageId, MessageId),
     DropReplies(SessionId),
     /// Keeps the configurations that hold the item, and removes it.
     TakeItem(Item),
@@ -97,6 +99,11 @@ impl Rewrite {
                             .push((index, dictionary.get_index(Item::Quorum(value))));
                     }
                 }
+            }
+            Transform::PoolReply(reply, value) => {
+                let index = dictionary.get_index(Item::Reply(reply));
+                rewrite.removed.insert(index);
+                (rewrite.additions).push((index, dictionary.get_index(Item::Witness(value))));
             }
             Transform::DropReplies(session) => {
                 let replies = dictionary.list_replies(model, session).into_iter();

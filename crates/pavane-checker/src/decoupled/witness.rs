@@ -12,6 +12,7 @@ use super::model::{LabelId, Model, SessionId};
 use super::multicover::{retain_maximal_masks, solve_multicover};
 use super::optional_ends::OptionalEnd;
 use super::paths::Edge;
+use super::pools::Pool;
 use super::properties::{ViewTarget, get_member_view};
 use super::renaming::{Permutation, PermutationId};
 use super::state::Constraint;
@@ -220,6 +221,7 @@ impl Engine<'_> {
         let cause = match transition.cause {
             Cause::Budgets(_) => transition.cause,
             Cause::SharedMessage(message) => Cause::SharedMessage(rename(message)),
+            Cause::HeldMessage(message) => Cause::HeldMessage(rename(message)),
             Cause::SharedDuplicate(message, budgets) => {
                 Cause::SharedDuplicate(rename(message), budgets)
             }
@@ -237,13 +239,24 @@ impl Engine<'_> {
                 end,
             ),
         };
-        let repliers = match transition.repliers {
-            Repliers::Listed(ref pairs) => Repliers::Listed(
+        let rename_pairs = |pairs: &[(usize, MessageId)]| {
+            Vec::from_iter(
                 pairs
                     .iter()
-                    .map(|pair| (ids[pair.0].into(), rename(pair.1)))
-                    .collect(),
-            ),
+                    .map(|pair| (usize::from(ids[pair.0]), rename(pair.1))),
+            )
+        };
+        let repliers = match transition.repliers {
+            Repliers::Listed(ref pairs) => Repliers::Listed(rename_pairs(pairs)),
+            Repliers::Pooled(ref repliers) => {
+                let mut repliers = repliers.clone();
+                repliers.listed = rename_pairs(&repliers.listed);
+                for pool in &mut repliers.pools {
+                    (pool.value, pool.candidates) =
+                        (rename(pool.value), rename_pairs(&pool.candidates));
+                }
+                Repliers::Pooled(repliers)
+            }
             Repliers::Counted { selection, count } => Repliers::Counted {
                 selection: self.rename_selection(selection, permutation),
                 count,
@@ -307,6 +320,10 @@ impl Engine<'_> {
                     }) => {
                         Some(model.get_session(model.accumulators.sequences.get_value(sequence)[0]))
                     }
+                    Epoch::Step(ConcreteStep {
+                        cause: Cause::HeldMessage(message),
+                        ..
+                    }) => Some(message),
                     Epoch::Marking(end) => Some(model.get_session(end.value)),
                     Epoch::Step(_) => None,
                 })
@@ -344,13 +361,28 @@ impl Engine<'_> {
 
     fn take_global_step(&self, members: &mut [Candidates], step: &ConcreteStep, epoch: usize) {
         let model = &self.sets.model;
+        let mut take_replies = |pairs: &[(usize, MessageId)]| {
+            for &(member, reply) in pairs {
+                let Candidates { dictionary, list } = &mut members[member];
+                list.retain_mut(|candidate| {
+                    dictionary.remove_item(&mut candidate.0, Item::Reply(reply))
+                });
+            }
+        };
         match step.repliers {
-            Repliers::Listed(ref pairs) => {
-                for &(member, reply) in pairs {
-                    let Candidates { dictionary, list } = &mut members[member];
-                    list.retain_mut(|candidate| {
-                        dictionary.remove_item(&mut candidate.0, Item::Reply(reply))
-                    });
+            Repliers::Listed(ref pairs) => take_replies(pairs),
+            Repliers::Pooled(ref repliers) => {
+                take_replies(&repliers.listed);
+                for pool in &repliers.pools {
+                    for &(member, reply) in &pool.candidates {
+                        let transform = Transform::PoolReply(reply, pool.value);
+                        members[member].count_replies(
+                            model,
+                            model.get_session(reply),
+                            transform,
+                            epoch,
+                        );
+                    }
                 }
             }
             Repliers::Counted { selection, .. } => {
@@ -427,6 +459,10 @@ impl Engine<'_> {
                     let selection = self.sets.model.selections.get_value(selection);
                     selection.list_constraints(count).collect()
                 }
+                Epoch::Step(ConcreteStep {
+                    repliers: Repliers::Pooled(ref repliers),
+                    ..
+                }) => repliers.pools.iter().map(Pool::get_constraint).collect(),
                 Epoch::Marking(end) => vec![end.get_constraint()],
                 Epoch::Step(_) => continue,
             };
@@ -505,7 +541,7 @@ impl Engine<'_> {
                     ..last
                 }));
                 match step.cause {
-                    Cause::Gather(_, GatherEnd::Reply) => {
+                    Cause::Gather(_, GatherEnd::Reply) | Cause::HeldMessage(_) => {
                         schedule.last_mut()?.outcome = last.outcome
                     }
                     _ => schedule.push(last),
@@ -542,6 +578,21 @@ impl Engine<'_> {
     ) -> Option<Vec<MessageId>> {
         let (selection, count) = match step.repliers {
             Repliers::Listed(ref pairs) => return Some(pairs.iter().map(|pair| pair.1).collect()),
+            Repliers::Pooled(ref repliers) => {
+                let is_held = |reply: &MessageId| {
+                    (records.iter())
+                        .any(|record| matches!(record, Record::Reply(other) if other == reply))
+                };
+                let pooled = repliers.pools.iter().flat_map(|pool| {
+                    let replies = pool.candidates.iter().map(|pair| pair.1);
+                    replies.filter(is_held).take(pool.count.into())
+                });
+                let listed = repliers.listed.iter().map(|pair| pair.1);
+                return Some(match repliers.ends_with_listed {
+                    true => pooled.chain(listed).collect(),
+                    false => listed.chain(pooled).collect(),
+                });
+            }
             Repliers::Counted { selection, count } => {
                 (self.sets.model.selections.get_value(selection), count)
             }

@@ -29,6 +29,10 @@ pub enum Reduction {
     Subsumption,
     /// Replies that stay with their sender until the gather ends.
     HeldReplies,
+    /// Many-to-one messages that stay with their sender until their delivery.
+    HeldMessages,
+    /// Counted replies to a gather without a join, or with member ids.
+    PooledReplies,
     /// Quorums as constraints instead of subsets.
     CountedQuorums,
     /// Groups of replicas as one member.
@@ -73,7 +77,7 @@ pub struct CheckArguments {
     #[arg(long, value_enum)]
     pub engine: Option<Engine>,
     /// Without a chosen engine, starts decoupled search beside the stateful one after this many states,
-    or else after 2 seconds [default: 3000000]
+    /// or else after 2 seconds [default: 3000000]
     #[arg(long, value_name = "STATES")]
     pub switch_after: Option<u64>,
     /// Turns reductions off
@@ -158,6 +162,8 @@ impl CheckArguments {
             source_sets: is_on(Reduction::SourceSets),
             subsumption: is_on(Reduction::Subsumption),
             held_replies: is_on(Reduction::HeldReplies),
+            held_messages: is_on(Reduction::HeldMessages),
+            pooled_replies: is_on(Reduction::PooledReplies),
             counted_quorums: is_on(Reduction::CountedQuorums),
             answered_messages: is_on(Reduction::AnsweredMessages),
             optional_ends: is_on(Reduction::OptionalEnds),

@@ -10,6 +10,8 @@ use crate::transitions::{StateId, Transitions};
 
 const SAMPLE_LIMIT: usize = 20_000;
 const LINE_LIMIT: usize = 6;
+/// From this size on, a group without symmetry is named as a cause.
+const LARGE_GROUP_SIZE: usize = 5;
 
 /// The largest contributions to a search that did not finish.
 #[derive(Clone, Debug, Serialize)]
@@ -40,7 +42,33 @@ fn list_largest(counts: impl Iterator<Item = (String, usize)>) -> Vec<(String, u
     counts
 }
 
-pub(super) fn diagnose_explosion(transitions: &Transitions) -> Diagnosis {
+/// Lists the causes that need no knowledge of the engine.
+fn list_causes(transitions: &Transitions, fields: &[(String, usize)]) -> Vec<String> {
+    let mut causes = Vec::from_iter(fields.first().map(|(name, count)| {
+        format!(
+            "`{name}` has the most values, at least {count}. Bound it or remove it from the state if it \
+             is a counter, a history or a set of members; otherwise lower the requests and budgets that change it"
+        )
+    }));
+    for nodes in transitions
+        .get_layout()
+        .nodes
+        .chunk_by(|left, right| left.group == right.group)
+    {
+        if nodes.len() >= LARGE_GROUP_SIZE && nodes.iter().all(|node| node.symmetry_class.is_none())
+        {
+            causes.push(format!(
+                "the {} nodes from {} on are not interchangeable. Remove `ordered` from their roles if \
+                 nothing needs their indices, or use fewer",
+                nodes.len(),
+                nodes[0].name
+            ));
+        }
+    }
+    causes
+}
+
+pub(super) fn diagnose_explosion(transitions: &Transitions, engine_causes: &[String]) -> Diagnosis {
     let machine = transitions.get_machine();
     let [node_state_count, message_count, _] = transitions.count_interned();
     let mut values = BTreeMap::<String, HashSet<u64>>::new();
@@ -70,15 +98,22 @@ pub(super) fn diagnose_explosion(transitions: &Transitions) -> Diagnosis {
             *transition_counts.get(&site.id)?,
         ))
     });
+    let fields = list_largest(
+        values
+            .into_iter()
+            .map(|(name, values)| (name, values.len())),
+    );
+    let causes = [
+        &machine.list_unbounded_causes()[..],
+        engine_causes,
+        &list_causes(transitions, &fields),
+    ]
+    .concat();
     Diagnosis {
         node_state_count,
         message_count,
-        fields: list_largest(
-            values
-                .into_iter()
-                .map(|(name, values)| (name, values.len())),
-        ),
+        fields,
         lines: list_largest(lines),
-        causes: Vec::new(),
+        causes,
     }
 }

@@ -203,6 +203,7 @@ impl Checker {
                 protocol_fingerprint: protocol_fingerprint.clone(),
                 seed: arguments.seed,
                 variant_index,
+                model_version: trace::MODEL_VERSION,
                 violation,
                 steps,
             };
@@ -300,6 +301,10 @@ impl Checker {
         })?;
         let mut scenario = crate::system::adapt_scenario_to_trace(scenario, &trace.steps);
         scenario.variant_index = trace.variant_index;
+        if trace.model_version == 0 {
+            scenario.counts_all_instances = true;
+            scenario.limits.duplicates.get_or_insert(0);
+        }
         let machine = self.create_machine(&scenario, volatile_fields)?;
         let is_nondeterministic = trace
             .violation

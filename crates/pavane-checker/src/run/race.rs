@@ -33,7 +33,8 @@ impl Strategy<'_> {
             let find_index = |findings: &[Finding]| {
                 (findings.iter()).position(|finding| finding.report.engine == engine)
             };
-            let has_time = (self.arguments.time_limit).is_none_or(|limit| self.start.elapsed() < limit);
+            let has_time =
+                (self.arguments.time_limit).is_none_or(|limit| self.start.elapsed() < limit);
             if !has_time || findings.iter().any(|finding| self.is_decisive(finding)) {
                 break;
             }
@@ -51,6 +52,8 @@ impl Strategy<'_> {
         let decides_all = report.engine == Engine::Stateful || !self.needs_quiescence();
         match &report.violation {
             Some(violation) => decides_all || violation.kind != ViolationKind::Vacuous,
+            // The depth limit and the limits of a node apply to every engine.
+            None if report.engine == Engine::Stateful && !finding.is_interrupted => true,
             None => decides_all && report.result == Verdict::Passed,
         }
     }
@@ -82,7 +85,11 @@ impl Strategy<'_> {
         let (sender, receiver) = mpsc::channel();
         std::thread::scope(|scope| {
             let start_engine = |engine| {
-                let strategy = if engine == Engine::Stateful { &stateful } else { &companion };
+                let strategy = if engine == Engine::Stateful {
+                    &stateful
+                } else {
+                    &companion
+                };
                 let sender = sender.clone();
                 let run = std::panic::AssertUnwindSafe(move || strategy.run_engine(engine));
                 scope.spawn(move || _ = sender.send(std::panic::catch_unwind(run)));
@@ -93,7 +100,10 @@ impl Strategy<'_> {
                 }
             };
             start_engine(Engine::Stateful);
-            let mut waiting = vec![(Engine::Random, RANDOM_DELAY_FACTOR), (Engine::Decoupled, 1)];
+            let mut waiting = vec![
+                (Engine::Random, RANDOM_DELAY_FACTOR),
+                (Engine::Decoupled, 1),
+            ];
             let (mut findings, mut started_count) = (Vec::new(), 1);
             while findings.len() < started_count {
                 let state_count = stateful.control.state_count.load(Ordering::Relaxed);
@@ -116,7 +126,9 @@ impl Strategy<'_> {
                     cancel_engines();
                     waiting.clear();
                 } else if finding.report.result == Verdict::Passed
-                    && findings.iter().all(|other: &Finding| other.report.engine == Engine::Random)
+                    && findings
+                        .iter()
+                        .all(|other: &Finding| other.report.engine == Engine::Random)
                     && !arguments.quiet
                 {
                     eprintln!(

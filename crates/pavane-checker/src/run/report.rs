@@ -360,6 +360,8 @@ impl fmt::Display for ScenarioReport {
         diagnosis
             .lines
             .iter()
-            .try_for_each(|(name, count)| writeln!(formatter, "    {count:>9}  {name}"))
+            .try_for_each(|(name, count)| writeln!(formatter, "    {count:>9}  {name}"))?;
+        (diagnosis.causes.iter())
+            .try_for_each(|cause| writeln!(formatter, "  likely cause: {cause}."))
     }
 }

@@ -7,7 +7,9 @@ use std::time::Instant;
 use pavane_html::Execution;
 
 use super::race::RaceControl;
-use super::supervisor::{CANCELLATION_REASON, MEMORY_REASON_PREFIX, Supervision, get_default_memory_bytes};
+use super::supervisor::{
+    CANCELLATION_REASON, MEMORY_REASON_PREFIX, Supervision, get_default_memory_bytes,
+};
 use super::{CheckArguments, Checker, DEFAULT_STEP_TIMEOUT, Reduction, ScenarioReport, Verdict};
 use super::{check_machine, diagnosis, vacuity};
 use crate::machine::Machine;
@@ -33,6 +35,8 @@ pub(super) struct Finding {
     pub peak_steps: Vec<TraceStep>,
     /// Whether the memory limit ended the search, while another one may have used part of it.
     pub has_exceeded_shared_memory: bool,
+    /// Whether a limit of time, memory or states, or another engine, stopped the search.
+    pub is_interrupted: bool,
     /// The code that refuted symmetry. Only a counterexample is valid then.
     asymmetry: Option<String>,
 }
@@ -120,7 +124,10 @@ impl Checker {
             None => strategy.race_engines(),
         };
         let report = &mut finding.report;
-        if report.result == Verdict::Passed && strategy.needs_quiescence() && !report.has_checked_quiescence {
+        if report.result == Verdict::Passed
+            && strategy.needs_quiescence()
+            && !report.has_checked_quiescence
+        {
             report.result = Verdict::Incomplete;
             report.incomplete_reason = Some(DEADLOCK_UNDECIDED.to_owned());
         }
@@ -131,7 +138,8 @@ impl Checker {
 impl Strategy<'_> {
     /// Whether only an engine that decides deadlocks can pass the scenario.
     pub(super) fn needs_quiescence(&self) -> bool {
-        self.machine.get_layout().checks_quiescence && self.scenario.engine != Some(Engine::Decoupled)
+        self.machine.get_layout().checks_quiescence
+            && self.scenario.engine != Some(Engine::Decoupled)
     }
 
     /// Runs `engine`, and again without symmetry if the code refutes it.
@@ -200,6 +208,7 @@ impl Strategy<'_> {
             counterexample: None,
             peak_steps: Vec::new(),
             has_exceeded_shared_memory: reason.starts_with(MEMORY_REASON_PREFIX),
+            is_interrupted: true,
             asymmetry: None,
         }
     }
@@ -251,18 +260,25 @@ fn run_search(
         counterexample = Some((steps, execution));
     }
     let mut report = ScenarioReport::new(transitions, engine, &exploration);
-    let reason = options.progress.get_stop_reason().map_or("", String::as_str);
+    let reason = options
+        .progress
+        .get_stop_reason()
+        .map_or("", String::as_str);
     match report.result {
         Verdict::Passed => {
             report.estimated_orderings_log10 = crate::random::estimate_ordering_count(transitions)
         }
         Verdict::Incomplete if engine != Engine::Random && reason != CANCELLATION_REASON => {
-            report.diagnosis = Some(diagnosis::diagnose_explosion(transitions))
+            report.diagnosis = Some(diagnosis::diagnose_explosion(
+                transitions,
+                &exploration.causes,
+            ))
         }
         _ => {}
     }
     Finding {
         has_exceeded_shared_memory: reason.starts_with(MEMORY_REASON_PREFIX),
+        is_interrupted: !reason.is_empty(),
         report,
         counterexample,
         peak_steps: trace::record_steps(transitions, &exploration.peak_steps),

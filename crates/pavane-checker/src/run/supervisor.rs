@@ -120,7 +120,9 @@ impl Supervision {
     /// Asks the job to stop at a limit, and returns whether one is reached.
     fn enforce_limits(&self, progress: &Progress, resident_bytes: usize) -> bool {
         let state_count = progress.state_count.load(Ordering::Relaxed);
-        self.control.state_count.store(state_count, Ordering::Relaxed);
+        self.control
+            .state_count
+            .store(state_count, Ordering::Relaxed);
         let is_cancelled = self.control.is_cancelled.load(Ordering::Relaxed);
         if is_cancelled {
             progress.request_stop(CANCELLATION_REASON);

@@ -174,6 +174,8 @@ pub struct Scenario {
     /// The properties and procedures that [`Self::allow_unexercised`] names.
     pub(crate) unexercised_names: Vec<String>,
     pub(crate) allows_deadlock: bool,
+    /// Whether each instance has its own id, as in the traces of earlier format versions.
+    pub(crate) counts_all_instances: bool,
     pub(crate) has_archived_entries: bool,
     pub(crate) required_variant_count: u16,
     /// The variant that a machine runs, or 0 for the main search.

@@ -232,7 +232,7 @@ impl<'a> Analysis<'a> {
     ) -> Option<EnabledStep<'a>> {
         let transitions = self.transitions;
         let info = &transitions.get_message(message).info;
-        let (&[node], false) = (&info.destinations[..], info.kind == MessageKind::Restore) else {
+        let (&[node], false) = (&info.destinations[..], info.kind.is_optional()) else {
             return None;
         };
         let id = state.nodes[node];

@@ -42,6 +42,8 @@ pub(super) struct StateHeader {
     pub old_processes: Vec<Vec<u8>>,
     /// Whether this is the state of such a process.
     pub is_replaced: bool,
+    /// What it has sent with [`Transmission::Unlimited`] since its start; sorted by encoding.
+    pub unlimited_messages: Vec<Message>,
 }
 
 impl StateHeader {
@@ -67,6 +69,8 @@ pub(super) enum Transmission {
     /// It stands for all retransmissions of a deferred message, or for the answers to them. It is
     /// never lost, and arrives once the receiver would no longer defer it.
     Persistent,
+    /// It stands for any number of copies, so it stays in flight and need never arrive.
+    Unlimited,
 }
 
 /// A message of the simulated network.
@@ -235,14 +239,18 @@ impl SystemMachine {
         }
         if let Leadership::Successor(deposed) = &mut header.leadership {
             deposed.state = self.canonicalize_state(index, &deposed.state);
-            for messages in [&mut deposed.received, &mut deposed.late_copies] {
-                messages
-                    .iter_mut()
-                    .for_each(|message| self.canonicalize_message(message));
-                messages.sort_by_cached_key(encode);
-            }
+            self.canonicalize_messages(&mut deposed.received);
+            self.canonicalize_messages(&mut deposed.late_copies);
         }
+        self.canonicalize_messages(&mut header.unlimited_messages);
         self.modify_node(index, state, |_, node| header.encode_state(node))
+    }
+
+    fn canonicalize_messages(&self, messages: &mut [Message]) {
+        for message in &mut *messages {
+            self.canonicalize_message(message);
+        }
+        messages.sort_by_cached_key(encode);
     }
 
     fn canonicalize_message(&self, message: &mut Message) {

@@ -8,6 +8,7 @@ mod failover;
 mod faults;
 mod join_laws;
 mod plan;
+mod repetition;
 mod replacement;
 mod setup;
 mod steps;
@@ -25,6 +26,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
 pub(crate) use self::channels::adapt_scenario_to_trace;
 use self::encoding::{Envelope, Transmission};
 use self::plan::{Plan, get_procedure_key};
+use self::repetition::Repetition;
 pub(crate) use self::setup::compute_setup_refusal_site;
 use self::steps::NodeAction;
 use crate::machine::*;
@@ -101,8 +103,9 @@ impl SystemMachine {
         Ok(machine)
     }
 
-    /// Makes each step fill [`Outcome::activities`].
-    pub(crate) fn enable_tracing(self) -> Self {
+    /// Makes each step fill [`Outcome::activities`], and gives each instance its own id.
+    pub(crate) fn enable_tracing(mut self) -> Self {
+        self.plan.unlimited_timers.clear();
         Self {
             is_tracing: true,
             ..self
@@ -256,6 +259,7 @@ impl SystemMachine {
                 return create(ActionKind::Backup, restarts.budgets);
             }
             NodeAction::Restart(_) => return create(ActionKind::Restart, restarts.budgets),
+            NodeAction::RepeatedStart(_) => return create(ActionKind::Hinted, 0),
             NodeAction::Stop => return create(ActionKind::Internal, 0),
             NodeAction::Core(action) if action.kind == Core::Collect => {
                 return create(ActionKind::Collect, self.plan.collection_budgets);
@@ -269,7 +273,11 @@ impl SystemMachine {
             );
         };
         let rule = &self.plan.procedures[&get_procedure_key(part)];
-        let info = match (action.kind, rule.start_budgets) {
+        let start_budgets = match self.plan.find_repetition(action) {
+            Some(Repetition::Sending) => Some(self.plan.continuation_budgets),
+            _ => rule.start_budgets,
+        };
+        let info = match (action.kind, start_budgets) {
             (Core::StartOnCondition | Core::StartOnTimer, Some(budgets)) => create(
                 ActionKind::Start {
                     is_fair: rule.is_fair,
@@ -320,6 +328,11 @@ impl Machine for SystemMachine {
             None => Vec::from_iter(member.get_node_index()),
         };
         match Envelope::decode_message(bytes) {
+            Envelope::Message {
+                message,
+                transmission: Transmission::Unlimited,
+                ..
+            } => create(MessageKind::Unlimited, list_nodes(message.header.receiver)),
             Envelope::Message {
                 message,
                 transmission,
@@ -515,6 +528,10 @@ impl Machine for SystemMachine {
         messages: &mut dyn Iterator<Item = &[u8]>,
     ) -> Option<String> {
         self.find_mailbox_excess(peak_in_flight, messages)
+    }
+
+    fn list_unbounded_causes(&self) -> Vec<String> {
+        self.describe_unlimited_timers()
     }
 
     fn list_sites(&self) -> Vec<Site> {

@@ -7,6 +7,7 @@ use pavane_core::{
     Family, FrameStatus, Membership, NodeKind, PartId, PartInfo, System, TriggerKind,
 };
 
+use super::repetition::Repetition;
 use crate::machine::{Budget, BudgetMask, COUNTED_BUDGET_LIMIT, Layout, NodeLayout, ViewProperty};
 use crate::scenario::{Disk, EncodedRequest, Scenario, SetupStep, Target};
 
@@ -45,6 +46,10 @@ pub(super) struct Plan {
     pub groups: Vec<(NodeKind, RestartRule)>,
     pub parts: BTreeMap<PartId, &'static PartInfo>,
     pub procedures: BTreeMap<ProcedureKey, ProcedureRule>,
+    /// The timer procedures with unlimited starts, and the reduction that applies to each.
+    pub unlimited_timers: BTreeMap<ProcedureKey, Option<Repetition>>,
+    /// The budget of 0 of the ordinary starts under [`Repetition::Sending`], if there are any.
+    pub continuation_budgets: BudgetMask,
     pub abandon_budgets: BudgetMask,
     pub collection_budgets: BudgetMask,
     /// `None` if the network delivers each durable message once, so that nodes need no channels.
@@ -141,6 +146,8 @@ impl Plan {
                 .map(|group| (group.0.clone(), RestartRule::default()))
                 .collect(),
             procedures: BTreeMap::new(),
+            unlimited_timers: BTreeMap::new(),
+            continuation_budgets: 0,
             abandon_budgets: 0,
             collection_budgets: 0,
             has_losses: false,
@@ -156,6 +163,9 @@ impl Plan {
         let mut budgets = BudgetTable::default();
         plan.resolve_procedures(scenario, &mut budgets)?;
         plan.resolve_faults(scenario, &mut budgets)?;
+        if !scenario.counts_all_instances {
+            plan.resolve_repetitions(&mut budgets)?;
+        }
         let create_property = |check: &crate::scenario::ViewCheck| ViewProperty {
             name: check.name.clone(),
             kind: check.kind,

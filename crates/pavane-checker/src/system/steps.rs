@@ -11,6 +11,7 @@ use super::describe::get_site_id;
 use super::encoding::{ClientRequest, Envelope, StateHeader, Transmission};
 use super::failover::{DeposedLeader, Leadership};
 use super::plan::get_procedure_key;
+use super::repetition::Repetition;
 use super::setup::compute_setup_refusal_site;
 use super::timing::{enumerate_timings, visit_timings};
 use crate::machine::{NodeInput, Outcome, Readiness};
@@ -20,6 +21,8 @@ use crate::transitions::catch_panic;
 /// A step without a message.
 pub(super) enum NodeAction {
     Core(Action),
+    /// A start under [`Repetition::Sending`].
+    RepeatedStart(Action),
     Restart(Disk),
     /// A deposed leader learns of its successor.
     Stop,
@@ -79,7 +82,16 @@ impl SystemMachine {
                 .any(|earlier| timers.contains(earlier))
         };
         actions.retain(|action| !get_timer(action).is_some_and(is_preceded));
-        let actions = actions.into_iter().map(NodeAction::Core);
+        let is_sending =
+            |action: &&Action| self.plan.find_repetition(action) == Some(Repetition::Sending);
+        let repeated = Vec::from_iter(
+            actions
+                .iter()
+                .filter(is_sending)
+                .cloned()
+                .map(NodeAction::RepeatedStart),
+        );
+        let actions = actions.into_iter().map(NodeAction::Core).chain(repeated);
         if header.leadership == Leadership::Deposed {
             return actions.chain([NodeAction::Stop]).collect();
         }
@@ -116,6 +128,7 @@ impl SystemMachine {
                 step.deliver_envelope(node, Envelope::decode_message(bytes))
             }
         });
+        self.resolve_unlimited_messages(state, input, &mut outcomes);
         let count_restarts = |state: &[u8]| StateHeader::split_state(state).0.restart_count;
         if let NodeInput::Action(action) = input
             && self.has_failovers(Member::from_node(index))
@@ -231,7 +244,8 @@ impl SystemMachine {
             step.outcome.state = step.header.encode_state(node);
         });
         let (observations, mut outcome) = (node.take_observations(), step.outcome);
-        outcome.is_partial &= !step.has_output && observations.sites.is_empty() && !observations.has_ordered_reply;
+        outcome.is_partial &=
+            !step.has_output && observations.sites.is_empty() && !observations.has_ordered_reply;
         outcome.sites.extend(
             observations
                 .sites
@@ -264,6 +278,18 @@ impl SystemMachine {
                 local_restart_count: Some(count),
                 ..
             } if count != restart_count => Readiness::Never,
+            Envelope::Message {
+                message,
+                transmission: Transmission::Unlimited,
+                ..
+            } => {
+                match self.read_node(index, state, |_, node| {
+                    self.classify_core_message(node, &message)
+                }) {
+                    Readiness::Ready if !self.has_effect(index, state, bytes) => Readiness::Later,
+                    readiness => readiness,
+                }
+            }
             Envelope::Message {
                 message,
                 transmission,
@@ -410,6 +436,15 @@ impl StepBuilder<'_> {
             .expect("the guards of a state are deterministic");
         self.keeps_recovery &= matches!(action, NodeAction::Restart(Disk::Intact));
         match action {
+            NodeAction::RepeatedStart(action) => {
+                self.transmission = Transmission::Unlimited;
+                node.run_uncounted_start(action);
+            }
+            NodeAction::Core(action)
+                if self.machine.plan.find_repetition(action) == Some(Repetition::Local) =>
+            {
+                node.run_uncounted_start(action)
+            }
             NodeAction::Core(action) => {
                 if action.kind == ActionKind::Retransmit {
                     self.transmission = Transmission::Repeated;
@@ -444,7 +479,10 @@ impl StepBuilder<'_> {
                 transmission,
                 ..
             } => {
-                if transmission == Transmission::Persistent {
+                if matches!(
+                    transmission,
+                    Transmission::Persistent | Transmission::Unlimited
+                ) {
                     self.transmission = transmission;
                 }
                 let positions = self
@@ -545,6 +583,7 @@ impl StepBuilder<'_> {
         }
         self.header.restart_count += 1;
         self.header.backup_count = 0;
+        self.header.unlimited_messages.clear();
         self.boot_node(node, disk);
     }
 

@@ -18,6 +18,8 @@ use crate::violation::Violation;
 
 /// The version of the trace format. Versions 1 and 2 hashed messages and states differently.
 pub const FORMAT_VERSION: u32 = 3;
+/// The value of [`Trace::model_version`] in new traces.
+pub const MODEL_VERSION: u16 = 1;
 
 /// The content of a trace file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,6 +41,9 @@ pub struct Trace {
     /// The variant of the scenario that the steps belong to, or 0 for its main search.
     #[serde(default)]
     pub variant_index: u16,
+    /// 0 up to version 0.3.0, in which every instance has its own id and no duplicate is a default.
+    #[serde(default)]
+    pub model_version: u16,
     /// The violation, or `None` for the witness of the peak number of messages in flight.
     pub violation: Option<Violation>,
     /// The schedule, after the setup.

@@ -2,8 +2,8 @@
 
 use std::cell::{Cell, RefCell};
 use std::panic::{self, AssertUnwindSafe};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Condvar, Mutex, Once};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
@@ -56,6 +56,8 @@ pub(crate) fn format_location(file: &str, line: u32) -> String {
 /// The suspension flag of the thread that has the [`StaticsLock`].
 static STATICS_OWNER: Mutex<Option<&'static AtomicBool>> = Mutex::new(None);
 static STATICS_RELEASED: Condvar = Condvar::new();
+/// It changes only under `STATICS_OWNER`, and saves the system call of a needless notification.
+static STATICS_WAITER_COUNT: AtomicUsize = AtomicUsize::new(0);
 const SUSPENSION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Serializes the calls of user code with mutable statics, across all searches. A thread that is
@@ -64,10 +66,14 @@ struct StaticsLock(&'static AtomicBool);
 
 impl StaticsLock {
     fn acquire_lock() -> Self {
-        let mut owner = STATICS_OWNER.lock().expect("no thread panics under this lock");
+        let mut owner = STATICS_OWNER
+            .lock()
+            .expect("no thread panics under this lock");
         while owner.is_some_and(|is_suspended| !is_suspended.load(Ordering::Relaxed)) {
+            STATICS_WAITER_COUNT.fetch_add(1, Ordering::Relaxed);
             let result = STATICS_RELEASED.wait_timeout(owner, SUSPENSION_POLL_INTERVAL);
             owner = result.expect("no thread panics under this lock").0;
+            STATICS_WAITER_COUNT.fetch_sub(1, Ordering::Relaxed);
         }
         Self(owner.insert(get_suspension_flag()))
     }
@@ -75,9 +81,13 @@ impl StaticsLock {
 
 impl Drop for StaticsLock {
     fn drop(&mut self) {
-        let mut owner = STATICS_OWNER.lock().expect("no thread panics under this lock");
+        let mut owner = STATICS_OWNER
+            .lock()
+            .expect("no thread panics under this lock");
         owner.take_if(|owner| std::ptr::eq(*owner, self.0));
-        STATICS_RELEASED.notify_one();
+        if STATICS_WAITER_COUNT.load(Ordering::Relaxed) > 0 {
+            STATICS_RELEASED.notify_one();
+        }
     }
 }
 

@@ -18,6 +18,7 @@ pub(crate) use self::guard::format_location;
 pub use self::guard::{Watchdog, catch_panic};
 pub(crate) use self::memo::Memo;
 pub use self::records::*;
+use crate::instrumentation::has_shared_statics;
 use crate::machine::{
     GoalMask, Item, Layout, Machine, MessageKind, NodeInput, ObserverOutcome, Outcome, Readiness,
     StateInfo, ViewPropertyKind,
@@ -56,6 +57,9 @@ pub struct Transitions {
     state_bytes: AtomicUsize,
     /// For each view property, whether an inspected state has a view.
     has_view: Box<[AtomicBool]>,
+    /// Serializes the calls of user code if it has mutable statics, so that only one thread of a search
+    /// waits for the slower lock that all searches share.
+    call_lock: Option<Mutex<()>>,
     pub(crate) symmetry_verifier: OnceLock<SymmetryVerifier>,
 }
 
@@ -94,13 +98,18 @@ impl Transitions {
             reached_goals: AtomicU64::new(0),
             imported_sites: Mutex::default(),
             state_bytes: AtomicUsize::new(0),
+            call_lock: has_shared_statics().then(Mutex::default),
             symmetry_verifier: OnceLock::new(),
         }
     }
 
     /// Creates an empty layer over the same machine.
     pub fn create_empty_copy(&self) -> Self {
-        Self::with_watchdog(self.machine.clone(), self.watchdog.clone(), self.repeat_count)
+        Self::with_watchdog(
+            self.machine.clone(),
+            self.watchdog.clone(),
+            self.repeat_count,
+        )
     }
 
     /// Returns the machine.
@@ -120,6 +129,7 @@ impl Transitions {
         key: u128,
         call: impl FnOnce(&dyn Machine) -> R,
     ) -> Result<R, Violation> {
+        let _guard = self.call_lock.as_ref().map(|lock| lock.lock());
         Member::take_exposed_ids();
         self.watchdog.run_call(key, || call(&*self.machine))
     }

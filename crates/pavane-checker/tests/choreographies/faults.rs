@@ -190,7 +190,10 @@ fn a_durable_frame_that_an_interruption_leaves_waiting_is_not_a_leak() {
 #[test]
 fn a_durable_message_that_arrives_after_an_empty_restart_is_not_a_leak() {
     let scenario = create_commit_scenario(1).allow_restarts("shard", 1, &[Disk::Empty]);
-    assert_passes(describe_system(), scenario.limit_timeouts(1));
+    let scenario = scenario.limit_timeouts(1);
+    assert_passes(describe_system(), scenario.clone().allow_duplicates(0));
+    // With channels, the disk can also lose a message that was acknowledged before its frame started.
+    assert_fails(describe_system(), scenario, ViolationKind::LeakedFrame);
 }
 
 #[test]
@@ -235,7 +238,10 @@ fn the_engines_agree_with_the_oracle_on_real_nodes() {
         .add_request("coordinator", acquire::Request { transaction: 1 })
         .limit_timeouts(1);
     for scenario in [
-        durable.clone().allow_restarts("shard", 1, &disks),
+        durable
+            .clone()
+            .allow_restarts("shard", 1, &disks)
+            .allow_duplicates(0),
         durable
             .clone()
             .allow_restarts("coordinator", 1, &[Disk::Intact]),
@@ -243,7 +249,10 @@ fn the_engines_agree_with_the_oracle_on_real_nodes() {
         volatile
             .clone()
             .add_request("coordinator", acquire::Request { transaction: 2 }),
-        volatile.allow_restarts("shard", 1, &disks).allow_losses(1),
+        volatile
+            .allow_restarts("shard", 1, &disks)
+            .allow_duplicates(0)
+            .allow_losses(1),
     ] {
         assert!(assert_engines_agree(describe_system(), &scenario) > 50);
     }

@@ -85,9 +85,9 @@ fn progress_must_hold_with_and_without_a_placement() {
             .add_request(Target::node("peer", 0), poll_hint::Request { hint_index })
     };
     for scenario in (0..3).map(create_scenario) {
-        assert_fails(describe_system(), scenario.clone(), ViolationKind::Deadlock);
+        assert_fails(describe_system(), scenario.clone(), ViolationKind::Livelock);
         let scenario = scenario.require_progress(&[]);
-        assert_fails(describe_system(), scenario, ViolationKind::Progress);
+        assert_fails(describe_system(), scenario, ViolationKind::Livelock);
     }
     assert_passes(describe_system(), create_scenario(3).require_progress(&[]));
 }

@@ -29,6 +29,8 @@ fn list_cases() -> Vec<Case> {
         ("saga", "agency-0", "book_trip", json!({ "traveler": "first" }), json!(true)),
         ("saga", "agency-0", "book_trip", json!({ "traveler": "second" }), json!(false)),
         ("textbook-two-phase-commit", "coordinator-0", "commit", json!({ "transaction": 1 }), json!(true)),
+        ("weighted-voting", "proxy-0", "write", json!({ "value": 7 }), json!(null)),
+        ("weighted-voting", "proxy-0", "read", json!({}), json!(7)),
     ]
 }
 

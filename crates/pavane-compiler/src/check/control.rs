@@ -337,6 +337,7 @@ impl Checker<'_> {
         check_body(self, &mut body);
         let open = self.open.loops.pop().expect("the loop is open");
         let body = body.statements;
+        self.procedure.has_loops = true;
         self.add_compound(
             Statement::Loop { id, body },
             !open.has_break,

@@ -43,6 +43,7 @@ pub(crate) fn check_procedure(
             actions: Vec::new(),
             regions: Vec::new(),
             has_returns: false,
+            has_loops: false,
             inner_timeouts: Default::default(),
             external_callees: Default::default(),
             sites: Vec::new(),

@@ -208,6 +208,7 @@ impl<'a> ProcedureEmitter<'a> {
             code!(pavane_core::SiteInfo { kind: pavane_core::SiteKind::#kind, line: #line, text: #text })
         });
         let (has_regions, has_returns) = (!procedure.regions.is_empty(), procedure.has_returns);
+        let has_only_plain_receives = procedure.has_only_plain_receives();
         let schema = &self.schema;
         let layout_hash = self.projection.layout_hash;
         let qualified_name = format!("{protocol}::{name}");
@@ -228,6 +229,7 @@ impl<'a> ProcedureEmitter<'a> {
                 is_durable: #is_durable,
                 has_regions: #has_regions,
                 has_returns: #has_returns,
+                has_only_plain_receives: #has_only_plain_receives,
                 sites: &[#(#sites),*],
             };
             #(#ids)*

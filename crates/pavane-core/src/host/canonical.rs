@@ -31,6 +31,14 @@ impl Host {
         self.decoded.is_current = false;
     }
 
+    /// Gives the id of the last instance of `part` to the next one too.
+    pub fn release_instance_id(&mut self, part: crate::PartId) {
+        self.services.counters.retain_mut(|(id, counter)| {
+            *counter -= u64::from(*id == part);
+            *counter > 0
+        });
+    }
+
     /// Appends the durable fields: what a restart finds.
     pub fn encode_disk(&mut self, output: &mut Vec<u8>) {
         self.split_storage()

@@ -70,6 +70,15 @@ impl Node {
         });
     }
 
+    /// Runs the start `action` without consuming an instance id. Each frame of the instance must end
+    /// in its first step, so that nothing can compare its id with another.
+    pub fn run_uncounted_start(&mut self, action: &Action) {
+        self.run_input(action.host_index, |host, surroundings| {
+            host.run_action(surroundings, action);
+            host.release_instance_id(action.part.expect("a start has a part").id);
+        });
+    }
+
     /// Returns whether delivering `message` now would run a step. Delivering it earlier only buffers
     /// it, which is equivalent to delaying it. A message that the node would reject as unknown or
     /// malformed is ready, so that the rejection is found.

@@ -44,6 +44,8 @@ fn create_settings(mask: u64) -> Settings {
         answered_messages,
         optional_ends,
         collected_backups,
+        held_messages,
+        pooled_replies,
         ..
     } = &mut *settings;
     for (index, switch) in [
@@ -56,6 +58,8 @@ fn create_settings(mask: u64) -> Settings {
         answered_messages,
         optional_ends,
         collected_backups,
+        held_messages,
+        pooled_replies,
     ]
     .into_iter()
     .enumerate()
@@ -77,7 +81,7 @@ fn compare_protocols(seeds: impl Iterator<Item = u64>) -> usize {
         };
         for (mask, options) in [
             (0, SearchOptions::default()),
-            (seed / 2 * 37 % 512, small_cache),
+            (seed / 2 * 37 % 2048, small_cache),
         ] {
             let settings = create_settings(mask);
             if let Err(difference) = reference.compare_search(settings.clone(), &options) {
@@ -149,6 +153,8 @@ fn planted_defects_are_detected() {
         Defect::UnconditionalEnds,
         Defect::LateMarks,
         Defect::StaleMarks,
+        Defect::UndeliveredMessages,
+        Defect::UncountedPools,
     ];
     let references = (0..1_000).filter_map(explore_reference);
     for reference in [explore_late_reply()].into_iter().chain(references) {

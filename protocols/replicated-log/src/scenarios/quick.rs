@@ -61,6 +61,28 @@ fn create_replacement(name: &str, size: usize, bounds: Bounds) -> Scenario {
     })
 }
 
+/// A candidate collects its votes after it has moved on to the term of another one.
+fn create_late_votes(name: &str, size: usize, bounds: Bounds) -> Scenario {
+    create_scenario(name, size, bounds).add_pair_invariant(
+        "one replica is elected in its present term",
+        |node| {
+            let replica = node.get_role::<Replica>()?;
+            replica.is_elected.then_some(*replica.term)
+        },
+        |left, right| left != right,
+    )
+}
+
+/// Whether a recovery would count the log of a new process as incomplete until it has first voted.
+fn is_partial_copy_marked(node: &NodeView) -> bool {
+    node.get_role::<Replica>().is_none_or(|replica| {
+        replica.generations.get_generation(node.get_member()) == 0
+            || replica.is_voting()
+            || replica.get_last().index == 0
+            || *replica.has_lost_log
+    })
+}
+
 const REPLACED: Bounds = Bounds {
     restarts: 1,
     disks: &[Disk::Replaced],
@@ -109,7 +131,10 @@ pub fn list_scenarios() -> Vec<Scenario> {
     scenarios.extend([
         create_emptied_group("emptied-group", 3).allow_restarts_per_node(KIND, 1, &[Disk::Empty]),
         create_emptied_group("emptied-twice", 1).allow_restarts_per_node(KIND, 2, &[Disk::Intact, Disk::Empty]),
-        create_replacement("replacement", 3, Bounds { rejoins: 1, catch_ups: 2, heartbeats: 2, ..REPLACED }),
+        create_replacement("replacement", 3, Bounds { rejoins: 1, catch_ups: 2, heartbeats: 2, ..REPLACED })
+            .add_node_invariant("a partial copy of the log is marked", is_partial_copy_marked),
+        create_late_votes("late-votes", 3, Bounds { elections: 2, use_pre_vote: false, ..NONE }),
+        create_late_votes("late-recovery-votes", 2, Bounds { has_leader: false, recoveries: 2, ..NONE }),
         create_replacement("replacement-and-election", 3, Bounds { elections: 1, ..rejoined }),
         create_replacement("replacement-in-recovery", 3, Bounds { has_leader: false, recoveries: 2, ..REPLACED }),
         create_replacement("replacement-with-writes", 5, Bounds { writes: 1, ..rejoined }).set_suite(Suite::Nightly),

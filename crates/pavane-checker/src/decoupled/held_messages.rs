@@ -5,7 +5,6 @@
 
 use super::configuration::{Cause, Item};
 use super::model::{Label, Model};
-use super::settings::has_defect;
 use super::state::Draft;
 use super::successors::{Engine, Expansion, Repliers};
 use super::transforms::Transform;
@@ -71,10 +70,7 @@ impl Engine<'_> {
         let (sets, members) = (&self.sets, &source.state.members);
         let item = Item::Reply(message);
         for (holder, &set) in members.iter().enumerate() {
-            if !sets.get_set(set).has_item(item)
-                || members.get(holder + 1) == Some(&set)
-                || has_defect!(sets.model, UndeliveredMessages)
-            {
+            if !sets.get_set(set).has_item(item) || members.get(holder + 1) == Some(&set) {
                 continue;
             }
             let mut draft = source.clone();

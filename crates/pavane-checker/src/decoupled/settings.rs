@@ -104,8 +104,6 @@ pub enum Defect {
     LateMarks,
     /// The optional end stands for the global one even if it lacks a later reply.
     StaleMarks,
-    /// A held message is never delivered.
-    UndeliveredMessages,
     /// One member can supply all replies of a pool.
     UncountedPools,
 }

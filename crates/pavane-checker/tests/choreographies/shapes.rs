@@ -254,7 +254,6 @@ fn race_engines(scenario: Scenario, time_limit: Option<Duration>) -> ScenarioRep
 fn each_variation_finishes_with_thirteen_backups_and_no_chosen_engine() {
     for add_write in ADD_WRITES {
         let report = race_engines(create_large_scenario(add_write), None);
-        println!("{report}");
         assert_eq!(report.result, Verdict::Passed, "{report}");
     }
 }
@@ -394,9 +393,11 @@ fn the_diagnosis_names_the_cause_and_the_remedy() {
             "`limit_starts(\"poll\", 2)`",
         ),
     ] {
-        let (report, _) = check_with(describe_system(), scenario.allow_deadlock(), |arguments| {
-            arguments.depth_limit = Some(2)
-        });
+        let (report, _) = check_with(
+            describe_system(),
+            scenario.set_engine(Engine::Decoupled),
+            |arguments| arguments.depth_limit = Some(2),
+        );
         assert_eq!(report.result, Verdict::Incomplete);
         assert!(report.to_string().contains(expected), "{report}");
     }

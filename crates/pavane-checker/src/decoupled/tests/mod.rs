@@ -153,7 +153,6 @@ fn planted_defects_are_detected() {
         Defect::UnconditionalEnds,
         Defect::LateMarks,
         Defect::StaleMarks,
-        Defect::UndeliveredMessages,
         Defect::UncountedPools,
     ];
     let references = (0..1_000).filter_map(explore_reference);

@@ -65,7 +65,7 @@ impl EmbeddedNode {
         let (directory, name) = (directory.clone(), name.to_owned());
         thread::Builder::new()
             .name(name.clone())
-            .stack_size(crate::process::STACK_BYTES)
+            .stack_size(crate::memory::compute_stack_bytes())
             .spawn(move || {
                 let result = Server::open(&system, &kind, &directory, &name, control).and_then(
                     |mut server| {

@@ -2,6 +2,22 @@
 
 use std::ops::Range;
 
+/// Twice the checker's stack, so that recursion which passes there fits.
+const MAX_STACK_BYTES: usize = 1 << 30;
+
+/// Returns the stack size of an event loop. Only the pages in use take memory, but by default Linux
+/// refuses a mapping that exceeds the machine's memory.
+pub(crate) fn compute_stack_bytes() -> usize {
+    #[cfg(target_os = "linux")]
+    let memory_bytes = {
+        let info = rustix::system::sysinfo();
+        (info.totalram as usize).saturating_mul(info.mem_unit as usize)
+    };
+    #[cfg(not(target_os = "linux"))]
+    let memory_bytes = usize::MAX;
+    MAX_STACK_BYTES.min(memory_bytes / 2)
+}
+
 /// Disables transparent huge pages in this process, and in those that it starts. A launcher calls it
 /// too, because the allocator touches its first pages before `main`.
 ///

@@ -50,10 +50,6 @@ struct QueryArguments {
     compare_legacy_build: Option<PathBuf>,
 }
 
-/// The stack of an event loop. It is twice the checker's, so that recursion which passes there fits.
-/// Only the pages in use take memory.
-pub(crate) const STACK_BYTES: usize = 1 << 30;
-
 fn run_query(
     system: &System,
     kind: &NodeKind,
@@ -95,8 +91,9 @@ pub fn run_main(system: System, kind: NodeKind) -> ! {
         .with_max_level(arguments.log_level)
         .try_init();
     raise_file_limit();
+    let stack_bytes = crate::memory::compute_stack_bytes();
     // The event loop stays on the main thread, which is the one that `/proc/PID/schedstat` describes.
-    let result = stacker::grow(STACK_BYTES, || run_node(&system, &kind, &arguments))
+    let result = stacker::grow(stack_bytes, || run_node(&system, &kind, &arguments))
         .inspect_err(|error| tracing::error!(node = %arguments.node, "{error}"));
     drop(log_guard);
     // Exiting is much faster than freeing the state of the roles.

@@ -1,4 +1,4 @@
-//! Cases S3 and S4: torn tails, damaged files and a failing file system.
+//! Torn tails, damaged files and a failing file system.
 
 use std::os::unix::fs::FileExt;
 

@@ -1,4 +1,4 @@
-//! Case S12: who may open a directory.
+//! Which process may open a directory.
 
 use pavane_wal::Error;
 use tempfile::tempdir;

@@ -208,7 +208,7 @@ acknowledgements, and the last 30 commits were sent again. Each case ran once.
 |---|---|---|
 | `restart` on four machines at once, with the fifth down | Two replicas stopped together, and the shard waited for the fifth machine | Maintenance locks |
 | `move` beside `restart`, with a replica down | The same | The same |
-| `restore` on two of three machines | Exit 0, and the store served the third machine's newer data | Needs a change of the log |
+| `restore` on two of three machines | Exit 0, and the store served the third machine's newer data | The group waits for every machine |
 | `restore` of a backup with truncated segments | Exit 0; the store then refused to serve | Checksums in `backup.json`, verified before anything is replaced |
 | `backup` after the nodes' files were deleted | Exit 0, with no data | Refused |
 | `backup`, `restore` or `accept-loss` with an outdated `tls/` | Exit 0, while the other machines served | A node that fails the handshake counts as running |
@@ -227,17 +227,14 @@ These lost nothing and gave no wrong answer:
 - Deleted or truncated segments on one replica at a time. A truncated shard without replicas was refused as behind the sequencer.
 - Killed or concurrent `init`, `up`, `restore` and `replace`; a file size limit during `backup`, `restore` and a node's writes.
 - Deleting every file of all running nodes. They went on acknowledging commits into unlinked files, and a rolling restart recovered
-  all 93. Exiting at that point would have lost them, so it is not done.
+  all 93. A crash would have lost them, so since `d317f9c` a node exits instead.
 - Deleting the old segments of a running leader, and then moving a follower. A return from `38696e5` to 0.3.0 and back.
 - 56 malformed or borderline requests over HTTP and the command line, and 85 variants of topology and workload files.
 
-Not fixed:
+Not fixed: nothing warns before a certificate expires, and afterwards the cluster must stop.
 
-- A running node does not notice a deleted segment. With several segments deleted on all replicas, the store still acknowledged
-  a commit, and refused to serve only after a restart.
-- Nothing warns before a certificate expires, and afterwards the cluster must stop.
-
-Two more were fixed later. With `pids/` deleted, `down` printed "Stopped 0 nodes" while the nodes ran; commands now also find a node by its
+Three more were fixed later. With several segments deleted on all replicas, the store still acknowledged a commit, and refused to serve only
+after a restart; the log now verifies its files. With `pids/` deleted, `down` printed "Stopped 0 nodes" while the nodes ran; commands now also find a node by its
 working directory and its standard input in `/proc`. The lock of its data directory would also have matched an application that embeds the node.
 A start with another cluster's `cluster.json` assigned an empty node directory to that cluster; `markers/` now prevents that.
 

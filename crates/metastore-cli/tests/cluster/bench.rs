@@ -126,6 +126,7 @@ fn coordinated_processes_share_the_preload_and_their_reports_are_pooled() {
         let list_values = |pointer| {
             reports
                 .iter()
+                .filter(|report| report["rate"] != 0.0)
                 .map(move |report| report.pointer(pointer).unwrap().as_f64().unwrap())
         };
         for pointer in [

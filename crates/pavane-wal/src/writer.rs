@@ -256,7 +256,7 @@ mod tests {
     use super::*;
     use crate::{Directory, Identity};
 
-    /// Case S4. `/dev/full` fails writes with ENOSPC; `/dev/null` accepts writes and fails syncs.
+    /// `/dev/full` fails writes with ENOSPC; `/dev/null` accepts writes and fails syncs.
     #[test]
     fn failed_write_or_sync_poisons_the_log() {
         for (device, expected_operation) in [("/dev/full", "write"), ("/dev/null", "sync")] {

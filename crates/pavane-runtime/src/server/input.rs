@@ -277,6 +277,10 @@ impl Server {
             self.peers.handle_closure(closure, self.now);
         }
         while let Some(index) = self.peers.take_failed_peer() {
+            // A restarted peer has no route, and would probe every replica unless it is told again.
+            if let Some(subscriber) = self.subscribers.get_mut(&index) {
+                *subscriber = Default::default();
+            }
             self.node.handle_disconnection(index);
             self.router
                 .handle_failure(self.membership.get_group_index(index), index, self.now);

@@ -60,6 +60,7 @@ pub fn generate_certificates(directory: &Path, hosts: &[&str]) -> Result<(), Con
 }
 
 /// AES-128-GCM comes first because it is the cheapest suite on processors with AES instructions.
+/// So does X25519: a key exchange on P-384 blocks the event loop for milliseconds.
 #[allow(
     deprecated,
     reason = "ring builds in seconds and without cmake; it lacks only post-quantum key exchange"
@@ -69,6 +70,9 @@ fn create_provider() -> Arc<rustls::crypto::CryptoProvider> {
     provider
         .cipher_suites
         .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+    provider
+        .kx_groups
+        .sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
     Arc::new(provider)
 }
 
@@ -103,4 +107,15 @@ pub(crate) fn create_client_session(
 ) -> std::io::Result<rustls::Connection> {
     let session = rustls::ClientConnection::new(config.clone(), get_server_name());
     session.map(Into::into).map_err(std::io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn key_exchange_prefers_x25519() {
+        assert_eq!(
+            super::create_provider().kx_groups[0].name(),
+            rustls::NamedGroup::X25519
+        );
+    }
 }

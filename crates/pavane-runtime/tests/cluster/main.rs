@@ -76,6 +76,7 @@ fn main() {
             messages_to_a_peer_that_stops_reading_are_dropped,
             partition_drops_messages_in_one_direction,
             messages_follow_the_leader,
+            leader_announces_itself_to_a_restarted_peer,
             message_to_a_former_leader_reaches_its_successor,
         },
     ];

@@ -99,6 +99,12 @@ choreography! {
         service.{ self.post_count += 1; }
     }
 
+    on request open_gate_from_leader() at service: Service {
+        let front: Front = service.(context.get_single_member::<Front>());
+        service.(()) -> front._: ();
+        front.{ self.is_gate_open = true; }
+    }
+
     on request count_leader_posts() -> u64 at service: Service {
         return service.(self.post_count);
     }

@@ -5,7 +5,8 @@ use rustix::process::Signal;
 
 use crate::fixture::*;
 use crate::protocol::{
-    ask_leader, count_leader_posts, count_posts, post, post_to_leader, set_term,
+    ask_leader, count_leader_posts, count_posts, open_gate_from_leader, pass_gate, post,
+    post_to_leader, set_term,
 };
 
 async fn get_post_count(back: &Client) -> u64 {
@@ -188,4 +189,29 @@ pub async fn message_to_a_former_leader_reaches_its_successor() {
             == 1
     })
     .await;
+}
+
+pub async fn leader_announces_itself_to_a_restarted_peer() {
+    let mut cluster =
+        Cluster::start("[runtime]\nprobe_timeout = \"60s\"", &[FRONT, REPLICAS[0]]).await;
+    appoint_leader(&cluster, REPLICAS[0], Some(1)).await;
+    let front = cluster.connect_client(FRONT).await;
+    assert_eq!(front.call(&ask_leader::Request {}).await.unwrap(), Some(1));
+
+    cluster.kill_node(FRONT).await;
+    cluster.start_node(FRONT).await;
+    let leader = cluster.connect_client(REPLICAS[0]).await;
+    leader
+        .call(&open_gate_from_leader::Request {})
+        .await
+        .unwrap();
+    let front = cluster.connect_client(FRONT).await;
+    front.call(&pass_gate::Request {}).await.unwrap();
+    assert_eq!(front.call(&ask_leader::Request {}).await.unwrap(), Some(1));
+    assert_eq!(
+        cluster
+            .read_metric(FRONT, "pavane_leader_probes_total")
+            .await,
+        0.0
+    );
 }

@@ -3,7 +3,7 @@
 ## Problem
 
 Leadership transfer, hedging, the detection of a cut-off gateway and admission had been tested only in simulations and on small
-clusters. [docs/performance-machines.md](../docs/performance-machines.md) has the setup and the summary, and
+clusters. These are the runs of release 0.3.0, on 38 machines of 4 cores. [latency-on-machines.md](latency-on-machines.md) has the later ones, and
 [separate-machines.md](separate-machines.md) the runs of release 0.2.0. That release was not run again on these machines, so
 no comparison with it alternates.
 
@@ -109,3 +109,8 @@ flooding process also follows the log, and abandons a request after 1 s.
 
 In consecutive runs a load process connected to the previous run's process 0, which still served its digest. It failed when that
 exited, and the new process 0 waited for two minutes. Process 0 now answers the greeting, and the others retry until it does.
+
+## Floods
+
+On a fifth of the cluster, with a healthy p99 of about 60 ms, three trials each. The others' p99 was 66 ms (61–72) beside 1,000,000 reads
+per second on one connection, 144 (93–446) with 64 connections, and 151 (103–206) beside 200,000 puts per second on one.

@@ -49,16 +49,29 @@ fn run_command(command: &mut Command, expected_exit_code: i32) -> Output {
     Output { stdout, stderr }
 }
 
-/// All tests share one unoptimized build of the dependencies.
+/// Returns the target directory of the current test. Cargo runs one build at a time in a directory,
+/// and builds the dependencies again in each, so there is one for each 8 cores.
+fn get_target_directory() -> PathBuf {
+    let thread = std::thread::current();
+    // The groups have similar build times. The threads that a test of `check` spawns have no name.
+    let group_index = match thread.name().and_then(|name| name.split_once("::")) {
+        None | Some(("check", _)) => 0,
+        Some(("examples", _)) => 1,
+        Some(("tutorial" | "verdicts", _)) => 2,
+        Some(_) => 3,
+    };
+    let directory_count = (std::thread::available_parallelism().unwrap().get() / 8).max(1);
+    let name = format!("commands-{}", group_index % directory_count);
+    Path::new(env!("CARGO_TARGET_TMPDIR")).join(name)
+}
+
+/// Tests share unoptimized builds of the dependencies.
 fn create_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(PAVANE_PATH);
     command
         .current_dir(directory)
         .args(arguments.split_whitespace());
-    command.env(
-        "CARGO_TARGET_DIR",
-        Path::new(env!("CARGO_TARGET_TMPDIR")).join("commands"),
-    );
+    command.env("CARGO_TARGET_DIR", get_target_directory());
     command.env("CARGO_PROFILE_RELEASE_OPT_LEVEL", "0");
     command
 }

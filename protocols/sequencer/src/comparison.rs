@@ -93,7 +93,8 @@ impl Sequencer {
         self.is_serving() && session.sequencer_recovery == self.recovery_id && session.id == id
     }
 
-    pub(crate) fn handle_report(&mut self, source: Member, report: &Report) {
+    /// Adds `report` to the next cut, unless its session of `source` has ended.
+    pub fn handle_report(&mut self, source: Member, report: &Report) {
         if self.is_current(source, report.session) {
             if report.abort_floor > self.batch.get_abort_floor(&self.ledger, source) {
                 self.refuse_votes(source, report.abort_floor);

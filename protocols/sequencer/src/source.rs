@@ -183,7 +183,8 @@ impl Source {
         self.is_report_due && self.has_session()
     }
 
-    pub(crate) fn take_report(&mut self) -> Report {
+    /// Returns the next report, and removes the queued votes.
+    pub fn take_report(&mut self) -> Report {
         self.is_report_due = false;
         Report {
             session: self.get_session_id(),

@@ -310,7 +310,7 @@ impl Participant {
         self.source.has_prepared = true;
     }
 
-    fn list_uncovered(&self, context: &Context) -> MemberMap<Progress> {
+    pub(crate) fn list_uncovered(&self, context: &Context) -> MemberMap<Progress> {
         let progress = self.source.get_uncovered_progress();
         progress
             .map(|progress| (context.get_member(), progress))

@@ -2,6 +2,7 @@
 
 use crate::{Grant, Holder, Terms, Transfer, get_lease_key};
 use pavane::prelude::*;
+use two_phase_commit::scenarios::first_attempt;
 use two_phase_commit::{ClientId, Commit, Condition, Key, Outcome, Plan, Write};
 
 const DATA_KEY: &str = "data";
@@ -20,11 +21,11 @@ pub struct StaleToken;
 choreography! {
     protocol LeaseDriver;
     use protocol crate::Leasing;
-    use role two_phase_commit::Coordinator;
+    use protocol first_attempt::FirstAttempts;
     use role sequencer::Sequencer;
 
     role Gateway[] {
-        include coordinator: two_phase_commit::Coordinator,
+        include initiator: first_attempt::Initiator,
         include relay: crate::Relay,
     }
 
@@ -76,7 +77,7 @@ choreography! {
 
     on timer write_data at user: User every (Duration::from_secs(1)) when (!self.holder.grants.is_empty()) {
         user.{ self.write_count += 1; }
-        let coordinator: Coordinator = user.(context.get_single_member::<Coordinator>());
+        let coordinator: Gateway = user.(context.get_single_member::<Gateway>());
         user.((self.get_grant().token, self.write_count)) -> coordinator.write: (u64, u64);
         call commit_write(write.0, write.1) at coordinator;
     }
@@ -86,16 +87,16 @@ choreography! {
         when (!self.holder.grants.is_empty()) limit (1)
     {
         user.{ self.write_count += 1; }
-        let coordinator: Coordinator = user.(context.get_single_member::<Coordinator>());
+        let coordinator: Gateway = user.(context.get_single_member::<Gateway>());
         user.((self.get_grant().token, self.write_count)) -> coordinator.write: (u64, u64);
         call commit_write(write.0, write.1) at coordinator;
         // The timeout keeps the checker from abandoning this receive, which would overlap two writes.
         coordinator.(()) -> user._: () timeout (Duration::from_secs(60)) else {}
     }
 
-    procedure commit_write(token: u64, request_id: u64) at coordinator: Coordinator {
-        let outcome: Outcome =
-            call two_phase_commit::commit_across_shards(plan_write(token, request_id, context)) at coordinator;
+    procedure commit_write(token: u64, request_id: u64) at coordinator: Gateway {
+        let plan: Plan = coordinator.(plan_write(token, request_id, context));
+        let outcome: Outcome = call first_attempt::run_transaction(plan) at coordinator;
         coordinator.{
             match outcome {
                 Outcome::Committed { position, .. } => context.emit(&FencedWrite { token, position }),

@@ -89,10 +89,29 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_race_with_readers("four-handoffs", 4, 2).set_suite(Suite::Extended),
     ];
     scenarios.extend(renewals::list_scenarios());
+    scenarios.extend(list_direct_scenarios());
     scenarios.extend((2..=10).map(|user_count| {
         create_race(&format!("race-{user_count}"), user_count, 1).set_suite(Suite::Nightly)
     }));
     scenarios
+}
+
+/// Fenced writes whose shards vote in their reports, as in a gateway's first attempt.
+fn list_direct_scenarios() -> impl Iterator<Item = Scenario> {
+    let direct_scenarios = [2, 3, 10]
+        .map(|user_count| create_race(&format!("direct-race-{user_count}"), user_count, 1));
+    let counted_scenarios = [
+        add_handoffs(create_wide_writes("counted-wide-write", 1, 1)),
+        add_handoffs(create_wide_writes("counted-two-wide-writes", 2, 0)),
+        create_wide_writes("counted-sixty-in-flight", 3, 3),
+        create_race_with_readers("counted-race-with-readers", 2, 3),
+    ]
+    .map(|scenario| scenario.set_parameter("counts_votes", true));
+    (direct_scenarios.into_iter().chain(counted_scenarios)).map(|scenario| {
+        scenario
+            .set_parameter("is_direct", true)
+            .set_suite(Suite::Nightly)
+    })
 }
 
 /// Two handoffs race with an expiry and a fenced write, while a shard and a holder restart.

@@ -2,8 +2,8 @@
 
 use super::driver::get;
 use super::{
-    Bounds, INTACT, create_contended_scenario, create_put, create_restart_scenario,
-    create_scenario, create_transaction,
+    Bounds, GATE, INTACT, create_client_scenario, create_contended_scenario, create_put,
+    create_restart_scenario, create_scenario, create_transaction,
 };
 use crate::{Outcome, Participant};
 use pavane::checker::prelude::*;
@@ -17,9 +17,7 @@ pub fn list_scenarios() -> impl Iterator<Item = Scenario> {
     let bounds = Bounds {
         transactions: 1,
         timeouts: 1,
-        expiries: 0,
-        role_restarts: 1,
-        shard_restarts: 1,
+        ..GATE
     };
     let scenarios = [
         create_scenario("direct-conflict", 2, 1, 1)
@@ -77,6 +75,37 @@ pub fn list_scenarios() -> impl Iterator<Item = Scenario> {
             },
         )
         .set_suite(Suite::Nightly),
+        create_contended_scenario("direct-contention-1", 1, GATE).set_suite(Suite::Nightly),
     ];
-    (scenarios.into_iter()).map(|scenario| scenario.set_parameter("is_direct", true))
+    (scenarios.into_iter())
+        .chain(list_counted_scenarios())
+        .map(|scenario| scenario.set_parameter("is_direct", true))
+}
+
+/// The budgets of the nightly gate, which finish only if the checker counts the votes.
+fn list_counted_scenarios() -> impl Iterator<Item = Scenario> {
+    let retry_bounds = Bounds {
+        transactions: 2,
+        timeouts: 1,
+        ..GATE
+    };
+    (2..=12)
+        .map(|shard_count| {
+            create_contended_scenario(
+                &format!("counted-contention-{shard_count}"),
+                shard_count,
+                GATE,
+            )
+        })
+        .chain([create_client_scenario(
+            "counted-retries-12",
+            12,
+            2,
+            retry_bounds,
+        )])
+        .map(|scenario| {
+            scenario
+                .set_parameter("counts_votes", true)
+                .set_suite(Suite::Nightly)
+        })
 }

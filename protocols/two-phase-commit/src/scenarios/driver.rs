@@ -1,8 +1,7 @@
 //! A coordinator whose transactions write one key on every shard, so that shards stay symmetric.
 
-use crate::{
-    Action, Attempt, Batch, BatchReply, Commit, Condition, DirectPart, Item, Outcome, Plan, Write,
-};
+use super::first_attempt;
+use crate::{Action, Attempt, Commit, Condition, Item, Outcome, Plan, Write};
 use pavane::prelude::*;
 use std::collections::BTreeSet;
 
@@ -48,18 +47,17 @@ impl Update {
 choreography! {
     protocol TwoPhaseCommitDriver;
     use protocol crate::TwoPhaseCommit;
+    use protocol first_attempt::FirstAttempts;
     use role crate::Participant;
     use role sequencer::Sequencer;
 
     role Driver[] {
-        include coordinator: crate::Coordinator,
+        include initiator: first_attempt::Initiator,
         durable home: Cell<Option<Member>>,
         /// The transactions that `contend` has started.
         durable transaction_count: Cell<u64>,
         /// The position and number of each of them that was acknowledged.
         acknowledged: BTreeSet<(u64, u64)>,
-        /// Whether the first attempt of each transaction is a direct one.
-        parameter is_direct: bool = false,
     }
 
     node driver { Driver }
@@ -69,8 +67,7 @@ choreography! {
     /// Commits on every shard.
     on request transact(update: Update) -> Outcome at driver: Driver {
         let plan: Plan = driver.(self.plan_update(update, context));
-        if driver.(self.is_direct) { spawn send_parts(plan.clone()) at driver; }
-        let outcome: Outcome = call crate::commit_across_shards(plan) at driver;
+        let outcome: Outcome = call first_attempt::run_transaction(plan) at driver;
         if driver.(outcome == Outcome::Unknown) {
             refuse driver.(Refusal::new(RefusalKind::Unknown, "the retries ran out"));
         }
@@ -83,23 +80,10 @@ choreography! {
         driver.{ *self.transaction_count += 1; }
         let number: u64 = driver.(*self.transaction_count);
         let plan: Plan = driver.(self.plan_update(Update::new(number, number == 2), context));
-        if driver.(self.is_direct) { spawn send_parts(plan.clone()) at driver; }
-        let outcome: Outcome = call crate::commit_across_shards(plan) at driver;
+        let outcome: Outcome = call first_attempt::run_transaction(plan) at driver;
         if let Outcome::Committed { position, .. } = driver.(outcome) {
             driver.{ self.acknowledged.insert((position, number)); }
         }
-    }
-
-    /// Sends each part of a direct attempt in a batch of its own.
-    procedure send_parts(plan: Plan) at driver: Driver {
-        let shards: [Participant] = driver.(plan.list_shards());
-        driver.(|shard| Batch { parts: vec![plan.create_direct_part(shard)], ..Batch::default() }) -> shards.batch: Batch;
-        let mut waiting_parts: Vec<DirectPart> = shards.(Vec::new());
-        let receiver: Driver = shards.(driver);
-        shards.((batch.clone(), self.run_batch(batch, &mut waiting_parts, context)))
-            -> receiver.mut answer: (Batch, BatchReply);
-        receiver.{ self.coordinator.add_part_replies(&mut answer.0, &mut answer.1, context); }
-        if shards.(!waiting_parts.is_empty()) { spawn crate::continue_parts(waiting_parts) at shards; }
     }
 
     /// Commits on the only shard, without a prepare.
@@ -131,10 +115,6 @@ impl Driver {
         let home = *self
             .home
             .get_or_insert_with(|| context.choose_member(&shards));
-        let mut plan = Plan::from_parts(&shards.map_members(|_| update.to_commit()), home);
-        if self.is_direct {
-            self.coordinator.begin_direct_attempt(&mut plan, context);
-        }
-        plan
+        Plan::from_parts(&shards.map_members(|_| update.to_commit()), home)
     }
 }

@@ -2,6 +2,7 @@
 
 mod direct;
 mod driver;
+pub mod first_attempt;
 mod model;
 
 pub use driver::{describe_system, nodes};
@@ -12,6 +13,14 @@ use driver::{Driver, Update, get, put, transact};
 use pavane::checker::prelude::*;
 
 const INTACT: &[Disk] = &[Disk::Intact];
+/// The budgets that a release must pass.
+const GATE: Bounds = Bounds {
+    transactions: 4,
+    timeouts: 2,
+    expiries: 0,
+    role_restarts: 1,
+    shard_restarts: 1,
+};
 
 /// Returns the scenarios of this protocol.
 pub fn list_scenarios() -> Vec<Scenario> {
@@ -172,18 +181,11 @@ fn list_hot_key_scenarios() -> Vec<Scenario> {
 }
 
 fn list_larger_scenarios() -> Vec<Scenario> {
-    let gate = Bounds {
-        transactions: 4,
-        timeouts: 2,
-        expiries: 0,
-        role_restarts: 1,
-        shard_restarts: 1,
-    };
     let with_expiry = Bounds {
         transactions: 3,
         timeouts: 1,
         expiries: 1,
-        ..gate
+        ..GATE
     };
     let mut scenarios = vec![
         create_contended_scenario(
@@ -199,7 +201,7 @@ fn list_larger_scenarios() -> Vec<Scenario> {
             12,
             Bounds {
                 transactions: 3,
-                ..gate
+                ..GATE
             },
         ),
         create_client_scenario(
@@ -209,7 +211,7 @@ fn list_larger_scenarios() -> Vec<Scenario> {
             Bounds {
                 transactions: 2,
                 timeouts: 1,
-                ..gate
+                ..GATE
             },
         )
         .set_suite(Suite::Nightly),
@@ -223,7 +225,7 @@ fn list_larger_scenarios() -> Vec<Scenario> {
             12,
             Bounds {
                 expiries: 1,
-                ..gate
+                ..GATE
             },
         )
         .set_suite(Suite::Extended),
@@ -232,7 +234,7 @@ fn list_larger_scenarios() -> Vec<Scenario> {
             12,
             Bounds {
                 transactions: 5,
-                ..gate
+                ..GATE
             },
         )
         .set_suite(Suite::Extended),
@@ -241,14 +243,14 @@ fn list_larger_scenarios() -> Vec<Scenario> {
             12,
             Bounds {
                 role_restarts: 2,
-                ..gate
+                ..GATE
             },
         )
         .set_suite(Suite::Nightly),
-        create_contended_scenario("sixty-four-shards", 64, gate).set_suite(Suite::Nightly),
+        create_contended_scenario("sixty-four-shards", 64, GATE).set_suite(Suite::Nightly),
     ];
     scenarios.extend((1..=12).map(|shard_count| {
-        create_contended_scenario(&format!("contention-{shard_count}"), shard_count, gate)
+        create_contended_scenario(&format!("contention-{shard_count}"), shard_count, GATE)
             .set_suite(Suite::Nightly)
     }));
     scenarios

@@ -187,13 +187,13 @@ choreography! {
         let mut requests: Requests = gateway.(self.batches.take_batch(shard_index));
         let shard: Shard = gateway.(context.get_member_at::<Shard>(shard_index));
         gateway.(requests.batch) -> shard.batch: Batch;
-        let was_idle: bool = shard.(!self.grantor.participant.source.is_slice_expected());
+        let was_busy: bool = shard.(self.grantor.participant.is_busy());
         let mut waiting_parts: Vec<DirectPart> = shard.(Vec::new());
         let reply: BatchReply = shard.(self.grantor.participant.run_batch(batch, &mut waiting_parts, context));
         if shard.(!waiting_parts.is_empty()) { spawn two_phase_commit::continue_parts(waiting_parts) at shard; }
-        // A busy shard sends one report for all batches of its turn. A separate step on an idle one would only
-        // multiply the checker's states (journal/direct-votes.md).
-        if shard.(was_idle && self.grantor.participant.source.can_report()) { call sequencer::send_report() at shard; }
+        // A busy shard sends one report for all batches of its turn. A separate step on any other would only
+        // multiply the checker's states (journal/checking-direct-votes.md).
+        if shard.(!was_busy && self.grantor.participant.source.can_report()) { call sequencer::send_report() at shard; }
         shard.(reply) -> gateway.mut reply: BatchReply
             timeout (self.coordinator.reply_timeout) else {
                 gateway.{ self.answer_requests((shard_index, shard), &mut requests, &mut BatchReply::default(), context); }

@@ -82,6 +82,16 @@ pub struct BatchReply {
 }
 
 impl Participant {
+    /// Whether at least `busy_commit_count` entries and prepared parts wait for a cut.
+    pub fn is_busy(&self) -> bool {
+        let entry_count = self
+            .counters
+            .progress
+            .count
+            .saturating_sub(self.source.get_covered_count());
+        entry_count + self.store.get_parts().len() as u64 >= self.busy_commit_count
+    }
+
     /// Runs the reads first, so that they need not wait for the positions of the batch's commits.
     /// The caller passes `waiting_parts` to `continue_parts`.
     pub fn run_batch(

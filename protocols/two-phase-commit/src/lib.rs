@@ -101,6 +101,8 @@ choreography! {
         /// The time after which the abort of an undecided transaction is requested. A slow disk
         /// extends it up to fourfold.
         parameter prepare_timeout: Duration = Duration::from_millis(500),
+        /// While this many commits wait for a cut, the batches of one turn share a report.
+        parameter busy_commit_count: u64 = 3,
         /// The longest wait for one lock or one cut.
         parameter wait_timeout: Duration = Duration::from_millis(800),
         /// The least time for which replaced entries are kept, up to 32 MiB of them.

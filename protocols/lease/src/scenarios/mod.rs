@@ -98,8 +98,10 @@ pub fn list_scenarios() -> Vec<Scenario> {
 
 /// Fenced writes whose shards vote in their reports, as in a gateway's first attempt.
 fn list_direct_scenarios() -> impl Iterator<Item = Scenario> {
-    let direct_scenarios = [2, 3, 10]
-        .map(|user_count| create_race(&format!("direct-race-{user_count}"), user_count, 1));
+    let direct_scenarios = [2, 3, 10].map(|user_count| {
+        create_race(&format!("direct-race-{user_count}"), user_count, 1)
+            .set_engine(Engine::Decoupled)
+    });
     let counted_scenarios = [
         add_handoffs(create_wide_writes("counted-wide-write", 1, 1)),
         add_handoffs(create_wide_writes("counted-two-wide-writes", 2, 0)),

@@ -15,6 +15,12 @@ pub fn list_scenarios() -> Vec<Scenario> {
         add_requests(create_whole_store("whole-store", 5, 1)),
         add_dependent_read(create_whole_store("transaction-with-failover", 3, 1)),
         add_requests(create_whole_store("three-replicas", 3, 1)).set_suite(Suite::Nightly),
+        add_requests(create_whole_store("busy-shards", 3, 1))
+            .set_parameter("busy_commit_count", 1)
+            .set_suite(Suite::Nightly),
+        add_requests(create_whole_store("always-busy-shards", 3, 1))
+            .set_parameter("busy_commit_count", 0)
+            .set_suite(Suite::Nightly),
         add_dependent_read(create_whole_store("three-failovers", 3, 3)).set_suite(Suite::Nightly),
         add_requests(create_whole_store("two-failovers", 3, 2)).set_suite(Suite::Nightly),
         add_requests(create_whole_store("two-transactions", 3, 0))

@@ -75,7 +75,15 @@ pub fn list_scenarios() -> impl Iterator<Item = Scenario> {
             },
         )
         .set_suite(Suite::Nightly),
-        create_contended_scenario("direct-contention-1", 1, GATE).set_suite(Suite::Nightly),
+        create_contended_scenario(
+            "direct-contention-1",
+            1,
+            Bounds {
+                transactions: 3,
+                ..GATE
+            },
+        )
+        .set_suite(Suite::Nightly),
     ];
     (scenarios.into_iter())
         .chain(list_counted_scenarios())

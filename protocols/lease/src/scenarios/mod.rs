@@ -98,11 +98,13 @@ pub fn list_scenarios() -> Vec<Scenario> {
 
 /// Fenced writes whose shards vote in their reports, as in a gateway's first attempt.
 fn list_direct_scenarios() -> impl Iterator<Item = Scenario> {
-    let direct_scenarios = [2, 3, 10].map(|user_count| {
-        create_race(&format!("direct-race-{user_count}"), user_count, 1)
-            .set_engine(Engine::Decoupled)
-    });
+    let direct_scenarios = [
+        create_race("direct-race-2", 2, 1),
+        create_race("direct-race-10", 10, 1),
+        create_race("direct-fourteen-nodes", 10, 0),
+    ];
     let counted_scenarios = [
+        create_race("counted-race-10", 10, 1),
         add_handoffs(create_wide_writes("counted-wide-write", 1, 1)),
         add_handoffs(create_wide_writes("counted-two-wide-writes", 2, 0)),
         create_wide_writes("counted-sixty-in-flight", 3, 3),

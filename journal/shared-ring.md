@@ -70,3 +70,12 @@ The host withheld cores in both runs with the ring. A short run without it betwe
 cause, but so may the host's work for 750 MB/s instead of 460. A gain at full size is therefore not shown, and the ring adds
 a directory whose deletion after a power loss loses acknowledged commits. It is still the best lead for the p99 on one
 machine ([pacing.md](pacing.md)): repeat these runs on a calm host, with a smaller ring.
+
+## Repeated, and rejected again
+
+On calm hosts, with 10 to 17 ms batches, the ring's calm seconds had a p99 of 44 to 54 ms, against 43 to 58 without it on another host. At 10 ms it took four more cores,
+and a sync through it took 4.2 to 4.7 ms, against 2.2 to 3.7 for a log's own at 21 ms. Each of its four runs longer than 20 s stalled, as did most without it
+([lead-time.md](lead-time.md)).
+
+A review by reading found three faults to fix before any use. A log whose ring is missing after a power loss can count as current. A deleted ring keeps acknowledging
+for 500 ms. A neighbour releases the records of a renamed directory without a sync.

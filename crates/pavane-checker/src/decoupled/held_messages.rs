@@ -5,11 +5,16 @@
 
 use super::configuration::{Cause, Item};
 use super::model::{Label, Model};
-use super::state::Draft;
+use super::settings::Fallback;
+use super::state::{Draft, State};
 use super::successors::{Engine, Expansion, Repliers};
 use super::transforms::Transform;
 use crate::semantics::Step;
 use crate::transitions::MessageId;
+
+/// Only their own global steps sort named members, so the search cannot merge the orders in which their
+/// held messages are delivered. With more such members, sending the messages takes fewer states.
+const MAX_NAMED_HOLDER_COUNT: usize = 5;
 
 impl Model<'_> {
     /// Whether the [`Item::Reply`] `message` belongs to no gather.
@@ -68,7 +73,7 @@ impl Engine<'_> {
         message: MessageId,
     ) {
         let (sets, members) = (&self.sets, &source.state.members);
-        let item = Item::Reply(message);
+        let (item, successor_count) = (Item::Reply(message), expansion.successors.len());
         for (holder, &set) in members.iter().enumerate() {
             if !sets.get_set(set).has_item(item) || members.get(holder + 1) == Some(&set) {
                 continue;
@@ -86,5 +91,23 @@ impl Engine<'_> {
                 &repliers,
             );
         }
+        if expansion.successors.len() > successor_count
+            && self.count_named_holders(&source.state) > MAX_NAMED_HOLDER_COUNT
+        {
+            sets.model.request_fallback(Fallback::NamedHolders);
+        }
+    }
+
+    /// Counts the named members of symmetric families that can hold a message.
+    fn count_named_holders(&self, state: &State) -> usize {
+        let model = &self.sets.model;
+        let families = model.members.list_families().iter();
+        let named_sets = (families.zip(self.symmetry.list_anonymous_ranges(&state.center)))
+            .flat_map(|(family, anonymous)| &state.members[family.start..anonymous.start]);
+        let holders = named_sets.filter(|&&set| {
+            let mut sessions = self.sets.get_summary(set).sessions.iter();
+            sessions.any(|&session| model.is_held_message(session))
+        });
+        holders.count()
     }
 }

@@ -36,6 +36,10 @@ impl Settings {
                 self.held_messages = false;
                 "a member sends one message twice without a global step".into()
             }
+            Fallback::NamedHolders => {
+                self.held_messages = false;
+                "a receiver distinguishes the senders of held messages".into()
+            }
             Fallback::ConcreteIds => {
                 self.symmetry = false;
                 "the id of a replica occurs outside its group".into()
@@ -60,6 +64,8 @@ pub enum Fallback {
     SentReplies,
     /// A configuration would hold two copies of a message that is no gather reply.
     SentMessages,
+    /// So many named members hold messages that the orders of the deliveries would multiply the states.
+    NamedHolders,
     /// The id of a replica left its merged group, so the group cannot permute its nodes.
     ConcreteIds,
     /// A message to this receive could have an effect a second time.

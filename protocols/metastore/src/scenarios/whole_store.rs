@@ -11,6 +11,11 @@ const SEQUENCER_SIZE: usize = 3;
 
 pub fn list_scenarios() -> Vec<Scenario> {
     let second_transaction = create_commit(3, &[], &[1, 0]);
+    let create_transaction_pair = |name, election_count| {
+        create_whole_store(name, 3, election_count)
+            .add_request("gateway", create_transaction())
+            .add_request("gateway", second_transaction.clone())
+    };
     vec![
         add_requests(create_whole_store("whole-store", 5, 1)),
         add_dependent_read(create_whole_store("transaction-with-failover", 3, 1)),
@@ -23,9 +28,16 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .set_suite(Suite::Nightly),
         add_dependent_read(create_whole_store("three-failovers", 3, 3)).set_suite(Suite::Nightly),
         add_requests(create_whole_store("two-failovers", 3, 2)).set_suite(Suite::Nightly),
+        create_transaction_pair("transactions-and-write", 0)
+            .add_request("gateway", create_commit(2, &[], &[0]))
+            .set_suite(Suite::Nightly),
+        create_transaction_pair("transactions-and-read", 0)
+            .add_request("gateway", create_read(&[1]))
+            .set_suite(Suite::Nightly),
+        create_transaction_pair("transactions-and-failover", 1).set_suite(Suite::Nightly),
         add_requests(create_whole_store("two-transactions", 3, 0))
             .add_request("gateway", second_transaction)
-            .set_suite(Suite::Nightly),
+            .set_suite(Suite::Extended),
         create_archived_store("replicated-archive", 0).set_suite(Suite::Nightly),
         create_archived_store("replicated-archive-with-failover", 1).set_suite(Suite::Nightly),
         create_random_scenario().set_suite(Suite::Extended),

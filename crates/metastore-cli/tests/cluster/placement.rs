@@ -11,7 +11,9 @@ use metastore_cli::{Gateways, StoreClient};
 use pavane::runtime::tls::{Identity, load_client_config};
 use serde_json::{Value, json};
 
-use crate::support::{Cluster, TIMEOUT, call_gateway, expect_success, wait_until};
+use crate::support::{
+    Cluster, EXECUTABLE_DIRECTORY, TIMEOUT, call_gateway, expect_success, wait_until,
+};
 
 const GROUPS: &str = "group = [{ kind = 'shard', count = 2, replicas = 3 }, { kind = 'sequencer', replicas = 3 }, \
                       { kind = 'gateway', count = 1 }]\n";
@@ -96,13 +98,8 @@ impl Machines {
     fn run_init(&self, topology: &str) -> Output {
         let path = self.get_path("topology.toml");
         fs::write(&path, topology).unwrap();
-        let profile = if cfg!(debug_assertions) {
-            "dev"
-        } else {
-            "release"
-        };
-        let mut command =
-            self.create_command(OPERATOR, &format!("init -p metastore --profile {profile}"));
+        let mut command = self.create_command(OPERATOR, "init --executables");
+        command.arg(&*EXECUTABLE_DIRECTORY);
         command.arg("--topology").arg(path).output().unwrap()
     }
 

@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Output};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use metastore::compute_shard_index;
@@ -18,6 +19,15 @@ use crate::executables::{METASTORE_PATH, PAVANE_PATH, PROFILE};
 pub const SHARD_COUNT: usize = 4;
 /// Generous, since it only bounds a failing test.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The nodes are built once, since even a build without changes locks out the other tests for seconds.
+pub static EXECUTABLE_DIRECTORY: LazyLock<String> = LazyLock::new(|| {
+    let directory = format!("{}/metastore-nodes-{PROFILE}", env!("CARGO_TARGET_TMPDIR"));
+    let mut command = Command::new(&*PAVANE_PATH);
+    command.args(["build", "-p", "metastore", "--profile", PROFILE]);
+    expect_success(command.args(["--output-dir", &directory]).output().unwrap());
+    directory
+});
 
 pub fn get_protocol_path(relative_path: &str) -> String {
     format!(
@@ -109,12 +119,10 @@ impl Cluster {
         std::fs::write(&topology_file, topology.to_string()).unwrap();
         self.run_pavane(&[
             "up",
-            "-p",
-            "metastore",
             "--topology",
             topology_file.path().to_str().unwrap(),
-            "--profile",
-            PROFILE,
+            "--executables",
+            &EXECUTABLE_DIRECTORY,
         ]);
     }
 

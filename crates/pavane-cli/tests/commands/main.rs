@@ -50,7 +50,7 @@ fn run_command(command: &mut Command, expected_exit_code: i32) -> Output {
 }
 
 /// Returns the target directory of the current test. Cargo runs one build at a time in a directory,
-/// and builds the dependencies again in each, so there is one for each 8 cores.
+/// and builds the dependencies again in each, so there is one for each 16 cores.
 fn get_target_directory() -> PathBuf {
     let thread = std::thread::current();
     // The groups have similar build times. The threads that a test of `check` spawns have no name.
@@ -60,7 +60,7 @@ fn get_target_directory() -> PathBuf {
         Some(("tutorial" | "verdicts", _)) => 2,
         Some(_) => 3,
     };
-    let directory_count = (std::thread::available_parallelism().unwrap().get() / 8).max(1);
+    let directory_count = (std::thread::available_parallelism().unwrap().get() / 16).max(1);
     let name = format!("commands-{}", group_index % directory_count);
     Path::new(env!("CARGO_TARGET_TMPDIR")).join(name)
 }

@@ -93,6 +93,8 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .add_setup(Setup::request("gateway", create_assignment(Some(0))))
             .add_setup(Setup::request("gateway", long_name))
             .add_monitor("an invalid assignment is refused", check_validation)
+            // The last two requests of the setup must be refused. `version > 0` requires the valid one.
+            .allow_unexercised("assign_leases")
             .add_request("gateway", release_assigned_leases::Request {})
             .expect_node("the lease is released", |node| {
                 node.get_role::<Shard>().is_some_and(|Shard { grantor }| {

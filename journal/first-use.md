@@ -38,8 +38,8 @@ running the same steps side by side would have gained little.
 | Work | Arrangement |
 |---|---|
 | clippy and rustdoc; `cargo package` | A target directory each. They share no artifacts with the tests anyway |
-| Tests | `cargo test`, as the README gives it. It runs one executable at a time, so the store's tests run one cluster for each 8 cores |
-| Mutations, each a release build of a protocol | One lane for each protocol and one for the examples, each in a copy of the release directory. A copy keeps the modification times, so a lane rebuilds no dependency |
+| Tests | `cargo test`, as the README gives it, and further lanes that share its executables through a runner. There is one lane, and one cluster of the store's tests, for each 8 cores |
+| Mutations, each a release build of a protocol | One or two lanes for each protocol and one for the examples, each in a copy of the release directory. A copy keeps the modification times, so a lane rebuilds no dependency |
 | Searches and lints | Under `nice`, so that the fault tests keep their processor time |
 
 With many clusters on one machine, a test once failed because its node's port was taken between the choice and the
@@ -56,6 +56,20 @@ do: `pavane check` shares that build, and a node might link an unoptimized insta
 The mutations were first divided with `--partition`, so every lane linked every package's checker and compiled its first
 mutant in full. On a loaded machine no lane had reached its first mutation after 110 s, most of it spent waiting for
 cargo's lock on the package cache.
+
+With the tests of 0.4.0, a run on 32 shared cores (load average 60 to 125) exceeded 900 s, although it used only 15 cores
+on average. `/proc/locks` and the logs showed what it waited for. The times are from that run, and the changes were
+not timed separately.
+
+| Delay | Change |
+|---|---|
+| Cargo runs one test executable at a time; the store's cluster tests took 338 s | Several `cargo test` commands, of which the first to reach an executable runs it (`.ci/run-test-once`). cargo-nextest would replace the README's command |
+| The cluster tests, the Python client's test and the quick suites shared the lock of one harness, across profiles | The protocols stage and the Python client have a target directory each |
+| Each cluster ran `cargo tree` and `cargo build` twice under that lock | The nodes are built once, and installed with `--executables` |
+| The mutation lanes waited 79 s for 15 checkers | They start after the first checker |
+
+The tests of the `pavane` command also wait for cargo's lock. On a loaded machine they took 339 s and 876 s of processor time
+with one target directory, and 292 s and 1,568 s with four. They use one for each 16 cores.
 
 Conformance must exit with 0. Accepting 3, for undecided instances, also accepted a checker that a signal had ended, and
 no quick scenario has an undecided instance.

@@ -98,8 +98,8 @@ impl Machines {
     fn run_init(&self, topology: &str) -> Output {
         let path = self.get_path("topology.toml");
         fs::write(&path, topology).unwrap();
-        let mut command = self.create_command(OPERATOR, "init --executables");
-        command.arg(&*EXECUTABLE_DIRECTORY);
+        let mut command = self.create_command(OPERATOR, "init");
+        command.arg("--executables").arg(&*EXECUTABLE_DIRECTORY);
         command.arg("--topology").arg(path).output().unwrap()
     }
 

@@ -22,6 +22,7 @@ import threading
 import time
 import uuid
 from collections.abc import Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from enum import Enum
 from http.client import HTTPConnection
@@ -32,6 +33,7 @@ from urllib.parse import quote
 RETRIABLE_STATUS_CODES = frozenset({429, 500, 503, 504})
 # A request body of this length fits an idle socket's buffer, so sending it never blocks.
 MAX_DIRECT_BODY_BYTES = 8192
+MAX_FORK_DELAY_SECONDS = 30.0
 
 # The policy and its constants are those of the Rust client, in crates/metastore-cli/src/balancer.
 REQUESTS_PER_PROBE = 64
@@ -378,11 +380,45 @@ def _wait_for_response(connection: HTTPConnection, timeout_seconds: float) -> bo
     return any(event == select.POLLIN for _, event in poller.poll(max(timeout_seconds, 0) * 1000))
 
 
+class _ForkGuard:
+    """Delays `os.fork` until no TLS attempt runs: the child could inherit a held OpenSSL lock."""
+
+    def __init__(self) -> None:
+        self._reset_state()
+        if hasattr(os, "register_at_fork"):
+            os.register_at_fork(
+                before=self._wait_for_attempts,
+                after_in_parent=lambda: self._entry_lock.release(),
+                after_in_child=self._reset_state,
+            )
+
+    def __enter__(self) -> None:
+        with self._entry_lock, self._condition:
+            self._attempt_count += 1
+
+    def __exit__(self, *_: object) -> None:
+        with self._condition:
+            self._attempt_count -= 1
+            self._condition.notify_all()
+
+    def _reset_state(self) -> None:
+        self._entry_lock, self._condition = threading.RLock(), threading.Condition()
+        self._attempt_count = 0
+
+    def _wait_for_attempts(self) -> None:
+        self._entry_lock.acquire()
+        with self._condition:
+            self._condition.wait_for(lambda: self._attempt_count <= 0, MAX_FORK_DELAY_SECONDS)
+
+
+_FORK_GUARD = _ForkGuard()
+
+
 class MetastoreClient:
     """Prefers a gateway on this machine, avoids slow and failed ones, and retries and hedges.
 
     Threads and forked processes may share a client. Each concurrent call has its own
-    connection and client id.
+    connection and client id. With TLS, a fork waits until the running attempts have ended.
     """
 
     def __init__(
@@ -485,16 +521,19 @@ class MetastoreClient:
             call, targets = balancer.start_call(_classify_request(name, request), time.monotonic())
 
         def run_attempt(gateway: _Gateway, connection: HTTPConnection | None = None) -> None:
-            response = self._post_verified_request(process, gateway, name, body, connection)
+            with self._get_fork_guard():
+                response = self._post_verified_request(process, gateway, name, body, connection)
             with process.lock:
                 balancer.record_status(call, gateway, response.status, time.monotonic())
             results.put((gateway, response))
 
         # A thread costs more than a request, so only an attempt that may be hedged gets one.
         is_direct = len(targets) == 1 and call.duplication is _Duplication.CHEAP
-        if (is_direct and not self._has_found_loss) and (
-            connection := _send_without_blocking(targets[0], name, body)
-        ):
+        connection = None
+        if is_direct and not self._has_found_loss:
+            with self._get_fork_guard():
+                connection = _send_without_blocking(targets[0], name, body)
+        if connection:
             attempt = (targets.pop(), connection)
             timeout_seconds = min(balancer.get_hedge_delay(), self._timeout_seconds)
             if _wait_for_response(connection, timeout_seconds):
@@ -537,6 +576,9 @@ class MetastoreClient:
             self._close_process(process_id)
         process = self._processes.get(os.getpid())
         return process or self._processes.setdefault(os.getpid(), _Process(self._addresses))
+
+    def _get_fork_guard(self) -> AbstractContextManager[None]:
+        return _FORK_GUARD if self._tls_context else nullcontext()
 
     def _create_connection(self, address: str) -> HTTPConnection:
         timeout = self._attempt_timeout_seconds

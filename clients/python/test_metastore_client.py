@@ -2,6 +2,8 @@
 
 import multiprocessing
 import shutil
+import socket
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -27,6 +29,25 @@ from metastore_client import (
 PROTOCOL_DIRECTORY = Path(__file__).resolve().parents[2] / "protocols" / "metastore"
 # Generous, since it only bounds a failing test.
 TIMEOUT_SECONDS = 120
+
+
+class ForkTest(unittest.TestCase):
+    def test_fork_waits_for_a_tls_handshake_in_the_background(self) -> None:
+        listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        client = MetastoreClient(
+            [f"127.0.0.1:{listener.getsockname()[1]}"],
+            ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT),
+            timeout_seconds=0.0,
+            attempt_timeout_seconds=1.0,
+        )
+        self.assertRaises(TimeoutError, client.read_keys, ["key"])
+        connection = self.enterContext(listener.accept()[0])
+        worker = multiprocessing.get_context("fork").Process()
+        worker.start()
+        worker.join()
+        # While the attempt runs, the second call raises BlockingIOError.
+        self.assertNotEqual(connection.recv(65536), b"")
+        self.assertEqual(connection.recv(65536, socket.MSG_DONTWAIT), b"")
 
 
 class ClientTest(unittest.TestCase):

@@ -44,6 +44,36 @@ fn emptied_majority_does_not_elect_a_stale_replica() {
 }
 
 #[test]
+fn stale_replica_proves_the_bootstrap_to_machines_with_the_initial_manifest() {
+    let machines = Machines::start("");
+    machines.stop_machines(&["m3"]);
+    machines.commit_keys(10);
+    machines.stop_machines(&NAMES);
+    let path = machines.get_path("operator/cluster.json");
+    let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    manifest["bootstrapped_groups"] = Value::Array(Vec::new());
+    fs::write(path, manifest.to_string()).unwrap();
+    machines.delete_directory("m1");
+    machines.delete_directory("m2");
+    machines.expect_lost_data(NAMES);
+    machines.accept_loss(0);
+}
+
+#[test]
+fn copies_of_running_nodes_that_overwrite_the_originals_refuse() {
+    let machines = Machines::start("");
+    for name in NAMES {
+        machines.copy_directory(name, &format!("old-{name}"));
+    }
+    machines.commit_keys(10);
+    machines.stop_machines(&NAMES);
+    for name in NAMES {
+        machines.copy_directory(&format!("old-{name}"), name);
+    }
+    machines.expect_lost_data(NAMES);
+}
+
+#[test]
 fn data_directories_that_are_copied_back_with_their_markers_refuse() {
     let machines = Machines::start("");
     machines.stop_machines(&NAMES);

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -17,6 +17,7 @@ use super::markers::{create_marker_directory, load_marker, save_marker};
 use super::{ClusterDirectory, ClusterId, ConfigError, NodeEntry};
 
 const RECORD_VERSION: u32 = 1;
+const LINK_EXTENSION: &str = "link";
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Lineage {
@@ -53,11 +54,17 @@ struct ProgressRecord {
 
 /// Returns a value that differs in a copy of the file, and survives `mv`, `chmod` and `chown`.
 fn read_file_id(path: &Path) -> u64 {
-    fs::metadata(path).map_or(0, |metadata| {
+    fs::symlink_metadata(path).map_or(0, |metadata| {
         let creation_time = metadata.created().unwrap_or(SystemTime::UNIX_EPOCH);
         let age = creation_time.duration_since(SystemTime::UNIX_EPOCH);
         Recovery::derive_id(&(metadata.ino(), age.unwrap_or_default().as_nanos()))
     })
+}
+
+/// Identifies the record at `path` and the symbolic link to it. `cp` overwrites a regular file in
+/// place, which keeps its id, but it replaces a link.
+fn read_record_id(path: &Path) -> u64 {
+    read_file_id(path) ^ read_file_id(&path.with_extension(LINK_EXTENSION))
 }
 
 fn read_boot_id() -> Option<u64> {
@@ -137,7 +144,7 @@ impl Progress {
         let is_exact = record.is_final || Some(record.boot_id) == read_boot_id();
         let is_original = record.lineage_file_id == read_file_id(&self.lineage_path);
         // A record that was copied with the directory is as old as the directory.
-        let is_record_original = record.record_file_id == read_file_id(path);
+        let is_record_original = record.record_file_id == read_record_id(path);
         end_offset >= record.end_offset
             && (is_moved || is_record_original && (is_original || is_exact))
     }
@@ -194,12 +201,19 @@ impl Progress {
             .map_or(1, |last| last.saturating_add(1));
         let path = self.record_directory.join(start_number.to_string());
         let file = (File::options().write(true).create_new(true).mode(0o600)).open(&path)?;
-        record.record_file_id = read_file_id(&path);
+        // Without symbolic links, the file's id alone identifies the record.
+        _ = symlink(
+            start_number.to_string(),
+            path.with_extension(LINK_EXTENSION),
+        );
+        record.record_file_id = read_record_id(&path);
         file.write_all_at(&pavane_core::encode(&record), 0)?;
         file.sync_all()?;
         File::open(&self.record_directory)?.sync_all()?;
         for number in std::mem::replace(&mut self.start_numbers, vec![start_number]) {
-            fs::remove_file(self.record_directory.join(number.to_string()))?;
+            let old_path = self.record_directory.join(number.to_string());
+            _ = fs::remove_file(old_path.with_extension(LINK_EXTENSION));
+            fs::remove_file(old_path)?;
         }
         (self.record, self.file) = (Some((path, record)), Some(file));
         Ok(())

@@ -176,10 +176,13 @@ impl Replica {
         context: &mut Context,
     ) -> Option<()> {
         let ballot = self.accept_vote_request(request, context)?;
+        if ballot.last.index > 0 {
+            self.observe_bootstrap(context);
+        }
         // A candidate whose own term is higher ignores the present leader, so only an election
-        // can bring it back.
+        // can bring it back. Term 0 is kept for `observe_bootstrap`.
         let candidate_term = ballot.term - 1;
-        if candidate_term > *self.term {
+        if candidate_term > *self.term && !self.is_awaiting_bootstrap(context) {
             self.observe_term(candidate_term);
             if self.has_leader() {
                 self.suspect_leader(context);

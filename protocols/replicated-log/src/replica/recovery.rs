@@ -17,6 +17,24 @@ impl Replica {
         }
     }
 
+    /// Whether this original member has never voted, as far as its disk and its node can tell.
+    pub(super) fn is_awaiting_bootstrap(&self, context: &Context) -> bool {
+        *self.term == 0
+            && self.get_last().index == 0
+            && !*self.has_lost_log
+            && !self.accepts_loss
+            && self.generations.get_generation(context.get_member()) == 0
+    }
+
+    /// Handles evidence that the group has had a leader. The bootstrap needed this member's stored
+    /// vote, so a disk without a term is a lost one.
+    pub(super) fn observe_bootstrap(&mut self, context: &mut Context) {
+        if self.is_awaiting_bootstrap(context) {
+            self.has_lost_log.set(true);
+            self.report_status(context);
+        }
+    }
+
     /// Whether the log may lack entries that this member has acknowledged, here or before a move.
     pub(super) fn is_log_incomplete(&self, context: &Context) -> bool {
         *self.has_lost_log

@@ -41,6 +41,7 @@ impl Replica {
         if self.detect_divergence(&append, context) {
             return None;
         }
+        self.observe_bootstrap(context);
         self.observe_term(append.term);
         self.observe_leader(leader, append.is_stalled, context);
         if self.role_problem != append.problem {

@@ -14,9 +14,11 @@ pub struct Timers<K> {
 }
 
 impl<K: Ord + Clone> Timers<K> {
-    /// Arms `key` to expire after `duration`, replacing an earlier deadline.
+    /// Arms `key` to expire after `duration`, replacing an earlier deadline. It expires no earlier
+    /// than `duration` after any message that the node has received was sent.
     pub fn set(&mut self, key: K, duration: Duration, context: &Context) {
-        self.set_deadline(key, context.get_deadline(duration));
+        let min_deadline = context.environment.input_time.saturating_add(duration);
+        self.set_deadline(key, context.get_deadline(duration).max(min_deadline));
     }
 
     /// Disarms `key`.

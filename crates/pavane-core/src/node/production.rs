@@ -68,6 +68,12 @@ impl Node {
         self.environment.now = self.environment.now.max(now);
     }
 
+    /// States that all messages so far were sent by `time`, which exceeds the node's time if they were
+    /// read after [`Node::set_time`]. Keyed timers count from it; no timer expires because of it.
+    pub fn set_input_time(&mut self, time: Duration) {
+        self.environment.input_time = time;
+    }
+
     /// Gives the wall-clock time at which the node's time was zero, which `Context::align_interval`
     /// uses to keep the groups of a machine apart. A wrong value costs only latency.
     pub fn set_epoch(&mut self, epoch: Duration) {

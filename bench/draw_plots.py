@@ -80,7 +80,7 @@ def main() -> None:
     draw_plot(
         "timeline",
         Axis("Second of the load", [0, 10, 20, 30, 40, 50, 60]),
-        Axis("Commit p99, ms", [0, 50, 100, 150]),
+        Axis("Commit p99, ms, clipped at 500", [0, 50, 100, 200, 300, 400, 500]),
         group_points(read_rows("fleet-timeline"), "run {run}", "second", "p99_ms"),
     )
 

@@ -63,5 +63,6 @@ The three clean runs that 0.3.0 published (p99 66 to 72 ms) had a good host. The
 - Bytes. The fleet needs 440 MB/s and the values alone 296, so only a different scheme, such as erasure-coded entries, gives real slack.
 - In a stall the leaders take 500 turns a second instead of 230. A guess is that the log's reader falls behind the memory, and its reads of the archive
   then compete for the disk.
-- Server CPU rose from 79 to 83 µs between the two versions' first runs, all of it in the gateways. The writer thread, small pages and the
-  more frequent turns were not separated.
+- Server CPU rose from 79 to 83 µs between the two versions' first runs, all of it in the gateways. Most of that is the writer thread: in three alternating
+  runs of 10 s on 1 million keys, gateways took 6.3, 6.2 and 6.1 cores with it from a load of 50%, and 5.6, 5.5 and 5.7 with it for pages only. The p99 was 78, 94 and 67 ms
+  against 70, 64 and 84. It now starts at 85%, a value that was not timed; all published figures have 50%.

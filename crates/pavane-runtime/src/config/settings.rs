@@ -74,8 +74,9 @@ declare_settings! {
     /// Zero leaves every sync to the log's thread.
     max_inline_sync_bytes: usize = 256 << 10,
     /// The busy percentage of the event loop from which a second thread encrypts and writes its output
-    /// to clients. With 0 it always does, and above 100 never.
-    writer_thread_load_percent: u32 = 50,
+    /// to clients. With 0 it always does, and above 100 never. It costs a tenth more CPU, and below
+    /// saturation it gains no latency (journal/lead-time.md).
+    writer_thread_load_percent: u32 = 85,
     /// The accepted connections of one node, past which a new one displaces the least useful client.
     max_connections: usize = 16_384,
     /// The time without an answer from a group's leader after which the group is probed.

@@ -258,3 +258,23 @@ It is no leak. The retained log returns to about 405 MiB after each peak, with a
 apart while the global log retains more than the checkpoint does, and the checkpoint falls behind before eight faster passes advance it.
 Freed segments are kept for reuse, so the directory stays at the highest peak, and grows by a segment of 16 MiB whenever a peak is higher.
 One such segment for each replica in ten minutes would give the observed growth; that run was not repeated. The directory is about 50% larger than the log needs.
+
+## Before release 0.4.0
+
+A fourth model that wrote none of the store recorded 668,229 operations under 855 faults ([results](../docs/testing.md#results)), and made
+19 operator mistakes on three loopback machines. The mistakes that were fixed earlier lost nothing: an emptied majority beside a stale replica,
+a partial restore, deleted segments, directories that were copied back, and `down` without `pids/`. Three faults were new.
+
+| Fault | Result | Fix |
+|---|---|---|
+| Two machines rebuilt from the manifest that `init` wrote, beside a stale third | 30 of 60 commits lost | A replica in term 0 that learns of an entry or a leader has lost its disk, since the bootstrap needed its vote. It adopts no term from a pre-vote, or the other empty replica would hide that |
+| `cp -a` of running nodes, written back over their files after a kill | 30 of 60 commits lost | The progress record kept its inode. Its id now includes a symbolic link, which `cp` replaces. The change time would also have flagged `chmod` |
+| A leader stalls between reading its clock and its sockets | Leases expired up to 102 ms early, in 4 of 8 runs | Keyed timers count from the time of the last message. Advancing the node's time instead would fire election timers before the waiting input is read |
+
+The first version of the first fix also flagged a replica with entries, and so masked the mutation `volatile-term`. That fix has a cluster
+test, but no scenario or mutation of its own.
+
+Stopping a shard for 60 ms of every 150 ms reproduces the early expiry: 31 of 3,346 leases with a `ttl_ms` of 100 ended early, the first after 60 ms.
+
+Not fixed: after `restore` of an older backup on two machines and a newer one on the third, the store serves the newer one without a warning.
+After any violation in the log order, porcupine-rs searches without hints; it took up to 15 GB and was stopped.

@@ -203,6 +203,8 @@ impl Replica {
         let is_preferred = rank == 0
             && rank_count > 1
             && candidate != context.get_member()
+            // In term 0 it could not win against a replica with a term.
+            && !(self.is_awaiting_bootstrap(context) && request.ballot.term > 1)
             && request.ballot.last <= self.get_last();
         self.grant_pre_vote(request, context)
             .filter(|()| !is_preferred)

@@ -272,9 +272,11 @@ a partial restore, deleted segments, directories that were copied back, and `dow
 | A leader stalls between reading its clock and its sockets | Leases expired up to 102 ms early, in 4 of 8 runs | Keyed timers count from the time of the last message. Advancing the node's time instead would fire election timers before the waiting input is read |
 
 The first version of the first fix also flagged a replica with entries, and so masked the mutation `volatile-term`. That fix has a cluster
-test, but no scenario or mutation of its own.
+test, but no scenario or mutation of its own. It then failed `ranked-bootstrap`, which passes now that a replica of rank 0 in term 0
+yields to a candidate with a term.
 
 Stopping a shard for 60 ms of every 150 ms reproduces the early expiry: 31 of 3,346 leases with a `ttl_ms` of 100 ended early, the first after 60 ms.
+With the fix, none of 3,939 did.
 
 Not fixed: after `restore` of an older backup on two machines and a newer one on the third, the store serves the newer one without a warning.
 After any violation in the log order, porcupine-rs searches without hints; it took up to 15 GB and was stopped.

@@ -37,7 +37,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_transaction_pair("transactions-and-failover", 1).set_suite(Suite::Nightly),
         add_requests(create_whole_store("two-transactions", 3, 0))
             .add_request("gateway", second_transaction)
-            .set_suite(Suite::Extended),
+            .set_suite(Suite::Nightly),
         create_archived_store("replicated-archive", 0).set_suite(Suite::Nightly),
         create_archived_store("replicated-archive-with-failover", 1).set_suite(Suite::Nightly),
         create_random_scenario().set_suite(Suite::Extended),

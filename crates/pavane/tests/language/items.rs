@@ -161,3 +161,37 @@ fn a_protocol_embeds_its_projection() {
     let program = projection["roles"][0]["program"].as_str().unwrap();
     assert!(program.contains("send count#0 to caller"), "{program}");
 }
+
+#[test]
+fn a_keyed_timer_counts_from_input_that_was_read_after_the_clock() {
+    mod case {
+        use crate::case::*;
+        choreography! {
+            protocol Case;
+            role Clock { deadlines: Timers<u32>, has_expired: bool }
+            node clock { Clock }
+
+            on request renew() -> bool at clock: Clock {
+                clock.{ self.deadlines.set(7, Duration::from_millis(100), context); }
+                return clock.(self.has_expired);
+            }
+
+            on timer expire(key: u32) at clock: Clock from self.deadlines {
+                clock.{ self.has_expired = key == 7; }
+            }
+        }
+    }
+    use std::time::Duration;
+    let mut cluster =
+        crate::cluster::Cluster::start(case::describe_system(), case::nodes::clock(), 1);
+    cluster.nodes[0].set_input_time(Duration::from_millis(60));
+    for elapsed_ms in [0, 159, 101] {
+        cluster.advance_time(Duration::from_millis(elapsed_ms));
+        cluster.send_request(0, case::renew::Request {});
+    }
+    let results = cluster
+        .responses
+        .into_iter()
+        .map(|result| result.unwrap()[0] == 1);
+    assert_eq!(Vec::from_iter(results), [false, false, true]);
+}

@@ -78,7 +78,7 @@ The last keeps one report for each turn of a busy shard. With it `whole-store` h
 `two-transactions` was stopped at 434,603 states after 1,900 processor seconds, about the time in which it used to finish.
 
 Votes in reports are no gather, so the checker cannot count them. One direct transaction on 12 shards takes 27,493 states, and two on three
-shards had not finished at 74,000. `contention-12` therefore still explores only attempts whose votes go through the coordinator.
+shards had not finished at 74,000. [checking-direct-votes.md](checking-direct-votes.md) has the remedies for both problems.
 
 ## Wide transactions
 

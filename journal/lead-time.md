@@ -57,6 +57,8 @@ The three clean runs that 0.3.0 published (p99 66 to 72 ms) had a good host. The
 - That the stalls were a regression. The alternating runs show them in both versions, though the new one failed commits in two runs of three,
   and the old one in one.
 - That unpaced leaders make the first 250 ms of a load slow. They are slow with a fixed interval too, and not on tmpfs.
+- That a gateway's interval falls to zero in a stall because its loop is saturated. A rule that kept the interval above 85% load
+  changed nothing in two runs: the gateway was simply within its budget of calls. The rule was dropped.
 
 ## Next
 

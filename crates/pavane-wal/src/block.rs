@@ -5,7 +5,8 @@
 //! checksum therefore shows whether all its sectors were written, which distinguishes a bit flip in
 //! the last batch from a torn write.
 //!
-//! Format version 1 is the special case in which every block has eight sectors.
+//! The writer gives every block eight sectors, as format version 1 requires. Shorter blocks occur in
+//! the logs of releases 0.3.0 and 0.4.0.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -54,9 +55,10 @@ pub(crate) const fn get_body_range(sector_count: usize) -> Range<usize> {
     HEADER_END..sector_count * STAMP_START
 }
 
-/// Returns the sector count of the shortest sequence of blocks that holds `byte_count` bytes.
+/// Returns the sector count of the full blocks that hold `byte_count` bytes. A short block would share a
+/// 4 KiB physical sector with the next batch, and a power loss during that write could destroy both.
 pub(crate) fn compute_sector_count(byte_count: usize) -> u32 {
-    (byte_count + byte_count.div_ceil(BODY_BYTES) * HEADER_END).div_ceil(STAMP_START) as u32
+    byte_count.div_ceil(BODY_BYTES) as u32 * BLOCK_SECTOR_COUNT
 }
 
 /// A stored position is the index of a 4 KiB page, with the sector in that page as its top 3 bits.

@@ -62,8 +62,6 @@ pub(crate) struct Segment {
     pub salt: u64,
     /// The length of the file when it was opened.
     pub sector_count: u32,
-    /// The sector count of each batch is a multiple of this.
-    pub alignment_sector_count: u32,
 }
 
 impl Segment {
@@ -90,15 +88,6 @@ impl Segment {
         let header = encode_segment_header(FORMAT_VERSION, log_id, sequence);
         block[0][get_body_range(1)][..header.len()].copy_from_slice(&header);
         seal_block(block, segment.salt, 0, BatchHeader::default());
-        // Prewritten segments receive small batches, for which latency matters more than bytes, and
-        // a disk with 4 KiB sectors reads one before it writes a part of it.
-        if !prewrite {
-            match segment.file.write_all_at(&block[0], 0) {
-                Ok(()) => segment.alignment_sector_count = 1,
-                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
-                result => result.add_context("write", &segment.path)?,
-            }
-        }
         segment.write_sectors(0, block)?;
         segment.sync_data()?;
         Ok(segment)
@@ -144,7 +133,6 @@ impl Segment {
             path,
             sequence,
             salt: 0,
-            alignment_sector_count: BLOCK_SECTOR_COUNT,
             sector_count,
         })
     }

@@ -207,7 +207,6 @@ impl Writer {
 
         header.first_sector_index = active.next_sector_index;
         let segment = &active.segment;
-        let sector_count = sector_count.next_multiple_of(segment.alignment_sector_count);
         let sectors = self.buffer.get_sectors(sector_count);
         encode_batch(sectors, segment.salt, header, records);
         segment.write_sectors(header.first_sector_index, sectors)?;

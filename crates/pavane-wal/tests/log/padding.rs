@@ -1,6 +1,9 @@
-//! Batches that are padded to sectors, and therefore share 4 KiB pages.
+//! The padding of batches to 4 KiB pages, and the logs of release 0.4.0, whose batches share pages.
 
+use std::collections::BTreeMap;
 use std::os::unix::fs::FileExt;
+
+use tempfile::TempDir;
 
 use crate::corruption::{count_records, create_memory_directory};
 use crate::*;
@@ -8,23 +11,77 @@ use crate::*;
 const SECTOR_BYTES: usize = 512;
 /// The first is longer than a block, so that the segment is not prewritten.
 const RECORD_LENGTHS: [usize; 3] = [5000, 100, 4200];
-/// The sectors of the last batch. The segment header has 8, and the other batches 10 and 1.
+/// The sectors of the last batch in the log of 0.4.0. The segment header has 8, and the other batches 10 and 1.
 const LAST_BATCH_SECTORS: std::ops::Range<usize> = 19..28;
 
-#[test]
-fn large_batches_are_padded_to_a_sector() {
+/// Returns a copy of the log that `append_session` of release 0.4.0 wrote for `RECORD_LENGTHS`.
+fn copy_released_log() -> TempDir {
     let directory = create_memory_directory();
-    let expected = append_session(directory.path(), &RECORD_LENGTHS);
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/log-0.4.0");
+    copy_files(&source, directory.path());
+    directory
+}
+
+/// Appends a record of `length` bytes, and then overwrites each 4 KiB page that the append has changed.
+/// A disk with physical sectors of that size may do so when it loses power. Expects the earlier records.
+fn verify_torn_append(path: &Path, earlier_lengths: &[usize], length: usize) {
+    let (mut writer, mut expected) = open_log(path).unwrap();
+    for &length in earlier_lengths {
+        expected.extend(append_batch(&mut writer, &[length]));
+    }
+    let previous_contents: BTreeMap<_, _> = (list_segments(path).into_iter())
+        .map(|path| (path.clone(), fs::read(path).unwrap()))
+        .collect();
+    append_batch(&mut writer, &[length]);
+    drop(writer);
+    for segment_path in list_segments(path) {
+        let mut previous = previous_contents
+            .get(&segment_path)
+            .cloned()
+            .unwrap_or_default();
+        edit_file(&segment_path, |bytes| {
+            previous.resize(bytes.len(), 0);
+            let pages = bytes
+                .chunks_mut(BLOCK_BYTES)
+                .zip(previous.chunks(BLOCK_BYTES));
+            // The header of a segment is synced before its first batch is written.
+            for (page, _) in pages.skip(1).filter(|(page, previous)| page != previous) {
+                page.fill(0xa5);
+            }
+        });
+    }
+    assert_eq!(recover_records(path).unwrap(), expected);
+}
+
+#[test]
+fn torn_physical_sectors_destroy_no_earlier_batch() {
+    for length in RECORD_LENGTHS {
+        verify_torn_append(create_memory_directory().path(), &[5000, 100], length);
+    }
+}
+
+#[test]
+fn released_log_that_ends_inside_a_page_is_safe_to_append_to() {
+    let directory = copy_released_log();
     let bytes = fs::read(&list_segments(directory.path())[0]).unwrap();
     let last_position = bytes.iter().rposition(|&byte| byte != 0).unwrap();
     assert_eq!(last_position / SECTOR_BYTES + 1, LAST_BATCH_SECTORS.end);
-    assert_eq!(recover_records(directory.path()).unwrap(), expected);
+    verify_torn_append(directory.path(), &[], 5000);
+    verify_torn_append(directory.path(), &[5000], 100);
+
+    let (writer, records) = open_log(directory.path()).unwrap();
+    let lengths = records.iter().map(|(_, record)| record.len());
+    assert!(lengths.eq(RECORD_LENGTHS.into_iter().chain([5000])));
+    for (offset, record) in records {
+        assert_eq!(record, create_bytes(offset, record.len()));
+        let bytes = writer.create_reader().read_range(offset, record.len());
+        assert_eq!(bytes.unwrap(), record);
+    }
 }
 
 #[test]
 fn any_subset_of_the_last_batch_loses_only_that_batch() {
-    let directory = create_memory_directory();
-    append_session(directory.path(), &RECORD_LENGTHS);
+    let directory = copy_released_log();
     let path = &list_segments(directory.path())[0];
     let bytes = fs::read(path).unwrap();
     for lost_mask in 1..1u32 << LAST_BATCH_SECTORS.len() {
@@ -41,8 +98,7 @@ fn any_subset_of_the_last_batch_loses_only_that_batch() {
 
 #[test]
 fn bit_flip_in_any_byte_of_a_short_block_is_reported_or_harmless() {
-    let directory = create_memory_directory();
-    append_session(directory.path(), &RECORD_LENGTHS);
+    let directory = copy_released_log();
     let path = &list_segments(directory.path())[0];
     let bytes = fs::read(path).unwrap();
     let file = fs::File::options().write(true).open(path).unwrap();

@@ -157,6 +157,11 @@ impl PlacementRecord {
 }
 
 impl ClusterDirectory {
+    /// Returns the generation with which the node called `name` last ran in this directory.
+    pub fn load_last_generation(&self, name: &str, cluster_id: ClusterId) -> Option<u64> {
+        PlacementRecord::load(self, name, cluster_id).map(|record| record.generation)
+    }
+
     /// Adds what the nodes in this directory have recorded to `manifest`. A node whose record
     /// contradicts the manifest reports that when it starts.
     pub fn merge_recorded_placements(&self, manifest: &mut Manifest) {

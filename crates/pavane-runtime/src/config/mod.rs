@@ -6,6 +6,7 @@ mod disk_history;
 mod former_address;
 mod manifest;
 mod markers;
+mod pending_restore;
 mod placement;
 mod port_counter;
 mod progress;

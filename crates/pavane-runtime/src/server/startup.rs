@@ -26,6 +26,7 @@ impl Server {
         control: Control,
     ) -> Result<Self, NodeError> {
         let recovery_start = Instant::now();
+        directory.verify_no_pending_restore()?;
         let mut deployment = Deployment::load(system, kind, directory, name)?;
         let manifest = deployment.manifest.clone();
         let create_error =

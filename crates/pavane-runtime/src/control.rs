@@ -12,7 +12,7 @@ pub use crate::build_description::BuildDescription;
 use crate::client::ClientConfig;
 use crate::config::{ClusterDirectory, ClusterId, ConfigError, Manifest};
 pub use crate::placement::Placement;
-use crate::tls::{self, Certificates};
+use crate::tls::{self, CertificateHistory, Certificates};
 use crate::wire::{MAX_HANDSHAKE_BYTES, PREAMBLE, Packet, WireError, decode_packet, encode_packet};
 
 /// A request to one node.
@@ -54,6 +54,8 @@ pub struct NodeDescription {
     pub has_incomplete_log: bool,
     /// The result of [`ControlRequest::CheckStorage`].
     pub storage_conflicts: Vec<StorageConflict>,
+    /// The versions of its certificates, if the cluster uses TLS.
+    pub certificate_history: Option<CertificateHistory>,
     /// The holder of the lock of [`ControlRequest::LockMaintenance`].
     pub maintenance_holder_id: Option<u64>,
 }

@@ -1,9 +1,9 @@
 //! Replaces the certificates of a cluster while it runs.
 
 use anyhow::{Context, Error, Result, ensure};
-use pavane_runtime::config::Manifest;
+use pavane_runtime::config::{Manifest, NodeEntry};
 use pavane_runtime::control::ControlRequest;
-use pavane_runtime::tls::{Certificates, Identity};
+use pavane_runtime::tls::{CertificateHistory, Certificates, Identity};
 
 use super::builds::Build;
 use super::status::{NodeState, StatusClient};
@@ -56,14 +56,19 @@ impl CertificateArguments {
             cluster.list_answering_nodes(&survey),
             cluster.directory.get_tls_directory(),
         );
+        let mut current = Certificates::load(&directory)?;
+        let mut predecessors = self.verify_currency(&cluster, &nodes, &current)?;
+        let hosts = cluster.manifest.list_hosts();
+        // `init` extends node.pem to a new machine only in its own directory.
+        let cover_hosts =
+            |certificates: &mut Certificates| certificates.cover_hosts(&hosts).map(drop);
         let issue_certificates = |certificates: &mut Certificates| {
-            certificates.issue_certificate(Identity::Node, &cluster.manifest.list_hosts())?;
+            certificates.issue_certificate(Identity::Node, &hosts)?;
             certificates.issue_certificate(Identity::Client, &[])
         };
-        let needs_authority =
-            self.action == Action::Renew && !Certificates::load(&directory)?.has_authority_key();
-        // The first edit completes an earlier command that was interrupted.
-        let mut edits: Vec<Edit> = vec![&|_| Ok(())];
+        let needs_authority = self.action == Action::Renew && !current.has_authority_key();
+        // The first edit also completes an earlier command that was interrupted.
+        let mut edits: Vec<Edit> = vec![&cover_hosts];
         if needs_authority {
             edits.push(&Certificates::add_authority);
         }
@@ -73,10 +78,9 @@ impl CertificateArguments {
             Action::RemoveOldAuthorities => edits.push(&Certificates::remove_old_authorities),
             Action::Renew => edits.push(&issue_certificates),
         }
-        // Each edit reaches all nodes before the next begins, so they always accept each other.
         // Without a node, only the result must be valid: the current certificates may have expired.
+        let mut versions = Vec::new();
         for step in edits.chunks(if nodes.is_empty() { edits.len() } else { 1 }) {
-            let current = Certificates::load(&directory)?;
             let mut successor = current.clone();
             (step.iter().try_for_each(|edit| edit(&mut successor))).map_err(Error::msg)?;
             let verifier = if nodes.is_empty() {
@@ -85,16 +89,24 @@ impl CertificateArguments {
                 &current
             };
             verifier.verify_successor(&successor).map_err(Error::msg)?;
-            let request = ControlRequest::InstallCertificates(successor.clone());
-            for (node, response) in nodes
-                .iter()
-                .zip(StatusClient::new(&cluster)?.send_requests(&nodes, &request)?)
-            {
-                response.with_context(|| {
-                    format!("node `{}` did not install the certificates", node.name)
-                })?;
-            }
-            successor.save(&directory)?;
+            successor.record_version(&predecessors);
+            predecessors = vec![successor.get_history()];
+            versions.push(successor.clone());
+            current = successor;
+        }
+        // Each version reaches all nodes before the next, so they always accept each other. The first
+        // node decides between concurrent commands. Once it has a version, a repetition must start from that.
+        let (first_nodes, other_nodes) = nodes.split_at(nodes.len().min(1));
+        for version in versions {
+            install_certificates(&cluster, first_nodes, &version)?;
+            ensure!(
+                version
+                    .get_history()
+                    .can_replace(&Certificates::load(&directory)?.get_history()),
+                "another command has changed the certificates in the meantime"
+            );
+            version.save(&directory)?;
+            install_certificates(&cluster, other_nodes, &version)?;
         }
         if needs_authority {
             print_line("Added an authority; clients need the new ca.pem")?;
@@ -105,6 +117,54 @@ impl CertificateArguments {
             directory.display()
         ))
     }
+
+    /// Verifies that none of `nodes` has newer files than `local`, and returns the histories of all.
+    fn verify_currency(
+        &self,
+        cluster: &Cluster,
+        nodes: &[&NodeEntry],
+        local: &Certificates,
+    ) -> Result<Vec<CertificateHistory>> {
+        let responses =
+            StatusClient::new(cluster)?.send_requests(nodes, &ControlRequest::Describe)?;
+        let local_history = local.get_history();
+        let mut histories = vec![local_history.clone()];
+        for (node, response) in nodes.iter().zip(responses) {
+            let create_message =
+                || format!("node `{}` did not describe its certificates", node.name);
+            let description = response.with_context(create_message)?;
+            let history = description
+                .certificate_history
+                .with_context(create_message)?;
+            // The operator's own files need not derive from the nodes'.
+            let is_own_version = self.action == Action::Install
+                && !local_history.has_authorities_replaced_in(&history);
+            ensure!(
+                local_history.extends(&history) || is_own_version,
+                "the files in {} are outdated: node `{}` has certificates that they were not derived from, so nothing was changed. \
+                 Run this command on {}, or first copy all of tls/ from there",
+                cluster.directory.get_tls_directory().display(),
+                node.name,
+                node.get_host()
+            );
+            histories.push(history);
+        }
+        Ok(histories)
+    }
+}
+
+fn install_certificates(
+    cluster: &Cluster,
+    nodes: &[&NodeEntry],
+    certificates: &Certificates,
+) -> Result<()> {
+    let request = ControlRequest::InstallCertificates(certificates.clone());
+    let responses = StatusClient::new(cluster)?.send_requests(nodes, &request)?;
+    for (node, response) in nodes.iter().zip(responses) {
+        response
+            .with_context(|| format!("node `{}` did not install the certificates", node.name))?;
+    }
+    Ok(())
 }
 
 /// Extends the node certificate to the hosts of `manifest`. Only HTTPS clients verify a host, so the
@@ -115,13 +175,7 @@ pub fn cover_new_hosts(previous: &Cluster, manifest: &Manifest, build: &Build) -
         return Ok(());
     }
     let (mut certificates, hosts) = (Certificates::load(&directory)?, manifest.list_hosts());
-    if certificates.has_authority_key() && !hosts.iter().all(|host| certificates.covers_host(host))
-    {
-        certificates
-            .issue_certificate(Identity::Node, &hosts)
-            .map_err(Error::msg)?;
-        certificates.save(&directory)?;
-    }
+    let is_extended = certificates.cover_hosts(&hosts).map_err(Error::msg)?;
     for (index, node) in manifest.nodes.iter().enumerate() {
         let host = node.get_host();
         let is_new = previous
@@ -135,10 +189,13 @@ pub fn cover_new_hosts(previous: &Cluster, manifest: &Manifest, build: &Build) -
             .is_some_and(|kind| kind.has_requests);
         ensure!(
             !is_new || !has_clients || certificates.covers_host(host),
-            "HTTPS clients would refuse node `{}`: tls/node.pem does not name {host}, and tls/ca.key is missing; \
+            "HTTPS clients would refuse node `{}`: tls/node.pem does not name {host}, and tls/ca.key is missing or that of your own authority; \
              first run `pavane cluster certificates renew`, or install your own certificate for that host",
             node.name
         );
+    }
+    if is_extended {
+        certificates.save(&directory)?;
     }
     Ok(())
 }

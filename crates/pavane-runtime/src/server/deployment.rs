@@ -177,7 +177,8 @@ impl Server {
             .certificates
             .as_mut()
             .ok_or("the cluster does not use TLS")?;
-        current.verify_successor(&certificates)?;
+        let client_host = (self.deployment.build.has_requests).then(|| self.entry.get_host());
+        current.verify_installation(&certificates, client_host)?;
         let (server_config, client_config) = certificates.create_node_configs()?;
         let directory = self.deployment.directory.get_tls_directory();
         certificates
@@ -229,6 +230,8 @@ impl Server {
             build: self.deployment.build.clone(),
             has_incomplete_log: self.storage.is_incomplete(),
             storage_conflicts,
+            certificate_history: (self.deployment.certificates.as_ref())
+                .map(Certificates::get_history),
             maintenance_holder_id: self.get_maintenance_holder_id(),
         };
         Ok(serde_json::to_vec(&description)

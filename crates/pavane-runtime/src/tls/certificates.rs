@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
 use std::io;
+use std::net::IpAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,10 +16,12 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, Connection, RootCertStore, ServerConfig, ServerConnection};
 use serde::{Deserialize, Serialize};
 
-use super::{Identity, NODE_DNS_NAME, create_provider, has_name};
+use super::{
+    CertificateHistory, Identity, NODE_DNS_NAME, create_client_session, create_provider, has_name,
+};
 use crate::config::{ConfigError, write_file_atomically};
 
 const AUTHORITIES_FILE: &str = "ca.pem";
@@ -26,13 +29,17 @@ const AUTHORITY_KEY_FILE: &str = "ca.key";
 /// Holds all new files until each is written, so that a crash cannot separate a key from its certificate.
 const PENDING_FILE: &str = "pending.json";
 const PENDING_VERSION: u32 = 1;
-const FILE_NAMES: [&str; 6] = [
+const HISTORY_FILE: &str = "history.json";
+/// A message of a TLS handshake has at most 65,535 bytes, and the rest of a certificate below 1,000.
+const MAX_HOST_LIST_BYTES: usize = 64_000;
+const FILE_NAMES: [&str; 7] = [
     AUTHORITIES_FILE,
     AUTHORITY_KEY_FILE,
     "node.pem",
     "node.key",
     "client.pem",
     "client.key",
+    HISTORY_FILE,
 ];
 
 /// The files of a TLS directory, by name. A process needs only some of them.
@@ -59,6 +66,29 @@ fn create_authority_parameters(key: &KeyPair) -> CertificateParams {
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     parameters
+}
+
+/// Runs a handshake between the two configurations in memory.
+fn verify_handshake(client: &Arc<ClientConfig>, server: &Arc<ServerConfig>) -> Result<(), String> {
+    let mut sender = create_client_session(client).map_err(format_error)?;
+    let mut receiver =
+        Connection::from(ServerConnection::new(server.clone()).map_err(format_error)?);
+    while sender.wants_write() {
+        let mut bytes = Vec::new();
+        while sender.wants_write() {
+            sender.write_tls(&mut bytes).map_err(format_error)?;
+        }
+        let mut input = &bytes[..];
+        while !input.is_empty() {
+            receiver.read_tls(&mut input).map_err(format_error)?;
+            receiver.process_new_packets().map_err(format_error)?;
+        }
+        std::mem::swap(&mut sender, &mut receiver);
+    }
+    match sender.is_handshaking() || receiver.is_handshaking() {
+        true => Err("the handshake does not complete".to_owned()),
+        false => Ok(()),
+    }
 }
 
 impl Certificates {
@@ -201,7 +231,8 @@ impl Certificates {
         result.map(drop).map_err(format_error)
     }
 
-    /// Verifies that nodes with these files and nodes with `successor` all accept each other.
+    /// Verifies that nodes with these files and nodes with `successor` all accept each other, and that
+    /// the latter accept its client certificate.
     ///
     /// # Errors
     /// A message that names the certificate that would be refused.
@@ -218,7 +249,77 @@ impl Certificates {
                 )
             })?;
         }
+        let (server, client) = (successor.create_node_configs())
+            .map_err(|error| format!("the new node.pem and node.key are not usable ({error})"))?;
+        verify_handshake(&client, &server).map_err(|error| {
+            format!("nodes cannot connect with the new node.pem ({error}); it needs the usages clientAuth and serverAuth, and a chain below 64 KiB")
+        })?;
+        if successor.0.contains_key("client.pem") {
+            (successor.create_client_config(Identity::Client))
+                .and_then(|client| verify_handshake(&client, &server))
+                .map_err(|error| {
+                    format!("clients cannot connect with the new client.pem ({error})")
+                })?;
+        }
         Ok(())
+    }
+
+    /// Verifies that a running node with these files can adopt `successor`. Its HTTPS clients, if it
+    /// has any, verify `client_host`.
+    pub(crate) fn verify_installation(
+        &self,
+        successor: &Self,
+        client_host: Option<&str>,
+    ) -> Result<(), String> {
+        if !successor.get_history().can_replace(&self.get_history()) {
+            return Err("another command has changed the certificates in the meantime".to_owned());
+        }
+        match client_host {
+            Some(host) if self.covers_host(host) && !successor.covers_host(host) => Err(format!(
+                "the new node.pem does not name {host}, so HTTPS clients would refuse this node"
+            )),
+            _ => self.verify_successor(successor),
+        }
+    }
+
+    /// The hash depends on the authorities' public keys only.
+    fn compute_authority_hash(&self) -> u64 {
+        let authorities = self.parse_authorities().ok();
+        let roots = authorities.iter().flat_map(|store| &store.roots);
+        let keys = BTreeSet::from_iter(roots.map(|root| &root.subject_public_key_info[..]));
+        xxhash_rust::xxh3::xxh3_64(&Vec::from_iter(keys).concat())
+    }
+
+    /// Returns the versions that led to these files.
+    pub fn get_history(&self) -> CertificateHistory {
+        CertificateHistory::parse(self.0.get(HISTORY_FILE), self.compute_authority_hash())
+    }
+
+    /// Declares these files the version that follows all of `predecessors`.
+    pub fn record_version(&mut self, predecessors: &[CertificateHistory]) {
+        let mut history = CertificateHistory::default();
+        for predecessor in predecessors {
+            history.merge(predecessor);
+        }
+        history.add_version(self.compute_authority_hash());
+        self.0
+            .insert(HISTORY_FILE.to_owned(), history.format_file());
+    }
+
+    /// Issues a node certificate for `hosts`, if the current one lacks one of them and `ca.key` is
+    /// that of an authority which Pavane has created. Returns whether it did.
+    pub fn cover_hosts(&mut self, hosts: &[&str]) -> Result<bool, String> {
+        if !self.has_authority_key() || hosts.iter().all(|host| self.covers_host(host)) {
+            return Ok(false);
+        }
+        let mut successor = self.clone();
+        successor.issue_certificate(Identity::Node, hosts)?;
+        // An operator's own authority has another name than the issuer of that certificate.
+        let is_valid = self.verify_issuer(&successor, Identity::Node).is_ok();
+        if is_valid {
+            *self = successor;
+        }
+        Ok(is_valid)
     }
 
     /// Returns whether the node certificate is valid for `host`.
@@ -283,6 +384,20 @@ impl Certificates {
             Identity::Node => hosts.iter().copied().chain([NODE_DNS_NAME]).collect(),
             Identity::Client => ["client.pavane.invalid"].into(),
         };
+        // DER adds 2 bytes to each name, or 3 from a length of 128.
+        let count_bytes = |name: &&str| match name.parse() {
+            Ok(IpAddr::V4(_)) => 6,
+            Ok(IpAddr::V6(_)) => 18,
+            Err(_) => name.len() + 2 + name.len() / 128,
+        };
+        let byte_count: usize = names.iter().map(count_bytes).sum();
+        if byte_count > MAX_HOST_LIST_BYTES {
+            return Err(format!(
+                "the {} hosts take {byte_count} bytes in node.pem, and a TLS handshake allows {MAX_HOST_LIST_BYTES}; \
+                 use addresses or shorter names, or your own certificate with a wildcard",
+                hosts.len()
+            ));
+        }
         let names = Vec::from_iter(names.into_iter().map(String::from));
         let mut parameters = CertificateParams::new(names).map_err(format_error)?;
         parameters
@@ -305,6 +420,83 @@ impl Certificates {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const HOST: &str = "10.0.0.1";
+
+    fn create_certificates() -> Certificates {
+        let mut certificates = Certificates::default();
+        certificates.add_authority().unwrap();
+        for identity in [Identity::Node, Identity::Client] {
+            certificates.issue_certificate(identity, &[HOST]).unwrap();
+        }
+        certificates
+    }
+
+    #[track_caller]
+    fn assert_refused(result: Result<(), String>, expected: &str) {
+        let error = result.unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+
+    #[test]
+    fn certificate_that_no_handshake_accepts_is_refused() {
+        let current = create_certificates();
+        current.verify_successor(&current).unwrap();
+
+        let mut successor = current.clone();
+        let (authority_key, key) = (
+            current.get_authority_key().unwrap(),
+            generate_key().unwrap(),
+        );
+        let issuer = Issuer::new(create_authority_parameters(&authority_key), authority_key);
+        let mut parameters = CertificateParams::new([NODE_DNS_NAME.to_owned()]).unwrap();
+        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        let certificate = parameters.signed_by(&key, &issuer).unwrap();
+        successor.0.insert("node.pem".into(), certificate.pem());
+        assert_refused(current.verify_successor(&successor), "are not usable");
+        successor.0.insert("node.key".into(), key.serialize_pem());
+        assert_refused(current.verify_successor(&successor), "serverAuth");
+
+        let mut successor = current.clone();
+        let foreign_files = create_certificates().0.into_iter();
+        (successor.0).extend(foreign_files.filter(|(name, _)| name.starts_with("client")));
+        assert_refused(current.verify_successor(&successor), "client.pem");
+    }
+
+    #[test]
+    fn node_refuses_older_files_and_a_certificate_without_its_host() {
+        let first = create_certificates();
+        let mut second = first.clone();
+        second.issue_certificate(Identity::Node, &[]).unwrap();
+        second.record_version(&[first.get_history()]);
+        first.verify_installation(&second, None).unwrap();
+        assert_refused(first.verify_installation(&second, Some(HOST)), HOST);
+        assert_refused(second.verify_installation(&first, None), "another command");
+    }
+
+    #[test]
+    fn key_of_an_own_authority_issues_nothing() {
+        let mut certificates = create_certificates();
+        let key = certificates.get_authority_key().unwrap();
+        let mut parameters = create_authority_parameters(&key);
+        (parameters.distinguished_name).push(DnType::CommonName, "Own authority");
+        let authority = parameters.self_signed(&key).unwrap();
+        (certificates.0).insert(AUTHORITIES_FILE.into(), authority.pem());
+        let expected = certificates.0.clone();
+        assert_eq!(certificates.cover_hosts(&["10.0.0.2"]), Ok(false));
+        assert_eq!(certificates.0, expected);
+    }
+
+    #[test]
+    fn longest_host_list_fits_a_handshake_and_a_longer_one_is_refused() {
+        let mut certificates = create_certificates();
+        // Each takes 64 bytes, and the name of all nodes 21.
+        let names = Vec::from_iter((0..1000).map(|index| format!("h{index:061}")));
+        let hosts = Vec::from_iter(names.iter().map(String::as_str));
+        assert_refused(certificates.cover_hosts(&hosts).map(drop), "64021 bytes");
+        assert_eq!(certificates.cover_hosts(&hosts[1..]), Ok(true));
+        certificates.verify_successor(&certificates).unwrap();
+    }
 
     #[test]
     fn interrupted_save_is_completed_unless_its_version_is_unknown() {

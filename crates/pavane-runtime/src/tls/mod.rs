@@ -4,6 +4,7 @@
 //! certificate has the name [`NODE_DNS_NAME`], so a client cannot act as a peer.
 
 mod certificates;
+mod history;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use rustls::server::ParsedCertificate;
 
 use crate::config::ConfigError;
 pub use certificates::Certificates;
+pub use history::CertificateHistory;
 
 /// The DNS name in every node certificate. It is never resolved.
 pub const NODE_DNS_NAME: &str = "node.pavane.invalid";

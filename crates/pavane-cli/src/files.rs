@@ -34,15 +34,31 @@ pub fn create_directory(path: &Path) -> Result<()> {
     fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))
 }
 
-/// Creates `path` and its missing ancestors, accessible to their owner only.
+/// Durably creates `path` and its missing ancestors, accessible to their owner only.
 pub fn create_private_directory(path: &Path) -> Result<()> {
     use std::os::unix::fs::DirBuilderExt;
 
+    let create_message = || format!("cannot create {}", path.display());
+    let absolute_path = std::path::absolute(path).with_context(create_message)?;
+    let missing_paths = Vec::from_iter(absolute_path.ancestors().take_while(|path| !path.exists()));
     fs::DirBuilder::new()
         .recursive(true)
         .mode(0o700)
         .create(path)
-        .with_context(|| format!("cannot create {}", path.display()))
+        .with_context(create_message)?;
+    (missing_paths.iter()).try_for_each(|path| sync_path(&path.join("..")))
+}
+
+pub fn sync_path(path: &Path) -> Result<()> {
+    File::open(path)
+        .and_then(|file| file.sync_all())
+        .with_context(|| format!("cannot sync {}", path.display()))
+}
+
+/// Replaces a file, durably. A power loss meanwhile leaves the old or the new contents.
+pub fn save_file(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
+    write_file(path, contents, mode, File::sync_all)?;
+    sync_path(&path.with_file_name("."))
 }
 
 /// Writes a file only if its contents differ, since cargo rebuilds by modification time. Returns
@@ -66,25 +82,35 @@ pub fn read_bytes(path: &Path) -> Result<Vec<u8>> {
 }
 
 fn update_file_with_mode(path: &Path, contents: &[u8], mode: u32) -> Result<bool> {
-    use std::io::Write;
-    use std::os::unix::fs::PermissionsExt;
-
     if fs::read(path).is_ok_and(|stored| stored == contents) {
         return Ok(false);
     }
+    write_file(path, contents, mode, |_| Ok(())).map(|()| true)
+}
+
+/// Writes a temporary file, passes it to `finish`, and renames it to `path`.
+fn write_file(
+    path: &Path,
+    contents: &[u8],
+    mode: u32,
+    finish: fn(&File) -> std::io::Result<()>,
+) -> Result<()> {
+    use std::io::Write;
+    use std::os::unix::fs::PermissionsExt;
+
     let directory = path.parent().context("the path has no parent")?;
     create_directory(directory)?;
-    let write_file = || -> std::io::Result<()> {
+    let replace_file = || -> std::io::Result<()> {
         let permissions = fs::Permissions::from_mode(mode);
         let mut file = tempfile::Builder::new()
             .permissions(permissions)
             .tempfile_in(directory)?;
         file.write_all(contents)?;
+        finish(file.as_file())?;
         // Closed before the rename, since a file that is open for writing cannot be executed.
         Ok(file.into_temp_path().persist(path)?)
     };
-    write_file().with_context(|| format!("cannot write {}", path.display()))?;
-    Ok(true)
+    replace_file().with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Lists the files under `directory`, without hidden entries, build output, cluster data and nested

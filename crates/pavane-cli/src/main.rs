@@ -1,6 +1,6 @@
 //! The `pavane` command. Its manual is `docs/cli.md`.
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod build;
 mod check;

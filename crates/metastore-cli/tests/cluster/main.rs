@@ -1,6 +1,8 @@
 //! The whole system on real processes: `pavane cluster`, the store's nodes, and its clients.
 
+mod backups;
 mod bench;
+mod certificates;
 mod client_errors;
 mod commands;
 mod contact;
@@ -14,6 +16,7 @@ mod lost_history;
 mod lost_machines;
 mod overload;
 mod placement;
+mod processes;
 mod rollback;
 mod support;
 mod upgrade;

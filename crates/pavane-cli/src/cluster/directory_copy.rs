@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
 use std::io::{self, BufRead, BufReader};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::files::create_private_directory;
+use crate::files::{create_private_directory, sync_path};
 
 /// A write in progress has already set its file's time. A file that is this close to the newest one
 /// of its directory is therefore copied again, even if its time stays the same.
@@ -40,7 +40,7 @@ impl From<Metadata> for FileVersion {
 pub struct DirectoryCopy {
     source: PathBuf,
     destination: PathBuf,
-    /// The files that need no further copy while they keep this version.
+    /// The files of `source` at the start of the last update.
     copied: BTreeMap<PathBuf, FileVersion>,
 }
 
@@ -72,26 +72,6 @@ fn compute_checksum(path: &Path) -> io::Result<String> {
     Ok(format!("{:016x}", hasher.digest()))
 }
 
-/// Returns the XXH3 hash of each file of `copies`, by its path relative to `root`.
-pub fn compute_checksums(copies: &[DirectoryCopy], root: &Path) -> Result<Checksums> {
-    let mut checksums = Checksums::new();
-    for DirectoryCopy { destination, .. } in copies {
-        for name in list_files(destination)?.keys() {
-            let path = destination.join(name);
-            let checksum = compute_checksum(&path)
-                .with_context(|| format!("cannot read {}", path.display()))?;
-            checksums.insert(path.strip_prefix(root)?.to_owned(), checksum);
-        }
-    }
-    Ok(checksums)
-}
-
-pub fn sync_path(path: &Path) -> Result<()> {
-    File::open(path)
-        .and_then(|file| file.sync_all())
-        .with_context(|| format!("cannot sync {}", path.display()))
-}
-
 impl DirectoryCopy {
     /// Copies `source` once, unless it does not exist.
     pub fn create(source: PathBuf, destination: PathBuf) -> Result<Option<Self>> {
@@ -120,11 +100,17 @@ impl DirectoryCopy {
     }
 
     fn copy_changes(&mut self) -> io::Result<()> {
-        let mut files = list_files(&self.source)?;
+        let files = list_files(&self.source)?;
+        let newest_seconds = self
+            .copied
+            .values()
+            .map(|version| version.change_seconds)
+            .max();
         let is_current = |name: &PathBuf| {
-            files
-                .get(name)
-                .is_some_and(|version| self.copied.get(name) == Some(version))
+            files.get(name).is_some_and(|version| {
+                self.copied.get(name) == Some(version)
+                    && Some(version.change_seconds + RECENT_SECONDS) < newest_seconds
+            })
         };
         for name in list_files(&self.destination)?
             .keys()
@@ -138,9 +124,39 @@ impl DirectoryCopy {
                 self.destination.join(name),
             ))?;
         }
-        let newest_seconds = files.values().map(|version| version.change_seconds).max();
-        files.retain(|_, version| Some(version.change_seconds + RECENT_SECONDS) < newest_seconds);
         self.copied = files;
+        Ok(())
+    }
+
+    /// Fails if the source has changed since the start of the last update.
+    pub fn verify_unchanged(&self) -> Result<()> {
+        ensure!(
+            list_files(&self.source)? == self.copied,
+            "{} has changed during the pause, so the backup is incomplete; delete it, and repeat the command",
+            self.source.display()
+        );
+        Ok(())
+    }
+
+    /// Returns the XXH3 hash of each file of the copy, by its name joined to `prefix`.
+    pub fn compute_checksums(&self, prefix: &Path) -> Result<Checksums> {
+        let mut checksums = Checksums::new();
+        for name in list_files(&self.destination)?.keys() {
+            let path = self.destination.join(name);
+            let checksum = compute_checksum(&path)
+                .with_context(|| format!("cannot read {}", path.display()))?;
+            checksums.insert(prefix.join(name), checksum);
+        }
+        Ok(checksums)
+    }
+
+    /// Gives each file of the copy the permissions `mode`.
+    pub fn set_modes(&self, mode: u32) -> Result<()> {
+        for name in list_files(&self.destination)?.keys() {
+            let path = self.destination.join(name);
+            fs::set_permissions(&path, fs::Permissions::from_mode(mode))
+                .with_context(|| format!("cannot set the mode of {}", path.display()))?;
+        }
         Ok(())
     }
 
@@ -172,7 +188,9 @@ mod tests {
         fs::write(source.join("a"), "x").unwrap();
         fs::rename(source.join("b"), source.join("d")).unwrap();
         fs::remove_file(source.join("c")).unwrap();
+        assert!(copy.verify_unchanged().is_err());
         copy.update_files().unwrap();
+        copy.verify_unchanged().unwrap();
         let read_text = |name| fs::read_to_string(destination.join(name)).ok();
         assert_eq!(
             ["a", "b", "c", "d"].map(read_text),

@@ -6,10 +6,12 @@ mod certificates;
 mod directory_copy;
 mod install;
 mod majority;
+mod node_exchange;
 mod process;
 mod relocation;
 mod resolve;
 mod restart;
+mod restore;
 mod signal;
 mod start;
 mod status;
@@ -26,8 +28,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use crate::output::{format_count, print_line};
 use builds::Build;
 use install::InstallArguments;
-use process::Process;
+use process::{Lookup, Process};
 use relocation::MoveArguments;
+use restore::OfflineArguments;
 use survey::Survey;
 
 #[derive(clap::Args, Debug)]
@@ -41,6 +44,15 @@ pub struct DirectoryArgument {
 pub struct NodeArguments {
     /// Node names, as `pavane cluster status` lists them
     #[arg(required = true, value_name = "NODE")]
+    names: Vec<String>,
+    #[command(flatten)]
+    directory: DirectoryArgument,
+}
+
+#[derive(clap::Args, Debug)]
+pub struct RunningNodeArguments {
+    /// Node names. Defaults to all that run on this host
+    #[arg(value_name = "NODE")]
     names: Vec<String>,
     #[command(flatten)]
     directory: DirectoryArgument,
@@ -120,16 +132,16 @@ pub enum ClusterCommand {
         /// The output of `pavane cluster backup`
         backup: PathBuf,
         #[command(flatten)]
-        directory: DirectoryArgument,
+        arguments: OfflineArguments,
     },
     /// Lets the next start serve although acknowledged data is lost. The cluster must be down
-    AcceptLoss(DirectoryArgument),
+    AcceptLoss(OfflineArguments),
     /// Ends a node with SIGKILL, and waits for its exit
     Kill(NodeArguments),
-    /// Freezes a node with SIGSTOP
-    Pause(NodeArguments),
-    /// Continues a paused node
-    Resume(NodeArguments),
+    /// Freezes nodes with SIGSTOP
+    Pause(RunningNodeArguments),
+    /// Continues paused nodes
+    Resume(RunningNodeArguments),
     /// Starts a stopped node, and returns when it answers; needs no quorum
     Start {
         #[command(flatten)]
@@ -260,9 +272,12 @@ impl Cluster {
             .join(format!("logs/{}.log", node.name))
     }
 
+    fn look_up_process(&self, node: &NodeEntry) -> Result<Lookup> {
+        Process::find(self.directory.get_root(), &self.get_pid_path(node))
+    }
+
     fn find_process(&self, node: &NodeEntry) -> Result<Option<Process>> {
-        let (root, pid_path) = (self.directory.get_root(), self.get_pid_path(node));
-        Ok(Process::find(&pid_path)?.or_else(|| Process::find_without_pid_file(root, &pid_path)))
+        signal::find_process(self, node)
     }
 
     fn find_nodes(&self, names: &[String]) -> Result<Vec<&NodeEntry>> {
@@ -364,6 +379,7 @@ fn raise_file_limit() -> Result<()> {
 
 pub fn run_cluster(command: ClusterCommand) -> Result<()> {
     raise_file_limit()?;
+    process::hide_inherited_descriptors().context("cannot inspect /proc/self/fd")?;
     match command {
         ClusterCommand::Up {
             directory,
@@ -437,13 +453,15 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
         ClusterCommand::Backup { backup, directory } => {
             backup::create_backup(&directory.open_cluster()?, &backup)
         }
-        ClusterCommand::Restore { backup, directory } => {
-            backup::restore_backup(directory.resolve_directory()?, &backup)
-        }
-        ClusterCommand::AcceptLoss(directory) => backup::accept_loss(&directory.open_cluster()?),
+        ClusterCommand::Restore { backup, arguments } => arguments.restore_backup(&backup),
+        ClusterCommand::AcceptLoss(arguments) => arguments.accept_loss(),
         ClusterCommand::Kill(nodes) => nodes.apply_action(signal::kill_nodes),
-        ClusterCommand::Pause(nodes) => nodes.apply_action(signal::pause_nodes),
-        ClusterCommand::Resume(nodes) => nodes.apply_action(signal::resume_nodes),
+        ClusterCommand::Pause(nodes) => {
+            signal::pause_nodes(&nodes.directory.open_cluster()?, nodes.names)
+        }
+        ClusterCommand::Resume(nodes) => {
+            signal::resume_nodes(&nodes.directory.open_cluster()?, nodes.names)
+        }
         ClusterCommand::Start { nodes, timeout } => nodes.apply_action(|cluster, nodes| {
             // A survey waits for unreachable nodes, so the start of a deployed build goes without.
             let build = cluster.inspect_build();

@@ -1,17 +1,19 @@
 //! Stops, kills, pauses and resumes nodes.
 
+use std::fs::File;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pavane_runtime::config::NodeEntry;
 use rustix::process::Signal;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP};
 use signal_hook::flag;
 
 use super::Cluster;
-use super::process::Process;
+use super::process::{Lookup, Process, discard_scan, is_locked};
 use crate::output::{format_count, print_line};
 
 /// A signal takes effect only after a pending disk operation ends.
@@ -20,8 +22,61 @@ const SIGNAL_TIMEOUT: Duration = Duration::from_secs(60);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Short, because the first process of a container may never reap orphans.
 const REAP_TIMEOUT: Duration = Duration::from_millis(100);
+/// A process that starts or exits holds its locks for a moment without being visible in `/proc`.
+const HIDDEN_PROCESS_TIMEOUT: Duration = Duration::from_secs(3);
 
-type RunningNode<'a> = (&'a NodeEntry, Process);
+pub type RunningNode<'a> = (&'a NodeEntry, Process);
+
+/// Repeats `attempt`, which returns `None` while a process that cannot be signalled holds a lock of `node`.
+fn wait_for_lock<T>(node: &NodeEntry, attempt: impl Fn() -> Result<Option<T>>) -> Result<T> {
+    let deadline = Instant::now() + HIDDEN_PROCESS_TIMEOUT;
+    loop {
+        if let Some(value) = attempt()? {
+            return Ok(value);
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "node `{}` is running in a process that this command cannot signal, such as one of another container or of a \
+             service manager; run the command where that node was started, or stop the node there",
+            node.name
+        );
+        std::thread::sleep(Duration::from_millis(20));
+        discard_scan();
+    }
+}
+
+/// Returns the process that `pavane cluster` has started for `node`. Fails if one runs out of reach.
+pub fn find_process(cluster: &Cluster, node: &NodeEntry) -> Result<Option<Process>> {
+    wait_for_lock(node, || {
+        Ok(match cluster.look_up_process(node)? {
+            Lookup::Found(process) => Some(Some(process)),
+            Lookup::Absent => Some(None),
+            Lookup::Hidden => None,
+        })
+    })
+}
+
+/// Verifies that no process, however it was started, uses the directory of one of `nodes`. None can
+/// until the result is dropped.
+pub fn lock_node_directories<'a>(
+    cluster: &Cluster,
+    nodes: impl IntoIterator<Item = &'a NodeEntry>,
+) -> Result<Vec<File>> {
+    let mut locks = Vec::new();
+    for node in nodes {
+        let path = cluster.directory.get_node_directory(&node.name);
+        let create_message = || format!("cannot lock {}", path.display());
+        let file = match File::open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            result => result.with_context(create_message)?,
+        };
+        wait_for_lock(node, || {
+            Ok((!is_locked(&file).with_context(create_message)?).then_some(()))
+        })?;
+        locks.push(file);
+    }
+    Ok(locks)
+}
 
 pub fn list_running_nodes<'a>(
     cluster: &Cluster,
@@ -83,12 +138,28 @@ pub fn stop_nodes<'a>(
 
 pub fn stop_cluster(cluster: &Cluster) -> Result<()> {
     let node_count = stop_nodes(cluster, &cluster.manifest.nodes)?;
-    print_line(format_args!("Stopped {}", format_count(node_count, "node")))
+    print_line(format_args!("Stopped {}", format_count(node_count, "node")))?;
+    lock_node_directories(cluster, &cluster.manifest.nodes).map(drop)
+}
+
+/// Lists those of `nodes` that run, and verifies that the others are stopped.
+fn list_named_processes<'a>(
+    cluster: &Cluster,
+    nodes: &[&'a NodeEntry],
+) -> Result<Vec<RunningNode<'a>>> {
+    let mut running = Vec::new();
+    for &node in nodes {
+        match cluster.find_process(node)? {
+            Some(process) => running.push((node, process)),
+            None => drop(lock_node_directories(cluster, [node])?),
+        }
+    }
+    Ok(running)
 }
 
 /// A node that is already stopped is not an error, so that the command can be repeated.
 pub fn kill_nodes(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
-    let running = list_running_nodes(cluster, nodes.iter().copied())?;
+    let running = list_named_processes(cluster, nodes)?;
     kill_all(&running)?;
     print_line(format_args!(
         "Killed {}",
@@ -96,30 +167,39 @@ pub fn kill_nodes(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
     ))
 }
 
-fn require_running_nodes<'a>(
-    cluster: &Cluster,
-    nodes: &[&'a NodeEntry],
-) -> Result<Vec<RunningNode<'a>>> {
-    let find_running = |&node: &&'a NodeEntry| {
-        let process = cluster.find_process(node)?;
-        Ok((
-            node,
-            process.with_context(|| {
-                format!(
-                    "node `{}` is not running; start it with `pavane cluster start`",
-                    node.name
-                )
-            })?,
-        ))
+/// Returns the running ones among the nodes in `names`, or among all nodes if it is empty. `names` may
+/// be the listing of `nodes/`, which includes stopped nodes and those that have moved away.
+fn select_running_nodes(cluster: &Cluster, mut names: Vec<String>) -> Result<Vec<RunningNode<'_>>> {
+    names.sort();
+    names.dedup();
+    let has_directory = |name: &String| cluster.directory.get_node_directory(name).exists();
+    cluster.find_local_nodes(
+        names
+            .iter()
+            .filter(|name| !has_directory(name))
+            .cloned()
+            .collect(),
+    )?;
+    let nodes = match names.is_empty() {
+        true => cluster.manifest.nodes.iter().collect(),
+        false => cluster.find_nodes(&names)?,
     };
-    nodes.iter().map(find_running).collect()
+    let running = list_named_processes(cluster, &nodes)?;
+    names.retain(|name| running.iter().all(|(node, _)| node.name != *name));
+    if running.is_empty() {
+        let name = names.first().context("no node runs on this host")?;
+        bail!("node `{name}` is not running; start it with `pavane cluster start`");
+    }
+    for name in names {
+        eprintln!("warning: node `{name}` is not running here");
+    }
+    Ok(running)
 }
 
-pub fn pause_nodes(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
-    let running = require_running_nodes(cluster, nodes)?;
-    signal_all(&running, Signal::STOP)?;
+fn pause_all<'a>(running: impl Iterator<Item = &'a RunningNode<'a>> + Clone) -> Result<()> {
+    (running.clone()).try_for_each(|(_, process)| process.send_signal(Signal::STOP))?;
     let deadline = Instant::now() + SIGNAL_TIMEOUT;
-    for (node, process) in &running {
+    for (node, process) in running {
         while !process.is_paused() {
             let has_exited = process.wait_for_exit(Instant::now() + Duration::from_millis(1))?;
             ensure!(
@@ -129,45 +209,51 @@ pub fn pause_nodes(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
             );
         }
     }
-    print_line(format_args!(
-        "Paused {}",
-        format_count(running.len(), "node")
-    ))
+    Ok(())
 }
 
-pub fn resume_nodes(cluster: &Cluster, nodes: &[&NodeEntry]) -> Result<()> {
-    resume_all(&require_running_nodes(cluster, nodes)?)
+fn print_node_count(verb: &str, node_count: usize) -> Result<()> {
+    print_line(format_args!("{verb} {}", format_count(node_count, "node")))
 }
 
-fn resume_all(running: &[RunningNode]) -> Result<()> {
-    signal_all(running, Signal::CONT)?;
-    print_line(format_args!(
-        "Resumed {}",
-        format_count(running.len(), "node")
-    ))
+pub fn pause_nodes(cluster: &Cluster, names: Vec<String>) -> Result<()> {
+    let running = select_running_nodes(cluster, names)?;
+    pause_all(running.iter())?;
+    print_node_count("Paused", running.len())
 }
 
-/// Runs `action` while `nodes` are paused. A signal ends this process only after they are resumed.
+pub fn resume_nodes(cluster: &Cluster, names: Vec<String>) -> Result<()> {
+    let running = select_running_nodes(cluster, names)?;
+    signal_all(&running, Signal::CONT)?;
+    print_node_count("Resumed", running.len())
+}
+
+/// Runs `action` while `running` are paused, and then resumes those that were not paused before. Neither
+/// a signal nor a blocked output keeps this process from resuming them.
 pub fn run_while_paused(
-    cluster: &Cluster,
-    nodes: &[&NodeEntry],
+    running: &[RunningNode],
     action: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
     let [is_resumed, is_interrupted] = [false; 2].map(AtomicBool::new).map(Arc::new);
     // SIGHUP has no effect from here on, since `nohup` may have started the command.
     flag::register(SIGHUP, Arc::default())?;
-    for signal in [SIGINT, SIGTERM] {
+    for signal in [SIGINT, SIGQUIT, SIGTERM] {
         flag::register(signal, is_interrupted.clone())?;
         flag::register_conditional_default(signal, is_resumed.clone())?;
     }
-    let result = pause_nodes(cluster, nodes).and_then(|()| action());
-    // A node that has exited meanwhile must not keep the others paused.
-    let resumed =
-        list_running_nodes(cluster, nodes.iter().copied()).and_then(|running| resume_all(&running));
+    flag::register_conditional_default(SIGTSTP, is_resumed.clone())?;
+    let active = Vec::from_iter(running.iter().filter(|(_, process)| !process.is_paused()));
+    let result = pause_all(active.iter().copied()).and_then(|()| action());
+    let resumed = (active.iter()).try_for_each(|(_, process)| process.send_signal(Signal::CONT));
     is_resumed.store(true, Ordering::SeqCst);
     ensure!(
         !is_interrupted.load(Ordering::SeqCst),
         "interrupted by a signal"
     );
-    result.and(resumed)
+    result.and(resumed)?;
+    if !active.is_empty() {
+        print_node_count("Paused", active.len())?;
+        print_node_count("Resumed", active.len())?;
+    }
+    Ok(())
 }

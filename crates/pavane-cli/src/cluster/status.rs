@@ -1,6 +1,7 @@
 //! Queries the nodes, and explains why a node or group does not serve.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use serde::Serialize;
 use tokio::runtime::Runtime;
 
 use super::Cluster;
+use super::process::Lookup;
 use super::survey::Survey;
 use crate::output::{format_count, print_json, print_line, print_table};
 
@@ -26,8 +28,9 @@ pub enum NodeState {
     /// It answers, but does not serve.
     Running,
     Paused,
-    /// Its process exists, or it is on another machine, and it does not answer.
+    /// It does not answer, and may be running or belong to another directory.
     Unreachable,
+    /// It belongs to this directory, and neither a process nor a listener exists.
     Stopped,
 }
 
@@ -57,6 +60,9 @@ pub struct NodeReport {
     /// Whether a process answered, and either side refused the other's certificate.
     #[serde(skip)]
     has_tls_error: bool,
+    /// Whether its host has confirmed that no node of this cluster listens at its address.
+    #[serde(skip)]
+    pub is_absent: bool,
 }
 
 impl NodeReport {
@@ -83,6 +89,7 @@ impl NodeReport {
             gauges: BTreeMap::new(),
             deployment_hashes: None,
             has_tls_error: false,
+            is_absent: false,
         }
     }
 
@@ -98,13 +105,29 @@ impl NodeReport {
         };
         self.is_leader = status.is_leader;
         self.is_voting = status.is_voting;
-        self.pid = Some(status.pid);
+        // The node reports the pid of its own namespace.
+        self.pid.get_or_insert(status.pid);
         self.term = status.term;
         self.deployment_hashes = Some([status.build_hash, status.placement_hash]);
         self.problem = status.problem;
         self.gauges = status.gauges;
         self.stuck_instances = status.stuck_instances;
         self.suspended_instances = status.suspended_instances;
+    }
+
+    /// `is_startable` tells whether the node has no process, and would start from this directory.
+    fn apply_error(&mut self, error: &ClientError, is_startable: bool) {
+        if let ClientError::Connect { error, .. } = error {
+            // tokio-rustls reports every TLS error with this kind.
+            self.has_tls_error = error.kind() == ErrorKind::InvalidData;
+            self.is_absent = error.kind() == ErrorKind::ConnectionRefused
+                || error.to_string().contains("belongs to cluster");
+        }
+        if self.is_absent && is_startable {
+            self.state = NodeState::Stopped;
+        } else {
+            self.problem = Some(error.to_string());
+        }
     }
 
     pub fn has_answered(&self) -> bool {
@@ -142,6 +165,17 @@ impl NodeReport {
         };
         Some(format!("node {} {cause}", self.name))
     }
+}
+
+/// Returns whether `node` was last started from this directory. A move leaves its pid file behind, and a
+/// copy of the directory takes it along.
+fn is_started_from_directory(cluster: &Cluster, node: &NodeEntry) -> bool {
+    let load_generation =
+        || (cluster.directory).load_last_generation(&node.name, cluster.manifest.cluster_id);
+    node.machine.is_none()
+        || cluster.get_pid_path(node).exists()
+            && load_generation().unwrap_or(0) == node.generation
+            && node.is_local()
 }
 
 /// Queries nodes concurrently.
@@ -189,45 +223,33 @@ impl<'a> StatusClient<'a> {
     pub fn query_nodes(&self, nodes: &[&NodeEntry]) -> Result<Vec<NodeReport>> {
         let mut pending = Vec::new();
         for node in nodes {
-            let process = self.cluster.find_process(node)?;
-            let state = match &process {
-                Some(process) if process.is_paused() => NodeState::Paused,
-                None if self.cluster.get_pid_path(node).exists() || node.machine.is_none() => {
-                    NodeState::Stopped
+            let lookup = self.cluster.look_up_process(node)?;
+            let (state, pid) = match &lookup {
+                Lookup::Found(process) if process.is_paused() => {
+                    (NodeState::Paused, Some(process.get_pid()))
                 }
-                _ => NodeState::Unreachable,
+                Lookup::Found(process) => (NodeState::Unreachable, Some(process.get_pid())),
+                Lookup::Absent | Lookup::Hidden => (NodeState::Unreachable, None),
             };
+            let is_startable =
+                matches!(lookup, Lookup::Absent) && is_started_from_directory(self.cluster, node);
             // A node without a pid file may run under a service manager or on another machine.
             let query = (state != NodeState::Paused).then(|| {
                 let (config, address) = (self.config.clone(), node.address.clone());
                 self.runtime
                     .spawn(async move { query_status(&config, &address).await })
             });
-            pending.push((
-                NodeReport::new(
-                    self.cluster,
-                    node,
-                    state,
-                    process.map(|process| process.get_pid()),
-                ),
-                query,
-            ));
+            let report = NodeReport::new(self.cluster, node, state, pid);
+            pending.push((report, query, is_startable));
         }
         let mut reports = Vec::new();
-        for (mut report, query) in pending {
+        for (mut report, query, is_startable) in pending {
             match query
                 .map(|query| self.runtime.block_on(query))
                 .transpose()?
             {
                 Some(Ok(status)) => report.apply_status(status),
-                Some(Err(error)) => {
-                    // tokio-rustls reports every TLS error with this kind.
-                    report.has_tls_error = matches!(&error, ClientError::Connect { error, .. }
-                        if error.kind() == std::io::ErrorKind::InvalidData);
-                    if report.state == NodeState::Unreachable {
-                        report.problem = Some(error.to_string())
-                    }
-                }
+                Some(Err(error)) => report.apply_error(&error, is_startable),
                 None => {}
             }
             reports.push(report);

@@ -1,0 +1,229 @@
+//! `backup` and `restore` beside other commands, faults and separate disks.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+use crate::placement::{Machines, copy_path};
+use crate::processes::{assert_failure, expect_failure, list_nodes_in_state, read_process_fields};
+use crate::support::{Cluster, call_gateway, expect_success, wait_until};
+
+fn write_value(cluster: &Cluster, value: &str) {
+    let request =
+        json!({"client_id": value, "request_id": 1, "writes": [{"key": "key", "value": value}]});
+    call_gateway(&cluster.list_gateways()[0], "commit", &request);
+}
+
+fn read_value(cluster: &Cluster) -> Value {
+    let mut response = call_gateway(
+        &cluster.list_gateways()[0],
+        "read",
+        &json!({"keys": ["key"]}),
+    );
+    response["items"][0]["value"].take()
+}
+
+fn get_backup_path(cluster: &Cluster, name: &str) -> String {
+    cluster
+        .get_directory()
+        .join(name)
+        .to_str()
+        .unwrap()
+        .to_owned()
+}
+
+/// Starts `pavane cluster`, and returns once it has stopped before the call that matches `pattern`.
+fn run_until_call(cluster: &Cluster, arguments: &[&str], pattern: &str) -> Child {
+    let library_path = cluster.get_directory().join("stopping_call.so");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "tests/cluster/stopping_call.c", "-o"]);
+    expect_success(compiler.arg(&library_path).output().unwrap());
+    let mut command = cluster.create_pavane_command(arguments);
+    command
+        .env("LD_PRELOAD", library_path)
+        .env("STOPPING_CALL", pattern);
+    let child = command
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    wait_until(|| {
+        let state = read_process_fields(&child.id().to_string()).remove(0);
+        assert_ne!(
+            state, "Z",
+            "{arguments:?} made no call that matches {pattern}"
+        );
+        state == "T"
+    });
+    child
+}
+
+fn continue_command(child: Child) -> Output {
+    kill_process(Pid::from_child(&child), Signal::CONT).unwrap();
+    child.wait_with_output().unwrap()
+}
+
+/// Returns the contents of each file under `path`, and nothing for each directory.
+fn read_tree(path: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
+    let entries = fs::read_dir(path).into_iter().flatten();
+    let descendants = entries.flat_map(|entry| read_tree(&entry.unwrap().path()));
+    descendants
+        .chain([(path.to_owned(), fs::read(path).ok())])
+        .collect()
+}
+
+#[test]
+fn backup_is_of_one_instant_if_the_nodes_stop_or_pause_during_its_first_copy() {
+    let cluster = Cluster::start("single");
+    for action in ["down", "pause"] {
+        let path = get_backup_path(&cluster, action);
+        // The shard has been copied by then.
+        let backup = run_until_call(&cluster, &["backup", &path], "mkdir */sequencer-0-0");
+        write_value(&cluster, action);
+        cluster.run_pavane(&[action]);
+        expect_success(continue_command(backup));
+        for arguments in [&["down"][..], &["restore", &path], &["up"]] {
+            cluster.run_pavane(arguments);
+        }
+        assert_eq!(read_value(&cluster), action);
+    }
+}
+
+#[test]
+fn backup_fails_if_its_pause_ends_early_and_resumes_the_nodes_after_a_signal() {
+    let cluster = Cluster::start("single");
+    let run_until_second_copy = |name| {
+        let arguments = ["backup", &get_backup_path(&cluster, name)];
+        run_until_call(&cluster, &arguments, "unlink */nodes/sequencer-0-0/*")
+    };
+    for (name, expected) in [
+        ("resumed", "has continued"),
+        ("paused-again", "has changed"),
+    ] {
+        let backup = run_until_second_copy(name);
+        cluster.run_pavane(&["resume"]);
+        write_value(&cluster, name);
+        if name == "paused-again" {
+            cluster.run_pavane(&["pause"]);
+        }
+        assert_failure(continue_command(backup), expected);
+        assert!(
+            !cluster
+                .get_directory()
+                .join(name)
+                .join("backup.json")
+                .exists()
+        );
+    }
+    let backup = run_until_second_copy("interrupted");
+    kill_process(Pid::from_child(&backup), Signal::QUIT).unwrap();
+    assert_failure(continue_command(backup), "interrupted by a signal");
+    assert_eq!(list_nodes_in_state(&cluster, "paused"), [""; 0]);
+}
+
+#[test]
+fn restore_keeps_each_node_on_its_disk_and_an_interrupted_one_starts_no_node() {
+    let cluster = Cluster::start("single");
+    let (root, path) = (cluster.get_directory(), get_backup_path(&cluster, "backup"));
+    write_value(&cluster, "saved");
+    cluster.run_pavane(&["backup", &path]);
+    write_value(&cluster, "discarded");
+    cluster.run_pavane(&["down"]);
+    // It is another file system on almost every machine.
+    let disk = tempfile::tempdir_in("/dev/shm").unwrap();
+    let node_path = root.join("nodes/shard-0-1");
+    copy_path(&node_path, disk.path());
+    fs::remove_dir_all(&node_path).unwrap();
+    symlink(disk.path(), &node_path).unwrap();
+
+    let mut restore = run_until_call(&cluster, &["restore", &path], "rename */sequencer-0-1/*");
+    restore.kill().unwrap();
+    restore.wait().unwrap();
+    let expected = "a restore has not finished";
+    for action in ["up", "accept-loss"] {
+        expect_failure(&cluster, &[action], expected);
+    }
+    let mut node = Command::new(root.join("bin/shard"));
+    let output = node
+        .args(["--node", "shard-0-0", "--data-dir"])
+        .arg(root)
+        .output()
+        .unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains(expected));
+
+    let previous_start = b"previous";
+    fs::write(disk.path().join("start"), previous_start).unwrap();
+    let output = cluster.run_pavane(&["restore", &path]);
+    let kept_path = output.lines().next().unwrap().split_once(" to ").unwrap().1;
+    assert_eq!(
+        fs::read(format!("{kept_path}/shard-0-1/start")).unwrap(),
+        previous_start
+    );
+    assert_eq!(fs::read_link(&node_path).unwrap(), disk.path());
+    cluster.run_pavane(&["up"]);
+    assert_eq!(read_value(&cluster), "saved");
+    cluster.run_pavane(&["down"]);
+}
+
+#[test]
+fn backup_without_its_file_modes_restores_to_private_and_executable_files() {
+    let cluster = Cluster::start("single");
+    let path = get_backup_path(&cluster, "backup");
+    write_value(&cluster, "saved");
+    cluster.run_pavane(&["backup", &path]);
+    cluster.run_pavane(&["down"]);
+    let mut command = Command::new("find");
+    command.args([&path, "-type", "f", "-exec", "chmod", "444", "{}", "+"]);
+    expect_success(command.output().unwrap());
+    let get_path = |name| cluster.get_directory().join(name);
+    for name in ["bin", "nodes", "markers"] {
+        fs::remove_dir_all(get_path(name)).unwrap();
+    }
+    fs::remove_file(get_path("cluster.json")).unwrap();
+    cluster.run_pavane(&["restore", &path]);
+    let metadata = fs::metadata(get_path("nodes/shard-0-0/manifest")).unwrap();
+    assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
+    cluster.run_pavane(&["up"]);
+    assert_eq!(read_value(&cluster), "saved");
+}
+
+#[test]
+fn refused_restore_changes_nothing_even_without_the_manifest() {
+    let machines = Machines::start("tls = true\n");
+    let (root, backup_path) = (machines.get_path("m3"), machines.get_path("backup"));
+    let run_with_backup = |arguments| {
+        let mut command = machines.create_command("m3", arguments);
+        command.arg(&backup_path).output().unwrap()
+    };
+    let read_files = || ["nodes", "tls"].map(|name| read_tree(&root.join(name)));
+    for name in ["m1", "m2"] {
+        machines.run_pavane(name, "pause");
+    }
+    expect_success(run_with_backup("backup"));
+    machines.run_pavane("m3", "down");
+    let expected_files = read_files();
+    assert_failure(run_with_backup("restore"), "may be paused or cut off");
+    machines.expect_refusal("m3", "accept-loss", "may be paused or cut off");
+    assert!(read_files() == expected_files);
+
+    machines.stop_machines(&["m1", "m2"]);
+    machines.run_pavane("m3", "certificates add-authority --skip-unreachable");
+    fs::remove_file(root.join("cluster.json")).unwrap();
+    fs::write(backup_path.join("nodes/shard-1-2/manifest"), "damaged").unwrap();
+    let expected_files = read_files();
+    assert_failure(run_with_backup("restore"), "fails its checksum");
+    assert!(read_files() == expected_files);
+
+    let index_path = backup_path.join("backup.json");
+    let mut index: Value = serde_json::from_slice(&fs::read(&index_path).unwrap()).unwrap();
+    index["manifest"]["cluster_id"] = "1".repeat(32).into();
+    fs::write(index_path, index.to_string()).unwrap();
+    assert_failure(run_with_backup("restore"), "the backup is of cluster 1111");
+    fs::remove_dir_all(root.join("nodes")).unwrap();
+    assert_failure(run_with_backup("restore"), "the backup is of cluster 1111");
+}

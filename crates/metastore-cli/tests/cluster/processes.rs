@@ -1,0 +1,145 @@
+//! The commands signal only nodes, and take no node for stopped that may run.
+
+use std::fs::{self, File};
+use std::process::{Command, Output};
+
+use crate::placement::{Machines, copy_path};
+use crate::support::{Cluster, expect_success};
+
+#[track_caller]
+pub(crate) fn assert_failure(output: Output, expected: &str) {
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.code() == Some(2) && stderr.contains(expected),
+        "{}: {stderr}",
+        output.status
+    );
+}
+
+#[track_caller]
+pub(crate) fn expect_failure(cluster: &Cluster, arguments: &[&str], expected: &str) {
+    assert_failure(
+        cluster.create_pavane_command(arguments).output().unwrap(),
+        expected,
+    );
+}
+
+pub(crate) fn list_nodes_in_state(cluster: &Cluster, state: &str) -> Vec<String> {
+    cluster.list_nodes("name", |node| node["state"] == state)
+}
+
+/// Returns the fields of `/proc/PID/stat` from the state on.
+pub(crate) fn read_process_fields(pid: &str) -> Vec<String> {
+    let text = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
+    let fields = text.rsplit_once(") ").unwrap().1.split(' ');
+    fields.map(String::from).collect()
+}
+
+#[test]
+fn pid_of_another_namespace_is_not_signalled_and_an_empty_pid_file_hides_no_node() {
+    let cluster = Cluster::start("single");
+    let mut unrelated = Command::new("sleep").arg("600").spawn().unwrap();
+    // The writes keep each file's lock.
+    let get_pid_path = |name| cluster.get_directory().join(format!("pids/{name}.pid"));
+    fs::write(get_pid_path("shard-0-0"), unrelated.id().to_string()).unwrap();
+    fs::write(get_pid_path("shard-0-1"), i32::MAX.to_string()).unwrap();
+    fs::write(get_pid_path("shard-0-2"), "").unwrap();
+    let output = cluster.create_pavane_command(&["down"]).output().unwrap();
+    let exit_status = unrelated.try_wait().unwrap();
+    unrelated.kill().unwrap();
+    unrelated.wait().unwrap();
+    assert_eq!(exit_status, None);
+    assert_eq!(expect_success(output), "Stopped 8 nodes\n");
+    assert_eq!(list_nodes_in_state(&cluster, "stopped").len(), 8);
+}
+
+#[test]
+fn node_that_cannot_be_signalled_does_not_count_as_stopped() {
+    let cluster = Cluster::start("single");
+    let get_path = |name| cluster.get_directory().join(name);
+    let (old_backup, new_backup) = (get_path("old"), get_path("new"));
+    cluster.run_pavane(&["backup", old_backup.to_str().unwrap()]);
+    cluster.run_pavane(&["down"]);
+    // A node in another container holds both locks, and one under a service manager the second.
+    for (locked_path, stopped_count) in [("pids/shard-0-1.pid", 7), ("nodes/shard-0-1", 8)] {
+        let file = File::open(get_path(locked_path)).unwrap();
+        file.lock().unwrap();
+        assert_eq!(
+            list_nodes_in_state(&cluster, "stopped").len(),
+            stopped_count
+        );
+        std::thread::scope(|scope| {
+            let cluster = &cluster;
+            for arguments in [
+                vec!["down"],
+                vec!["kill", "shard-0-1"],
+                vec!["backup", new_backup.to_str().unwrap()],
+                vec!["restore", old_backup.to_str().unwrap()],
+            ] {
+                let expected =
+                    "node `shard-0-1` is running in a process that this command cannot signal";
+                scope.spawn(move || expect_failure(cluster, &arguments, expected));
+            }
+        });
+    }
+}
+
+#[test]
+fn node_has_a_session_of_its_own_and_no_descriptor_of_the_caller() {
+    let cluster = Cluster::start("single");
+    cluster.run_pavane(&["kill", "gateway-0"]);
+    let start = cluster.create_pavane_command(&["start", "gateway-0"]);
+    let mut command = Command::new("sh");
+    command.args(["-c", "exec \"$0\" \"$@\" 9>inherited"]);
+    command.arg(start.get_program()).args(start.get_args());
+    expect_success(
+        command
+            .current_dir(cluster.get_directory())
+            .output()
+            .unwrap(),
+    );
+
+    let pid = fs::read_to_string(cluster.get_directory().join("pids/gateway-0.pid")).unwrap();
+    assert_eq!(read_process_fields(pid.trim())[3], pid.trim());
+    for entry in fs::read_dir(format!("/proc/{}/fd", pid.trim())).unwrap() {
+        let target = fs::read_link(entry.unwrap().path());
+        assert!(!target.is_ok_and(|path| path.ends_with("inherited")));
+    }
+}
+
+#[test]
+fn pause_and_resume_skip_stopped_nodes() {
+    let cluster = Cluster::start("single");
+    let names = cluster.list_nodes("name", |_| true);
+    cluster.run_pavane(&["kill", "shard-0-1"]);
+    cluster.apply_action("pause", &names);
+    assert_eq!(list_nodes_in_state(&cluster, "paused").len(), 7);
+    cluster.run_pavane(&["kill", "gateway-0"]);
+    cluster.apply_action("resume", &names);
+    assert_eq!(list_nodes_in_state(&cluster, "paused"), [""; 0]);
+    assert_eq!(cluster.run_pavane(&["pause"]), "Paused 6 nodes\n");
+    assert_eq!(cluster.run_pavane(&["resume"]), "Resumed 6 nodes\n");
+}
+
+#[test]
+fn pid_file_that_a_move_or_a_copy_leaves_does_not_prove_a_stop() {
+    let machines = Machines::start("tls = true\n");
+    let expect_unreachable = |machine, name| {
+        let expected = format!("would keep their certificates: {name};");
+        machines.expect_refusal(machine, "certificates renew", &expected);
+    };
+    copy_path(
+        &machines.get_path("m3/pids/shard-0-2.pid"),
+        &machines.get_path("m1/pids/shard-0-2.pid"),
+    );
+    machines.run_pavane("m3", "pause shard-0-2");
+    expect_unreachable("m1", "shard-0-2");
+    machines.run_pavane("m3", "resume shard-0-2");
+
+    assert_eq!(machines.get_fields("machine")["gateway-0"], "m1");
+    machines.run_pavane("m2", "move gateway-0 --to m2");
+    machines.run_pavane("m2", "kill gateway-0");
+    expect_unreachable("m1", "gateway-0");
+    // The node will start with the files of this directory.
+    machines.run_pavane("m2", "certificates renew");
+}

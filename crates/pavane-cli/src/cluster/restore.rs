@@ -1,0 +1,317 @@
+//! `restore` and `accept-loss`, which change the directories of a stopped cluster.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use pavane_runtime::config::{ClusterDirectory, ClusterId, Manifest, NodeEntry, RestoreMarker};
+
+use super::backup::{BackupIndex, INSTALLED_DIRECTORIES, get_unix_time_ms, load_index};
+use super::directory_copy::{Checksums, DirectoryCopy};
+use super::node_exchange::{NodeExchange, REPLACED_PREFIX, STAGING_NAME};
+use super::status::StatusClient;
+use super::{Cluster, DirectoryArgument, signal, summarize_items};
+use crate::files::{create_private_directory, lock_directory, sync_path, update_file};
+use crate::output::{format_count, print_line};
+
+#[derive(clap::Args, Debug)]
+pub struct OfflineArguments {
+    /// Confirms that the nodes whose addresses do not respond are stopped, as on a dead machine
+    #[arg(long)]
+    skip_unreachable: bool,
+    #[command(flatten)]
+    directory: DirectoryArgument,
+}
+
+/// Protocols derive counters that never repeat from this time, so it must exceed all earlier ones.
+fn get_restore_time_ms(cluster: &Cluster, backup_time_ms: u64) -> Result<u64> {
+    let mut last_time_ms = backup_time_ms;
+    for NodeEntry { name, .. } in &cluster.manifest.nodes {
+        let restore = cluster
+            .directory
+            .load_restore_marker(name)?
+            .map_or(0, |marker| marker.time_ms);
+        let storage = cluster
+            .directory
+            .load_storage_marker(name)?
+            .map_or(0, |marker| marker.restore_time_ms);
+        last_time_ms = last_time_ms.max(restore).max(storage);
+    }
+    let time_ms = get_unix_time_ms()?;
+    ensure!(
+        time_ms > last_time_ms,
+        "the clock shows Unix time {time_ms} ms, but a backup or restore took place at {last_time_ms} ms; correct the clock"
+    );
+    Ok(time_ms)
+}
+
+fn describe_other_cluster(saved: &Manifest, cluster_id: ClusterId, root: &Path) -> String {
+    format!(
+        "the backup is of cluster {}, but {} holds cluster {cluster_id}; restore it to an empty --data-dir",
+        saved.cluster_id,
+        root.display()
+    )
+}
+
+fn verify_same_cluster(current: &Manifest, saved: &Manifest, root: &Path) -> Result<()> {
+    ensure!(
+        current.cluster_id == saved.cluster_id,
+        describe_other_cluster(saved, current.cluster_id, root)
+    );
+    let root = root.display();
+    for saved_node in &saved.nodes {
+        let node = current
+            .find_node(&saved_node.name)
+            .map(|index| &current.nodes[index]);
+        ensure!(
+            node.is_some_and(|node| node.generation == saved_node.generation),
+            "node `{}` has another placement in {root} than in the backup; restore it to an empty --data-dir on every machine",
+            saved_node.name
+        );
+    }
+    Ok(())
+}
+
+fn has_entries(directory: &Path) -> bool {
+    fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some())
+}
+
+/// Returns the manifest of `directory`, or `None` if it has no readable copy of one.
+fn find_current_manifest(
+    directory: &ClusterDirectory,
+    saved: &Manifest,
+) -> Result<Option<Manifest>> {
+    let root = directory.get_root();
+    let manifest = match directory.find_manifest() {
+        Err(_) if !directory.get_manifest_path().exists() => None,
+        result => result?,
+    };
+    if let Some(manifest) = manifest {
+        verify_same_cluster(&manifest, saved, root)?;
+        return Ok(Some(manifest));
+    }
+    for entry in fs::read_dir(root.join("markers")).into_iter().flatten() {
+        let path = entry?.path();
+        let name = path.file_stem().unwrap_or_default().to_string_lossy();
+        if let Ok(Some(marker)) = directory.load_storage_marker(&name) {
+            ensure!(
+                marker.cluster_id == saved.cluster_id,
+                describe_other_cluster(saved, marker.cluster_id, root)
+            );
+        }
+    }
+    Ok(None)
+}
+
+/// Copies the nodes' files from the backup into a subdirectory of each node's directory, and verifies them.
+fn stage_nodes<'a>(
+    cluster: &'a Cluster,
+    backup: &ClusterDirectory,
+    index: &BackupIndex,
+) -> Result<Vec<(&'a str, NodeExchange)>> {
+    for name in &index.node_names {
+        ensure!(
+            cluster.manifest.find_node(name).is_some(),
+            "the backup lists the unknown node `{name}`"
+        );
+    }
+    let (mut exchanges, mut checksums) = (Vec::new(), Checksums::new());
+    for NodeEntry { name, .. } in &cluster.manifest.nodes {
+        let path = cluster.directory.get_node_directory(name);
+        let is_saved = index.node_names.contains(name);
+        if !is_saved && !path.exists() {
+            continue;
+        }
+        let exchange = NodeExchange::prepare(path)?;
+        if is_saved {
+            let copy = DirectoryCopy::create(
+                backup.get_node_directory(name),
+                exchange.get_staging_path(),
+            )?;
+            let copy = copy.with_context(|| {
+                format!(
+                    "{} lacks the directory of node `{name}`",
+                    backup.get_root().display()
+                )
+            })?;
+            copy.set_modes(0o600)?;
+            copy.sync_files()?;
+            checksums.extend(copy.compute_checksums(&Path::new("nodes").join(name))?);
+        }
+        exchanges.push((name.as_str(), exchange));
+    }
+    for (path, expected) in &index.checksums {
+        ensure!(
+            checksums.get(path) == Some(expected),
+            "nothing was restored: {} is missing or fails its checksum",
+            backup.get_root().join(path).display()
+        );
+    }
+    Ok(exchanges)
+}
+
+/// Copies those of `bin/` and `tls/` that `root` lacks to `staging_path`, and returns their names.
+fn stage_installed_directories(
+    root: &Path,
+    backup_path: &Path,
+    staging_path: &Path,
+) -> Result<Vec<&'static str>> {
+    let mut names = Vec::new();
+    for name in INSTALLED_DIRECTORIES {
+        if !has_entries(&root.join(name))
+            && let Some(copy) =
+                DirectoryCopy::create(backup_path.join(name), staging_path.join(name))?
+        {
+            copy.set_modes(if name == "bin" { 0o700 } else { 0o600 })?;
+            copy.sync_files()?;
+            names.push(name);
+        }
+    }
+    Ok(names)
+}
+
+impl OfflineArguments {
+    /// Verifies that no node of `cluster` runs, and returns locks that keep the local ones from starting.
+    /// `tls_root` is the directory whose certificates the queries use.
+    fn verify_stopped(&self, cluster: &Cluster, tls_root: &Path) -> Result<Vec<File>> {
+        let describe_running = |name: &str| {
+            format!("node `{name}` is running; first run `pavane cluster down` on every machine")
+        };
+        let nodes = Vec::from_iter(&cluster.manifest.nodes);
+        if let Some((node, _)) = signal::list_running_nodes(cluster, nodes.iter().copied())?.first()
+        {
+            bail!(describe_running(&node.name));
+        }
+        let queried_cluster = Cluster {
+            directory: ClusterDirectory::new(tls_root),
+            manifest: cluster.manifest.clone(),
+        };
+        let reports = StatusClient::new(&queried_cluster)?.query_nodes(&nodes)?;
+        if let Some(report) = reports.iter().find(|report| report.is_active()) {
+            bail!(describe_running(&report.name));
+        }
+        let locks = signal::lock_node_directories(cluster, nodes)?;
+        let mut silent_names = (reports.iter().filter(|report| !report.is_absent))
+            .map(|report| report.name.clone())
+            .peekable();
+        ensure!(
+            self.skip_unreachable || silent_names.peek().is_none(),
+            "these nodes may be paused or cut off instead of stopped: {}; first run `pavane cluster down` on every machine. \
+             If their machines are dead, pass --skip-unreachable",
+            summarize_items(silent_names, ", ")
+        );
+        Ok(locks)
+    }
+
+    /// Replaces the files of this machine's nodes. A refusal changes nothing. After an interruption,
+    /// either the old files are in place or no node starts.
+    pub fn restore_backup(&self, backup_path: &Path) -> Result<()> {
+        let (directory, index) = (
+            self.directory.resolve_directory()?,
+            load_index(backup_path)?,
+        );
+        let (root, backup) = (
+            &directory.get_root().to_owned(),
+            ClusterDirectory::new(backup_path),
+        );
+        create_private_directory(root)?;
+        let _lock = lock_directory(root)?;
+        // An interrupted restore leaves it behind.
+        _ = fs::remove_dir_all(root.join(STAGING_NAME));
+        let staging_directory = tempfile::Builder::new()
+            .prefix(STAGING_NAME)
+            .rand_bytes(0)
+            .tempdir_in(root)?;
+        let staging = ClusterDirectory::new(staging_directory.path());
+        update_file(
+            &staging.get_manifest_path(),
+            serde_json::to_vec(&index.manifest)?,
+        )?;
+        let mut saved_manifest = staging.load_manifest()?;
+        backup.merge_recorded_placements(&mut saved_manifest);
+        let cluster = Cluster {
+            manifest: find_current_manifest(&directory, &saved_manifest)?.unwrap_or(saved_manifest),
+            directory,
+        };
+
+        let installed_names = stage_installed_directories(root, backup_path, staging.get_root())?;
+        let tls_root = match installed_names.contains(&"tls") {
+            true => staging.get_root(),
+            false => root,
+        };
+        let _node_locks = self.verify_stopped(&cluster, tls_root)?;
+        let marker = RestoreMarker {
+            time_ms: get_restore_time_ms(&cluster, index.time_ms)?,
+            accepts_loss: false,
+        };
+        let exchanges = stage_nodes(&cluster, &backup, &index)?;
+
+        cluster.directory.begin_restore()?;
+        for name in installed_names {
+            fs::rename(staging.get_root().join(name), root.join(name))
+                .with_context(|| format!("cannot create {}", root.join(name).display()))?;
+        }
+        if !cluster.directory.get_manifest_path().exists() {
+            cluster.directory.save_manifest(&cluster.manifest)?;
+        }
+        let replaced_name = format!("{REPLACED_PREFIX}{}", marker.time_ms);
+        let kept_path = root.join(&replaced_name);
+        let mut linked_paths: Vec<PathBuf> = Vec::new();
+        for (name, exchange) in exchanges {
+            linked_paths.extend(exchange.exchange_files(&replaced_name, &kept_path.join(name))?);
+        }
+        for name in &index.node_names {
+            cluster.directory.save_restore_marker(name, marker)?;
+        }
+        sync_path(&root.join("nodes"))?;
+        cluster.directory.finish_restore()?;
+
+        if kept_path.exists() {
+            print_line(format_args!(
+                "Moved the previous data to {}",
+                kept_path.display()
+            ))?;
+        }
+        for path in linked_paths {
+            print_line(format_args!(
+                "  It links to {}, on that node's disk",
+                path.display()
+            ))?;
+        }
+        print_line(format_args!(
+            "Restored {}. Once every machine is restored, run `pavane cluster up`",
+            format_count(index.node_names.len(), "node")
+        ))
+    }
+
+    /// Lets the next start continue with whatever the directories hold.
+    pub fn accept_loss(&self) -> Result<()> {
+        let cluster = &self.directory.open_cluster()?;
+        let root = cluster.directory.get_root();
+        let _lock = lock_directory(root)?;
+        cluster.directory.verify_no_pending_restore()?;
+        let _node_locks = self.verify_stopped(cluster, root)?;
+        let marker = RestoreMarker {
+            time_ms: get_restore_time_ms(cluster, 0)?,
+            accepts_loss: true,
+        };
+        let directory = &cluster.directory;
+        for replicas in cluster.manifest.list_groups() {
+            let mut nodes = Vec::new();
+            for node in replicas {
+                let has_run_here = directory.get_node_directory(&node.name).exists()
+                    || directory.load_storage_marker(&node.name)?.is_some();
+                nodes.extend(has_run_here.then_some(node));
+            }
+            if nodes.is_empty() {
+                nodes.extend(replicas.iter().filter(|node| node.is_local()));
+            }
+            for node in nodes {
+                directory.save_restore_marker(&node.name, marker)?;
+            }
+        }
+        print_line(
+            "The next start continues without the data that is lost. Run this on every machine, then `pavane cluster up`",
+        )
+    }
+}

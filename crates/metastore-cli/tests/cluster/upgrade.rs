@@ -1,36 +1,108 @@
 //! The data that a release stored opens whole. `../fixtures/create_stored_cluster.py` describes it.
 
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::process::Command;
+use std::time::SystemTime;
 
 use metastore::compute_shard_index;
 use serde_json::{Value, json};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::support::{Cluster, call_gateway, expect_success, post_json};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 
 fn read_text(cluster: &Cluster, file_name: &str) -> String {
-    std::fs::read_to_string(cluster.get_directory().join(file_name)).unwrap()
+    fs::read_to_string(cluster.get_directory().join(file_name)).unwrap()
 }
 
 fn lacks_content_hashes(release: &str) -> bool {
     ["0.1.0", "0.2.0"].contains(&release)
 }
 
-fn start_stored_cluster(release: &str) -> Cluster {
-    let cluster = Cluster::create_empty();
-    let mut command = Command::new("tar");
-    let archive_path = format!("{FIXTURE_DIRECTORY}/stored-cluster-{release}.tar.xz");
-    command.args(["-xJf", &archive_path, "-C"]);
-    expect_success(command.arg(cluster.get_directory()).output().unwrap());
+/// Returns the id that release 0.4.0 computed for a file. It is deliberately not the current code.
+fn compute_file_id(path: &Path) -> u64 {
+    let metadata = fs::symlink_metadata(path).unwrap();
+    let creation_time = metadata.created().unwrap_or(SystemTime::UNIX_EPOCH);
+    let age = creation_time
+        .duration_since(SystemTime::UNIX_EPOCH)
+        .unwrap();
+    xxh3_64(
+        &[
+            &metadata.ino().to_le_bytes()[..],
+            &age.as_nanos().to_le_bytes(),
+        ]
+        .concat(),
+    )
+}
 
-    // The stored ports may be in use. An address without a port gets a free one.
-    let mut manifest: Value = serde_json::from_str(&read_text(&cluster, "cluster.json")).unwrap();
+/// Extracted files are copies, which a node does not trust. Gives each progress record of version 1 the
+/// ids of the extracted files, as if release 0.4.0 had written it here before a reboot.
+fn adopt_extracted_files(root: &Path) {
+    const LINEAGE_FILE_ID_OFFSET: usize = 44;
+
+    for entry in fs::read_dir(root.join("nodes")).unwrap() {
+        let node_path = entry.unwrap().path();
+        let name = node_path.file_name().unwrap().to_str().unwrap();
+        let entries = fs::read_dir(root.join(format!("markers/{name}.progress")));
+        let paths = entries
+            .into_iter()
+            .flatten()
+            .map(|entry| entry.unwrap().path());
+        for path in paths.filter(|path| path.extension().is_none()) {
+            let ids = [
+                compute_file_id(&node_path.join("lineage.json")),
+                compute_file_id(&path) ^ compute_file_id(&path.with_extension("link")),
+            ];
+            let mut record = fs::read(&path).unwrap();
+            record[LINEAGE_FILE_ID_OFFSET..][..16]
+                .copy_from_slice(&ids.map(u64::to_le_bytes).concat());
+            fs::write(path, record).unwrap();
+        }
+    }
+}
+
+/// Removes the port of each address, so that the node gets a free one. The stored ports may be in use.
+fn remove_ports(manifest: &mut Value) {
     for node in manifest["nodes"].as_array_mut().unwrap() {
         node["address"] = "127.0.0.1".into();
     }
-    let manifest_path = cluster.get_directory().join("cluster.json");
-    std::fs::write(manifest_path, manifest.to_string()).unwrap();
+}
+
+fn edit_json(path: &Path, edit: impl FnOnce(&mut Value)) {
+    let mut value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    edit(&mut value);
+    fs::write(path, value.to_string()).unwrap();
+}
+
+/// `kind` is `cluster` for a data directory, or `backup`.
+fn start_stored_cluster(kind: &str, release: &str) -> Cluster {
+    let cluster = Cluster::create_empty();
+    let root = cluster.get_directory();
+    let mut command = Command::new("tar");
+    let archive_path = format!("{FIXTURE_DIRECTORY}/stored-{kind}-{release}.tar.xz");
+    command.args(["-xJf", &archive_path, "-C"]);
+    expect_success(command.arg(root).output().unwrap());
+
+    if kind == "backup" {
+        edit_json(&root.join("backup/backup.json"), |index| {
+            remove_ports(&mut index["manifest"]);
+            // The clock of this machine may be behind the one that wrote the archive.
+            index["time_ms"] = 1.into();
+        });
+        let backup_path = root.join("backup");
+        cluster.run_pavane(&[
+            "restore",
+            backup_path.to_str().unwrap(),
+            "--skip-unreachable",
+        ]);
+    } else {
+        adopt_extracted_files(root);
+        edit_json(&root.join("cluster.json"), remove_ports);
+    }
 
     // The recorded log entries must outlast this test's own writes.
     let mut topology: toml::Table = read_text(&cluster, "topology.toml").parse().unwrap();
@@ -62,21 +134,90 @@ fn verify_exchanges(gateway: &str, exchanges: &[Value]) {
 
 #[test]
 fn data_of_0_1_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
-    verify_released_data("0.1.0");
+    verify_released_data("cluster", "0.1.0");
 }
 
 #[test]
 fn data_of_0_2_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
-    verify_released_data("0.2.0");
+    verify_released_data("cluster", "0.2.0");
 }
 
 #[test]
 fn data_of_0_3_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
-    verify_released_data("0.3.0");
+    verify_released_data("cluster", "0.3.0");
 }
 
-fn verify_released_data(release: &str) {
-    let cluster = start_stored_cluster(release);
+#[test]
+fn data_of_0_4_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
+    verify_released_data("cluster", "0.4.0");
+}
+
+#[test]
+fn backup_of_0_3_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
+    verify_released_data("backup", "0.3.0");
+}
+
+#[test]
+fn backup_of_0_4_0_keeps_its_keys_leases_outcomes_and_unfinished_commits() {
+    verify_released_data("backup", "0.4.0");
+}
+
+/// Verifies each key that a recorded commit wrote, and each entry that the log retains.
+fn verify_commits(gateway: &str, exchanges: &[Value]) {
+    let commits = exchanges
+        .iter()
+        .filter_map(|exchange| Some((exchange["response"]["position"].as_u64()?, exchange)));
+    let commits = BTreeMap::from_iter(commits);
+    let mut expected_items = BTreeMap::new();
+    for commit in commits.values() {
+        for write in commit["request"]["writes"].as_array().unwrap() {
+            let expected = (&write["value"], &commit["response"]["version"]);
+            expected_items.insert(write["key"].as_str().unwrap(), expected);
+        }
+    }
+    let request = json!({"keys": Vec::from_iter(expected_items.keys())});
+    let items = call_gateway(gateway, "read", &request)["items"].take();
+    for (index, (key, (value, version))) in expected_items.into_iter().enumerate() {
+        assert_eq!(items[index]["value"], *value, "{key}");
+        assert!(
+            value.is_null() || items[index]["version"] == *version,
+            "{key}"
+        );
+    }
+
+    let bounds = call_gateway(
+        gateway,
+        "read_log",
+        &json!({"from": 1_u64 << 62, "limit": 0}),
+    );
+    for position in
+        bounds["first_position"].as_u64().unwrap()..=*commits.last_key_value().unwrap().0
+    {
+        let page = call_gateway(gateway, "read_log", &json!({"from": position, "limit": 1}));
+        let entry = &page["entries"][0];
+        assert_eq!(entry["position"], position);
+        let expected = commits
+            .get(&position)
+            .map(|commit| commit["request"]["writes"].clone());
+        // The other entries derive from their ids.
+        let expected = expected.unwrap_or_else(|| {
+            let lease_key = format!("!lease/{}", entry["client_id"].as_str().unwrap());
+            let (key, value) = match entry["request_id"].as_u64().unwrap() {
+                5 => (lease_key, "3600000 first".to_owned()),
+                6 => (lease_key, "3600000 second".to_owned()),
+                id => (
+                    format!("bulk/{}", (id - 7) % 16),
+                    format!("{:04}", id - 7).repeat(2000),
+                ),
+            };
+            json!([{"key": key, "value": value}])
+        });
+        assert_eq!(entry["writes"], expected, "position {position}");
+    }
+}
+
+fn verify_released_data(kind: &str, release: &str) {
+    let cluster = start_stored_cluster(kind, release);
     let gateway = &cluster.list_gateways()[0];
     let read_array = |file_name| -> Vec<Value> {
         serde_json::from_str(&read_text(&cluster, file_name)).unwrap()
@@ -108,6 +249,8 @@ fn verify_released_data(release: &str) {
         exchanges.push(json!({"procedure": "commit", "request": request, "response": response}));
     }
 
+    verify_commits(gateway, &exchanges);
+
     // These writes cause checkpoint passes, which store the old state in the current format.
     for index in 0..48 {
         let write = json!({"key": format!("new/{}", index % 8), "value": "x".repeat(40_000)});
@@ -119,8 +262,9 @@ fn verify_released_data(release: &str) {
     cluster.apply_action("start", &nodes);
     cluster.run_pavane(&["status", "--wait"]);
     verify_exchanges(gateway, &exchanges);
+    verify_commits(gateway, &exchanges);
     for directory in cluster.list_nodes("data_directory", |node| node["group"].is_string()) {
-        let set_aside_path = std::path::Path::new(&directory).join("corrupt-1");
+        let set_aside_path = Path::new(&directory).join("corrupt-1");
         assert!(!set_aside_path.exists(), "{directory} was taken as corrupt");
     }
     if lacks_content_hashes(release) {

@@ -60,7 +60,7 @@ pub struct FrameId {
     pub origin: Member,
     /// The boot nonce of `origin`, or its term if it is replicated.
     pub nonce: u64,
-    /// The number of earlier instances of the procedure under `nonce`.
+    /// The number of earlier instances of the procedure under `nonce`, below one flag bit.
     pub counter: u64,
     /// A hash of the procedure, calls, loop indices and name, above two flag bits.
     pub path: u64,
@@ -70,6 +70,8 @@ impl FrameId {
     const DURABLE_BIT: u64 = 1;
     const SHARED_BIT: u64 = 2;
     const FLAG_MASK: u64 = 3;
+    /// Set in the `counter` of each durable instance that version 0.5.0 or a later one starts.
+    const VERSIONED_CALLS_BIT: u64 = 1 << 63;
 
     pub(crate) fn create_root(
         origin: Member,
@@ -82,8 +84,20 @@ impl FrameId {
         Self {
             origin,
             nonce,
-            counter,
+            counter: counter | (Self::VERSIONED_CALLS_BIT * u64::from(is_durable)),
             path,
+        }
+    }
+
+    /// Returns the site of a call with several names, for [`Self::derive_child`]. `versioned_site`
+    /// depends on the caller's fingerprint, so that the callees of two versions of a caller never
+    /// take each other's messages. A stored instance of a version before 0.5.0 keeps `ordinal`.
+    #[doc(hidden)]
+    #[inline]
+    pub fn select_call_site(self, ordinal: u32, versioned_site: u32) -> u32 {
+        match self.is_durable() && self.counter & Self::VERSIONED_CALLS_BIT == 0 {
+            true => ordinal,
+            false => versioned_site,
         }
     }
 
@@ -150,6 +164,7 @@ impl fmt::Debug for FrameId {
             counter,
             path,
         } = self;
+        let counter = counter & !Self::VERSIONED_CALLS_BIT;
         write!(formatter, "{origin:?}.{nonce}.{counter}.{:04x}", path >> 48)
     }
 }

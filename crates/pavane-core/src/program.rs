@@ -170,6 +170,9 @@ pub struct ProcedureInfo {
     pub schema: SchemaHash,
     /// Whether instances that a trigger or `spawn` starts are durable.
     pub is_durable: bool,
+    /// Whether it has more than one name. Their nodes must then run one version of it, even if only its
+    /// callees have messages.
+    pub has_several_names: bool,
     /// Whether it has a `within` or `scope`, whose interruption may leave other names waiting.
     pub has_regions: bool,
     /// Whether it has a `return;`, by which a member of a group can end without telling other names.

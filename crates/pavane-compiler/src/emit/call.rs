@@ -7,7 +7,7 @@ use crate::program::{ActionId, ActionKind, BodyId, Call, Code, NameId, RegionKin
 use crate::project::{Fact, Local, list_published};
 use crate::source_text::format_tokens;
 use proc_macro2::TokenStream;
-use quote::quote_spanned;
+use quote::{ToTokens, quote_spanned};
 use syn::{Expr, Ident, Path};
 
 impl PartEmitter<'_> {
@@ -70,15 +70,40 @@ impl PartEmitter<'_> {
         }
     }
 
-    fn emit_child_name(&self, name: NameId, ordinal: u32, indices: &TokenStream) -> TokenStream {
+    /// Returns the site of the call `ordinal` in this version of the procedure. No ordinal has its top bit.
+    pub(super) fn get_versioned_site(&self, ordinal: u32) -> u32 {
+        (self.projection.fingerprint as u32 ^ ordinal) | 1 << 31
+    }
+
+    /// Returns the site from which the address of the child of `name` in `call` is derived.
+    fn emit_call_site(&self, name: NameId, call: &Call) -> TokenStream {
+        let (ordinal, versioned_site) = (call.ordinal, self.get_versioned_site(call.ordinal));
         let name = self.emit_fact(Fact::Name(name));
-        code!(#name.derive_child(#ordinal, #indices))
+        match call.participants.len() {
+            1 => code!(#ordinal),
+            _ => code!(#name.frame.select_call_site(#ordinal, #versioned_site)),
+        }
+    }
+
+    fn emit_child_name(
+        &self,
+        name: NameId,
+        site: impl ToTokens,
+        indices: &TokenStream,
+    ) -> TokenStream {
+        let name = self.emit_fact(Fact::Name(name));
+        code!(#name.derive_child(#site, #indices))
     }
 
     /// Tells the node that the child addresses the child of `name`.
-    fn emit_call_note(&self, name: NameId, ordinal: u32, indices: &TokenStream) -> TokenStream {
+    fn emit_call_note(
+        &self,
+        name: NameId,
+        site: impl ToTokens,
+        indices: &TokenStream,
+    ) -> TokenStream {
         let (context, name) = (&self.context, self.emit_fact(Fact::Name(name)));
-        let note = code!(#context.note_call(#name.frame, #ordinal, #indices););
+        let note = code!(#context.note_call(#name.frame, #site, #indices););
         match self.procedure.can_be_durable() {
             true => note,
             false => TokenStream::new(),
@@ -86,7 +111,7 @@ impl PartEmitter<'_> {
     }
 
     pub(super) fn emit_call(&self, vertex: usize, action: ActionId, call: &Call) -> TokenStream {
-        let (context, ordinal) = (&self.context, call.ordinal);
+        let (context, get_site) = (&self.context, |name| self.emit_call_site(name, call));
         let indices = self.emit_indices(
             self.graph
                 .list_frame_loops(self.graph.action_nodes[&action], &call.participants),
@@ -95,9 +120,10 @@ impl PartEmitter<'_> {
             .participants
             .iter()
             .filter(|&&name| name != self.part.name);
-        let notes = (others.clone()).map(|&name| self.emit_call_note(name, ordinal, &indices));
+        let notes =
+            (others.clone()).map(|&name| self.emit_call_note(name, get_site(name), &indices));
         let names: Vec<_> = others
-            .map(|&name| self.emit_child_name(name, ordinal, &indices))
+            .map(|&name| self.emit_child_name(name, get_site(name), &indices))
             .collect();
         let child = self.emit_child(
             vertex,
@@ -112,7 +138,10 @@ impl PartEmitter<'_> {
                 #child
                 #context.call_keyed(part, child, &key);
             }),
-            None => code!({ #(#notes)* #child #context.call(part, child, #ordinal, #indices, 0); }),
+            None => {
+                let site = get_site(self.part.name);
+                code!({ #(#notes)* #child #context.call(part, child, #site, #indices, 0); })
+            }
         }
     }
 

@@ -209,7 +209,7 @@ impl<'a> ProcedureEmitter<'a> {
         });
         let (has_regions, has_returns) = (!procedure.regions.is_empty(), procedure.has_returns);
         let has_only_plain_receives = procedure.has_only_plain_receives();
-        let schema = &self.schema;
+        let (schema, has_several_names) = (&self.schema, procedure.names.len() > 1);
         let layout_hash = self.projection.layout_hash;
         let qualified_name = format!("{protocol}::{name}");
         let ids = self.parts.iter().zip(0..=u8::MAX).map(|(items, index)| {
@@ -227,6 +227,7 @@ impl<'a> ProcedureEmitter<'a> {
                 fingerprint: #fingerprint,
                 schema: #schema,
                 is_durable: #is_durable,
+                has_several_names: #has_several_names,
                 has_regions: #has_regions,
                 has_returns: #has_returns,
                 has_only_plain_receives: #has_only_plain_receives,

@@ -6,6 +6,7 @@ mod case;
 mod cluster;
 mod explorer;
 
+mod call_sites;
 mod calls;
 mod cases;
 mod collection;

@@ -45,6 +45,7 @@ pub(crate) struct LoopId(pub usize);
 pub const MAX_PART_COUNT: usize = 256;
 
 /// A checked procedure.
+#[derive(Clone)]
 pub(crate) struct Procedure {
     /// The header. Its body is empty.
     pub header: ast::Procedure,
@@ -81,6 +82,7 @@ pub(crate) mod timeout_flags {
 }
 
 /// A timeout that no blocking action precedes inside its call or `par` block.
+#[derive(Clone)]
 pub(crate) struct InnerTimeout {
     /// `None` if the name acts before the timeout, or if the caller cannot evaluate the duration.
     pub duration: Option<Code>,
@@ -208,6 +210,7 @@ pub(crate) enum Fanout {
     Group,
 }
 
+#[derive(Clone)]
 pub(crate) struct Name {
     pub ident: Ident,
     pub role: Path,
@@ -227,6 +230,7 @@ pub(crate) fn get_last_ident(path: &Path) -> &Ident {
     &path.segments.last().expect("a path has a segment").ident
 }
 
+#[derive(Clone)]
 pub(crate) struct Variable {
     pub ident: Ident,
     pub owner: NameId,
@@ -236,6 +240,7 @@ pub(crate) struct Variable {
     pub merged_into: Option<VariableId>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Message {
     pub sender: NameId,
     pub receiver: NameId,
@@ -260,6 +265,7 @@ pub(crate) enum MessageKind {
     Binding,
 }
 
+#[derive(Clone)]
 pub(crate) struct Site {
     pub span: Span,
     pub is_branch: bool,
@@ -267,7 +273,7 @@ pub(crate) struct Site {
 }
 
 /// Statements that run in frames of their own: a procedure, or one block of a `par`.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Body {
     /// The names that are active at entry.
     pub participants: Vec<NameId>,
@@ -284,6 +290,7 @@ pub(crate) struct Body {
 }
 
 /// A `within` or `scope` block.
+#[derive(Clone)]
 pub(crate) struct Region {
     pub owner: NameId,
     pub kind: RegionKind,
@@ -293,6 +300,7 @@ pub(crate) struct Region {
     pub enclosing_regions: Vec<RegionId>,
 }
 
+#[derive(Clone)]
 pub(crate) enum RegionKind {
     Within {
         duration: Code,
@@ -303,6 +311,7 @@ pub(crate) enum RegionKind {
     },
 }
 
+#[derive(Clone)]
 pub(crate) enum Statement {
     Action(ActionId),
     /// `action` selects one arm. Each arm starts with an [`ActionKind::Arm`].
@@ -369,6 +378,7 @@ pub(crate) struct Code {
 }
 
 /// Something that one name does.
+#[derive(Clone)]
 pub(crate) struct Action {
     pub name: NameId,
     pub site: SiteId,
@@ -377,6 +387,7 @@ pub(crate) struct Action {
     pub merged_sites: Vec<SiteId>,
 }
 
+#[derive(Clone)]
 pub(crate) enum ActionKind {
     /// Runs code without blocking.
     Local(Effect, Code),
@@ -445,11 +456,13 @@ pub(crate) enum Effect {
     Defer,
 }
 
+#[derive(Clone)]
 pub(crate) struct Threshold {
     pub quorum: Quorum,
     pub pattern: Option<Pat>,
 }
 
+#[derive(Clone)]
 pub(crate) enum Quorum {
     All,
     Majority,
@@ -459,6 +472,7 @@ pub(crate) enum Quorum {
     Predicate(Box<Code>),
 }
 
+#[derive(Clone)]
 pub(crate) struct Pattern {
     /// `None` for the `else` of an `if let`.
     pub pattern: Option<Pat>,
@@ -467,6 +481,7 @@ pub(crate) struct Pattern {
 }
 
 /// One participant's share of a `call`.
+#[derive(Clone)]
 pub(crate) struct Call {
     pub path: Path,
     pub participants: Vec<NameId>,
@@ -534,6 +549,11 @@ impl ActionKind {
                 .collect(),
             _ => Vec::new(),
         }
+    }
+
+    /// Returns whether the action sets the result, which must happen in the last step of its frame.
+    pub fn sets_result(&self) -> bool {
+        matches!(self, Self::Local(Effect::Return | Effect::Refuse, _))
     }
 
     /// Returns whether the action can end a step.

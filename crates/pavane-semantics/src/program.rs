@@ -27,8 +27,6 @@ pub struct Program {
     pub is_durable: bool,
     /// Whether the procedures have `#[await_labels]`.
     pub awaits_labels: bool,
-    /// Whether a timeout can fire before its name has learnt an arm.
-    pub has_early_timeouts: bool,
     /// The first serves the request, at node 0.
     pub procedures: Vec<Procedure>,
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 /// The greatest number of runs in the search for one execution.
 const RUN_LIMIT: usize = 20_000;
 
-/// The search has no result: it needed too many runs, or an early timeout may explain a mismatch.
+/// The search has no result, because it needed too many runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SearchLimit;
 
@@ -89,10 +89,7 @@ pub(crate) fn search_runs(
 /// Lists the behaviours that a projection of `program` must be able to show, if it has at most
 /// `run_limit` paths.
 pub fn list_behaviours(program: &Program, run_limit: usize) -> Result<Behaviours, SearchLimit> {
-    let mut behaviours = Behaviours {
-        can_block: program.has_early_timeouts,
-        ..Behaviours::default()
-    };
+    let mut behaviours = Behaviours::default();
     search_runs(run_limit, |choices| {
         let mut interpreter = Interpreter::new(program, choices, None);
         if interpreter.run_program() {
@@ -111,12 +108,7 @@ pub fn allows_execution(
     execution: &Execution,
     completion: Completion,
 ) -> Result<bool, SearchLimit> {
-    let is_allowed = search_runs(RUN_LIMIT, |choices| {
+    search_runs(RUN_LIMIT, |choices| {
         Interpreter::new(program, choices, Some((execution, completion))).run_program()
-    })?;
-    // A name that timed out before a label has left the path of the decider.
-    if !is_allowed && program.has_early_timeouts {
-        return Err(SearchLimit);
-    }
-    Ok(is_allowed)
+    })
 }

@@ -207,28 +207,34 @@ fn conformance_compares_the_instances_of_a_new_crate() {
     assert_eq!(scenario["schedule_count"], 20);
     assert!(scenario["instance_count"].as_u64().unwrap() >= 20);
 
-    // After an early timeout, `a` and `b` follow different paths, which the comparison cannot decide.
+    // An early timeout keeps `a` on the path of `b`. An old disk makes a durable frame repeat steps.
     let source = r#"
         use pavane::{checker::prelude::*, prelude::*};
         choreography! {
-            protocol Divergence;
+            protocol Verdicts;
             role Peer {}
             node peer { Peer }
             on request run() at a: Peer {
                 let b: Peer = a.(a);
-                if b.(context.choose(2) == 0) { emit b.(0); return; }
+                if b.(context.choose(2) == 0) { emit b.(0); emit a.(1); return; }
                 b.(1) -> a._: u32 timeout (Duration::from_secs(1)) else { emit a.(1); }
             }
+            durable on request repeat() at a: Peer { yield a; emit a.(2); yield a; emit a.(3); yield a; }
         }
         pub fn list_scenarios() -> Vec<Scenario> {
-            let scenario = Scenario::new("timeout").add_nodes(nodes::peer(), 1);
-            vec![scenario.add_request("peer", run::Request {}).limit_timeouts(1).allow_deadlock()]
+            let create = |name| Scenario::new(name).add_nodes(nodes::peer(), 1).allow_deadlock();
+            vec![
+                create("timeout").add_request("peer", run::Request {}).limit_timeouts(1),
+                create("old-disk").add_request("peer", repeat::Request {}).allow_restarts("peer", 1, &[Disk::Old]),
+            ]
         }"#;
     fs::write(project.directory.join("src/lib.rs"), source).unwrap();
     let report = project
         .run_pavane("check --conformance --json", 3)
         .parse_json();
-    assert_ne!(report["scenarios"][0]["undecided_count"], 0);
+    assert_eq!(report["scenarios"][0]["instance_count"], 200);
+    assert_eq!(report["scenarios"][0]["undecided_count"], 0);
+    assert_ne!(report["scenarios"][1]["undecided_count"], 0);
 }
 
 #[test]

@@ -10,7 +10,7 @@ pub(crate) fn describe_outline(procedure: &Procedure) -> Value {
     json!({
         "names": Vec::from_iter(names.map(|name| json!({ "is_group": name.is_group }))),
         "body": describe_block(procedure, &procedure[Procedure::ROOT_BODY].statements),
-        "early_timeout_sites": [],
+        "early_timeouts": [],
     })
 }
 

@@ -6,7 +6,10 @@ use super::procedure::HeaderMethod;
 use crate::program::{
     ActionId, ActionKind, Procedure, Quorum, RegionId, RegionKind, list_predicates,
 };
-use crate::project::{Fact, Flow, Instruction, Local, Update, VertexKind, Wake, list_cleanups};
+use crate::project::{
+    Fact, Flow, Instruction, Local, State, Update, VertexKind, Wake, can_hold_removed_timeout,
+    list_cleanups,
+};
 use proc_macro2::{Span, TokenStream};
 use std::collections::BTreeSet;
 use syn::Lifetime;
@@ -46,9 +49,16 @@ impl PartEmitter<'_> {
             .iter()
             .flat_map(|&state| &vertices[state].edges);
         let steps = steps.map(|edge| self.emit_step(edge.target));
+        let states = self.part.states.iter();
+        let untimed_states = states.filter(|&&state| self.can_hold_removed_timeout(state));
+        let removed_timeouts = untimed_states.map(|&state| {
+            let path = self.emit_variant_path(state);
+            code!((#path { .. }, pavane_core::Wake::Timeout(#STATEMENT_SLOT)) => return ::core::result::Result::Ok(pavane_core::Wait::Message),)
+        });
         let dispatch = code! {
             match (&*frame, wake) {
                 #(#steps)*
+                #(#removed_timeouts)*
                 (_, pavane_core::Wake::Abandon) => return ::core::result::Result::Ok(pavane_core::Wait::Done),
                 (frame, wake) => ::core::unreachable!("the frame {:?} does not wait for {:?}", frame, wake),
             }
@@ -87,6 +97,14 @@ impl PartEmitter<'_> {
             ) -> ::std::io::Result<pavane_core::Wait>
         };
         HeaderMethod { signature, body }
+    }
+
+    /// Returns whether `state` waits for a label or binding, where a build without `#[await_labels]`
+    /// may have stored the frame with an early timeout.
+    fn can_hold_removed_timeout(&self, state: usize) -> bool {
+        can_hold_removed_timeout(self.procedure)
+            && matches!(self.part.get_state(state), State::Receive(alternatives)
+                if alternatives.iter().any(|next| self.procedure.is_inserted(next.action)))
     }
 
     fn emit_segment(&self, head: usize, flow: &[Instruction]) -> TokenStream {
@@ -237,7 +255,8 @@ impl PartEmitter<'_> {
                 }
             )
         });
-        let cancellation = has_timeout.then(|| code!(#context.cancel_timeout(#STATEMENT_SLOT);));
+        let cancellation = (has_timeout || self.can_hold_removed_timeout(state))
+            .then(|| code!(#context.cancel_timeout(#STATEMENT_SLOT);));
         match wake {
             Wake::Continue => {
                 step.wake = code!(pavane_core::Wake::Continue);
@@ -253,10 +272,15 @@ impl PartEmitter<'_> {
             &Wake::Timeout(action) => self.fill_timeout(action, step),
             Wake::EarlyTimeout(timeout) => {
                 let action = timeout.target.action;
-                if matches!(self.procedure[action].kind, ActionKind::Gather { .. }) {
-                    step.prologue = self.emit_action_marks(action);
-                    step.prologue.extend(self.emit_gather_start(action));
-                }
+                let marks = self.emit_action_marks(action);
+                step.prologue = match self.procedure[action].kind {
+                    ActionKind::Gather { .. } => {
+                        let accumulator = self.emit_gather_start(action);
+                        code!(#marks #accumulator)
+                    }
+                    ActionKind::Enter(_) => marks,
+                    _ => TokenStream::new(),
+                };
                 self.fill_timeout(action, step);
             }
             Wake::Message(alternative) => {
@@ -291,7 +315,8 @@ impl PartEmitter<'_> {
             && self.projection.points[message].is_join
         {
             let (replies, binding) = self.emit_accumulator(*variable);
-            let expiry = code!(@self.procedure[*message].ty => let #binding = { let mut replies = #replies; replies.expire(); replies };);
+            // An early timeout also ends a gather that needs no reply.
+            let expiry = code!(@self.procedure[*message].ty => let #binding = { let mut replies = #replies; if !replies.is_met() { replies.expire(); } replies };);
             step.prologue.extend(expiry);
         }
     }

@@ -1,8 +1,9 @@
 //! Extends a timeout over the labels and bindings that its name waits for first.
 //!
 //! Their sender may be the failed node that the timeout is written for. An *early timeout* fires in
-//! that wait, and continues with the timeout's block although the name has not learnt the arm. If the
-//! timeout is inside a call or `par`, the name enters that statement, where the timeout starts again.
+//! that wait, and continues with the timeout's block although the name has not learnt the arm, so
+//! `timeout_paths` must prove that the arm makes no difference. A `wait`, call or `par` is entered
+//! instead, and its timeout starts again.
 
 use super::Points;
 use super::fingerprint::LEGACY_ATTRIBUTE;
@@ -24,6 +25,12 @@ pub(super) fn allows_early_timeouts(procedure: &Procedure) -> bool {
     !procedure.has_attribute(AWAIT_LABELS_ATTRIBUTE) && !procedure.has_attribute(LEGACY_ATTRIBUTE)
 }
 
+/// Returns whether a stored frame of `procedure` can hold an early timeout that its state no longer
+/// has, because the attribute was added later. That keeps the fingerprint.
+pub(crate) fn can_hold_removed_timeout(procedure: &Procedure) -> bool {
+    procedure.can_be_durable() && !allows_early_timeouts(procedure)
+}
+
 /// A timeout that also runs in an earlier state.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct EarlyTimeout {
@@ -31,6 +38,8 @@ pub(crate) struct EarlyTimeout {
     pub target: Alternative,
     /// The projection's messages on that way.
     pub skipped_messages: Vec<MessageId>,
+    /// The timeout that the name would take instead on each other path, or `None` for a path without one.
+    pub equivalents: BTreeSet<Option<ActionId>>,
 }
 
 /// A timeout that cannot fire early, and the reason.
@@ -48,7 +57,7 @@ impl Builder<'_> {
         for timeout in timeouts {
             let action = timeout.target.action;
             match self.find_unknown_arm(alternatives, action) {
-                None => return self.check_loop_exit(alternatives, timeout).map(Some),
+                None => return self.check_paths(alternatives, timeout).map(Some),
                 Some(_)
                     if procedure
                         .inner_timeouts
@@ -73,7 +82,7 @@ impl Builder<'_> {
             }
         }
         if let Some((timeout, _)) = conditional.into_iter().next() {
-            return self.check_loop_exit(alternatives, timeout).map(Some);
+            return self.check_paths(alternatives, timeout).map(Some);
         }
         let mut indirect_actions = indirect_actions.into_iter();
         match indirect_actions.find(|&action| self.find_unknown_arm(alternatives, action).is_none())
@@ -124,6 +133,7 @@ impl Builder<'_> {
                 timeouts.push(EarlyTimeout {
                     target,
                     skipped_messages,
+                    equivalents: BTreeSet::new(),
                 });
                 continue;
             } else if kind.can_block_indefinitely() {
@@ -170,7 +180,7 @@ impl Builder<'_> {
     }
 
     /// Returns the nodes of the outermost arm that contains `action` but not all `alternatives`.
-    fn find_unknown_arm(
+    pub(super) fn find_unknown_arm(
         &self,
         alternatives: &[Alternative],
         action: ActionId,
@@ -189,53 +199,47 @@ impl Builder<'_> {
             (alternatives.iter()).any(|other| !arm.contains(&graph.action_nodes[&other.action]))
         })
     }
+}
 
-    /// Refuses a timeout that starts another iteration after the name has missed the loop's exit,
-    /// unless the name can leave the loop by a decision of its own.
-    fn check_loop_exit(
-        &self,
-        alternatives: &[Alternative],
-        timeout: EarlyTimeout,
-    ) -> Result<EarlyTimeout, Conflict> {
-        let (view, procedure, graph) = (self.view, self.view.procedure, self.view.graph);
-        let action = timeout.target.action;
-        let handler = find_handler(procedure, graph, action);
-        let sender = procedure[timeout.skipped_messages[0]].sender;
-        for entry in graph
-            .loops
-            .values()
-            .filter(|entry| entry.is_on_cycle(handler))
-        {
-            let is_own_exit = |node: usize| {
-                let kind = view
-                    .get_own_action(node)
-                    .map(|action| &procedure[action].kind);
-                matches!(kind, Some(ActionKind::Branch { .. }))
-                    && entry.is_on_cycle(node)
-                    && graph.nodes[node]
-                        .successors
-                        .iter()
-                        .any(|&arm| !entry.is_on_cycle(arm))
-            };
-            let is_exit =
-                |other: &Alternative| !entry.is_on_cycle(graph.action_nodes[&other.action]);
-            if entry.participants.contains(&view.name)
-                && entry.participants.contains(&sender)
-                && alternatives.iter().any(is_exit)
-                && !(entry.start..entry.end).any(is_own_exit)
-            {
-                return Err((
-                    action,
-                    "its name would repeat a loop that the sender may have left",
-                ));
-            }
-        }
-        Ok(timeout)
-    }
+/// Returns whether an early timeout starts the statement `kind`, instead of taking its timeout. The
+/// condition of a `wait` may hold, and the timeout of a call or `par` belongs to a child frame.
+pub(super) fn is_entered_early(kind: &ActionKind) -> bool {
+    matches!(
+        kind,
+        ActionKind::Wait { .. } | ActionKind::Call(_) | ActionKind::Par(_)
+    )
+}
+
+/// Describes the entries of a trace that `timeout` records and may stand for, for the outline.
+pub(super) fn describe_traced_sites(
+    procedure: &Procedure,
+    graph: &Graph,
+    timeout: &EarlyTimeout,
+) -> Option<serde_json::Value> {
+    let list_sites = |action: ActionId| {
+        let arm = graph.get_action(find_handler(procedure, graph, action));
+        let actions = match procedure[action].kind {
+            ActionKind::Receive { .. } => [None, arm],
+            ActionKind::Enter(_) => [Some(action), arm],
+            _ => [Some(action), None],
+        };
+        Vec::from_iter(
+            actions
+                .into_iter()
+                .flatten()
+                .map(|action| procedure[action].site.0),
+        )
+    };
+    let equivalents = timeout.equivalents.iter();
+    let equivalents =
+        Vec::from_iter(equivalents.map(|action| action.map_or(Vec::new(), list_sites)));
+    let sites = list_sites(timeout.target.action);
+    (!equivalents.is_empty())
+        .then(|| serde_json::json!({ "sites": sites, "equivalents": equivalents }))
 }
 
 /// Returns the node at which control continues when `action` times out.
-fn find_handler(procedure: &Procedure, graph: &Graph, action: ActionId) -> usize {
+pub(super) fn find_handler(procedure: &Procedure, graph: &Graph, action: ActionId) -> usize {
     let index = usize::from(matches!(procedure[action].kind, ActionKind::Enter(_)));
     let successors = &graph.nodes[graph.action_nodes[&action]].successors;
     successors.get(index).map_or(END, |&node| node)
@@ -243,7 +247,7 @@ fn find_handler(procedure: &Procedure, graph: &Graph, action: ActionId) -> usize
 
 /// Returns a text that is equal for identical timeouts, or `None` if the timeout of `action` leads
 /// to other statements of `arm`.
-fn describe_handler(
+pub(super) fn describe_handler(
     procedure: &Procedure,
     graph: &Graph,
     action: ActionId,
@@ -291,23 +295,6 @@ pub(super) fn list_early_timeouts(
     })
 }
 
-/// Returns the site that a trace records when `timeout` fires.
-pub(super) fn get_traced_site(
-    procedure: &Procedure,
-    graph: &Graph,
-    timeout: &EarlyTimeout,
-) -> usize {
-    let action = timeout.target.action;
-    let handler = graph.get_action(find_handler(procedure, graph, action));
-    let has_handler = !matches!(
-        procedure[action].kind,
-        ActionKind::Gather { .. } | ActionKind::Call(_) | ActionKind::Par(_)
-    );
-    procedure[handler.filter(|_| has_handler).unwrap_or(action)]
-        .site
-        .0
-}
-
 /// Reports each early timeout after which its name needs a fact that a skipped message brings.
 pub(super) fn check_skipped_facts(
     procedure: &Procedure,
@@ -352,7 +339,7 @@ pub(crate) fn describe_conflict(procedure: &Procedure, (action, reason): Conflic
         "{name} first waits for a label or binding, and this timeout cannot cover that wait, because {reason}"
     );
     let hint = format!(
-        "send the decision as a message with a timeout, and branch at the receiver; or put `#[{AWAIT_LABELS_ATTRIBUTE}]` before the procedure, to wait for labels without a timeout"
+        "send the decision as a message with a timeout, and branch at the receiver; or begin each arm with a receive that has the same timeout; or put `#[{AWAIT_LABELS_ATTRIBUTE}]` before the procedure, to wait for labels without a timeout"
     );
     [message, hint]
 }

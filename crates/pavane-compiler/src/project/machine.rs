@@ -3,7 +3,9 @@
 use super::UncoveredCalls;
 use super::budget::{Budget, VERTEX_STEP_COUNT};
 use super::choice::Inference;
-use super::early_timeout::{Conflict, EarlyTimeout, allows_early_timeouts, report_conflict};
+use super::early_timeout::{
+    Conflict, EarlyTimeout, allows_early_timeouts, is_entered_early, report_conflict,
+};
 use super::graph::NodeKind;
 use super::knowledge::Fact;
 use super::view::{END, View};
@@ -397,7 +399,7 @@ impl Builder<'_> {
             (Wake::EarlyTimeout(EarlyTimeout { target, .. }), _) => {
                 let mut next = match self.view.procedure[target.action].kind {
                     ActionKind::Enter(region) => self.create_interruption_edge(region),
-                    ActionKind::Call(_) | ActionKind::Par(_) => create_plain_edge(
+                    ref kind if is_entered_early(kind) => create_plain_edge(
                         self.get_vertex(VertexKind::Operation(target.action), regions),
                     ),
                     _ => self.create_next_edge(target.action, true, regions),

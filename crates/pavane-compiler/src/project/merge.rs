@@ -7,8 +7,9 @@ use crate::program::{
 };
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
-/// Merges the identical statements of all bodies.
-pub(super) fn merge_identical_statements(procedure: &mut Procedure) {
+/// Merges the identical statements of all bodies. A `return` with a value and a `refuse` move only
+/// with `can_move_results`.
+pub(super) fn merge_identical_statements(procedure: &mut Procedure, can_move_results: bool) {
     let mut peers = HashMap::<_, Vec<_>>::new();
     for (index, action) in procedure.actions.iter().enumerate() {
         if let Some(address) = get_address(&action.kind) {
@@ -18,6 +19,7 @@ pub(super) fn merge_identical_statements(procedure: &mut Procedure) {
     let mut merger = Merger {
         procedure,
         peers,
+        can_move_results,
         started_names: BTreeSet::new(),
     };
     for index in 0..merger.procedure.bodies.len() {
@@ -70,6 +72,7 @@ struct Merger<'a> {
     procedure: &'a mut Procedure,
     /// The actions that have each address.
     peers: HashMap<Address, Vec<ActionId>>,
+    can_move_results: bool,
     /// Names that have acted on every path to the current statement.
     started_names: BTreeSet<NameId>,
 }
@@ -205,7 +208,8 @@ impl Merger<'_> {
         match &self.procedure[action].kind {
             // These belong to the name or the region exit of one arm.
             ActionKind::Bind { .. } | ActionKind::Leave(_) | ActionKind::Arm { .. } => false,
-            // A result must be set in the last step of its frame.
+            kind if kind.sets_result() && !self.can_move_results => false,
+            // Nothing may follow these but the projection's own messages.
             ActionKind::Local(Effect::Return | Effect::Refuse | Effect::Defer, _) => {
                 matches!(arm.get(index + 1), Some(Statement::Jump(_)))
             }

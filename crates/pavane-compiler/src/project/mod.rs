@@ -9,6 +9,7 @@
 //! | `knowledge` | Which bindings and loop indices travel with which messages |
 //! | `machine`, `liveness` | Each name's states and steps, and the values that they hold |
 //! | `early_timeout`, `inner_timeout`, `external_timeout` | Which timeouts also bound the wait for a label |
+//! | `timeout_paths` | Whether such a timeout is allowed on every path |
 //! | `flow` | The structured code of each step |
 //! | `budget` | The limit on the work of these passes |
 
@@ -28,11 +29,12 @@ mod machine;
 mod merge;
 mod signature;
 mod sparse_loop;
+mod timeout_paths;
 mod view;
 
 pub use budget::MAX_PROJECTION_STEP_COUNT;
 pub(crate) use choice::Means;
-pub(crate) use early_timeout::describe_conflict;
+pub(crate) use early_timeout::{can_hold_removed_timeout, describe_conflict};
 pub(crate) use external_timeout::{describe_first_timeout, find_external_callees};
 pub(crate) use flow::{Flow, Instruction};
 pub(crate) use graph::{Graph, NodeKind};
@@ -133,7 +135,41 @@ impl State {
 
 /// Projects a procedure that was checked without errors. Returns `None` after reporting any.
 pub(crate) fn project_procedure(
+    procedure: Procedure,
+    diagnostics: &mut Diagnostics,
+) -> Option<Projection> {
+    let (original, earlier_diagnostics) = (procedure.clone(), diagnostics.clone());
+    let projection = run_passes(procedure, true, diagnostics)?;
+    if !blocks_after_result(&projection) {
+        return Some(projection);
+    }
+    // The initiator must learn the arm after all, to send a message that the projection added.
+    *diagnostics = earlier_diagnostics;
+    run_passes(original, false, diagnostics)
+}
+
+/// Returns whether a step can set the result and then block, because the result moved before a branch.
+fn blocks_after_result(projection: &Projection) -> bool {
+    let index = projection.get_part_index(Procedure::ROOT_BODY, Procedure::INITIATOR);
+    let vertices = &projection.parts[index].vertices;
+    let mut pending = Vec::from_iter((0..vertices.len()).filter(|&index| {
+        matches!(vertices[index].kind, VertexKind::Operation(action)
+            if projection.procedure[action].kind.sets_result())
+    }));
+    let mut visited = BTreeSet::new();
+    while let Some(index) = pending.pop() {
+        if matches!(vertices[index].kind, VertexKind::State(_)) {
+            return true;
+        }
+        let targets = vertices[index].edges.iter().map(|edge| edge.target);
+        pending.extend(targets.filter(|&target| visited.insert(target)));
+    }
+    false
+}
+
+fn run_passes(
     mut procedure: Procedure,
+    can_move_results: bool,
     diagnostics: &mut Diagnostics,
 ) -> Option<Projection> {
     let inner_part_count: usize = procedure.bodies[1..]
@@ -153,7 +189,7 @@ pub(crate) fn project_procedure(
         return None;
     }
     let outline = crate::describe::describe_outline(&procedure);
-    merge::merge_identical_statements(&mut procedure);
+    merge::merge_identical_statements(&mut procedure, can_move_results);
     let error_count = diagnostics.get_error_count();
     let mut projection = Projection {
         procedure,
@@ -260,9 +296,9 @@ fn project_body(
         early_timeout::check_skipped_facts(procedure, &vertices, &projection.points, diagnostics);
         for (_, timeout) in early_timeout::list_early_timeouts(&vertices) {
             skipped_messages.extend(&timeout.skipped_messages);
-            let sites = projection.outline["early_timeout_sites"].as_array_mut();
-            let site = early_timeout::get_traced_site(procedure, graph, timeout);
-            sites.expect("the outline has the list").push(site.into());
+            let list = projection.outline["early_timeouts"].as_array_mut();
+            let sites = early_timeout::describe_traced_sites(procedure, graph, timeout);
+            list.expect("the outline has the list").extend(sites);
         }
         let mut part = Part {
             body,

@@ -62,6 +62,27 @@ fn arms_with_identical_choices_of_another_name_cost_no_label() {
 }
 
 #[test]
+fn an_identical_return_moves_before_the_branch_unless_the_initiator_would_then_block() {
+    let count_labels = |statement: &str| {
+        let source = format!(
+            "protocol P; role A {{}} procedure run() -> u32 at a: A with b: A {{
+                 let c: A = a.(member);
+                 if b.(x) {{ {statement} return a.(1); }} else {{ return a.(1); }}
+             }}"
+        );
+        let projection = compile_source(&source).projection;
+        let program = get_program(&projection, 0).to_owned();
+        let initiator = program.split("run at b").next().unwrap();
+        (
+            initiator.matches("on label").count(),
+            initiator.matches("return a.(1)").count(),
+        )
+    };
+    assert_eq!(count_labels("b.{ commit(); }"), (0, 1));
+    assert_eq!(count_labels("c.(1) -> b._: u32;"), (2, 2));
+}
+
+#[test]
 fn a_program_shows_its_steps_and_holds_only_live_values() {
     let projection = project_body(
         "a.(1) -> b.used_once: u32;

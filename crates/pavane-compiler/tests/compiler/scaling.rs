@@ -34,11 +34,11 @@ if b.(x > 0) {
     b.(x) -> c.y: u32;
     c.{ self.total += y; }
 } else if a.(self.is_done) { return; }
+match a.(self.mode) { 0 => { yield b; } _ => {} }
 while c.(self.is_busy) {
     c.(1) -> a.z: u32 timeout (DELAY) else { break; }
     wait a.(self.count > z);
 }
-match a.(self.mode) { 0 => { yield b; } _ => {} }
 ";
 
 /// Returns sources of `line_count` lines, each with a description.

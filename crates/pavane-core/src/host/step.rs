@@ -238,6 +238,12 @@ impl Host {
                 self.store_frame(surroundings, slot);
             }
         } else {
+            // The next frame of the role to end would take the result.
+            assert!(
+                self.services.result.is_none(),
+                "a frame of `{}` set its result before its last step",
+                self.entries.slots[slot].part.procedure.name
+            );
             if surroundings.environment.is_checked() {
                 self.entries.slots[slot].verify_frame();
             }

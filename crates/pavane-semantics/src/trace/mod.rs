@@ -5,7 +5,7 @@
 
 mod walk;
 
-use crate::search::{SearchLimit, search_runs};
+use crate::search::{Choices, SearchLimit, search_runs};
 use serde::Deserialize;
 
 /// The greatest number of paths that are tried for one instance.
@@ -18,9 +18,18 @@ pub struct Outline {
     pub names: Vec<NameOutline>,
     /// The statements.
     pub body: Vec<Statement>,
-    /// The sites of the timeouts that can fire before their name has learnt an arm.
-    #[serde(default)]
-    pub early_timeout_sites: Vec<usize>,
+    /// The timeouts that fire before their name has learnt the arm.
+    pub early_timeouts: Vec<EarlyTimeout>,
+}
+
+/// The entries that record the expiry of a timeout, which has no effect but to run its block. A name
+/// that has not learnt the arm records them also if its path has another timeout, or none.
+#[derive(Clone, Debug, Deserialize)]
+pub struct EarlyTimeout {
+    /// The sites of the entries.
+    pub sites: Vec<usize>,
+    /// The sites that take their place on each other path.
+    pub equivalents: Vec<Vec<usize>>,
 }
 
 /// One name of an [`Outline`].
@@ -133,29 +142,63 @@ pub fn list_frames(histories: &[History], root: usize) -> Vec<usize> {
     frames
 }
 
+/// Returns `history` with the entries of each early timeout replaced as `choices` selects.
+fn replace_early_timeouts<'a>(history: &History<'a>, choices: &mut Choices) -> History<'a> {
+    let procedure = history.procedure;
+    let timeouts = procedure.map_or(&[][..], |procedure| &procedure.outline.early_timeouts);
+    let (mut entries, mut rest) = (Vec::new(), &history.entries[..]);
+    // The messages that the frame consumed before the entries that were replaced by none.
+    let mut inputs = Entry::default();
+    while let Some(first) = rest.first() {
+        inputs.consumed.extend(&first.consumed);
+        inputs.replies.extend(&first.replies);
+        let replacement = timeouts
+            .iter()
+            .filter(|timeout| {
+                let sites = rest
+                    .iter()
+                    .take(timeout.sites.len())
+                    .map(|entry| &entry.site);
+                sites.eq(&timeout.sites)
+            })
+            .flat_map(|timeout| {
+                timeout
+                    .equivalents
+                    .iter()
+                    .map(|sites| (timeout.sites.len(), sites))
+            })
+            .find(|_| choices.choose_flag(true));
+        let Some((entry_count, sites)) = replacement else {
+            let Entry {
+                consumed, replies, ..
+            } = std::mem::take(&mut inputs);
+            entries.push(Entry {
+                consumed,
+                replies,
+                ..first.clone()
+            });
+            rest = &rest[1..];
+            continue;
+        };
+        entries.extend(sites.iter().map(|&site| Entry {
+            site,
+            ..std::mem::take(&mut inputs)
+        }));
+        rest = &rest[entry_count..];
+    }
+    History { procedure, entries }
+}
+
 /// Returns whether the global program allows the instance whose first frame is `root`.
 pub fn allows_instance(histories: &[History], root: usize) -> Result<bool, SearchLimit> {
     let frames = list_frames(histories, root);
-    let mut own_histories = frames.iter().map(|&frame| &histories[frame]);
-    let entry_count = own_histories
-        .clone()
-        .map(|history| history.entries.len())
-        .sum();
-    let is_allowed = search_runs(RUN_LIMIT, |choices| {
-        walk::walk_instance(histories, root, entry_count, choices)
-    })?;
-    // A name that timed out before a label has left the path of the decider.
-    let can_diverge = own_histories.any(|history| {
-        let sites = history
-            .procedure
-            .map_or(&[][..], |procedure| &procedure.outline.early_timeout_sites);
-        history
-            .entries
-            .iter()
-            .any(|entry| sites.contains(&entry.site))
-    });
-    if !is_allowed && can_diverge {
-        return Err(SearchLimit);
-    }
-    Ok(is_allowed)
+    let mut replaced = vec![History::default(); histories.len()];
+    search_runs(RUN_LIMIT, |choices| {
+        let mut entry_count = 0;
+        for &frame in &frames {
+            replaced[frame] = replace_early_timeouts(&histories[frame], choices);
+            entry_count += replaced[frame].entries.len();
+        }
+        walk::walk_instance(&replaced, root, entry_count, choices)
+    })
 }

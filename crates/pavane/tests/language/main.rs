@@ -18,6 +18,7 @@ mod items;
 mod labels;
 mod redeployment;
 mod responders;
+mod results;
 mod statements;
 mod timeouts;
 mod versions;

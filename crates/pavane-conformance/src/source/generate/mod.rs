@@ -72,65 +72,12 @@ pub fn generate_program(seed: u64) -> Program {
     let mut program = Program {
         is_durable: generator.random.random_bool(0.5),
         awaits_labels: !generator.is_varied(0.5),
-        has_early_timeouts: false,
         procedures: generator.procedures,
     };
-    classify_timeouts(&mut program);
+    // The compiler refuses a timeout that cannot cover the label before it.
+    program.awaits_labels =
+        program.awaits_labels || compile_source(&print_program(&program)).is_err();
     program
-}
-
-/// Asks the compiler whether a timeout of `program` covers a label, or cannot cover one.
-fn classify_timeouts(program: &mut Program) {
-    if program.awaits_labels {
-        return;
-    }
-    let Ok(compilation) = compile_source(&print_program(program)) else {
-        program.awaits_labels = true;
-        return;
-    };
-    let mut procedures = compilation.projection["procedures"]
-        .as_array()
-        .into_iter()
-        .flatten();
-    program.has_early_timeouts =
-        procedures.any(|procedure| !procedure["outline"]["early_timeout_sites"][0].is_null());
-    // A name that times out past the exit of another name's loop may choose to repeat it for ever.
-    let mut bodies = program.procedures.iter().map(|procedure| &procedure.body);
-    if program.has_early_timeouts && bodies.any(|body| has_uncounted_timeout(body, &[])) {
-        (program.awaits_labels, program.has_early_timeouts) = (true, false);
-    }
-}
-
-/// Returns whether a name has a timeout in a loop whose iterations another name limits.
-fn has_uncounted_timeout(block: &Block, loop_owners: &[Name]) -> bool {
-    let is_foreign = |name: Name| loop_owners.iter().any(|&owner| owner != name);
-    let search_block = |block: &Block| has_uncounted_timeout(block, loop_owners);
-    block.iter().any(|statement| match statement {
-        Statement::Loop { owner, body, .. } => {
-            has_uncounted_timeout(body, &[loop_owners, &[*owner]].concat())
-        }
-        Statement::Send {
-            transfer,
-            timeout: Some(body),
-            ..
-        } => is_foreign(transfer.receiver) || search_block(body),
-        Statement::Gather {
-            transfer,
-            has_timeout: true,
-            ..
-        } => is_foreign(transfer.receiver),
-        Statement::Wait { name, timeout, .. } => is_foreign(*name) || search_block(timeout),
-        Statement::Region {
-            owner,
-            body,
-            handler,
-            ..
-        } => is_foreign(*owner) || search_block(body) || search_block(handler),
-        Statement::Branch { arms: blocks, .. } | Statement::Par(blocks) => {
-            blocks.iter().any(search_block)
-        }
-        _ => false,
-    })
 }
 
 fn create_scope(group_flags: &[bool], has_result: bool) -> Scope {

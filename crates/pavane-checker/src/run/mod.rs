@@ -75,6 +75,7 @@ impl Checker {
             *name == scenario.name || *name == scenario.base_name
         };
         for (index, scenario) in self.scenarios.iter().enumerate() {
+            scenario.verify_sizes()?;
             if self.scenarios[..index]
                 .iter()
                 .any(|earlier| earlier.name == scenario.name)

@@ -5,9 +5,11 @@ mod monitors;
 mod properties;
 mod workload;
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use pavane_core::{Call, NodeKind, ParameterValue, Parameters};
+use pavane_core::{Call, NodeKind, ParameterValue, Parameters, Recovery};
 use serde::{Deserialize, Serialize};
 
 pub use self::linearizability::SequentialModel;
@@ -52,7 +54,8 @@ pub enum Suite {
 pub enum Disk {
     /// Everything that was synced.
     Intact,
-    /// Any earlier state of the disk.
+    /// Any earlier state of the disk, also from before the setup, with and without
+    /// [`Recovery::has_lost_disk`].
     Old,
     /// Nothing.
     Empty,
@@ -132,6 +135,8 @@ pub(crate) struct Restarts {
     pub disks: Vec<Disk>,
 }
 
+type RecoveryMapping = Arc<dyn Fn(u32, Recovery) -> Vec<Recovery> + Send + Sync>;
+
 /// The limits of a scenario, by name.
 #[derive(Clone, Default)]
 pub(crate) struct Limits {
@@ -166,6 +171,8 @@ pub struct Scenario {
     pub(crate) setup: Vec<SetupStep>,
     pub(crate) clients: Vec<Client>,
     pub(crate) limits: Limits,
+    /// The argument of [`Self::map_recoveries`] for each kind.
+    pub(crate) recovery_mappings: BTreeMap<String, RecoveryMapping>,
     pub(crate) node_invariants: Vec<NodeInvariant>,
     pub(crate) view_checks: Vec<ViewCheck>,
     pub(crate) monitors: Vec<Monitor>,
@@ -355,6 +362,19 @@ impl Scenario {
         self.add_restarts(kind_name, limit, disks, true)
     }
 
+    /// Replaces the [`Recovery`] of each start of a node of the kind, to check what follows
+    /// `pavane cluster accept-loss` or `restore`. `map_recovery` also gets the node's restart count. A
+    /// restart explores every element of its result, and the first start takes the first.
+    pub fn map_recoveries(
+        mut self,
+        kind_name: &str,
+        map_recovery: impl Fn(u32, Recovery) -> Vec<Recovery> + Send + Sync + 'static,
+    ) -> Self {
+        self.recovery_mappings
+            .insert(kind_name.to_owned(), Arc::new(map_recovery));
+        self
+    }
+
     /// Bounds the restarts and failovers of all kinds together. Each also counts toward the limit of its kind.
     pub fn limit_restarts(mut self, limit: usize) -> Self {
         self.limits.total_restarts = Some(limit);
@@ -421,13 +441,19 @@ impl Scenario {
         self
     }
 
-    /// Returns one scenario for each combination of sizes.
+    pub(crate) fn verify_sizes(&self) -> Result<(), String> {
+        match self.groups.iter().find(|groups| groups.sizes.is_empty()) {
+            Some(groups) => Err(format!(
+                "scenario `{}` has an empty list of sizes for the kind `{}`",
+                self.name, groups.kind.name
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns one scenario for each combination of sizes. A group without a size stays, and is invalid.
     pub fn expand_sizes(&self) -> Vec<Self> {
-        let Some(index) = self
-            .groups
-            .iter()
-            .position(|groups| groups.sizes.len() != 1)
-        else {
+        let Some(index) = self.groups.iter().position(|groups| groups.sizes.len() > 1) else {
             return vec![self.clone()];
         };
         let fix_size = |&size: &usize| {

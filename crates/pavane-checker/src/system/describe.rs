@@ -169,6 +169,9 @@ impl SystemMachine {
                 return "is replaced, and keeps running".to_owned();
             }
             NodeAction::Restart(Disk::Old) => return "has its disk copied".to_owned(),
+            NodeAction::RestartFromSetup(index) => {
+                return format!("crashes and restarts with its old disk {index} of the setup");
+            }
         };
         let verb = match action.kind {
             ActionKind::StartOnCondition | ActionKind::StartOnTimer => "starts",

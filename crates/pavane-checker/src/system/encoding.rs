@@ -44,6 +44,9 @@ pub(super) struct StateHeader {
     pub is_replaced: bool,
     /// What it has sent with [`Transmission::Unlimited`] since its start; sorted by encoding.
     pub unlimited_messages: Vec<Message>,
+    /// The disks from before the end of the setup, while the node can restart with an old one. They
+    /// are in the state, so that only nodes with the same history count as symmetric.
+    pub setup_disks: Vec<Vec<u8>>,
 }
 
 impl StateHeader {
@@ -243,6 +246,9 @@ impl SystemMachine {
             self.canonicalize_messages(&mut deposed.late_copies);
         }
         self.canonicalize_messages(&mut header.unlimited_messages);
+        for disk in &mut header.setup_disks {
+            *disk = self.canonicalize_disk(index, disk);
+        }
         self.modify_node(index, state, |_, node| header.encode_state(node))
     }
 
@@ -266,12 +272,7 @@ impl SystemMachine {
             Envelope::Request(_) => {}
             Envelope::Restore { node, disk } => {
                 let index = node.get_node_index().expect("a disk belongs to a node");
-                self.visit_scratch_node(index, |node| {
-                    node.decode_disk(Some(disk))
-                        .expect("a node decodes its own disk");
-                    disk.clear();
-                    node.encode_disk(disk);
-                });
+                *disk = self.canonicalize_disk(index, disk);
             }
         }
         envelope

@@ -42,6 +42,9 @@ impl Plan {
         scenario: &Scenario,
         budgets: &mut BudgetTable,
     ) -> Result<(), String> {
+        for kind_name in scenario.recovery_mappings.keys() {
+            self.list_target_nodes(&kind_name.as_str().into())?;
+        }
         let limits = &scenario.limits;
         for restarts in limits.restarts.iter().filter(|restarts| restarts.limit > 0) {
             let (kind_name, limit, disks) = (&restarts.kind_name, restarts.limit, &restarts.disks);
@@ -53,6 +56,7 @@ impl Plan {
             let mut rule = RestartRule {
                 disks: disks.clone(),
                 per_node_limit: usize::MAX,
+                limit,
                 ..Default::default()
             };
             let name = format!("restarts of {kind_name} with disks {disks:?}");

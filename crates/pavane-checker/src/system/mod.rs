@@ -7,6 +7,7 @@ mod encoding;
 mod failover;
 mod faults;
 mod join_laws;
+mod old_disks;
 mod plan;
 mod repetition;
 mod replacement;
@@ -258,7 +259,9 @@ impl SystemMachine {
             NodeAction::Restart(Disk::Old) => {
                 return create(ActionKind::Backup, restarts.budgets);
             }
-            NodeAction::Restart(_) => return create(ActionKind::Restart, restarts.budgets),
+            NodeAction::Restart(_) | NodeAction::RestartFromSetup(_) => {
+                return create(ActionKind::Restart, restarts.budgets);
+            }
             NodeAction::RepeatedStart(_) => return create(ActionKind::Hinted, 0),
             NodeAction::Stop => return create(ActionKind::Internal, 0),
             NodeAction::Core(action) if action.kind == Core::Collect => {

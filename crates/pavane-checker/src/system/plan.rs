@@ -34,6 +34,8 @@ pub(super) struct RestartRule {
     pub disks: Vec<Disk>,
     pub budgets: BudgetMask,
     pub per_node_limit: usize,
+    /// The most restarts of one node, under either form of limit.
+    pub limit: usize,
     /// Whether the node runs a replicated role without its log, so that a restart deposes a leader.
     pub has_failovers: bool,
 }

@@ -6,6 +6,7 @@ use pavane_core::{ActionKind, encode};
 
 use super::SystemMachine;
 use super::encoding::{ClientRequest, Envelope, StateHeader};
+use super::old_disks::attach_setup_disks;
 use super::plan::{ProcedureKey, get_procedure_key};
 use super::steps::NodeAction;
 use crate::machine::{InitialState, Machine, NodeInput, Outcome, Readiness};
@@ -23,6 +24,8 @@ struct SetupRun<'a> {
     /// The nodes that may have a step.
     active_nodes: BTreeSet<usize>,
     excluded: Vec<ProcedureKey>,
+    /// The distinct disks so far of each node that can restart with an old one.
+    disks: Vec<Vec<Vec<u8>>>,
 }
 
 /// Returns the coverage site of a step that refuses the request at `request_index` of the setup.
@@ -52,6 +55,7 @@ pub(super) fn create_initial_state(machine: &SystemMachine) -> Result<InitialSta
         inboxes: vec![VecDeque::new(); node_count],
         active_nodes: BTreeSet::new(),
         excluded: Vec::new(),
+        disks: vec![Vec::new(); node_count],
     };
     for node in 0..node_count {
         let outcomes = machine.start_node(node);
@@ -84,6 +88,9 @@ pub(super) fn create_initial_state(machine: &SystemMachine) -> Result<InitialSta
         run.settle_nodes()?;
     }
     let mut state = run.state;
+    for (node, disks) in state.nodes.iter_mut().zip(run.disks) {
+        *node = attach_setup_disks(node, disks);
+    }
     state.messages.extend(run.inboxes.into_iter().flatten());
     let clients = 0..scenario.clients.len();
     state
@@ -118,6 +125,7 @@ impl SetupRun<'_> {
         };
         let outcome = outcomes.swap_remove(0);
         outcome.violation.map(in_setup).map_or(Ok(()), Err)?;
+        (self.machine).record_setup_disk(node, &outcome.state, &mut self.disks[node]);
         self.state.nodes[node] = outcome.state;
         self.active_nodes.insert(node);
         for message in outcome.messages {

@@ -2,18 +2,19 @@
 
 use pavane_core::{
     Action, ActionKind, Delivery, FrameId, Member, Message, Node, Output,
-    Readiness as CoreReadiness, RecoveryId, Refusal, RefusalKind, Rejection, Timing, TimingReads,
-    encode,
+    Readiness as CoreReadiness, Recovery, RecoveryId, Refusal, RefusalKind, Rejection, Timing,
+    TimingReads, encode,
 };
 
 use super::SystemMachine;
 use super::describe::get_site_id;
 use super::encoding::{ClientRequest, Envelope, StateHeader, Transmission};
 use super::failover::{DeposedLeader, Leadership};
+use super::old_disks::{encode_blank_disk, encode_disk, enumerate_recoveries};
 use super::plan::get_procedure_key;
 use super::repetition::Repetition;
 use super::setup::compute_setup_refusal_site;
-use super::timing::{enumerate_timings, visit_timings};
+use super::timing::{StepResult, enumerate_outcomes, visit_timings};
 use crate::machine::{NodeInput, Outcome, Readiness};
 use crate::scenario::{Disk, EncodedRequest, Goal, Observation, Occurrence};
 use crate::transitions::catch_panic;
@@ -24,6 +25,8 @@ pub(super) enum NodeAction {
     /// A start under [`Repetition::Sending`].
     RepeatedStart(Action),
     Restart(Disk),
+    /// A restart with the element of [`StateHeader::setup_disks`] at this index.
+    RestartFromSetup(usize),
     /// A deposed leader learns of its successor.
     Stop,
 }
@@ -35,9 +38,6 @@ enum Disconnection {
     BeforeResponse,
 }
 
-/// An outcome, the option counts of its choices, and what it read about timing.
-type StepResult = (Outcome, Vec<usize>, TimingReads);
-
 /// The step that is being built.
 struct StepBuilder<'a> {
     machine: &'a SystemMachine,
@@ -47,6 +47,9 @@ struct StepBuilder<'a> {
     has_output: bool,
     /// Whether a failover finds a running majority, so that it is no recovery.
     keeps_recovery: bool,
+    /// Selects one of `recoveries`, which a start of the node fills.
+    recovery_index: usize,
+    recoveries: Vec<Recovery>,
     transmission: Transmission,
 }
 
@@ -96,7 +99,9 @@ impl SystemMachine {
             return actions.chain([NodeAction::Stop]).collect();
         }
         let collections = node.list_collections().map(NodeAction::Core);
-        actions.chain(restarts).chain(collections).collect()
+        let rollbacks = (0..header.setup_disks.len()).map(NodeAction::RestartFromSetup);
+        let actions = actions.chain(restarts).chain(collections);
+        actions.chain(rollbacks).collect()
     }
 
     pub(super) fn get_request(&self, request: &ClientRequest) -> &EncodedRequest {
@@ -110,7 +115,7 @@ impl SystemMachine {
                 node.set_choices(choices);
                 node.set_timing(timing);
                 self.finish_step(index, StateHeader::default(), node, |step, node| {
-                    step.boot_node(node, None)
+                    step.boot_node(node, Disk::Intact, None)
                 })
             })
         })
@@ -195,12 +200,20 @@ impl SystemMachine {
         state: &[u8],
         input: impl Fn(&mut StepBuilder<'_>, &mut Node),
     ) -> Vec<Outcome> {
-        enumerate_outcomes(|choices, timing| {
-            self.modify_node(index, state, |header, node| {
-                node.set_choices(choices);
-                node.set_timing(timing);
-                self.finish_step(index, header, node, &input)
-            })
+        enumerate_recoveries(|recovery_index| {
+            let mut recoveries = Vec::new();
+            let outcomes = enumerate_outcomes(|choices, timing| {
+                self.modify_node(index, state, |header, node| {
+                    node.set_choices(choices);
+                    node.set_timing(timing);
+                    self.finish_step(index, header, node, |step, node| {
+                        step.recovery_index = recovery_index;
+                        input(step, node);
+                        recoveries = std::mem::take(&mut step.recoveries);
+                    })
+                })
+            });
+            (outcomes, recoveries)
         })
     }
 
@@ -233,6 +246,8 @@ impl SystemMachine {
             outcome,
             has_output: false,
             keeps_recovery: false,
+            recovery_index: 0,
+            recoveries: Vec::new(),
             transmission: Transmission::First,
         };
         node.set_tracing(self.is_tracing);
@@ -392,40 +407,6 @@ fn list_frame_positions(node: &Node) -> Vec<(FrameId, Option<u32>)> {
         .collect()
 }
 
-/// Calls `run` with every sequence of choices, and with every timing that it can observe.
-fn enumerate_outcomes(mut run: impl FnMut(&[usize], Timing) -> StepResult) -> Vec<Outcome> {
-    enumerate_timings(|timing| {
-        let mut all_reads = TimingReads::default();
-        let outcomes = enumerate_choices(|choices| {
-            let (outcome, option_counts, reads) = run(choices, timing);
-            all_reads.merge_reads(reads);
-            (outcome, option_counts)
-        });
-        (outcomes, all_reads)
-    })
-}
-
-/// Calls `run` with every sequence of choices. It returns the option counts that it met.
-fn enumerate_choices(mut run: impl FnMut(&[usize]) -> (Outcome, Vec<usize>)) -> Vec<Outcome> {
-    let (mut outcomes, mut choices) = (Vec::new(), Vec::new());
-    loop {
-        let (mut outcome, option_counts) = run(&choices);
-        choices.resize(option_counts.len(), 0);
-        if !choices.is_empty() {
-            outcome.notes.insert(
-                0,
-                format!("chooses {choices:?} of {option_counts:?} options"),
-            );
-        }
-        outcomes.push(outcome);
-        let Some(last) = (0..choices.len()).rfind(|&i| choices[i] + 1 < option_counts[i]) else {
-            return outcomes;
-        };
-        choices.truncate(last + 1);
-        choices[last] += 1;
-    }
-}
-
 impl StepBuilder<'_> {
     fn run_action(&mut self, node: &mut Node, action: usize) {
         let timing = node.set_timing(Timing::default());
@@ -452,14 +433,17 @@ impl StepBuilder<'_> {
                 node.run_action(action);
             }
             NodeAction::Stop => self.header.leadership = Leadership::Stopped,
-            NodeAction::Restart(Disk::Empty) => self.restart_node(node, None),
+            NodeAction::Restart(Disk::Empty) => self.restart_node(node, Disk::Empty, None),
+            NodeAction::RestartFromSetup(disk_index) => {
+                let disk = self.header.setup_disks[*disk_index].clone();
+                self.restart_node(node, Disk::Old, Some(&disk));
+            }
             NodeAction::Restart(Disk::Replaced) => self.replace_node(node),
             NodeAction::Restart(kind) => {
-                let mut disk = Vec::new();
-                node.encode_disk(&mut disk);
+                let disk = encode_disk(node);
                 if *kind == Disk::Intact {
                     self.depose_leader(node);
-                    return self.restart_node(node, Some(&disk));
+                    return self.restart_node(node, Disk::Intact, Some(&disk));
                 }
                 let is_per_node =
                     self.machine.plan.get_group(self.index).1.per_node_limit < usize::MAX;
@@ -512,7 +496,7 @@ impl StepBuilder<'_> {
                 self.header.pending_requests.push(request);
                 self.header.pending_requests.sort();
             }
-            Envelope::Restore { disk, .. } => self.restart_node(node, Some(&disk)),
+            Envelope::Restore { disk, .. } => self.restart_node(node, Disk::Old, Some(&disk)),
         }
     }
 
@@ -562,13 +546,11 @@ impl StepBuilder<'_> {
         };
         self.header.old_processes.push(header.encode_state(node));
         // The new machine has an empty disk, but has not lost one.
-        let mut disk = Vec::new();
-        node.decode_disk(None).expect("an empty disk decodes");
-        node.encode_disk(&mut disk);
-        self.restart_node(node, Some(&disk));
+        let disk = encode_blank_disk(node);
+        self.restart_node(node, Disk::Replaced, Some(&disk));
     }
 
-    fn restart_node(&mut self, node: &mut Node, disk: Option<&[u8]>) {
+    fn restart_node(&mut self, node: &mut Node, kind: Disk, disk: Option<&[u8]>) {
         let blocked = node
             .list_frames()
             .filter_map(|status| Some((status.part, status.frame?.get_site())));
@@ -584,10 +566,13 @@ impl StepBuilder<'_> {
         self.header.restart_count += 1;
         self.header.backup_count = 0;
         self.header.unlimited_messages.clear();
-        self.boot_node(node, disk);
+        if self.header.restart_count as usize >= self.machine.plan.get_group(self.index).1.limit {
+            self.header.setup_disks.clear();
+        }
+        self.boot_node(node, kind, disk);
     }
 
-    fn boot_node(&mut self, node: &mut Node, disk: Option<&[u8]>) {
+    fn boot_node(&mut self, node: &mut Node, kind: Disk, disk: Option<&[u8]>) {
         node.decode_disk(disk).expect("a node decodes its own disk");
         // A follower reports the gauges of a replicated role that has only its durable fields.
         node.list_gauges();
@@ -596,11 +581,9 @@ impl StepBuilder<'_> {
             0 => restart_count + 1,
             index => xxhash_rust::xxh3::xxh3_64(&encode(&(index, self.index, restart_count))),
         };
-        let mut recovery = pavane_core::Recovery {
-            generation: self.header.old_processes.len() as u64,
-            has_lost_disk: disk.is_none() && restart_count > 0,
-            ..Default::default()
-        };
+        self.recoveries = self.machine.list_recoveries(self.index, &self.header, kind);
+        let recovery = self.recoveries.get(self.recovery_index);
+        let mut recovery = *recovery.expect("the function of `map_recoveries` returns a recovery");
         let kept_count = std::mem::take(&mut self.header.kept_recovery_count) + 1;
         if self.keeps_recovery {
             recovery.id =

@@ -35,10 +35,47 @@ pub(super) fn visit_timings(mut run: impl FnMut(Timing) -> TimingReads) {
     }
 }
 
-/// Returns the distinct outcomes of `run` under all timings.
-pub(super) fn enumerate_timings(
-    mut run: impl FnMut(Timing) -> (Vec<Outcome>, TimingReads),
+/// An outcome, the option counts of its choices, and what it read about timing.
+pub(super) type StepResult = (Outcome, Vec<usize>, TimingReads);
+
+/// Calls `run` with every sequence of choices, and with every timing that it can observe.
+pub(super) fn enumerate_outcomes(
+    mut run: impl FnMut(&[usize], Timing) -> StepResult,
 ) -> Vec<Outcome> {
+    enumerate_timings(|timing| {
+        let mut all_reads = TimingReads::default();
+        let outcomes = enumerate_choices(|choices| {
+            let (outcome, option_counts, reads) = run(choices, timing);
+            all_reads.merge_reads(reads);
+            (outcome, option_counts)
+        });
+        (outcomes, all_reads)
+    })
+}
+
+/// Calls `run` with every sequence of choices. It returns the option counts that it met.
+fn enumerate_choices(mut run: impl FnMut(&[usize]) -> (Outcome, Vec<usize>)) -> Vec<Outcome> {
+    let (mut outcomes, mut choices) = (Vec::new(), Vec::new());
+    loop {
+        let (mut outcome, option_counts) = run(&choices);
+        choices.resize(option_counts.len(), 0);
+        if !choices.is_empty() {
+            outcome.notes.insert(
+                0,
+                format!("chooses {choices:?} of {option_counts:?} options"),
+            );
+        }
+        outcomes.push(outcome);
+        let Some(last) = (0..choices.len()).rfind(|&i| choices[i] + 1 < option_counts[i]) else {
+            return outcomes;
+        };
+        choices.truncate(last + 1);
+        choices[last] += 1;
+    }
+}
+
+/// Returns the distinct outcomes of `run` under all timings.
+fn enumerate_timings(mut run: impl FnMut(Timing) -> (Vec<Outcome>, TimingReads)) -> Vec<Outcome> {
     let (mut outcomes, mut notes) = (Vec::new(), Vec::new());
     visit_timings(|timing| {
         let (results, reads) = run(timing);

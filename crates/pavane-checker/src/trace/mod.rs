@@ -16,8 +16,8 @@ use crate::semantics::{GlobalState, Input, Semantics, Step};
 use crate::transitions::Transitions;
 use crate::violation::Violation;
 
-/// The version of the trace format. Versions 1 and 2 hashed messages and states differently.
-pub const FORMAT_VERSION: u32 = 3;
+/// The version of the trace format. Earlier versions hashed messages or states differently.
+pub const FORMAT_VERSION: u32 = 4;
 /// The value of [`Trace::model_version`] in new traces.
 pub const MODEL_VERSION: u16 = 1;
 

@@ -156,7 +156,7 @@ fn a_trace_file_tolerates_a_bom_and_crlf_and_names_other_defects() {
         ReplayEnd::Violation(_)
     ));
     assert!(
-        replay_text(text.replace("\"version\": 3", "\"version\": 9"))
+        replay_text(text.replace("\"version\": 4", "\"version\": 9"))
             .unwrap_err()
             .contains("version 9, expected 1")
     );

@@ -56,6 +56,18 @@ fn suites_names_and_partitions_select_scenarios() {
 }
 
 #[test]
+fn an_empty_list_of_sizes_is_an_error() {
+    let create = |name, sizes: Vec<usize>| Scenario::new(name).add_nodes(nodes::shard(), sizes);
+    let scenarios = [create("sized", vec![2]), create("empty", Vec::new())];
+    let checker = Checker::new("test", describe_system(), &scenarios);
+    let error = checker.select_scenarios(&CheckArguments::default()).err();
+    assert_eq!(
+        error.as_deref(),
+        Some("scenario `empty` has an empty list of sizes for the kind `shard`")
+    );
+}
+
+#[test]
 fn an_invalid_scenario_is_an_error_that_names_the_cause() {
     let base = || create_lock_scenario(2);
     let request = || acquire::Request { transaction: 3 };

@@ -6,6 +6,7 @@ mod failover;
 mod hints;
 mod limits;
 mod network;
+mod old_disks;
 mod signals;
 mod starts;
 #[path = "../choreographies/support.rs"]

@@ -58,9 +58,13 @@ fn create_write(key: u32, number: usize) -> write::Request {
 
 /// Creates the scenario `name-SIZE`, whose requests use one key.
 pub fn create_scenario(name: &str, size: usize, bounds: Bounds) -> Scenario {
-    let mut scenario = configure_log(properties::add_log_properties(Scenario::new(format!(
-        "{name}-{size}"
-    ))))
+    let can_forget_bootstrap =
+        bounds.can_all_restart && bounds.disks.contains(&Disk::Old) && bounds.recoveries > 0;
+    let scenario = Scenario::new(format!("{name}-{size}"));
+    let mut scenario = configure_log(properties::add_log_properties(
+        scenario,
+        can_forget_bootstrap,
+    ))
     .add_nodes(nodes::replica(), size)
     .set_parameter("use_pre_vote", bounds.use_pre_vote)
     .limit_starts("elect", bounds.elections)

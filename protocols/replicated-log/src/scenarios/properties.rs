@@ -101,13 +101,32 @@ pub fn create_register_model() -> SequentialModel<BTreeMap<u32, String>> {
         })
 }
 
-pub fn add_log_properties(scenario: Scenario) -> Scenario {
+/// If every machine returns to its state before the bootstrap, the group is a new one to all of its
+/// nodes, and repeats term 1. One replica that knows of its loss must prevent that.
+fn add_election_properties(scenario: Scenario, can_forget_bootstrap: bool) -> Scenario {
+    const NAME: &str = "one leader per term";
+
+    if !can_forget_bootstrap {
+        return scenario.add_event_monitor(NAME, record_election);
+    }
     scenario
+        .add_event_monitor(NAME, |terms: &mut BTreeSet<Term>, event: &Elected| {
+            let is_bootstrap = event.term == 1 && event.last.index == 0;
+            record_election(terms, event).or_else(|error| is_bootstrap.then_some(()).ok_or(error))
+        })
+        .add_node_invariant("a lost disk has no vote in a bootstrap", |node| {
+            node.get_role::<Replica>().is_none_or(|replica| {
+                !*replica.has_lost_log || replica.epoch.term != 1 || replica.get_last().index > 0
+            })
+        })
+}
+
+pub fn add_log_properties(scenario: Scenario, can_forget_bootstrap: bool) -> Scenario {
+    add_election_properties(scenario, can_forget_bootstrap)
         .add_node_invariant("a voting replica has an epoch", |node| {
             node.get_role::<Replica>()
                 .is_none_or(|replica| !replica.is_voting() || replica.epoch.term > 0)
         })
-        .add_event_monitor("one leader per term", record_election)
         .add_pair_invariant(
             "later leaders have every acknowledged entry",
             get_leadership,

@@ -136,7 +136,7 @@ impl Join for Admission {
 /// What some replicas know about their disks. See [`Recovery`].
 #[pavane::data]
 pub struct DiskReport {
-    /// The replicas that may lack entries which they have acknowledged.
+    /// The replicas that may lack entries which they have acknowledged, unless they accept that.
     pub incomplete_replicas: MemberMap<()>,
     pub start_time_ms: u64,
     pub operator_time_ms: u64,
@@ -144,6 +144,7 @@ pub struct DiskReport {
     pub earliest_operator_time_ms: u64,
     pub has_lost_log: bool,
     pub restore_time_ms: u64,
+    /// Whether a replica that is not voting has an acceptance of the time `operator_time_ms`.
     pub accepts_loss: bool,
 }
 
@@ -151,16 +152,18 @@ impl Join for DiskReport {
     fn join(mut self, other: Self) -> Self {
         self.incomplete_replicas
             .merge(&other.incomplete_replicas, |(), ()| {});
+        let (operator_time_ms, accepts_loss) = (self.operator_time_ms, self.accepts_loss)
+            .max((other.operator_time_ms, other.accepts_loss));
         Self {
             incomplete_replicas: self.incomplete_replicas,
-            operator_time_ms: self.operator_time_ms.max(other.operator_time_ms),
+            operator_time_ms,
             earliest_operator_time_ms: self
                 .earliest_operator_time_ms
                 .min(other.earliest_operator_time_ms),
             start_time_ms: self.start_time_ms.max(other.start_time_ms),
             has_lost_log: self.has_lost_log || other.has_lost_log,
             restore_time_ms: self.restore_time_ms.max(other.restore_time_ms),
-            accepts_loss: self.accepts_loss || other.accepts_loss,
+            accepts_loss,
         }
     }
 }

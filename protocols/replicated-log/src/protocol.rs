@@ -45,7 +45,7 @@ choreography! {
         operator_time_ms: u64,
         /// [`Recovery::start_time_ms`] of this node.
         start_time_ms: u64,
-        /// [`Recovery::accepts_loss`] of this node.
+        /// [`Recovery::accepts_loss`] of this node, until it is voting.
         accepts_loss: bool,
         /// Why the replicated role does not serve, according to the leader.
         role_problem: Option<String>,

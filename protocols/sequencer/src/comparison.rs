@@ -160,7 +160,7 @@ impl Sequencer {
         let last_restore_time_ms = restore_times
             .map_or(0, |time| time.0)
             .max(self.sessions.restore_time_ms);
-        let accepts_loss = self.accepts_loss && self.restore_time_ms > last_restore_time_ms;
+        let accepts_loss = self.accepts_loss && self.operator_time_ms > last_restore_time_ms;
 
         let mut mismatches = self.claims.map_values(|source, claim| {
             let is_blocking =

@@ -77,11 +77,12 @@ impl Replica {
         has_diverged
     }
 
+    /// An acceptance covers only what this replica acknowledged before its start. The others may have
+    /// acknowledged entries since, even if this one has never heard of their leader.
     pub(crate) fn create_disk_report(&self, context: &Context) -> DiskReport {
-        let own_entry = self
-            .is_log_incomplete(context)
-            .then(|| (context.get_member(), ()));
-        let is_emptied = own_entry.is_some() && self.get_last().index == 0;
+        let is_incomplete = self.is_log_incomplete(context);
+        let own_entry = (is_incomplete && !self.accepts_loss).then(|| (context.get_member(), ()));
+        let is_emptied = is_incomplete && self.get_last().index == 0;
         DiskReport {
             operator_time_ms: self.operator_time_ms,
             earliest_operator_time_ms: if is_emptied {
@@ -91,7 +92,7 @@ impl Replica {
             },
             incomplete_replicas: own_entry.into_iter().collect(),
             start_time_ms: self.start_time_ms,
-            has_lost_log: *self.has_lost_log,
+            has_lost_log: *self.has_lost_log && !self.accepts_loss,
             restore_time_ms: self.restore_time_ms,
             accepts_loss: self.accepts_loss,
         }
@@ -144,6 +145,6 @@ impl DiskReport {
         // has omitted from a later one would undo it.
         let is_restore_partial =
             (self.earliest_operator_time_ms..self.operator_time_ms).contains(&ballot.last.term);
-        has_every_commit && !is_restore_partial || self.accepts_loss
+        has_every_commit && (!is_restore_partial || self.accepts_loss)
     }
 }

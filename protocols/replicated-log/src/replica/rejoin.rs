@@ -45,6 +45,7 @@ impl Replica {
         if matches!(self.voting_status, VotingStatus::Admitted(entry) if self.get_last() >= entry) {
             self.voting_status = VotingStatus::Voting;
             self.has_lost_log.set(false);
+            self.accepts_loss = false;
             self.report_status(context);
         }
     }
@@ -70,7 +71,7 @@ impl Replica {
             (false, false) if *self.has_lost_log && !self.accepts_loss => Some(
                 "its stored data is lost: the data directory is empty or a copy that may be outdated, and no leader \
                  has supplied the log. If that holds for a majority of the group, put the current directories \
-                 back, or run `pavane cluster restore` or `pavane cluster accept-loss`",
+                 back, or run `pavane cluster restore` or `pavane cluster accept-loss` on every machine",
             ),
             (false, false)
                 if self.operator_time_ms > self.get_last().term && !self.accepts_loss =>

@@ -5,6 +5,7 @@ use super::{bootstrap_log, configure_log};
 use crate::register::{nodes, write};
 use crate::replica::VotingStatus;
 use crate::{Elected, Replica, Term};
+use pavane::Recovery;
 use pavane::checker::prelude::*;
 
 pub fn has_diverged(node: &NodeView) -> bool {
@@ -64,6 +65,58 @@ fn create_lost_majority(name: &str, size: usize, bounds: Bounds) -> Scenario {
     )
 }
 
+/// The operator has run `accept-loss` before the first start of each replica.
+fn accept_first_loss(scenario: Scenario) -> Scenario {
+    scenario.map_recoveries(KIND, |restart_count, recovery| {
+        vec![Recovery {
+            accepts_loss: restart_count == 0,
+            ..recovery
+        }]
+    })
+}
+
+/// Any replica may accept a loss at its restart. Unless those that do, with those that have lost
+/// nothing, intersect every majority, the group elects nobody.
+fn create_partial_acceptance(bounds: Bounds) -> Scenario {
+    let is_incomplete = |replica: &Replica| *replica.has_lost_log && !replica.accepts_loss;
+    configure_log(Scenario::new("partly-accepted-loss-3"))
+        .add_nodes(nodes::replica(), 3)
+        .add_setup(bootstrap_log(Target::node(KIND, 0)))
+        .allow_restarts_per_node(KIND, 1, bounds.disks)
+        .map_recoveries(KIND, |restart_count, recovery| {
+            let accepted = Recovery {
+                accepts_loss: true,
+                ..recovery
+            };
+            Vec::from_iter(
+                [recovery]
+                    .into_iter()
+                    .chain((restart_count > 0).then_some(accepted)),
+            )
+        })
+        .limit_starts("recover", 1)
+        .limit_starts("catch_up", 0)
+        .limit_starts("rejoin", 0)
+        .allow_losses(0)
+        .set_engine(Engine::Decoupled)
+        .add_global_invariant(
+            "an acceptance covers only its own replica",
+            move |node| {
+                let replica = node.get_role::<Replica>()?;
+                (is_incomplete(replica) && replica.epoch.term > 1).then_some(())
+            },
+            |voters: &[()]| voters.len() <= 1,
+        )
+        .expect_views(
+            "two emptied replicas vote after they have accepted the loss",
+            |node| {
+                let replica = node.get_role::<Replica>()?;
+                (*replica.has_lost_log && replica.epoch.term > 1).then_some(())
+            },
+            |voters: &[()]| voters.len() == 2,
+        )
+}
+
 #[rustfmt::skip]
 pub fn list_scenarios() -> Vec<Scenario> {
     let recovery = Bounds { recoveries: 1, writes: 1, ..NONE };
@@ -71,6 +124,11 @@ pub fn list_scenarios() -> Vec<Scenario> {
     vec![
         create_returning_disk(),
         create_lost_majority("emptied-majority", 3, emptied),
+        accept_first_loss(create_lost_majority("emptied-after-acceptance", 3, emptied))
+            .add_node_invariant("a voting replica accepts no loss", |node| {
+                node.get_role::<Replica>().is_none_or(|replica| !replica.is_voting() || !replica.accepts_loss)
+            }),
+        create_partial_acceptance(emptied),
         create_lost_majority("emptied-and-catching-up", 3, Bounds { heartbeats: 1, catch_ups: 1, ..emptied })
             .set_suite(Suite::Nightly),
         create_lost_majority("emptied-majority", 4, emptied).set_suite(Suite::Nightly),

@@ -34,7 +34,7 @@ choreography! {
 
     /// Stands for `pavane cluster accept-loss` before the start of the sequencer.
     on timer accept_loss at sequencer: Sequencer every (Duration::MAX) when (!self.is_serving()) {
-        sequencer.{ (self.accepts_loss, self.restore_time_ms) = (true, 1); }
+        sequencer.{ (self.accepts_loss, self.operator_time_ms, self.restore_time_ms) = (true, 1, 1); }
     }
 
     /// Returns the length of the only log.

@@ -63,6 +63,24 @@ fn list_history_scenarios() -> Vec<Scenario> {
                     (snapshot.first_position, snapshot.next_position) == (2, 3)
                 })
             }),
+        // A replica still has the acceptance of the first start when the others are emptied.
+        create_cluster("loss-after-acceptance", 1, 1)
+            .allow_restarts("sequencer", 1, &[Disk::Empty])
+            .map_recoveries("sequencer", |restart_count, recovery| {
+                vec![pavane::Recovery {
+                    accepts_loss: true,
+                    operator_time_ms: 1,
+                    restore_time_ms: 1 + u64::from(restart_count),
+                    ..recovery
+                }]
+            })
+            .add_node_invariant("the log is not trimmed", |node| {
+                node.get_role::<Sequencer>()
+                    .is_none_or(|sequencer| sequencer.ledger.get_snapshot().first_position == 1)
+            })
+            .expect_node("the second loss is refused", |node| {
+                has_mismatch(node, "the sequencer is behind")
+            }),
         create_scenario("intact-disks", 1, 1)
             .allow_restarts("writer", 1, &[Disk::Intact])
             .allow_restarts("sequencer", 1, &[Disk::Intact])

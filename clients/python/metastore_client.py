@@ -30,7 +30,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import quote
 
-RETRIABLE_STATUS_CODES = frozenset({429, 500, 503, 504})
+RETRIABLE_STATUS_CODES = frozenset({408, 429, 500, 503, 504})
 # A request body of this length fits an idle socket's buffer, so sending it never blocks.
 MAX_DIRECT_BODY_BYTES = 8192
 MAX_FORK_DELAY_SECONDS = 30.0

@@ -7,10 +7,12 @@ import ssl
 import subprocess
 import sys
 import tempfile
+import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import metastore_client
@@ -48,6 +50,25 @@ class ForkTest(unittest.TestCase):
         # While the attempt runs, the second call raises BlockingIOError.
         self.assertNotEqual(connection.recv(65536), b"")
         self.assertEqual(connection.recv(65536, socket.MSG_DONTWAIT), b"")
+
+
+class RetryTest(unittest.TestCase):
+    def test_commit_is_repeated_with_its_ids_after_status_408(self) -> None:
+        bodies = []
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
+                self.send_response(HTTPStatus.OK if bodies[1:] else HTTPStatus.REQUEST_TIMEOUT)
+                self.end_headers()
+                self.wfile.write(b'{"status": "committed", "position": 7}')
+
+        server = self.enterContext(HTTPServer(("127.0.0.1", 0), Handler))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        client = MetastoreClient([f"127.0.0.1:{server.server_port}"], None, TIMEOUT_SECONDS)
+        self.assertEqual(client.commit_writes({"key": "value"}), 7)
+        self.assertEqual(bodies[0], bodies[1])
 
 
 class ClientTest(unittest.TestCase):

@@ -360,7 +360,8 @@ impl Connections {
             if is_client && usage.start_time.is_some() && usage.output_bytes == 0 {
                 let message =
                     format!("the request is incomplete after a timeout of {INPUT_TIMEOUT:?}");
-                self.abort_connection(id, HttpError::new(StatusCode::REQUEST_TIMEOUT, message));
+                let refusal = Refusal::new(RefusalKind::Unavailable, message);
+                self.abort_connection(id, HttpError(StatusCode::REQUEST_TIMEOUT, refusal));
             } else {
                 self.limits.eviction_count += u64::from(is_client);
                 self.close_connection(id, Some(ErrorKind::TimedOut.into()));

@@ -2,12 +2,13 @@
 """Runs a suite of the shipped protocols, and prints the figures for docs/nightly.md.
 
 Each scenario has its own process, which gives its peak memory. Results are stored, so a second run
-repeats only the incomplete scenarios. The exit code is 1 unless every scenario has passed and
-every statement and branch of the shipped choreographies was reached. With `--partition`, it covers
-only the jobs of that partition, and `--pool` gives the verdict on all of them.
+of the same code with the same flags repeats only the incomplete scenarios. The exit code is 1 unless
+every scenario has passed and every statement and branch of the shipped choreographies was reached.
+With `--partition`, it covers only the jobs of that partition, and `--pool` gives the verdict on all.
 """
 
 import argparse
+import hashlib
 import json
 import os
 import re
@@ -26,6 +27,16 @@ ROOT = Path(__file__).resolve().parent.parent
 DURATIONS = tomllib.loads((ROOT / "bench/nightly_durations.toml").read_text())
 DEFAULT_SCENARIO_SECONDS = 3
 DEFAULT_MUTATION_SECONDS = 20
+# A complete search has the same result under any values of these.
+RESOURCE_FLAGS = [
+    "--threads",
+    "--memory",
+    "--cache",
+    "--time-limit",
+    "--checkpoint",
+    "--checkpoint-interval",
+    "--trace-directory",
+]
 Report = dict[str, Any]
 
 
@@ -37,6 +48,16 @@ class Job:
     name: str
     is_mutation: bool
     run_check: Callable[[], Report]
+    hash_code: Callable[[], str]
+    # The hash of the code when the job was listed, and the flags that can change its result.
+    code_hash: str
+    flags: list[str]
+
+    def load_report(self, path: Path) -> Report | None:
+        """Returns the report at `path`, unless it is missing or of other code or flags."""
+        report: Report = json.loads(path.read_text()) if path.exists() else {}
+        is_current = (report.get("code_hash"), report.get("flags")) == (self.code_hash, self.flags)
+        return report if is_current else None
 
     def get_key(self) -> str:
         return f"{self.package}.{'mutation.' * self.is_mutation}{self.name}"
@@ -46,10 +67,33 @@ class Job:
         return DURATIONS.get(self.get_key(), default)
 
 
+def hash_file(path: Path) -> str:
+    return hashlib.sha256(path.read_bytes()).hexdigest()
+
+
+def hash_sources(root: Path) -> str:
+    """Hashes the files that the checkers and their mutations are built from."""
+    patterns = ["Cargo.*", "*/*/Cargo.toml", "*/*/build.rs", "*/*/mutations.toml", "*/*/src/**/*"]
+    paths = sorted(path for pattern in patterns for path in root.glob(pattern) if path.is_file())
+    entries = [(str(path.relative_to(root)), hash_file(path)) for path in paths]
+    return hashlib.sha256(json.dumps(entries).encode()).hexdigest()
+
+
+def remove_resource_flags(check_flags: list[str]) -> list[str]:
+    parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
+    for flag in RESOURCE_FLAGS:
+        parser.add_argument(flag)
+    return parser.parse_known_args(check_flags)[1]
+
+
+def create_build_command(package: str) -> list[str]:
+    return ["pavane", "check", "--manifest-path", str(ROOT / "Cargo.toml"), "-p", package]
+
+
 def create_command(arguments: argparse.Namespace, package: str) -> list[str]:
     if arguments.executables:
         return [str(arguments.executables.resolve() / package), "check"]
-    return ["pavane", "check", "-p", package]
+    return create_build_command(package)
 
 
 def list_scenarios(command: list[str], suite: str) -> list[str]:
@@ -88,11 +132,15 @@ def run_mutation(command: list[str], name: str) -> Report:
 
 def list_jobs(arguments: argparse.Namespace, package: str, check_flags: list[str]) -> list[Job]:
     command = create_command(arguments, package)
+    hash_workspace = partial(hash_sources, ROOT)
+    hash_code = partial(hash_file, Path(command[0])) if arguments.executables else hash_workspace
+    code_hash, source_hash = hash_code(), hash_workspace()
+    flags = remove_resource_flags(check_flags)
     names = list_scenarios(command, arguments.suite)
-    jobs = [
-        Job(package, name, False, partial(run_scenario, command + check_flags, name))
-        for name in names
-    ]
+    jobs = []
+    for name in names:
+        run_check = partial(run_scenario, command + check_flags, name)
+        jobs.append(Job(package, name, False, run_check, hash_code, code_hash, flags))
     if not arguments.mutations:
         return jobs
     path = ROOT / "protocols" / package / "mutations.toml"
@@ -100,9 +148,10 @@ def list_jobs(arguments: argparse.Namespace, package: str, check_flags: list[str
     for index, mutation in enumerate(mutations):
         if any(re.fullmatch(rf"{mutation['scenario']}(-\d+)?", name) for name in names):
             selection = ["--mutations", "--partition", f"{index + 1}/{len(mutations)}"]
-            command = ["pavane", "check", "-p", package, *selection, *check_flags]
-            run_check = partial(run_mutation, command, mutation["name"])
-            jobs.append(Job(package, mutation["name"], True, run_check))
+            command = [*create_build_command(package), *selection, *check_flags]
+            name = mutation["name"]
+            run_check = partial(run_mutation, command, name)
+            jobs.append(Job(package, name, True, run_check, hash_workspace, source_hash, flags))
     return jobs
 
 
@@ -125,14 +174,16 @@ def parse_partition(text: str) -> tuple[int, int]:
 
 
 def run_job(job: Job, results_directory: Path) -> None:
-    """Runs `job` and stores its report, unless a stored report has a verdict."""
+    """Runs `job` and stores its report, unless a stored report of the same job has a verdict."""
     path = results_directory / f"{job.get_key()}.json"
-    if path.exists() and json.loads(path.read_text())["result"] not in ["incomplete", "error"]:
+    if (stored := job.load_report(path)) and stored["result"] not in ["incomplete", "error"]:
         return
     start_time = time.monotonic()
     try:
         report = job.run_check()
-        path.write_text(json.dumps(report))
+        if job.hash_code() != job.code_hash:
+            sys.exit(f"the code of {job.get_key()} has changed during this run; start it again")
+        path.write_text(json.dumps(report | {"code_hash": job.code_hash, "flags": job.flags}))
         result = report["result"]
     except ChildProcessError as error:
         result = error
@@ -147,10 +198,12 @@ def pool_reports(jobs: list[Job], source_directory: Path, results_directory: Pat
     """Copies the report of each job. Of several, it prefers a failure, and then a success."""
     for job in jobs:
         file_name = f"{job.get_key()}.json"
-        reports = [json.loads(path.read_text()) for path in source_directory.rglob(file_name)]
+        reports = list(filter(None, map(job.load_report, source_directory.rglob(file_name))))
         reports.sort(key=lambda report: (report["result"] == "incomplete", is_successful(report)))
         if reports:
             (results_directory / file_name).write_text(json.dumps(reports[0]))
+        else:
+            (results_directory / file_name).unlink(missing_ok=True)
 
 
 def list_unreached_sites(reports: list[tuple[str, Report]], kind: str) -> list[str]:
@@ -163,16 +216,17 @@ def list_unreached_sites(reports: list[tuple[str, Report]], kind: str) -> list[s
     return sorted(site for site in unreached - reached if "/scenarios/" not in site)
 
 
-def compare_reports(reports: list[tuple[str, Report]], other_directory: Path) -> int:
-    """Prints where two engines differ on the scenarios that both completed, and returns the count."""
+def compare_reports(reports: list[tuple[str, Report]], other_directory: Path) -> bool:
+    """Prints where two engines differ on the same code. Returns whether some agree and none differ."""
     compared_count, difference_count = 0, 0
     for package, report in reports:
         path = other_directory / f"{package}.{report['name']}.json"
         other = json.loads(path.read_text()) if path.exists() else report
-        if other["engine"] == report["engine"] or "incomplete" in [
-            report["result"],
-            other["result"],
-        ]:
+        if (
+            other.get("code_hash") != report["code_hash"]
+            or other["engine"] == report["engine"]
+            or "incomplete" in [report["result"], other["result"]]
+        ):
             continue
         compared_count += 1
         for key in ["result", "sometimes", "coverage"]:
@@ -182,7 +236,7 @@ def compare_reports(reports: list[tuple[str, Report]], other_directory: Path) ->
     print(
         f"{difference_count} differences in {compared_count} scenarios that both engines completed."
     )
-    return difference_count
+    return compared_count > 0 and difference_count == 0
 
 
 def print_table(reports: list[tuple[str, Report]]) -> None:
@@ -255,19 +309,21 @@ def main() -> int:
     for job in jobs:
         if not arguments.pool and re.search(arguments.match, job.get_key()):
             run_job(job, arguments.results)
-        path = arguments.results / f"{job.get_key()}.json"
-        report = json.loads(path.read_text()) if path.exists() else {"result": "not run"}
-        if path.exists() and not job.is_mutation:
-            reports.append((job.package, report))
+        stored = job.load_report(arguments.results / f"{job.get_key()}.json")
+        if stored and not job.is_mutation:
+            reports.append((job.package, stored))
+        report = stored or {"result": "not run on this code with these flags"}
         if not is_successful(report):
             failures.append(f"{job.get_key()}: {report['result']}")
     if arguments.compare:
-        return int(compare_reports(reports, arguments.compare) > 0)
-    print_table(reports)
+        if not compare_reports(reports, arguments.compare):
+            failures.append(f"{arguments.compare}: the engines differ, or nothing was compared")
+    else:
+        print_table(reports)
     mutation_count = sum(job.is_mutation for job in jobs)
     counts = f"{len(jobs) - mutation_count} scenarios and {mutation_count} mutations"
     print(f"{len(failures)} failures in {counts}.", *failures, sep="\n")
-    if arguments.partition:
+    if arguments.partition or arguments.compare:
         return int(bool(failures))
     sites = list_unreached_sites(reports, "statement") + list_unreached_sites(reports, "branch")
     print(f"{len(sites)} statements and branches were not reached.", *sites, sep="\n")

@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::{Context, Result, bail, ensure};
 use cargo_metadata::{Metadata, MetadataCommand, Package, TargetKind};
 
-use crate::files::read_text;
+use crate::files::{list_source_files, read_text};
 
 /// The flags that select a protocol crate and how it is built.
 #[derive(clap::Args, Clone, Debug)]
@@ -71,9 +71,29 @@ fn find_library_source(package: &Package) -> Option<&Path> {
     depends_on_pavane.then_some(library.src_path.as_std_path())
 }
 
+/// Lists the Rust files of the package in `directory`, without its tests, benchmarks and examples.
+pub fn list_library_sources(directory: &Path) -> Result<Vec<PathBuf>> {
+    let is_library_source = |path: &PathBuf| {
+        path.extension().is_some_and(|extension| extension == "rs")
+            && !["tests", "benches", "examples"]
+                .iter()
+                .any(|name| path.starts_with(directory.join(name)))
+    };
+    let mut paths = list_source_files(directory)?;
+    paths.retain(is_library_source);
+    Ok(paths)
+}
+
+/// Whether the library names `list_scenarios` at its root, or defines it anywhere, as for a glob export.
 fn exports_scenarios(package: &Package) -> bool {
-    find_library_source(package)
-        .is_some_and(|path| read_text(path).is_ok_and(|text| text.contains("list_scenarios")))
+    let has_text = |path: &Path, pattern| read_text(path).is_ok_and(|text| text.contains(pattern));
+    find_library_source(package).is_some_and(|root_path| {
+        has_text(root_path, "list_scenarios")
+            || (list_library_sources(get_directory(package))
+                .into_iter()
+                .flatten())
+            .any(|path| has_text(&path, "fn list_scenarios"))
+    })
 }
 
 fn get_directory(package: &Package) -> &Path {
@@ -150,7 +170,18 @@ impl PackageArguments {
             let innermost = enclosing.max_by_key(|package| get_directory(package));
             match innermost.filter(|package| find_library_source(package).is_some()) {
                 Some(package) => selected.push(package),
-                None => selected.extend(protocols()),
+                None => {
+                    for package in &metadata.packages {
+                        if exports_scenarios(package) {
+                            selected.push(package);
+                        } else if find_library_source(package).is_some() {
+                            eprintln!(
+                                "skipping package `{}`, whose sources do not define `list_scenarios`; -p selects it",
+                                package.name
+                            );
+                        }
+                    }
+                }
             }
         }
         ensure!(

@@ -9,9 +9,9 @@ use anyhow::{Context, Result, ensure};
 
 use super::Harness;
 use super::manifest::load_manifest;
-use crate::files::{list_source_files, read_text};
+use crate::files::read_text;
 use crate::legacy_build::METADATA_KEY;
-use crate::workspace::{CARGO_MISSING_MESSAGE, create_cargo_command};
+use crate::workspace::{CARGO_MISSING_MESSAGE, create_cargo_command, list_library_sources};
 
 /// The protocol's package and its dependencies, without Pavane and its dependencies. A local package,
 /// which is a path dependency, has its directory.
@@ -132,19 +132,10 @@ impl UserCrates {
 
     /// Lists the Rust files of each local package, without its tests, benchmarks and examples.
     pub fn list_library_sources(&self) -> Result<Vec<Vec<PathBuf>>> {
-        let list_sources = |directory: &PathBuf| {
-            let is_library_source = |path: &PathBuf| {
-                path.extension().is_some_and(|extension| extension == "rs")
-                    && !["tests", "benches", "examples"]
-                        .iter()
-                        .any(|name| path.starts_with(directory.join(name)))
-            };
-            Ok(list_source_files(directory)?
-                .into_iter()
-                .filter(is_library_source)
-                .collect())
-        };
-        self.0.values().flatten().map(list_sources).collect()
+        let directories = self.0.values().flatten();
+        directories
+            .map(|directory| list_library_sources(directory))
+            .collect()
     }
 
     fn has_debug_assertions(&self) -> Result<bool> {

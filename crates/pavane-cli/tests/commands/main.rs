@@ -8,6 +8,7 @@ mod stored_types;
 mod suspension;
 mod tutorial;
 mod verdicts;
+mod workspace;
 
 use std::fs;
 use std::io::{Read, Write};

@@ -48,6 +48,7 @@ pub struct Node {
     pub group: Option<String>,
     pub is_leader: Option<bool>,
     pub state: String,
+    pub problem: Option<String>,
     pub http_address: SocketAddr,
     pub data_directory: PathBuf,
 }

@@ -103,14 +103,22 @@ fn every_mutation_matches_the_source() {
 fn every_mutation_is_detected() {
     let directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("mutations");
     let workspace_copy = directory.join("workspace");
-    let selected_name: Option<String> = read_variable("PAVANE_FAULT_MUTATION");
+    let mutations = load_mutations(get_test_directory());
+    let names = Vec::from_iter(mutations.iter().map(|mutation| mutation.name.clone()));
+    let selection = read_variable("PAVANE_FAULT_MUTATION").unwrap_or(names.join(","));
+    for name in selection.split(',') {
+        assert!(
+            names.iter().any(|other| other == name),
+            "no mutation is named {name:?}"
+        );
+    }
     let mut settings = Settings::read_environment();
     let seeds = settings.seed..settings.seed + SEED_COUNT;
     let mut summary = Vec::new();
     let mut miss_count = 0;
-    for mutation in load_mutations(get_test_directory()) {
+    for mutation in mutations {
         let name = mutation.name.clone();
-        if selected_name.as_ref().is_some_and(|other| *other != name) {
+        if !selection.split(',').any(|other| other == name) {
             continue;
         }
         copy_workspace(&workspace_copy);
@@ -156,9 +164,5 @@ fn every_mutation_is_detected() {
         }
     }
     println!("\nSummary:\n{}", summary.join("\n"));
-    assert!(
-        !summary.is_empty(),
-        "no mutation is named {selected_name:?}"
-    );
     assert_eq!(miss_count, 0, "some runs did not detect their mutation");
 }

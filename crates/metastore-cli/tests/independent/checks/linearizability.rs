@@ -11,6 +11,8 @@ use crate::keys::LEASE_KEY;
 
 /// The search is exponential in the number of concurrent operations.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(600);
+/// For a history that has already failed the check of the log's order.
+const UNGUIDED_SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug)]
 struct KeySetModel;
@@ -64,10 +66,11 @@ fn narrow_intervals(records: &[Record], order: &[usize]) -> Vec<(i64, i64)> {
     intervals
 }
 
-/// `order` is a hint: indices of `records` in a probable linearization.
+/// `order` is a hint: indices of `records` in a probable linearization. It is `None` if the log
+/// explains no order. That is a violation already, so this check then needs no verdict.
 pub fn check_linearizability(
     records: &[Record],
-    order: &[usize],
+    order: Option<&[usize]>,
     counts: &mut Counts,
 ) -> Result<()> {
     let mut indices_by_key_set = BTreeMap::<_, Vec<_>>::new();
@@ -76,7 +79,8 @@ pub fn check_linearizability(
             indices_by_key_set.entry(key_set).or_default().push(index);
         }
     }
-    let narrow_intervals = narrow_intervals(records, order);
+    let narrow_intervals = narrow_intervals(records, order.unwrap_or_default());
+    let timeout = order.map_or(UNGUIDED_SEARCH_TIMEOUT, |_| SEARCH_TIMEOUT);
     for (key_set, indices) in indices_by_key_set {
         let search_history = |get_interval: &dyn Fn(usize) -> (i64, i64)| {
             let history = indices
@@ -88,7 +92,7 @@ pub fn check_linearizability(
                     op: records[index].operation.clone(),
                     metadata: None,
                 });
-            porcupine_rs::check_operations_timeout(&Vec::from_iter(history), SEARCH_TIMEOUT)
+            porcupine_rs::check_operations_timeout(&Vec::from_iter(history), timeout)
         };
         // A linearization within the narrowed intervals is one of the history, whatever `order` is.
         let result = match search_history(&|index| narrow_intervals[index]) {
@@ -100,6 +104,7 @@ pub fn check_linearizability(
         match result {
             CheckResult::Ok => add_count(counts, "linearizability: operations", indices.len()),
             CheckResult::Illegal => bail!("the history of key set {key_set} is not linearizable"),
+            CheckResult::Unknown if order.is_none() => break,
             CheckResult::Unknown => {
                 panic!("porcupine has no verdict on key set {key_set} after {SEARCH_TIMEOUT:?}")
             }

@@ -16,11 +16,7 @@ pub use durability::check_durability;
 /// log was read to its end. The entries before `start_position` belong to the background load.
 pub fn check_history(records: &[Record], start_position: u64, counts: &mut Counts) -> Vec<String> {
     let order = log_order::check_log_order(records, start_position, counts);
-    if let Err(error) = &order {
-        // Without an order, porcupine may take very long.
-        eprintln!("log order: {error}");
-    }
-    let order_hint = order.as_deref().unwrap_or_default();
+    let order_hint = order.as_deref().ok();
     let search_result = linearizability::check_linearizability(records, order_hint, counts);
     let results = [
         ("durability", check_durability(records, counts)),

@@ -15,7 +15,7 @@ use crate::history::Counts;
 
 /// Much longer than a round, so that an acknowledgement that skips a sync reaches its client first.
 const POWER_LOSS_SYNC_DELAY_MS: u32 = 150;
-/// Also much longer than `pavane cluster kill` takes.
+/// Also much longer than the way of an acknowledgement through the sequencer to its client.
 const PUT_SYNC_DELAY_MS: u32 = 500;
 
 impl Nemesis<'_> {
@@ -81,19 +81,26 @@ impl Nemesis<'_> {
         self.commit_on_all_shards();
         self.run_probes(Client::read_at_all_gateways);
         let nodes = Vec::from_iter(&run.cluster.nodes);
-        let mut shard_nodes = nodes.clone();
-        shard_nodes.retain(|node| node.kind == "shard");
+        let (shard_nodes, other_nodes): (Vec<_>, Vec<_>) =
+            nodes.iter().partition(|node| node.kind == "shard");
+        // If only shards lost writes, the store would refuse requests, and give no wrong answer.
+        self.set_disk_faults(&other_nodes, DiskFault::SyncDelay(0));
         self.set_disk_faults(&shard_nodes, DiskFault::SyncDelay(PUT_SYNC_DELAY_MS));
         // A follower syncs on its event loop, which may delay an early acknowledgement, until it has
         // seen a slow sync. The sleep lets every replica finish that one.
         self.probes[0].require_commit(0, &[0]);
         std::thread::sleep(Duration::from_millis((PUT_SYNC_DELAY_MS + 200).into()));
         self.probes[0].require_commit(0, &[0]);
+        // No sync ends after the acknowledgement, however long the command takes to kill the nodes.
+        for node in &shard_nodes {
+            run.cluster.write_control_file(node, DiskFault::SyncError);
+        }
         run.cluster.apply_action("kill", &run.cluster.nodes);
         assert!(
             self.restart_without_unsynced_writes(&nodes, 0.0) > 0,
             "puts were acknowledged, but disk_shim.c intercepted no write"
         );
+        let refusal = self.accept_reported_loss();
         // A shard that has lost ordered entries may answer nothing until new ones replace them.
         // Key 3 is on the shard of key 0.
         self.run_probes(|probe, _| probe.require_commit(0, &[3]));
@@ -103,6 +110,24 @@ impl Nemesis<'_> {
         let records = run.recorder.records.lock().unwrap().clone();
         let result = check_durability(&records, &mut Counts::new());
         assert!(result.is_ok(), "an acknowledged commit is lost");
+        assert_eq!(refusal, None, "the store refused after a power loss");
+    }
+
+    /// Waits until every node serves or one reports lost data, and returns that report. It then
+    /// accepts the loss, since a store that refuses would show no client what it has lost.
+    fn accept_reported_loss(&self) -> Option<String> {
+        let cluster = self.run.cluster;
+        let refusal = self.run.retry_until_success("the restart", |_| {
+            let nodes = cluster.query_status(&[]);
+            let mut problems = nodes.iter().filter_map(|node| node.problem.clone());
+            let refusal = problems.find(|problem| problem.contains("accept-loss"));
+            let is_serving = nodes.iter().all(|node| node.state == "serving");
+            (is_serving || refusal.is_some()).then_some(refusal)
+        })?;
+        cluster.apply_action("kill", &cluster.nodes);
+        cluster.apply_action("accept-loss", []);
+        cluster.apply_action("up", []);
+        Some(refusal)
     }
 
     /// Requires that the nodes whose disks fail exit.

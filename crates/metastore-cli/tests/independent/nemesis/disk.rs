@@ -30,6 +30,17 @@ impl Cluster {
     }
 
     pub fn set_disk_fault(&self, node: &Node, fault: DiskFault) {
+        let undo_directory = self.get_shim_directory(node).join("undo");
+        if fault != DiskFault::None {
+            // The shim does not see the syncs that follow an earlier fault, so its records are stale.
+            _ = fs::remove_dir_all(&undo_directory);
+        }
+        fs::create_dir_all(undo_directory).unwrap();
+        self.write_control_file(node, fault);
+    }
+
+    /// Changes the active fault of `node`, and keeps its undo records.
+    pub(super) fn write_control_file(&self, node: &Node, fault: DiskFault) {
         // The fields of `struct control`.
         let fields: [u32; 4] = match fault {
             DiskFault::None => [0, 0, 0, 0],
@@ -38,11 +49,6 @@ impl Cluster {
             DiskFault::SyncError => [1, 0, 0, 1],
         };
         let directory = self.get_shim_directory(node);
-        if fault != DiskFault::None {
-            // The shim does not see the syncs that follow an earlier fault, so its records are stale.
-            _ = fs::remove_dir_all(directory.join("undo"));
-        }
-        fs::create_dir_all(directory.join("undo")).unwrap();
         // The node maps this file, so it must never be truncated.
         let mut options = File::options();
         let control = options.write(true).create(true).truncate(false);

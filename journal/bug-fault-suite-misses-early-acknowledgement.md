@@ -1,0 +1,17 @@
+# The fault suite could not see an acknowledgement before the sync
+
+**Found by** a model that wrote none of the code, running the ignored test `every_mutation_is_detected`.
+
+**How it showed.** The mutations `acknowledge-before-the-sync` and `omitted-fdatasync` were missed with each of three seeds, and one run
+passed outright. On `renewal-does-not-extend`, porcupine-rs had no verdict after 600 s, and its panic hid the violation that the replay
+of the log had found.
+
+**Cause.** After `PowerLossAfterPut` the store noticed that a shard had lost writes, and refused. That gives no wrong answer, and the test
+counts nothing else. Rolling back the sequencer too had helped in half of the runs, and was reverted by accident with the shared ring. The
+sync of the put could also end while the command that kills the nodes was starting. CI did not run the test, so nobody noticed.
+
+**Fix.** The sequencer is rolled back again. The shards' pending syncs fail from the moment of the acknowledgement. If the store then
+refuses, the run has failed; it first accepts the loss and reads, so the history shows the lost commit. Porcupine gets 10 s on a
+history that has already failed. The seeds, the limits and the workload are unchanged. `.ci/run` runs both mutations.
+
+**Cost.** CI builds the store's nodes twice more.

@@ -4,6 +4,7 @@
 //! trimming the queue does not touch the index. The index is resized incrementally: a new table
 //! takes over the elements from the oldest on, a few with each append.
 
+use crate::Location;
 use crate::outcomes::{RecordedOutcome, RequestKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use pavane::{prefetch_range, prefetch_value};
@@ -97,6 +98,13 @@ pub struct OutcomeQueue {
     /// The first page begins at the multiple of `PAGE_LENGTH` at or below the start of `range`.
     pages: VecDeque<Vec<Element>>,
     tables: VecDeque<BucketTable>,
+    /// The first indices of the pages that have had the outcome of a single-shard commit, in order.
+    single_page_starts: VecDeque<u64>,
+}
+
+/// Returns the first index of the page of `index`, if `outcome` is that of a single-shard commit.
+fn find_single_page_start(index: u64, outcome: RecordedOutcome) -> Option<u64> {
+    matches!(outcome.get_location(), Some(Location::Index(_))).then(|| index - index % PAGE_LENGTH)
 }
 
 impl OutcomeQueue {
@@ -127,6 +135,17 @@ impl OutcomeQueue {
     /// Returns the outcome at `index`, which must be in the queue.
     pub fn get_outcome(&self, index: u64) -> RecordedOutcome {
         self.get_element(index).get_outcome()
+    }
+
+    /// Returns the index, in the shard's log, of the oldest single-shard commit. It reads at most two pages.
+    pub fn find_first_single(&self) -> Option<u64> {
+        let mut indices = (self.single_page_starts.iter()).flat_map(|&start| {
+            start.max(self.range.start)..self.range.end.min(start + PAGE_LENGTH)
+        });
+        indices.find_map(|index| match self.get_outcome(index).get_location()? {
+            Location::Index(log_index) => Some(log_index),
+            Location::Position(_) => None,
+        })
     }
 
     /// Returns the index below `end` that `pointer` refers to, if it is still in the queue.
@@ -212,6 +231,11 @@ impl OutcomeQueue {
 
     pub fn push_back(&mut self, index: u64, outcome: RecordedOutcome) {
         self.move_end(index);
+        if let Some(start) = find_single_page_start(index, outcome)
+            && self.single_page_starts.back() != Some(&start)
+        {
+            self.single_page_starts.push_back(start);
+        }
         let length = self.get_length();
         // The last table takes all new elements until the first has caught up.
         if (self.tables.back()).is_none_or(|table| table.heads.len() < length / 2) {
@@ -260,6 +284,11 @@ impl OutcomeQueue {
             let page = vec![Element::default(); PAGE_LENGTH as usize];
             self.pages.push_front(page);
         }
+        if let Some(start) = find_single_page_start(index, outcome)
+            && self.single_page_starts.front() != Some(&start)
+        {
+            self.single_page_starts.push_front(start);
+        }
         self.range.start = index;
         *self.get_element_mut(index) = Element::new(outcome, 0);
     }
@@ -268,6 +297,9 @@ impl OutcomeQueue {
     pub fn drop_prefix(&mut self, start: u64) {
         let start = start.clamp(self.range.start, self.range.end);
         self.pages.drain(..self.locate_element(start).0);
+        let dropped_count =
+            (self.single_page_starts).partition_point(|&other| other + PAGE_LENGTH <= start);
+        self.single_page_starts.drain(..dropped_count);
         self.tables.retain(|table| table.end > start);
         self.range.start = start;
     }
@@ -313,12 +345,14 @@ mod tests {
         fn lookups_are_exact_and_short_for_every_order_of_request_ids(
             steps in vec((0..3u8, prop_oneof![0..40u64, 0..3000u64]), 1..12),
             multiplier in prop_oneof![Just(1), Just(u64::MAX), Just(1 << 24)],
+            single_interval in prop_oneof![1..10u64, 1..5000u64],
         ) {
             // Pointers wrap around within the test.
             const START: u64 = (1 << 32) - 1000;
             let create_outcome = |index: u64| {
                 let key = RequestKey::new(b"client", index.wrapping_mul(multiplier));
-                RecordedOutcome::new(key, 1, None, index)
+                let location = index.is_multiple_of(single_interval).then_some(Location::Index(index));
+                RecordedOutcome::new(key, 1, location, index)
             };
             let mut queue = OutcomeQueue::default();
             queue.move_end(START);
@@ -334,6 +368,8 @@ mod tests {
                     }
                     _ => (end..end + count).for_each(|index| queue.push_back(index, create_outcome(index))),
                 }
+                let first_single = queue.get_range().find(|index| index.is_multiple_of(single_interval));
+                prop_assert_eq!(queue.find_first_single(), first_single);
                 for index in queue.range.start - 100..queue.range.end + 100 {
                     let outcome = create_outcome(index);
                     let expected = queue.range.contains(&index).then_some(outcome);

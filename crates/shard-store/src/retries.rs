@@ -95,14 +95,8 @@ impl Store {
 
     /// Returns the index from which retries need the positions of a log of `entry_count` entries.
     pub fn find_first_recorded_index(&self, entry_count: u64) -> u64 {
-        let queue = &self.contents.outcomes.queue;
-        let mut oldest = queue.get_range().take(TRIM_INTERVAL as usize);
-        let first_index =
-            oldest.find_map(|index| match queue.get_outcome(index).get_location()? {
-                Location::Index(index) => Some(index),
-                Location::Position(_) => None,
-            });
-        first_index.unwrap_or(entry_count.saturating_sub(queue.get_length() as u64))
+        let first_index = self.contents.outcomes.queue.find_first_single();
+        first_index.unwrap_or(entry_count)
     }
 
     pub(crate) fn create_link(&self, content_hash: u64) -> Link {

@@ -1,8 +1,8 @@
 //! Deduplication of overlapping requests, and over time.
 
-use crate::cluster::{Cluster, GATEWAYS};
+use crate::cluster::{Cluster, GATEWAYS, SHARD_COUNT};
 use crate::{add_condition, create_put, find_key};
-use metastore::{CommitResponse, commit};
+use metastore::{CommitResponse, Key, acquire_lease, commit, compute_shard_index, get_lease_key};
 use pavane::RefusalKind;
 use std::time::Duration;
 
@@ -58,4 +58,38 @@ fn outcomes_outlast_the_retries_of_clients_and_gateways_and_then_expire() {
         cluster.call(&create_request(0)).unwrap_err().kind,
         RefusalKind::Expired
     );
+}
+
+#[test]
+fn a_retry_finds_its_position_among_conflicts_and_expiries() {
+    let mut cluster = Cluster::start(0, &[("retained_bytes", 1024)]);
+    let mut request_ids = 1..;
+    let key = find_key("key", 0);
+    for request_id in request_ids.by_ref().take(300) {
+        let put = create_put(request_id, &[(&key, "1")]);
+        cluster.send_request(&add_condition(put, key.as_str().into(), Some(1)));
+    }
+    cluster.run_for(Duration::from_millis(100));
+    let request = create_put(1_000_000, &[(&key, "1")]);
+    let outcome = cluster.call(&request).unwrap();
+
+    // An expiry is an entry of the log without an outcome.
+    let names = (0..).map(|number| Key::from(format!("lease{number}")));
+    let names = names.filter(|name| compute_shard_index(&get_lease_key(name), SHARD_COUNT) == 0);
+    for (name, request_id) in names.zip(request_ids).take(400) {
+        cluster.send_request(&acquire_lease::Request {
+            client_id: "client".into(),
+            request_id,
+            name,
+            holder: "holder".into(),
+            ttl_ms: 1,
+        });
+        cluster.run_tick();
+    }
+    cluster.run_for(Duration::from_millis(100));
+    // The gateways forget the recent cuts, so only the shard knows the position.
+    for gateway in GATEWAYS {
+        cluster.restart_node(gateway);
+    }
+    assert_eq!(cluster.call(&request), Ok(outcome));
 }

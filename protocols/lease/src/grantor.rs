@@ -21,7 +21,24 @@ impl Grantor {
     /// Renewals are not stored, so after a start every lease gets its full time again.
     pub(crate) fn watch_leases(&mut self, context: &Context) {
         self.participant.watched_prefix = Some(LEASE_PREFIX.into());
-        for key in self.participant.list_keys(LEASE_PREFIX.as_bytes()) {
+        self.next_unwatched_key = Some(LEASE_PREFIX.into());
+        self.watch_next_leases(context);
+    }
+
+    /// Starts the timers of the next `step_weight_limit` stored leases, if the shard serves.
+    pub(crate) fn watch_next_leases(&mut self, context: &Context) {
+        let participant = &self.participant;
+        let Some(start) = (self.next_unwatched_key).take_if(|_| participant.source.is_serving())
+        else {
+            return;
+        };
+        let limit = participant.step_weight_limit.max(1);
+        let mut keys =
+            participant.list_keys_from(LEASE_PREFIX.as_bytes(), &start, limit.saturating_add(1));
+        if keys.len() > limit {
+            self.next_unwatched_key = keys.pop();
+        }
+        for key in keys {
             self.restart_timer(key, context);
         }
     }
@@ -97,6 +114,9 @@ impl Grantor {
         expiry: &Attempt,
         waiter: Waiter,
     ) -> Option<Blocker> {
+        if !self.participant.source.is_serving() {
+            self.participant.changed_keys.insert(key.clone());
+        }
         if self.expiry_timers.is_set(key) || self.participant.changed_keys.contains(key) {
             return None;
         }

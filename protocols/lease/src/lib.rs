@@ -33,6 +33,8 @@ choreography! {
         include participant: two_phase_commit::Participant,
         /// One timer for each lease. A renewal restarts it, and writes nothing.
         expiry_timers: Timers<Key>,
+        /// The first stored lease whose timer this leader has yet to start.
+        next_unwatched_key: Option<Key>,
     }
 
     /// Batches the renewals of holders. Each role that includes a `Coordinator` must include it too.
@@ -72,6 +74,14 @@ choreography! {
     /// Starts the timers of the stored leases.
     on start watch at grantor: Grantor {
         grantor.{ self.watch_leases(context); }
+    }
+
+    /// Continues `watch`, with one step in each turn of the event loop.
+    on condition continue_watch at grantor: Grantor
+        when (self.next_unwatched_key.is_some() && self.participant.source.is_serving())
+        interval (Duration::from_micros(1))
+    {
+        grantor.{ self.watch_next_leases(context); }
     }
 
     /// Restarts the timers of the leases that commits have changed.

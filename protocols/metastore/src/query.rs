@@ -351,6 +351,8 @@ impl Shard {
                     last_large_key,
                 )))
             }
+            // `has_reached` also counts the slices that have arrived and are not applied.
+            Query::Log { .. } if participant.source.applied.count < part.frontier.count => None,
             &Query::Log { from, length } => {
                 let page =
                     LogPage::read_page(participant, from..from + length as u64, get_limit(length))?;

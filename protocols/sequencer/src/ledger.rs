@@ -8,6 +8,9 @@ use std::collections::VecDeque;
 /// a write at every source.
 const RETENTION_STEP_COUNT: u64 = 8;
 
+/// A list of slices for a source ends once it has this many slices and decisions. It pulls the rest.
+const MAX_LISTED_COUNT: usize = 1 << 14;
+
 /// The boundary after a cut.
 #[pavane::data]
 #[derive(Copy)]
@@ -108,19 +111,21 @@ impl Ledger {
         self.trim_points[0].position
     }
 
-    /// Lists the slices of `source` after `received_cut`, if it has any.
+    /// Lists the first slices of `source` after `received_cut`, if it has any.
     pub(crate) fn list_slices(&self, source: Member, received_cut: u64) -> Option<Vec<Slice>> {
         let record = self
             .sources
             .get(source)
             .filter(|record| record.last_cut > received_cut)?;
-        Some(
-            record
-                .slices
-                .range(record.count_slices_through(received_cut)..)
-                .cloned()
-                .collect(),
-        )
+        let mut listed_count = 0;
+        let slices = (record.slices)
+            .range(record.count_slices_through(received_cut)..)
+            .take_while(|slice| {
+                let is_listed = listed_count < MAX_LISTED_COUNT;
+                listed_count += 1 + slice.decisions.len();
+                is_listed
+            });
+        Some(slices.cloned().collect())
     }
 
     /// Returns the last trim point that leaves `retained_bytes` before `end`.

@@ -33,7 +33,7 @@ pub use epochs::{Epochs, HistoryResponse, HistoryStatus};
 pub use health::Health;
 pub use ledger::{Cut, Ledger};
 pub use scenarios::{describe_system, list_scenarios, nodes};
-pub use session::{Claim, Grant, Session, SessionId};
+pub use session::{Claim, Grant, Session, SessionId, TransactionIds};
 pub use source::AppliedState;
 pub use subscriber::RecentRuns;
 pub use types::*;
@@ -113,7 +113,9 @@ choreography! {
         /// [`Recovery::id`].
         recovery_id: RecoveryId,
         /// The transactions that were undecided at the recovery, until a session is open.
-        recovered_transactions: Vec<TransactionId>,
+        recovered_transactions: TransactionIds,
+        /// Whether the including role is still rebuilding its volatile state.
+        is_restoring: bool,
         /// The position of the last transaction in a slice, or 0.
         transaction_position: u64,
         /// Why the sequencer refused the last claim.

@@ -30,6 +30,17 @@ pub struct Session {
     pub(crate) restore_time_ms: u64,
 }
 
+/// A sorted list of ids. A shard can have hundreds of thousands, which the sequencer searches in one step.
+#[pavane::data]
+#[derive(Default)]
+pub struct TransactionIds(Vec<TransactionId>);
+
+impl TransactionIds {
+    pub(crate) fn contains(&self, id: &TransactionId) -> bool {
+        self.0.binary_search(id).is_ok()
+    }
+}
+
 /// What a source without a session has stored or received.
 #[pavane::data]
 pub struct Claim {
@@ -44,7 +55,7 @@ pub struct Claim {
     /// Exceeds every position that it knows.
     pub(crate) end_position: u64,
     /// Its undecided transactions, if it has recovered since `last_session`.
-    pub(crate) prepared: Option<Vec<TransactionId>>,
+    pub(crate) prepared: Option<TransactionIds>,
 }
 
 /// The sequencer's answer to a [`Claim`] that agrees with its own history.
@@ -61,7 +72,13 @@ pub(crate) fn compute_version_floor(restore_time_ms: u64) -> u64 {
 impl Source {
     /// Whether the including role may answer requests and append entries.
     pub fn is_serving(&self) -> bool {
-        !self.is_recovering() && self.mismatch.is_none()
+        !self.is_recovering() && self.mismatch.is_none() && !self.is_restoring
+    }
+
+    /// Keeps the source from serving while the including role rebuilds its volatile state in several steps.
+    pub fn set_restoring(&mut self, is_restoring: bool, context: &mut Context) {
+        self.is_restoring = is_restoring;
+        context.notify(SERVING);
     }
 
     /// [`Self::is_serving`] as the condition of a `wait`.
@@ -87,11 +104,11 @@ impl Source {
         compute_version_floor(self.session.restore_time_ms)
     }
 
-    /// Sets the undecided transactions, and the position of the last one that was applied. A role that
+    /// Sets the undecided transactions, and the position of the last one in a slice that was taken. A role that
     /// prepares transactions calls it at its start.
     pub fn restore_transactions(
         &mut self,
-        prepared: Vec<TransactionId>,
+        mut prepared: Vec<TransactionId>,
         last_position: u64,
         context: &mut Context,
     ) {
@@ -99,7 +116,8 @@ impl Source {
         self.has_prepared = !prepared.is_empty();
         self.transaction_position = last_position;
         if self.is_recovering() {
-            self.recovered_transactions = prepared;
+            prepared.sort_unstable();
+            self.recovered_transactions = TransactionIds(prepared);
         }
     }
 
@@ -162,7 +180,7 @@ impl Source {
         if let Ok(Grant { session, slices }) = result {
             self.session.set(session);
             self.has_session_ended.set(false);
-            self.recovered_transactions.clear();
+            self.recovered_transactions = TransactionIds::default();
             context.notify(SERVING);
             self.is_claim_due = false;
             self.claim_timer.cancel();

@@ -97,7 +97,8 @@ impl Source {
         self.get_received_cut().max(abort_floor)
     }
 
-    /// Takes the next slice. The caller must apply its decisions in the same step.
+    /// Takes the next slice. The caller must apply or store its decisions in the same step, and apply
+    /// them before it takes another.
     ///
     /// A deposed leader of a replicated source can receive a slice for the entries and transactions
     /// of its successor. It drops such a slice; none of its outputs is released any more.

@@ -144,7 +144,7 @@ impl Participant {
                     .into(),
             ),
             Some(Obstacle::Answered(receipt)) => Some(receipt),
-            Some(Obstacle::Blocked(_)) => None,
+            Some(Obstacle::Blocked(_) | Obstacle::Full) => None,
         }
     }
 }

@@ -9,6 +9,7 @@
 
 mod backoff;
 mod batch;
+mod capacity;
 mod claims;
 mod direct;
 mod gauges;
@@ -19,6 +20,7 @@ mod participant;
 mod reads;
 mod reply;
 pub mod scenarios;
+mod slices;
 mod transaction;
 mod undo;
 
@@ -34,6 +36,7 @@ pub use shard_store::{
     Action, Attempt, ByteString, ClientId, Commit, Condition, Header, Item, Key, LogEntry,
     LogFragment, Outcome, Part, Payload, Store, Value, Write, json_integer,
 };
+pub use slices::Passes;
 pub use transaction::Plan;
 pub use undo::UndoQueue;
 
@@ -41,7 +44,7 @@ use direct::PartReply;
 use participant::{OUTCOME_MARK_COUNT, Obstacle};
 use pavane::{Watermark, prelude::*};
 use reads::get_required_count;
-use sequencer::{DirectVote, SessionId, Transaction, TransactionId, Verdict};
+use sequencer::{Decision, DirectVote, SessionId, Transaction, TransactionId, Verdict};
 use shard_store::{Archive, ArchiveReader, ArchiveWriter};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use transaction::{Retries, Tally, Vote};
@@ -74,6 +77,10 @@ choreography! {
         durable store: Store,
         /// Versions and the length of the log.
         durable counters: Cell<Counters>,
+        /// The decisions of the last slice that did not fit into the step that took it, by position.
+        durable deferred_decisions: Sequence<Decision>,
+        /// The work on the undecided parts that continues in later steps.
+        passes: Passes,
         /// The index of the older commits of the global log, which are in the group's own log.
         durable archive: Archive,
         /// Present if this shard adds to `archive`.
@@ -82,6 +89,8 @@ choreography! {
         archive_reader: ArchiveReader,
         /// The locks of the undecided parts.
         locks: Locks,
+        /// The tickets of the attempts that wait because of `prepared_weight_limit`, in their order.
+        capacity_queue: BTreeSet<u64>,
         /// The commits on this shard alone that were prepared since the start.
         own_part_count: u64,
         /// One timer for each undecided part.
@@ -101,6 +110,11 @@ choreography! {
         /// The time after which the abort of an undecided transaction is requested. A slow disk
         /// extends it up to fourfold.
         parameter prepare_timeout: Duration = Duration::from_millis(500),
+        /// While the undecided parts have this weight, a further one waits. A part weighs 1, and 1 more
+        /// for each condition, each write and each KiB.
+        parameter prepared_weight_limit: usize = 1 << 18,
+        /// The weight of the parts after which a step that ends or restores them is continued in another.
+        parameter step_weight_limit: usize = 1 << 13,
         /// While this many commits wait for a cut, the batches of one turn share a report.
         parameter busy_commit_count: u64 = 3,
         /// The longest wait for one lock or one cut.
@@ -155,6 +169,14 @@ choreography! {
                     wait participant.(self.locks.is_released(blocker, waiter)) timeout (self.wait_timeout) else {
                         participant.{ rejection = Some(Reply::TimedOut.into()); }
                     }
+                }
+                // Transactions that wait for each other's capacity end with `prepare_timeout`.
+                Some(Obstacle::Full) => {
+                    let ticket: u64 = participant.(self.join_capacity_queue());
+                    wait participant.(self.await_capacity(ticket)) timeout (self.wait_timeout) else {
+                        participant.{ rejection = Some(Reply::TimedOut.into()); }
+                    }
+                    participant.{ self.leave_capacity_queue(ticket, context); }
                 }
             }
         }
@@ -318,8 +340,17 @@ choreography! {
     }
 
     /// Applies decisions at once. Other slices wait for the shard's next write.
-    on condition apply_decisions at participant: Participant when (self.source.has_urgent_slice()) {
+    on condition apply_decisions at participant: Participant
+        when (!self.passes.has_backlog && self.source.has_urgent_slice())
+    {
         participant.{ self.apply_slices(context); }
+    }
+
+    /// The node's time stands still during a turn of its event loop, so the interval allows one step in each.
+    on condition continue_backlog at participant: Participant
+        when (self.passes.has_backlog) interval (Duration::from_micros(1))
+    {
+        participant.{ self.run_bounded_step(context); }
     }
 
     /// Asks the sequencer to abort a transaction whose coordinator may be lost.

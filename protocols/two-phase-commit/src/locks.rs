@@ -46,6 +46,11 @@ fn iter_key_locks(commit: &Commit) -> impl Iterator<Item = Lock> {
     writes.chain(conditions)
 }
 
+/// Returns the cost of keeping `commit` prepared and of ending it, in units of one small key.
+pub(crate) fn compute_weight(commit: &Commit) -> usize {
+    1 + commit.conditions.len() + commit.writes.len() + (commit.count_bytes() >> 10)
+}
+
 fn iter_locks(commit: &Commit) -> impl Iterator<Item = Lock> {
     iter_key_locks(commit).chain([(commit.hash_ids(), Mode::Request)])
 }
@@ -151,6 +156,8 @@ pub struct Locks {
     /// Each held lock, with `next_mark` at the prepare of its holder.
     claims: Claims,
     holders: BTreeMap<TransactionId, (Mark, Rank)>,
+    /// The total weight of the holders.
+    weight: usize,
     /// The locks that waiters need, by [`Waiter::first_mark`]. Later attempts do not take conflicting
     /// ones, so overlapping holders cannot starve a waiter.
     reservations: BTreeMap<(Lock, Mark), Rank>,
@@ -163,11 +170,28 @@ pub struct Locks {
 
 impl Locks {
     pub(crate) fn acquire_locks(&mut self, id: TransactionId, attempt: &Attempt) {
-        let mark = self.next_mark;
+        self.add_holder(id, attempt, self.next_mark);
+    }
+
+    /// Takes the locks of a part that an earlier leader prepared. A read may already have taken a mark.
+    pub(crate) fn restore_locks(&mut self, id: TransactionId, attempt: &Attempt) {
+        self.add_holder(id, attempt, Mark::default());
+    }
+
+    fn add_holder(&mut self, id: TransactionId, attempt: &Attempt, mark: Mark) {
         for lock in iter_locks(&attempt.commit) {
             self.claims.insert_claim((lock, mark, id));
         }
         self.holders.insert(id, (mark, attempt.into()));
+        self.weight += compute_weight(&attempt.commit);
+    }
+
+    pub(crate) fn is_holder(&self, id: TransactionId) -> bool {
+        self.holders.contains_key(&id)
+    }
+
+    pub(crate) fn get_weight(&self) -> usize {
+        self.weight
     }
 
     pub(crate) fn release_locks(
@@ -181,6 +205,7 @@ impl Locks {
             .holders
             .remove(&id)
             .expect("the transaction holds locks");
+        self.weight -= compute_weight(commit);
         for lock in iter_locks(commit) {
             self.claims.remove_claim((lock, mark, id));
             if lock.1 == Mode::Write {
@@ -203,7 +228,7 @@ impl Locks {
         }
     }
 
-    /// Wakes the waiters for which a commit on another key suffices. Call it after each slice.
+    /// Wakes the waiters for which a commit on another key suffices. Call it in each step that commits a part.
     pub(crate) fn notify_awaited_keys(&mut self, context: &mut Context) {
         for hash in Vec::from_iter(self.awaited_keys.keys().copied()) {
             self.notify_key(hash, context);
@@ -303,18 +328,21 @@ impl Locks {
             return None;
         }
         let (rank, is_part) = (Rank::from(attempt), attempt.get_part().is_some());
+        // A commit that is appended takes no lock, and so delays no waiter.
+        let end_mark = match is_part {
+            true => Mark::LATEST,
+            false if self.has_concurrent_writer(&attempt.commit) => waiter.first_mark,
+            false => Mark::default(),
+        };
         let iter_blocking_waiters = |lock: Lock| {
             let reservations = self
                 .reservations
-                .range((lock, Mark::default())..(lock, Mark::LATEST));
-            let preceding = reservations.filter(move |&(&(_, mark), &other)| match is_part {
-                true => other < rank,
-                // A commit that is appended takes no lock, and so delays no waiter.
-                false => mark < waiter.first_mark && self.has_concurrent_writer(&attempt.commit),
-            });
+                .range((lock, Mark::default())..(lock, end_mark));
+            let preceding = reservations.filter(move |&(_, &other)| !is_part || other < rank);
+            // A commit on one shard holds no lock, and waits only for earlier marks, so it forms no cycle.
             preceding.map(|(&(lock, mark), _)| Blocker {
                 cause: Cause::Reservation(lock, mark),
-                is_older: true,
+                is_older: is_part,
             })
         };
         let mut blockers = iter_key_locks(&attempt.commit)
@@ -372,5 +400,40 @@ impl Locks {
     /// Whether a waiting commit has reserved any lock.
     pub fn has_waiter(&self) -> bool {
         !self.reservations.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Action, Condition, Write};
+    use std::time::Instant;
+
+    /// With a scan of the writes for each reservation, this takes a billion hashes.
+    #[test]
+    fn the_search_for_a_blocker_is_linear_in_the_keys() {
+        let keys = Vec::from_iter((0..10_000).map(|number| Key::from(number.to_string())));
+        let create_attempt = |conditions: &[Key], writes: &[Key]| {
+            let commit = Commit {
+                conditions: Vec::from_iter(conditions.iter().map(|key| Condition {
+                    key: key.clone(),
+                    version: None,
+                })),
+                writes: Vec::from_iter(writes.iter().map(|key| Write {
+                    key: key.clone(),
+                    value: None,
+                })),
+                ..Commit::default()
+            };
+            Attempt::new(commit, Action::Apply)
+        };
+        let mut locks = Locks::default();
+        locks.acquire_locks(TransactionId::default(), &create_attempt(&keys[..1], &[]));
+        for _ in 0..10 {
+            locks.add_waiter(&create_attempt(&[], &keys), &mut Waiter::default());
+        }
+        let (attempt, start_time) = (create_attempt(&keys[1..], &keys[1..]), Instant::now());
+        assert_eq!(locks.find_blocker(&attempt, Waiter::default()), None);
+        assert!(start_time.elapsed() < Duration::from_secs(5));
     }
 }

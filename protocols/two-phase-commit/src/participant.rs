@@ -6,7 +6,7 @@ use crate::{
     UndoQueue, Waiter,
 };
 use pavane::prelude::*;
-use sequencer::{AppliedState, Decision, Progress, Transaction, TransactionId};
+use sequencer::{Decision, Progress, Transaction, TransactionId};
 use shard_store::{Append, Entry, Location, RequestStatus, RetryLimits};
 
 pub(crate) const TRANSACTION_APPLIED: Signal = Signal::new("participant.transaction_applied");
@@ -41,6 +41,8 @@ pub(crate) enum Obstacle {
     /// It has this answer instead.
     Answered(Receipt),
     Blocked(Blocker),
+    /// It must be prepared, and the undecided parts have reached `prepared_weight_limit`.
+    Full,
 }
 
 impl Participant {
@@ -59,19 +61,16 @@ impl Participant {
         self.store.migrate_outcomes();
         self.source.set_progress(self.counters.progress);
         let prepared = self.store.get_parts().keys().copied().collect();
+        let last_position = (self.deferred_decisions.get_last())
+            .map_or(self.counters.transaction_position, |last| last.position);
         self.source
-            .restore_transactions(prepared, self.counters.transaction_position, context);
+            .restore_transactions(prepared, last_position, context);
         self.undo_queue = UndoQueue::new(
             self.counters.progress.count,
             self.counters.transaction_position,
         );
-        for (&id, attempt) in self.store.get_parts() {
-            self.locks.acquire_locks(id, attempt);
-            // Its vote or its coordinator may have been lost with the previous leader.
-            self.prepare_timers
-                .set(id, self.prepare_timeout / 4, context);
-        }
         self.open_archive(context);
+        self.begin_restoring_parts(context);
     }
 
     /// Returns the number of entries that need positions before `entry` may be revealed.
@@ -119,9 +118,12 @@ impl Participant {
             }
             return Some(Obstacle::Answered(Receipt::create_conflict(required_count)));
         }
-        self.locks
-            .find_blocker(attempt, waiter)
-            .map(Obstacle::Blocked)
+        if let Some(blocker) = self.locks.find_blocker(attempt, waiter) {
+            return Some(Obstacle::Blocked(blocker));
+        }
+        let is_full = !self.has_capacity()
+            && (attempt.get_part().is_some() || self.locks.has_concurrent_writer(&attempt.commit));
+        is_full.then_some(Obstacle::Full)
     }
 
     /// Runs a commit on this shard alone, which has passed [`Self::check_attempt`] in this step.
@@ -359,7 +361,7 @@ impl Participant {
         }
     }
 
-    fn find_header(&self, id: TransactionId) -> Option<Header> {
+    pub(crate) fn find_header(&self, id: TransactionId) -> Option<Header> {
         Some(self.store.get_parts().get(&id)?.get_part()?.header)
     }
 
@@ -385,7 +387,8 @@ impl Participant {
         }
     }
 
-    /// Ids never repeat at one coordinator, so a delayed abort cannot affect a later attempt.
+    /// Ids never repeat at one coordinator, so a delayed abort cannot affect a later attempt. The abort of
+    /// a part whose locks are not yet rebuilt counts as lost.
     pub(crate) fn abort_part(
         &mut self,
         id: TransactionId,
@@ -395,30 +398,25 @@ impl Participant {
         if self
             .find_header(id)
             .is_some_and(|header| header.coordinator == coordinator)
+            && self.locks.is_holder(id)
         {
             self.end_part(id, None, context);
         }
     }
 
-    fn abort_parts_below(&mut self, abort_floor: u64, context: &mut Context) {
-        let headers = self
-            .store
-            .get_parts()
-            .keys()
-            .filter_map(|&id| self.find_header(id));
-        for header in headers
-            .filter(|header| header.base_cut < abort_floor)
-            .collect::<Vec<_>>()
-        {
-            self.end_part(header.id, None, context);
-        }
-    }
-
     /// Commits the part `id` with its `decision`, or aborts it, and ends its locks and its timer.
-    fn end_part(&mut self, id: TransactionId, decision: Option<Decision>, context: &mut Context) {
+    /// Returns its weight.
+    pub(crate) fn end_part(
+        &mut self,
+        id: TransactionId,
+        decision: Option<Decision>,
+        context: &mut Context,
+    ) -> usize {
+        let old_weight = self.locks.get_weight();
         let commit = &self.store.get_parts()[&id].commit;
         self.locks
             .release_locks(id, commit, decision.is_some(), context);
+        self.notify_capacity(context);
         match decision {
             Some(decision) => {
                 self.counters.version = self.counters.version.max(decision.version);
@@ -433,52 +431,6 @@ impl Participant {
         }
         self.prepare_timers.cancel(&id);
         self.source.has_prepared = !self.store.get_parts().is_empty();
-    }
-
-    /// Applies the slices that have arrived.
-    pub fn apply_slices(&mut self, context: &mut Context) {
-        let AppliedState {
-            abort_floor,
-            first_position,
-            cut,
-            ..
-        } = *self.source.applied;
-        while let Some(slice) = self
-            .source
-            .take_slice(|id| self.store.get_parts().contains_key(&id))
-        {
-            if let Some(writer) = &mut self.archive_writer {
-                writer.add_run(slice.run);
-            }
-            for decision in slice.decisions {
-                self.end_part(decision.id, Some(decision), context);
-            }
-            self.locks.notify_awaited_keys(context);
-            let uncovered_count =
-                (self.counters.progress.count - slice.run.get_end_index()) as usize;
-            self.uncovered_versions.drain(
-                ..self
-                    .uncovered_versions
-                    .len()
-                    .saturating_sub(uncovered_count),
-            );
-        }
-        // No later slice commits what an earlier floor aborts, so the last floor stands for all.
-        if self.source.applied.abort_floor > abort_floor {
-            self.abort_parts_below(self.source.applied.abort_floor, context);
-        }
-        if self.source.applied.cut != cut {
-            self.update_archive(context);
-        }
-        if self.source.applied.first_position > first_position {
-            let first_index = self.source.get_first_retained_index();
-            self.store
-                .trim_history(first_index, self.source.applied.first_position);
-            // A retry needs the position of its commit for as long as its outcome is recorded.
-            let window_start = self
-                .store
-                .find_first_recorded_index(self.counters.progress.count);
-            self.source.forget_positions(first_index.min(window_start));
-        }
+        old_weight - self.locks.get_weight()
     }
 }

@@ -133,9 +133,14 @@ impl Participant {
 
     /// Lists the keys that start with `prefix`.
     pub fn list_keys(&self, prefix: &[u8]) -> Vec<Key> {
+        self.list_keys_from(prefix, prefix, usize::MAX)
+    }
+
+    /// Lists at most `limit` keys that start with `prefix`, from `start` on.
+    pub fn list_keys_from(&self, prefix: &[u8], start: &[u8], limit: usize) -> Vec<Key> {
         let mut keys = Vec::new();
-        self.store.visit_entries(prefix, |entry| {
-            let is_match = entry.key.starts_with(prefix);
+        self.store.visit_entries(start, |entry| {
+            let is_match = entry.key.starts_with(prefix) && keys.len() < limit;
             keys.extend(is_match.then(|| entry.key.into()));
             is_match
         });

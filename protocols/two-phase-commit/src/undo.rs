@@ -13,8 +13,7 @@ const ELEMENT_BYTES: usize = 52;
 #[pavane::data]
 #[derive(Default)]
 pub struct UndoQueue {
-    /// For each entry, the commit that replaced it, and its size.
-    elements: VecDeque<(Location, usize)>,
+    elements: VecDeque<Element>,
     /// The encoded entries, numbered consecutively from `entries.start`.
     entries: History,
     byte_count: usize,
@@ -26,10 +25,22 @@ pub struct UndoQueue {
     min_transaction_position: u64,
 }
 
-fn is_visible(location: Location, frontier: &Frontier) -> bool {
-    match location {
-        Location::Index(index) => index < frontier.count,
-        Location::Position(position) => position <= frontier.transaction_position,
+/// Describes one entry, and the commit that replaced it.
+#[pavane::data]
+#[derive(Copy)]
+struct Element {
+    /// The least [`Frontier::count`] that includes the single-shard commits up to this element.
+    count: u64,
+    /// The same for [`Frontier::transaction_position`] and the transactions.
+    transaction_position: u64,
+    is_transaction: bool,
+    byte_count: u32,
+}
+
+fn is_visible(element: &Element, frontier: &Frontier) -> bool {
+    match element.is_transaction {
+        false => element.count <= frontier.count,
+        true => element.transaction_position <= frontier.transaction_position,
     }
 }
 
@@ -51,7 +62,20 @@ impl UndoQueue {
         let byte_count = ELEMENT_BYTES + previous.count_bytes();
         self.entries
             .push_encoded(self.entries.start + self.elements.len() as u64, &previous);
-        self.elements.push_back((location, byte_count));
+        let (mut count, mut transaction_position) = (self.elements.back())
+            .map_or((self.min_count, self.min_transaction_position), |last| {
+                (last.count, last.transaction_position)
+            });
+        match location {
+            Location::Index(index) => count = index + 1,
+            Location::Position(position) => transaction_position = position,
+        }
+        self.elements.push_back(Element {
+            count,
+            transaction_position,
+            is_transaction: matches!(location, Location::Position(_)),
+            byte_count: byte_count as u32,
+        });
         self.byte_count += byte_count;
         while self.byte_count > BYTE_LIMIT {
             self.drop_oldest(1);
@@ -67,13 +91,19 @@ impl UndoQueue {
     fn drop_oldest(&mut self, count: usize) {
         self.entries.drop_prefix(self.entries.start + count as u64);
         self.old_count = self.old_count.saturating_sub(count);
-        for (location, byte_count) in self.elements.drain(..count) {
-            self.byte_count -= byte_count;
-            match location {
-                Location::Index(index) => self.min_count = index + 1,
-                Location::Position(position) => self.min_transaction_position = position,
-            }
+        for element in self.elements.drain(..count) {
+            self.byte_count -= element.byte_count as usize;
+            self.min_count = element.count;
+            self.min_transaction_position = element.transaction_position;
         }
+    }
+
+    /// Returns the number of elements before the first one whose commit follows `frontier`.
+    fn count_visible_prefix(&self, frontier: &Frontier) -> usize {
+        self.elements.partition_point(|element| {
+            element.count <= frontier.count
+                && element.transaction_position <= frontier.transaction_position
+        })
     }
 
     /// Returns the entry at `frontier` of each selected key that has changed since, or `None` if
@@ -88,28 +118,47 @@ impl UndoQueue {
         {
             return None;
         }
-        // A visible single-shard commit ran before the cut was made, and so before any later cut
-        // reached this shard: everything before it is visible too.
-        let is_boundary = |&(location, _): &_| {
-            matches!(location, Location::Index(_)) && is_visible(location, frontier)
-        };
-        let skipped_count = self
-            .elements
-            .iter()
-            .rposition(is_boundary)
-            .map_or(0, |index| index + 1);
-
+        let skipped_count = self.count_visible_prefix(frontier);
         let mut entries = BTreeMap::new();
         let payloads = self
             .entries
             .iter_from(self.entries.start + skipped_count as u64);
-        for (&(location, _), (_, mut payload)) in self.elements.range(skipped_count..).zip(payloads)
-        {
+        for (element, (_, mut payload)) in self.elements.range(skipped_count..).zip(payloads) {
             let entry = Entry::read_entry(&mut payload).expect("push encoded the entry");
-            if !is_visible(location, frontier) && is_selected(entry.key) {
+            if !is_visible(element, frontier) && is_selected(entry.key) {
                 entries.entry(entry.key).or_insert(entry);
             }
         }
         Some(entries)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_skips_every_element_before_the_first_invisible_one() {
+        let mut queue = UndoQueue::new(0, 0);
+        let locations = ((1..=1000).map(Location::Position))
+            .chain([Location::Index(0), Location::Position(1001)]);
+        for (number, location) in locations.enumerate() {
+            queue.push(
+                location,
+                Entry::create_absent(number.to_string().as_bytes()),
+            );
+        }
+        let describe_read = |count, transaction_position| {
+            let frontier = Frontier {
+                count,
+                transaction_position,
+                end_position: 0,
+            };
+            let restored = queue.restore_entries(&frontier, |_| true).unwrap();
+            (queue.count_visible_prefix(&frontier), restored.len())
+        };
+        assert_eq!(describe_read(0, 998), (998, 4));
+        assert_eq!(describe_read(0, 1001), (1000, 1));
+        assert_eq!(describe_read(1, 1001), (1002, 0));
     }
 }

@@ -133,7 +133,11 @@ impl ArchiveWriter {
 
         let parts = store.get_parts();
         let is_decided = |undecided: &mut Undecided| {
-            undecided.ids.retain(|id| parts.contains_key(id));
+            // Each id is looked up about once, however many slices it takes to decide them all.
+            let last_index = undecided.ids.iter().rposition(|id| parts.contains_key(id));
+            undecided
+                .ids
+                .truncate(last_index.map_or(0, |index| index + 1));
             undecided.ids.is_empty() && undecided.single_count <= uncovered.start
         };
         if let Some(decided) = self.undecided.take_if(is_decided) {

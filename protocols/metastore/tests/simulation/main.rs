@@ -1,6 +1,7 @@
 //! The store's requests on simulated time: what depends on clocks, sizes or long histories.
 
 mod batching;
+mod bounded_steps;
 mod cluster;
 mod contact;
 mod contention;

@@ -1,7 +1,7 @@
 //! The hops of a transaction, and its recovery from lost votes.
 
 use crate::cluster::{Cluster, GATEWAYS, SEQUENCER};
-use crate::{create_put, find_key};
+use crate::{add_condition, create_put, find_key};
 use metastore::{CommitResponse, commit};
 use pavane::Member;
 use pavane_simulation::Simulation;
@@ -75,4 +75,25 @@ fn the_expiry_of_a_part_ends_the_wait_for_a_lost_vote() {
     cluster.run_for(Duration::from_millis(30));
     cluster.broken_links.clear();
     assert_first_commit(&mut cluster, token, Duration::from_millis(550));
+}
+
+#[test]
+fn a_commit_on_one_shard_waits_for_a_reservation() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.broken_links = vec![(1, SEQUENCER)];
+    let (key, fence) = (find_key("key", 0), find_key("fence", 0));
+    let add_fence = |request| add_condition(request, fence.as_str().into(), None);
+    let requests = [
+        add_fence(create_put(1, &[(&key, "1"), (&find_key("key", 1), "1")])),
+        create_put(2, &[(&fence, "2")]),
+        add_fence(create_put(3, &[(&key, "3")])),
+    ];
+    let [.., token] = requests.map(|request| {
+        let token = Simulation::send_request(&mut cluster, GATEWAY, &request);
+        cluster.run_for(Duration::from_millis(100));
+        token
+    });
+    cluster.broken_links.clear();
+    let response = cluster.wait_for_response::<commit::Request>(token);
+    assert_eq!(response, Ok(CommitResponse::Conflict));
 }

@@ -1,5 +1,6 @@
 //! What the checker explores, on plain crashing roles.
 
+mod bounded_steps;
 mod direct;
 mod driver;
 pub mod first_attempt;
@@ -26,6 +27,7 @@ const GATE: Bounds = Bounds {
 pub fn list_scenarios() -> Vec<Scenario> {
     let mut scenarios = list_quick_scenarios();
     scenarios.extend(list_hot_key_scenarios());
+    scenarios.extend(bounded_steps::list_scenarios());
     scenarios.extend(direct::list_scenarios());
     scenarios.extend(list_larger_scenarios());
     scenarios

@@ -1,0 +1,142 @@
+//! No backlog or amount of data makes one step of a shard long enough to delay its heartbeats.
+
+use crate::cluster::{Cluster, GATEWAYS, SEQUENCER};
+use crate::{create_put, find_key};
+use metastore::{CommitResponse, acquire_lease, commit, read, read_log};
+use pavane_simulation::Simulation;
+use std::time::Duration;
+
+const TRANSACTION_COUNT: u64 = 500;
+/// A part with one small write has the weight 2, so a step ends 10 parts.
+const STEP_LIMIT: (&str, u64) = ("step_weight_limit", 20);
+
+fn count_parts(cluster: &mut Cluster) -> u64 {
+    cluster.get_node(0).list_gauges()["prepared_transactions"]
+}
+
+fn list_keys(request_id: u64) -> [String; 2] {
+    [0, 1].map(|shard_index| find_key(&format!("key{request_id}/"), shard_index))
+}
+
+/// Sends transactions on the shards 0 and 1, and returns their tokens.
+fn send_transactions(cluster: &mut Cluster) -> Vec<u64> {
+    let send_transaction = |request_id| {
+        let keys = list_keys(request_id);
+        let request = create_put(request_id, &[(&keys[0], "1"), (&keys[1], "1")]);
+        Simulation::send_request(cluster, GATEWAYS[0], &request)
+    };
+    (1..=TRANSACTION_COUNT).map(send_transaction).collect()
+}
+
+/// Runs until shard 0 has at most `target_count` parts, and asserts that no tick ends more than 20.
+fn drain_parts(cluster: &mut Cluster, target_count: u64) {
+    let deadline = cluster.now + Duration::from_secs(5);
+    while let count = count_parts(cluster)
+        && count > target_count
+    {
+        assert!(cluster.now < deadline, "{count} parts remain");
+        cluster.run_tick();
+        let ended_count = count.saturating_sub(count_parts(cluster));
+        assert!(ended_count <= 20, "one tick ended {ended_count} parts");
+    }
+}
+
+fn assert_all_commit(cluster: &mut Cluster, tokens: Vec<u64>) {
+    for token in tokens {
+        let response = cluster.wait_for_response::<commit::Request>(token);
+        assert!(
+            matches!(response, Ok(CommitResponse::Committed { .. })),
+            "the response is {response:?}"
+        );
+    }
+}
+
+fn assert_log_is_complete(cluster: &mut Cluster) {
+    let request = read_log::Request {
+        from: 1,
+        limit: 10_000,
+    };
+    let entries = cluster.call(&request).unwrap().entries;
+    assert_eq!(entries.len() as u64, TRANSACTION_COUNT);
+    assert!(entries.iter().all(|entry| entry.writes.len() == 2));
+}
+
+#[test]
+fn parts_beyond_the_limit_wait_until_an_outage_of_the_sequencer_ends() {
+    let mut cluster = Cluster::start(0, &[("prepared_weight_limit", 100)]);
+    cluster.isolated_nodes = vec![SEQUENCER];
+    let tokens = send_transactions(&mut cluster);
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(count_parts(&mut cluster), 50);
+    cluster.isolated_nodes.clear();
+    assert_all_commit(&mut cluster, tokens);
+    assert_log_is_complete(&mut cluster);
+}
+
+#[test]
+fn undecided_parts_are_aborted_in_bounded_steps_across_a_restart() {
+    let mut cluster = Cluster::start(0, &[STEP_LIMIT]);
+    cluster.isolated_nodes = vec![SEQUENCER];
+    send_transactions(&mut cluster);
+    cluster.run_for(Duration::from_millis(50));
+    cluster.kill_node(GATEWAYS[0]);
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(count_parts(&mut cluster), TRANSACTION_COUNT);
+    cluster.isolated_nodes.clear();
+    drain_parts(&mut cluster, TRANSACTION_COUNT / 2);
+    cluster.restart_node(0);
+    drain_parts(&mut cluster, 0);
+}
+
+#[test]
+fn a_large_slice_is_applied_in_bounded_steps_across_a_restart() {
+    let mut cluster = Cluster::start(0, &[STEP_LIMIT]);
+    cluster.broken_links = vec![(SEQUENCER, 0)];
+    let tokens = send_transactions(&mut cluster);
+    assert_all_commit(&mut cluster, tokens);
+    assert_eq!(count_parts(&mut cluster), TRANSACTION_COUNT);
+    cluster.broken_links.clear();
+    drain_parts(&mut cluster, TRANSACTION_COUNT * 9 / 10);
+    cluster.restart_node(0);
+
+    // These reads arrive before the shard has rebuilt its locks.
+    let tokens = Vec::from_iter((1..=TRANSACTION_COUNT).map(|request_id| {
+        let keys = vec![list_keys(request_id)[0].as_str().into()];
+        cluster.send_request(&read::Request { keys })
+    }));
+    drain_parts(&mut cluster, 0);
+    for token in tokens {
+        let response = cluster.wait_for_response::<read::Request>(token).unwrap();
+        assert_eq!(response.items[0].value, Some("1".into()));
+    }
+    assert_log_is_complete(&mut cluster);
+}
+
+#[test]
+fn a_restarted_shard_starts_the_timers_of_its_leases_in_bounded_steps() {
+    let mut cluster = Cluster::start(0, &[STEP_LIMIT]);
+    for request_id in 1..=2000 {
+        cluster.send_request(&acquire_lease::Request {
+            client_id: "client".into(),
+            request_id,
+            name: format!("lease{request_id}").into(),
+            holder: "holder".into(),
+            ttl_ms: 1000,
+        });
+    }
+    cluster.run_for(Duration::from_millis(100));
+    let get_gauge = |cluster: &mut Cluster, name| cluster.get_node(0).list_gauges()[name];
+    let lease_count = get_gauge(&mut cluster, "keys");
+    assert!(lease_count > 400);
+    cluster.restart_node(0);
+    let mut timer_count = 0;
+    for _ in 0..100 {
+        let previous_count = timer_count;
+        timer_count = get_gauge(&mut cluster, "granted_leases");
+        assert!(timer_count <= previous_count + STEP_LIMIT.1);
+        cluster.run_tick();
+    }
+    assert_eq!(timer_count, lease_count);
+    cluster.run_for(Duration::from_millis(1100));
+    assert_eq!(get_gauge(&mut cluster, "keys"), 0);
+}

@@ -1,0 +1,151 @@
+//! How a [`Participant`] rebuilds its locks and applies slices, in steps of a bounded size.
+//!
+//! A leader sends no heartbeat during a step, so a step must not grow with the number of parts. Each
+//! intermediate state is one that shorter cuts, or a later arrival of the slices, could have caused.
+
+use crate::Participant;
+use crate::locks::compute_weight;
+use pavane::prelude::*;
+use sequencer::{AppliedState, Decision, TransactionId};
+
+/// The passes over the prepared parts that a shard has yet to finish.
+#[pavane::data]
+#[derive(Default)]
+pub struct Passes {
+    /// The first part whose locks are not rebuilt.
+    restore_cursor: Option<TransactionId>,
+    /// The first part that the current pass has not compared with the abort floor.
+    abort_cursor: Option<TransactionId>,
+    /// The abort floor at the start of the last such pass.
+    abort_floor: u64,
+    /// Whether the last step reached `step_weight_limit`. Only `continue_backlog` takes the next.
+    pub(crate) has_backlog: bool,
+}
+
+impl Participant {
+    /// Starts to rebuild the locks and timers of the prepared parts. The shard serves once that has ended.
+    pub(crate) fn begin_restoring_parts(&mut self, context: &mut Context) {
+        self.passes.restore_cursor = Some(TransactionId::default());
+        self.source.set_restoring(true, context);
+        self.run_bounded_step(context);
+    }
+
+    /// Applies the slices that have arrived, or as many as `step_weight_limit` allows.
+    pub fn apply_slices(&mut self, context: &mut Context) {
+        if !self.passes.has_backlog {
+            self.run_bounded_step(context);
+        }
+    }
+
+    /// Each of its stages begins only once the previous one has nothing left.
+    pub(crate) fn run_bounded_step(&mut self, context: &mut Context) {
+        let mut budget = self.step_weight_limit.max(1);
+        self.restore_parts(&mut budget, context);
+        self.apply_deferred_decisions(&mut budget, context);
+        self.take_slices(&mut budget, context);
+        self.abort_parts_below_floor(&mut budget, context);
+        self.passes.has_backlog = budget == 0;
+    }
+
+    fn restore_parts(&mut self, budget: &mut usize, context: &mut Context) {
+        let Some(start) = self.passes.restore_cursor.take() else {
+            return;
+        };
+        for (&id, attempt) in self.store.get_parts().range(start..) {
+            if *budget == 0 {
+                self.passes.restore_cursor = Some(id);
+                return;
+            }
+            *budget = budget.saturating_sub(compute_weight(&attempt.commit));
+            self.locks.restore_locks(id, attempt);
+            // Its vote or its coordinator may have been lost with the previous leader.
+            self.prepare_timers
+                .set(id, self.prepare_timeout / 4, context);
+        }
+        self.source.set_restoring(false, context);
+    }
+
+    fn apply_decision(&mut self, decision: Decision, budget: &mut usize, context: &mut Context) {
+        *budget = budget.saturating_sub(self.end_part(decision.id, Some(decision), context));
+    }
+
+    fn apply_deferred_decisions(&mut self, budget: &mut usize, context: &mut Context) {
+        if self.deferred_decisions.is_empty() {
+            return;
+        }
+        while *budget > 0
+            && let Some(&decision) = self.deferred_decisions.get_first()
+        {
+            self.apply_decision(decision, budget, context);
+            let next_index = self.deferred_decisions.get_range().start + 1;
+            self.deferred_decisions.drop_prefix(next_index);
+        }
+        self.locks.notify_awaited_keys(context);
+    }
+
+    fn take_slices(&mut self, budget: &mut usize, context: &mut Context) {
+        let AppliedState {
+            first_position,
+            cut,
+            ..
+        } = *self.source.applied;
+        while *budget > 0
+            && let Some(slice) =
+                (self.source).take_slice(|id| self.store.get_parts().contains_key(&id))
+        {
+            if let Some(writer) = &mut self.archive_writer {
+                writer.add_run(slice.run);
+            }
+            for decision in slice.decisions {
+                if *budget > 0 {
+                    self.apply_decision(decision, budget, context);
+                } else {
+                    self.deferred_decisions.push(decision);
+                }
+            }
+            *budget = budget.saturating_sub(1);
+        }
+        if self.source.applied.cut == cut {
+            return;
+        }
+        self.locks.notify_awaited_keys(context);
+        let uncovered_count = (self.counters.progress.count - self.source.applied.count) as usize;
+        let covered_count = (self.uncovered_versions.len()).saturating_sub(uncovered_count);
+        self.uncovered_versions.drain(..covered_count);
+        // The `first_position` of a slice precedes its own decisions, so none that is deferred is trimmed.
+        self.update_archive(context);
+        if self.source.applied.first_position > first_position {
+            let first_index = self.source.get_first_retained_index();
+            self.store
+                .trim_history(first_index, self.source.applied.first_position);
+            // A retry needs the position of its commit for as long as its outcome is recorded.
+            let window_start = self
+                .store
+                .find_first_recorded_index(self.counters.progress.count);
+            self.source.forget_positions(first_index.min(window_start));
+        }
+    }
+
+    /// No later slice commits what an earlier floor aborts, so the last floor stands for all.
+    fn abort_parts_below_floor(&mut self, budget: &mut usize, context: &mut Context) {
+        let abort_floor = self.source.applied.abort_floor;
+        while *budget > 0 {
+            if self.passes.abort_cursor.is_none() && self.passes.abort_floor < abort_floor {
+                self.passes.abort_floor = abort_floor;
+                self.passes.abort_cursor = Some(TransactionId::default());
+            }
+            let Some(start) = self.passes.abort_cursor else {
+                return;
+            };
+            let mut ids = self.store.get_parts().range(start..).map(|pair| *pair.0);
+            let header = ids.next().and_then(|id| self.find_header(id));
+            self.passes.abort_cursor = ids.next();
+            *budget = budget.saturating_sub(match header {
+                Some(header) if header.base_cut < abort_floor => {
+                    self.end_part(header.id, None, context)
+                }
+                _ => 1,
+            });
+        }
+    }
+}

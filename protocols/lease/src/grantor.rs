@@ -43,6 +43,12 @@ impl Grantor {
         }
     }
 
+    /// Whether a later step starts the timer of the lease `key`.
+    pub(crate) fn is_timer_pending(&self, key: &Key) -> bool {
+        self.participant.changed_keys.contains(key)
+            || (self.next_unwatched_key.as_ref()).is_some_and(|next| next <= key)
+    }
+
     /// While the shard does not serve, no holder can renew, so the timer waits.
     pub(crate) fn restart_timer(&mut self, key: Key, context: &Context) {
         if !self.participant.source.is_serving() {

@@ -241,7 +241,7 @@ fn create_services(name: &str, data_shard_count: usize, user_kind: &str) -> Scen
                     .into_iter();
                 keys.all(|key| {
                     grantor.expiry_timers.is_set(&key)
-                        || grantor.participant.changed_keys.contains(&key)
+                        || grantor.is_timer_pending(&key)
                         || grantor.participant.locks.has_waiter()
                 })
             })

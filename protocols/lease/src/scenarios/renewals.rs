@@ -143,7 +143,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .add_node_invariant("a stored lease has or awaits a timer", |node| {
                 node.get_role::<Grantor>().is_none_or(|grantor| {
                     let key = get_lease_key(b"disk");
-                    grantor.expiry_timers.is_set(&key) || grantor.participant.changed_keys.contains(&key)
+                    grantor.expiry_timers.is_set(&key) || grantor.is_timer_pending(&key)
                 })
             })
             .add_node_invariant("no time to live runs while nobody can renew", |node| {

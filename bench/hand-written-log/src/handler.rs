@@ -188,6 +188,7 @@ macro_rules! implement_role {
             const INFO: pavane_core::RoleInfo = pavane_core::RoleInfo {
                 name: stringify!($role),
                 id: pavane_core::RoleId::new(stringify!($role)),
+                declaration: pavane_core::Declaration::of::<Self>(module_path!()),
                 family: $family,
                 includes: &[],
                 parameters: &[],

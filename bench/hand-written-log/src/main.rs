@@ -162,6 +162,9 @@ struct HandWrittenLog;
 impl Protocol for HandWrittenLog {
     const INFO: ProtocolInfo = ProtocolInfo {
         name: handler::PROTOCOL_NAME,
+        declaration: pavane_core::Declaration::of::<Self>(module_path!()),
+        roles: &[],
+        requests: &[],
         uses: &[],
         procedures: &[],
         projection_json: "null",

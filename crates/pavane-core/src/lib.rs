@@ -37,6 +37,7 @@ mod signal;
 mod slots;
 mod storage;
 mod system;
+mod system_names;
 mod timer;
 mod timing;
 mod watermark;
@@ -85,6 +86,7 @@ pub use signal::{Condition, Signal};
 #[doc(hidden)]
 pub use slots::Slots;
 pub use system::{HostedRole, KindInfo, NodeKind, RoleProgram, System};
+pub use system_names::Declaration;
 pub use timer::{Timer, TimerSource, Timers};
 pub use timing::{Fidelity, Timing, TimingReads, TimingSample};
 pub use watermark::Watermark;

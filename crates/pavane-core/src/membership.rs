@@ -27,7 +27,8 @@ impl Membership {
     /// Numbers groups and nodes in the order of `groups`, which holds kind names and node counts.
     ///
     /// # Errors
-    /// A message that names an unknown kind, or a single role that has several members.
+    /// A message that names an unknown kind or a single role that has several members, or the error of
+    /// [`System::validate_names`].
     pub fn new(system: &System, groups: &[(&str, usize)]) -> Result<Self, String> {
         Self::build(system, groups, true)
     }
@@ -43,6 +44,7 @@ impl Membership {
         sizes: &[(&str, usize)],
         is_replication_enabled: bool,
     ) -> Result<Self, String> {
+        system.validate_names()?;
         let mut groups = Vec::new();
         let mut families = Families::default();
         let mut node_count = 0;

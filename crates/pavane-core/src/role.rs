@@ -1,7 +1,8 @@
 //! The traits that the compiler implements for each `role` and `protocol` item.
 
 use crate::{
-    Durable, ParameterInfo, Parameters, PartInfo, ProcedureInfo, RoleId, RoleSchema, Value,
+    Declaration, Durable, ParameterInfo, Parameters, PartInfo, ProcedureInfo, RoleId, RoleSchema,
+    Value,
 };
 use std::any::Any;
 use xxhash_rust::const_xxh3::xxh3_64;
@@ -24,6 +25,8 @@ pub struct RoleInfo {
     pub name: &'static str,
     /// `RoleId::new(name)`.
     pub id: RoleId,
+    /// Distinguishes roles of one name.
+    pub declaration: Declaration,
     /// The number and kind of members.
     pub family: Family,
     /// The `include` fields.
@@ -133,6 +136,12 @@ pub trait Ordered: Role {}
 pub struct ProtocolInfo {
     /// The name.
     pub name: &'static str,
+    /// Distinguishes protocols of one name.
+    pub declaration: Declaration,
+    /// The roles that it declares, imports or binds names to.
+    pub roles: &'static [RoleInfo],
+    /// The name and the role of each `on request` procedure.
+    pub requests: &'static [(&'static str, RoleId)],
     /// The `use protocol` items.
     pub uses: &'static [ProtocolInfo],
     /// The procedures.

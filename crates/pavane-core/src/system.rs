@@ -65,7 +65,7 @@ impl NodeKind {
         let mut parts = Vec::new();
         R::register_parts::<P>(&mut parts);
         let mut seen = std::collections::BTreeSet::new();
-        parts.retain(|part| seen.insert(part.id));
+        parts.retain(|&part| seen.insert(std::ptr::from_ref(part)));
         let role = HostedRole {
             info: R::INFO,
             is_replicated,
@@ -118,7 +118,7 @@ impl System {
         let mut index = 0;
         while let Some(&protocol) = protocols.get(index) {
             for used in protocol.uses {
-                if protocols.iter().all(|listed| listed.name != used.name) {
+                if (protocols.iter()).all(|listed| listed.declaration != used.declaration) {
                     protocols.push(*used);
                 }
             }

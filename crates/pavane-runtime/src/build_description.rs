@@ -118,6 +118,9 @@ mod tests {
     const EMPTY_SYSTEM: System = System {
         protocol: pavane_core::ProtocolInfo {
             name: "Empty",
+            declaration: pavane_core::Declaration::of::<()>(module_path!()),
+            roles: &[],
+            requests: &[],
             uses: &[],
             procedures: &[],
             projection_json: "",

@@ -18,6 +18,10 @@ use crate::workspace::ProtocolPackage;
 /// Prints a [`Description`]. It links no role code, so it needs no list of node kinds.
 pub(super) const DESCRIBE_SOURCE: &str = r##"fn main() {
     let system = protocol::describe_system(); // A protocol crate has a `choreography!` with a `node` item at its root.
+    if let Err(error) = system.validate_names() {
+        eprintln!("error: {error}");
+        std::process::exit(1);
+    }
     let kinds: Vec<_> = system.kinds.iter().map(|kind| format!(r#""{}""#, kind.name)).collect();
     let projections: Vec<_> = system.list_protocols().iter().map(|info| info.projection_json).collect();
     println!(r#"{{"kinds":[{}],"projections":[{}]}}"#, kinds.join(","), projections.join(","));
@@ -65,6 +69,7 @@ impl Harness<'_> {
             .stderr(Stdio::inherit())
             .output()
             .with_context(create_message)?;
+        ensure!(output.status.success(), "the protocol is not valid");
         serde_json::from_slice(&output.stdout).with_context(create_message)
     }
 }

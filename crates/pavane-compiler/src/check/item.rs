@@ -4,8 +4,12 @@ use crate::ast::{Binding, Choreography, Declaration, FieldKind, Procedure, Role,
 use crate::diagnostic::Diagnostics;
 use crate::program::get_last_ident;
 use std::collections::{BTreeMap, HashSet};
+use syn::ext::IdentExt;
 use syn::spanned::Spanned;
 use syn::{Ident, Path, Type};
+
+/// The tables that the runtime stores beside the fields of each role, as if of a role `Node`.
+const NODE_TABLES: [&str; 3] = ["frames", "unacknowledged", "delivered"];
 
 /// The roles that a choreography can name, with their Rust paths.
 pub(crate) struct Roles(BTreeMap<Ident, Path>);
@@ -140,6 +144,13 @@ fn check_role(role: &Role, diagnostics: &mut Diagnostics) {
             }
             (FieldKind::Durable, Some(_)) => {
                 format!("the durable field `{name}` starts as its type's default, and takes no `=`")
+            }
+            (FieldKind::Durable, None)
+                if role.name == "Node" && NODE_TABLES.iter().any(|table| name.unraw() == table) =>
+            {
+                format!(
+                    "the runtime stores a table of its own as `Node.{name}`; rename the field, with `#[pavane(renamed_from = \"{name}\")]` if it has stored data"
+                )
             }
             (FieldKind::Include, Some(_)) => format!("the included role `{name}` takes no `=`"),
             _ => continue,

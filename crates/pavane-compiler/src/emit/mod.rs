@@ -74,6 +74,7 @@ pub(crate) fn emit_choreography(
     let procedures = emitters.iter().map(ProcedureEmitter::emit_procedure);
     let infos = emitters.iter().map(|emitter| &emitter.info_static);
     let registrations = emitters.iter().map(ProcedureEmitter::emit_registrations);
+    let role_infos = role::emit_protocol_roles(choreography, roles, &emitters);
     let (used, name_text) = (&choreography.used_protocols, name.to_string());
     code! {
         #attributes
@@ -96,6 +97,8 @@ pub(crate) fn emit_choreography(
             impl pavane_core::Protocol for #name {
                 const INFO: pavane_core::ProtocolInfo = pavane_core::ProtocolInfo {
                     name: #name_text,
+                    declaration: pavane_core::Declaration::of::<Self>(::core::module_path!()),
+                    #role_infos
                     uses: &[#(<#used as pavane_core::Protocol>::INFO),*],
                     procedures: &[#(&#infos),*],
                     projection_json: #projection_json,

@@ -1,12 +1,16 @@
 //! Roles and node kinds.
 
+use super::procedure::ProcedureEmitter;
 use super::schema::{emit_describe_fields, list_rust_attributes};
 use super::type_check::{TypeChecks, emit_public_field};
 use super::{emit_documented, emit_in_child_module};
-use crate::ast::{Cardinality, Choreography, Field, FieldKind, Role};
+use crate::ast::{Cardinality, Choreography, Field, FieldKind, Role, Trigger};
 use crate::check::Roles;
+use crate::program::Procedure;
+use crate::source_text::format_tokens;
 use proc_macro2::TokenStream;
 use quote::ToTokens;
+use std::collections::BTreeMap;
 use syn::Type;
 use syn::ext::IdentExt;
 
@@ -95,6 +99,7 @@ pub(super) fn emit_role(
             const INFO: pavane_core::RoleInfo = pavane_core::RoleInfo {
                 name: #name_text,
                 id: pavane_core::RoleId::new(#name_text),
+                declaration: pavane_core::Declaration::of::<Self>(::core::module_path!()),
                 family: pavane_core::Family::#family,
                 includes: &[#(<#included_types as pavane_core::Role>::INFO),*],
                 parameters: &[#(#parameters),*],
@@ -179,6 +184,40 @@ fn emit_visit(role_name: &str, field: &Field) -> TokenStream {
         FieldKind::Durable => code!(visit(#text, pavane_core::Field::Durable(#value));),
         FieldKind::Include => code!(pavane_core::RoleState::visit_fields(#value, visit);),
         FieldKind::Parameter => TokenStream::new(),
+    }
+}
+
+/// Returns the fields `roles` and `requests` of the `ProtocolInfo`.
+pub(super) fn emit_protocol_roles(
+    choreography: &Choreography,
+    roles: &Roles,
+    emitters: &[ProcedureEmitter],
+) -> TokenStream {
+    let procedures = emitters.iter().map(|emitter| &emitter.projection.procedure);
+    let bound = procedures.clone().flat_map(|procedure| &procedure.names);
+    let declared = choreography
+        .roles
+        .iter()
+        .map(|role| role.name.clone().into());
+    let paths = (bound.map(|name| name.role.clone()))
+        .chain(
+            choreography
+                .used_roles
+                .iter()
+                .map(|path| roles.get_path(path)),
+        )
+        .chain(declared);
+    let paths = BTreeMap::from_iter(paths.map(|path| (format_tokens(&path), path))).into_values();
+    let requests = procedures
+        .filter(|procedure| matches!(procedure.header.trigger, Trigger::Request))
+        .map(|procedure| {
+            let name = procedure.header.name.unraw().to_string();
+            let role = &procedure[Procedure::INITIATOR].role;
+            code!((#name, <#role as pavane_core::Role>::INFO.id))
+        });
+    code! {
+        roles: &[#(<#paths as pavane_core::Role>::INFO),*],
+        requests: &[#(#requests),*],
     }
 }
 

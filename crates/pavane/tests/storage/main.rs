@@ -4,7 +4,9 @@
 #[allow(dead_code)]
 mod cluster;
 
-mod changes;
 mod migrations;
+
+mod changes;
+mod names;
 mod types;
 mod verification;

@@ -5,6 +5,9 @@ use crate::{Data, Durable, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{fmt, io, ops::Deref};
 
+/// The bytes of pending changes above which they are compared with the size of the value.
+const MIN_COMPARED_BYTES: usize = 4 << 10;
+
 /// A value with deterministic changes.
 pub trait Changeable: Data {
     /// One change.
@@ -22,6 +25,10 @@ pub struct Logged<T> {
     is_rebuilding: bool,
     #[borsh(skip)]
     changes: Vec<u8>,
+    /// Whether the pending changes have outgrown the value, which is then logged in their place. A
+    /// value that is no durable field, and whose changes nothing takes, would otherwise keep them all.
+    #[borsh(skip)]
+    is_logged_whole: bool,
     #[borsh(skip)]
     binding: Binding,
 }
@@ -29,9 +36,19 @@ pub struct Logged<T> {
 impl<T: Changeable> Logged<T> {
     /// Logs and applies `change`.
     pub fn apply_change(&mut self, change: T::Change) {
-        // The marker byte counts changes whose own encoding is empty.
-        encode_into(&(0u8, &change), &mut self.changes);
+        let previous_length = self.changes.len();
+        if !self.is_logged_whole {
+            // `true` would precede a whole value. The byte also counts changes with an empty encoding.
+            encode_into(&(false, &change), &mut self.changes);
+        }
         self.value.apply_change(change);
+        // Measuring the value only when the changes have doubled amortizes its cost.
+        let length = self.changes.len();
+        if length >= MIN_COMPARED_BYTES.max((previous_length + 1).next_power_of_two())
+            && borsh::object_length(&self.value).is_ok_and(|value_length| value_length < length)
+        {
+            (self.changes, self.is_logged_whole) = (Vec::new(), true);
+        }
     }
 }
 
@@ -53,10 +70,13 @@ impl<T: Changeable> Durable for Logged<T> {
     apply_without_conversion!();
 
     fn has_changes(&self) -> bool {
-        !self.changes.is_empty() || self.binding.is_replaced
+        !self.changes.is_empty() || self.is_logged_whole || self.binding.is_replaced
     }
 
     fn take_changes(&mut self, output: &mut Vec<u8>, _: Option<u64>) {
+        if std::mem::take(&mut self.is_logged_whole) {
+            encode_into(&(true, &self.value), output);
+        }
         output.append(&mut self.changes);
     }
 
@@ -67,9 +87,10 @@ impl<T: Changeable> Durable for Logged<T> {
         conversion: &Conversion,
     ) -> io::Result<()> {
         while !self.is_rebuilding && !changes.is_empty() {
-            u8::deserialize(&mut changes)?;
-            self.value
-                .apply_change(conversion.read_value(1, &mut changes)?);
+            match bool::deserialize(&mut changes)? {
+                true => self.value = conversion.read_value(0, &mut changes)?,
+                false => (self.value).apply_change(conversion.read_value(1, &mut changes)?),
+            }
         }
         Ok(())
     }

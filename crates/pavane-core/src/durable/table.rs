@@ -3,24 +3,78 @@
 use super::{Binding, Conversion};
 use crate::{Data, Durable, decode, encode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 use std::ops::{Bound, Deref};
 use std::{borrow::Borrow, fmt, io};
 
-/// A durable ordered map. It logs each insertion and removal, and is read as a `BTreeMap`.
+/// The net change of one key since the last record.
+#[derive(Clone)]
+struct Change {
+    /// Whether the logged table has the key.
+    is_logged: bool,
+    /// The encoded value, or `None` after a removal.
+    value: Option<Vec<u8>>,
+}
+
+/// The changes by encoded key. Each key is in the logged table or in the current one, so a table
+/// that is no durable field, and whose changes nothing takes, does not grow with its history.
+#[derive(Clone, Default)]
+struct Changes(BTreeMap<Vec<u8>, Change>);
+
+impl Changes {
+    fn add_value(&mut self, key: &impl Data, value: &impl Data, is_new: bool) {
+        let change = self.0.entry(encode(key)).or_insert(Change {
+            is_logged: !is_new,
+            value: None,
+        });
+        change.value = Some(encode(value));
+    }
+
+    fn add_removal(&mut self, key: &impl Data) {
+        let key = encode(key);
+        if self.0.remove(&key).is_none_or(|change| change.is_logged) {
+            let (is_logged, value) = (true, None);
+            self.0.insert(key, Change { is_logged, value });
+        }
+    }
+
+    /// Appends pairs of a key and an optional value. Removals come first, because keys with
+    /// different encodings may be equal.
+    fn take_pairs(&mut self, output: &mut Vec<u8>) {
+        let changes = std::mem::take(&mut self.0);
+        for has_value in [false, true] {
+            for (key, Change { value, .. }) in &changes {
+                if value.is_some() == has_value {
+                    output.extend_from_slice(key);
+                    output.push(has_value.into());
+                    output.extend_from_slice(value.as_deref().unwrap_or_default());
+                }
+            }
+        }
+    }
+}
+
+/// A durable ordered map. A record holds the last change of each key. It is read as a `BTreeMap`.
 #[derive(Clone)]
 pub struct Table<K, V> {
     entries: BTreeMap<K, V>,
-    /// Encoded pairs of a key and an optional value.
-    changes: Vec<u8>,
+    changes: Changes,
     binding: Binding,
 }
 
 impl<K: Data + Ord, V: Data> Table<K, V> {
     /// Sets the value of `key` and returns the previous one.
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
-        encode_into(&(&key, Some(&value)), &mut self.changes);
-        self.entries.insert(key, value)
+        let entry = self.entries.entry(key);
+        let is_new = matches!(entry, Entry::Vacant(_));
+        self.changes.add_value(entry.key(), &value, is_new);
+        match entry {
+            Entry::Occupied(mut entry) => Some(entry.insert(value)),
+            Entry::Vacant(entry) => {
+                entry.insert(value);
+                None
+            }
+        }
     }
 
     /// Removes `key` and returns its value.
@@ -29,15 +83,15 @@ impl<K: Data + Ord, V: Data> Table<K, V> {
         K: Borrow<Q>,
     {
         let (key, value) = self.entries.remove_entry(key)?;
-        encode_into(&(&key, None::<&V>), &mut self.changes);
+        self.changes.add_removal(&key);
         Some(value)
     }
 
     /// Changes the value of `key` in place, if it has one, and returns the result of `change`.
     pub fn update<R>(&mut self, key: &K, change: impl FnOnce(&mut V) -> R) -> Option<R> {
-        let value = self.entries.get_mut::<K>(key)?;
+        let (key, value) = self.entries.range_mut::<K, _>(key..=key).next()?;
         let result = change(value);
-        encode_into(&(key, Some(&*value)), &mut self.changes);
+        self.changes.add_value(key, value, false);
         Some(result)
     }
 
@@ -47,7 +101,7 @@ impl<K: Data + Ord, V: Data> Table<K, V> {
             .entries
             .extract_if(.., |key, value| !predicate(key, value))
         {
-            encode_into(&(&key, None::<&V>), &mut self.changes);
+            self.changes.add_removal(&key);
         }
     }
 }
@@ -56,7 +110,7 @@ impl<K, V> Default for Table<K, V> {
     fn default() -> Self {
         Self {
             entries: BTreeMap::new(),
-            changes: Vec::new(),
+            changes: Changes::default(),
             binding: Binding::default(),
         }
     }
@@ -86,7 +140,7 @@ impl<K: BorshDeserialize + Ord, V: BorshDeserialize> BorshDeserialize for Table<
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         Ok(Self {
             entries: BTreeMap::deserialize_reader(reader)?,
-            changes: Vec::new(),
+            changes: Changes::default(),
             binding: Binding::default(),
         })
     }
@@ -96,11 +150,11 @@ impl<K: Data + Ord, V: Data> Durable for Table<K, V> {
     apply_without_conversion!();
 
     fn has_changes(&self) -> bool {
-        !self.changes.is_empty() || self.binding.is_replaced
+        !self.changes.0.is_empty() || self.binding.is_replaced
     }
 
     fn take_changes(&mut self, output: &mut Vec<u8>, _: Option<u64>) {
-        output.append(&mut self.changes);
+        self.changes.take_pairs(output);
     }
 
     fn convert_changes(

@@ -181,7 +181,9 @@ impl Host {
         for (slot, _) in restored {
             self.store_frame(surroundings, slot);
         }
-        crate::Durable::take_changes(&mut self.stored_frames, &mut Vec::new(), None);
+        self.stored_frames.update_messages(&self.entries);
+        (self.stored_frames)
+            .visit_durable(&mut |_, table| table.take_changes(&mut Vec::new(), None));
         (self.has_changes, self.has_stepped) = (self.storage.has_staged_changes(), false);
         Ok(())
     }

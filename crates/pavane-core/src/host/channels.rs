@@ -23,6 +23,7 @@ pub(super) type MessageKey = (ChannelKey, u64);
 struct Delivered {
     /// Every index below this one.
     floor: u64,
+    /// Only version 0.4.0 and earlier ones stored indices here.
     above_floor: BTreeSet<u64>,
 }
 
@@ -30,6 +31,8 @@ struct Delivered {
 pub(super) struct Channels {
     unacknowledged: Table<MessageKey, Message>,
     delivered: Table<ChannelKey, Delivered>,
+    /// The delivered indices above the floor of their channel. With a row each, they are logged once.
+    delivered_indices: Table<(ChannelKey, u64), ()>,
     /// Volatile: each start uses new channels, so an old disk cannot repeat a sequence number.
     pub next_indices: BTreeMap<ChannelKey, u64>,
     pub next_retransmission: Option<Duration>,
@@ -41,6 +44,7 @@ impl Channels {
     pub fn visit_durable(&mut self, visit: &mut dyn FnMut(&'static str, &mut dyn Durable)) {
         visit("Node.unacknowledged", &mut self.unacknowledged);
         visit("Node.delivered", &mut self.delivered);
+        visit("Node.delivered.indices", &mut self.delivered_indices);
     }
 
     pub fn clear_volatile_state(&mut self) {
@@ -136,22 +140,37 @@ impl Channels {
     }
 
     pub fn is_duplicate(&self, header: &Header, number: &SequenceNumber) -> bool {
-        let delivered = self.delivered.get(&get_incoming_key(header, number));
-        delivered.is_some_and(|delivered| {
-            number.index < delivered.floor || delivered.above_floor.contains(&number.index)
-        })
+        let key = (get_incoming_key(header, number), number.index);
+        let is_listed = |row: &Delivered| key.1 < row.floor || row.above_floor.contains(&key.1);
+        self.delivered.get(&key.0).is_some_and(is_listed)
+            || self.delivered_indices.contains_key(&key)
     }
 
     pub fn record_delivery(&mut self, header: &Header, number: &SequenceNumber) {
         let channel = get_incoming_key(header, number);
-        let mut delivered = self.delivered.get(&channel).cloned().unwrap_or_default();
-        delivered.above_floor.insert(number.index);
-        delivered.floor = delivered.floor.max(number.floor);
-        delivered.above_floor = delivered.above_floor.split_off(&delivered.floor);
-        while delivered.above_floor.remove(&delivered.floor) {
-            delivered.floor += 1;
+        let previous = self.delivered.get(&channel).cloned().unwrap_or_default();
+        let indices = &mut self.delivered_indices;
+        for &index in &previous.above_floor {
+            indices.insert((channel.clone(), index), ());
         }
-        self.delivered.insert(channel, delivered);
+        let mut floor = previous.floor.max(number.floor);
+        if number.index == floor {
+            floor += 1;
+        } else {
+            indices.insert((channel.clone(), number.index), ());
+        }
+        let mut key = (channel, 0);
+        while let Some(((channel, index), ())) = indices.range(&key..).next()
+            && *channel == key.0
+            && *index <= floor
+        {
+            (floor, key.1) = (floor.max(index + 1), *index);
+            indices.remove(&key);
+        }
+        if floor != previous.floor || !previous.above_floor.is_empty() {
+            let above_floor = BTreeSet::new();
+            (self.delivered).insert(key.0, Delivered { floor, above_floor });
+        }
     }
 }
 

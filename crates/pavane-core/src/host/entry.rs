@@ -106,6 +106,21 @@ impl Entry {
         self.extras.as_ref().map_or(&[], |extras| &extras.mailbox)
     }
 
+    /// With `is_canonical`, the result does not depend on the order of arrival.
+    pub fn copy_mailbox(&self, is_canonical: bool) -> Vec<Message> {
+        let mut mailbox = self.list_mailbox().to_vec();
+        if is_canonical {
+            for message in &mut mailbox {
+                let codec = self.part.points[usize::from(message.header.point)].codec;
+                message.payload = (codec.canonicalize)(&message.payload)
+                    .expect("a buffered payload decodes")
+                    .into();
+            }
+            mailbox.sort_by_cached_key(crate::encode);
+        }
+        mailbox
+    }
+
     pub fn get_key(&self) -> Option<&Vec<u8>> {
         self.extras.as_ref()?.key.as_ref()
     }

@@ -17,6 +17,7 @@ mod schedule;
 mod services;
 mod state;
 mod step;
+mod stored_frames;
 mod suspension;
 mod triggers;
 mod verification;
@@ -34,10 +35,11 @@ use crate::settings::Settings;
 use crate::storage::{DurableFields, RoleInstance, Storage};
 use crate::{
     Context, Durable, Field, FrameId, Member, Output, Parameters, PartInfo, Port, RoleProgram,
-    RoleState, Table,
+    RoleState,
 };
 use entry::Entries;
 use std::{any::Any, collections::VecDeque, io, sync::Arc, time::Duration};
+use stored_frames::StoredFrames;
 
 /// What a step can reach outside its own role.
 pub(crate) struct Surroundings<'a> {
@@ -101,7 +103,7 @@ pub(crate) struct Host {
     settings: Settings,
     entries: Entries,
     /// The encoded durable frames, which `start` loads.
-    stored_frames: Table<FrameId, Vec<u8>>,
+    stored_frames: StoredFrames,
     collector: collector::Collector,
     triggers: Vec<triggers::Trigger>,
     tasks: VecDeque<step::Task>,
@@ -115,21 +117,21 @@ pub(crate) struct Host {
 /// The durable fields of a role, with those that the node adds to it.
 struct AllFields<'a> {
     role: &'a mut RoleFields,
-    stored_frames: &'a mut Table<FrameId, Vec<u8>>,
+    stored_frames: &'a mut StoredFrames,
     channels: &'a mut channels::Channels,
 }
 
 impl DurableFields for AllFields<'_> {
     fn visit_durable(&mut self, visit: &mut dyn FnMut(&'static str, &mut dyn Durable)) {
         self.role.state.visit_durable(visit);
-        visit("Node.frames", self.stored_frames);
+        self.stored_frames.visit_durable(visit);
         self.channels.visit_durable(visit);
     }
 
     fn reset_fields(&mut self) {
         let state = self.role.create_state();
         self.role.state.reset_fields(state);
-        *self.stored_frames = Table::default();
+        *self.stored_frames = StoredFrames::default();
         *self.channels = Default::default();
     }
 
@@ -163,7 +165,7 @@ impl Host {
             suspended: Default::default(),
             settings: environment.settings,
             entries: Entries::default(),
-            stored_frames: Table::default(),
+            stored_frames: StoredFrames::default(),
             collector: Default::default(),
             tasks: VecDeque::new(),
             held: Default::default(),

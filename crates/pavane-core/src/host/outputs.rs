@@ -66,6 +66,7 @@ impl Host {
         foreign_bytes: usize,
     ) {
         let (settings, start) = (self.settings, output.len());
+        self.stored_frames.update_messages(&self.entries);
         let (storage, mut fields) = self.split_storage();
         let markers =
             Some(storage.write_record(&mut fields, &settings, output, offset, foreign_bytes));
@@ -156,6 +157,7 @@ impl Host {
     pub fn settle_changes(&mut self, is_replicated: bool, records: Option<&mut Vec<bytes::Bytes>>) {
         self.note_changes();
         if self.has_changes {
+            self.stored_frames.update_messages(&self.entries);
             let (storage, mut fields) = self.split_storage();
             storage.stage_changes(&mut fields);
         }

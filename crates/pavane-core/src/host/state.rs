@@ -7,8 +7,9 @@ use crate::{FrameId, Lineage, Message, PartId, PartInfo, Wait, decode, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{io, time::Duration};
 
-/// Version 1 lacks the lineage after the [`SavedEntry`].
-const FRAME_FORMAT_VERSION: u8 = 2;
+/// Version 1 lacks the lineage after the [`SavedEntry`]. Version 3 omits the mailbox, which has rows of
+/// its own, and the callers of a keyed instance, whose links name it.
+const FRAME_FORMAT_VERSION: u8 = 3;
 
 /// The callers and callees of a frame, by id. Those that have ended are omitted.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -19,12 +20,13 @@ pub(super) struct SavedLinks {
 }
 
 impl SavedLinks {
-    fn new(entries: &Entries, entry: &Entry) -> Self {
+    fn new(entries: &Entries, entry: &Entry, has_parents: bool) -> Self {
+        let parents = if has_parents { &entry.parents[..] } else { &[] };
         let find_id = |handle| Some(entries.slots[entries.resolve_handle(handle)?].id);
         let save_child =
             |child: &Child| Some((find_id(child.handle)?, child.branch, child.is_owned));
         Self {
-            parents: entry.parents.iter().copied().filter_map(find_id).collect(),
+            parents: parents.iter().copied().filter_map(find_id).collect(),
             children: entry.children.iter().filter_map(save_child).collect(),
         }
     }
@@ -49,16 +51,15 @@ impl SavedEntry {
     /// With `is_canonical`, the result omits time and arrival order.
     pub(super) fn new(entries: &Entries, slot: usize, is_canonical: bool) -> Self {
         let entry = &entries.slots[slot];
-        let mut mailbox = entry.list_mailbox().to_vec();
-        if is_canonical {
-            for message in &mut mailbox {
-                let codec = entry.part.points[usize::from(message.header.point)].codec;
-                message.payload = (codec.canonicalize)(&message.payload)
-                    .expect("a buffered payload decodes")
-                    .into();
-            }
-            mailbox.sort_by_cached_key(encode);
+        Self {
+            mailbox: entry.copy_mailbox(is_canonical),
+            links: SavedLinks::new(entries, entry, true),
+            ..Self::new_stored(entries, entry, is_canonical)
         }
+    }
+
+    /// Like [`Self::new`], without the lists that grow while the frame waits.
+    fn new_stored(entries: &Entries, entry: &Entry, is_canonical: bool) -> Self {
         let frame = entry.frame.as_ref().map(|frame| {
             let mut bytes = Vec::new();
             frame.encode(&mut bytes);
@@ -83,8 +84,8 @@ impl SavedEntry {
             frame,
             wait: entry.wait,
             timeouts,
-            mailbox,
-            links: SavedLinks::new(entries, entry),
+            mailbox: Vec::new(),
+            links: SavedLinks::new(entries, entry, entry.get_key().is_none()),
             key: entry.get_key().cloned(),
             token: entry.token,
             is_triggered,
@@ -97,26 +98,27 @@ impl Host {
     pub(super) fn store_frame(&mut self, surroundings: &Surroundings, slot: usize) {
         let entry = &self.entries.slots[slot];
         if entry.id.is_durable() {
+            let is_canonical = surroundings.environment.is_checked();
             // The client's connection does not survive a restart.
             let saved = SavedEntry {
                 token: None,
-                ..SavedEntry::new(&self.entries, slot, surroundings.environment.is_checked())
+                ..SavedEntry::new_stored(&self.entries, entry, is_canonical)
             };
             let (procedure, lineage) = (entry.part.procedure.name, entry.get_lineage());
             let bytes = encode(&(FRAME_FORMAT_VERSION, procedure, saved, lineage));
-            self.stored_frames.insert(entry.id, bytes);
+            (self.stored_frames).insert(&self.entries, slot, bytes, is_canonical);
             self.has_stepped = true;
         }
     }
 
     pub(super) fn load_stored_frames(&mut self, surroundings: &mut Surroundings) -> io::Result<()> {
         let mut restored = Vec::new();
-        for bytes in Vec::from_iter(self.stored_frames.values().cloned()) {
+        for bytes in self.stored_frames.list_frames() {
             let mut input = bytes.as_slice();
             let (version, procedure) = <(u8, String)>::deserialize(&mut input)?;
-            let (saved, lineage): (SavedEntry, _) = match version {
+            let (mut saved, lineage): (SavedEntry, _) = match version {
                 1 => (decode(input)?, Lineage::UNKNOWN),
-                FRAME_FORMAT_VERSION => decode(input)?,
+                2..=FRAME_FORMAT_VERSION => decode(input)?,
                 _ => {
                     return Err(create_error(format!(
                         "stored frame has format version {version}, expected at most {FRAME_FORMAT_VERSION}"
@@ -128,6 +130,10 @@ impl Host {
                 self.stored_frames.remove(&saved.id);
                 self.has_stepped = true;
                 continue;
+            }
+            (saved.mailbox).extend(self.stored_frames.list_messages(saved.id)?);
+            if saved.key.is_some() {
+                saved.links.parents.clear();
             }
             let entry = self.restore_entry(surroundings, saved).map_err(|error| {
                 create_error(format!(
@@ -141,7 +147,25 @@ impl Host {
             restored.push(entry);
         }
         self.restore_links(&mut restored);
+        for (slot, _) in restored {
+            let (caller, children) = (
+                self.entries.get_handle(slot),
+                &self.entries.slots[slot].children,
+            );
+            let keyed = children.iter().filter(|child| !child.is_owned);
+            for slot in
+                Vec::from_iter(keyed.filter_map(|child| self.entries.resolve_handle(child.handle)))
+            {
+                self.entries.slots[slot].parents.push(caller);
+            }
+        }
         Ok(())
+    }
+
+    /// Encodes what `entry` references apart from its stored frame.
+    pub(super) fn encode_mailbox_and_parents(&self, entry: &Entry) -> Vec<u8> {
+        let parents = SavedLinks::new(&self.entries, entry, true).parents;
+        encode(&(entry.list_mailbox(), parents))
     }
 
     /// Links the frames that [`Self::restore_entry`] returned.

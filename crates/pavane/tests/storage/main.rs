@@ -8,5 +8,6 @@ mod migrations;
 
 mod changes;
 mod names;
+mod record_sizes;
 mod types;
 mod verification;

@@ -300,11 +300,13 @@ impl Host {
         let mut rooted: BTreeSet<_> = in_flight.filter(is_probed).collect();
         let mut edges = BTreeSet::new();
         for (_, entry) in self.entries.slots.iter() {
-            // A stored frame contains its own id, its links, its variables and its mailbox.
+            // A stored frame contains its own id, its links and its variables.
             let Some(bytes) = self.stored_frames.get(&entry.id) else {
                 continue;
             };
-            let referenced = list_references(bytes).filter(is_probed);
+            let other_bytes = self.encode_mailbox_and_parents(entry);
+            let referenced = list_references(bytes).chain(list_references(&other_bytes));
+            let referenced = referenced.filter(is_probed);
             if entry.is_passive() {
                 edges.extend(referenced.map(|target| (get_target(entry), target)));
             } else {

@@ -97,8 +97,13 @@ impl Survey {
                 let response = StatusClient::new(cluster)?
                     .send_requests(&[node], &request)?
                     .remove(0)?;
+                // `drop_unknown_fields` excuses a field of a running build that is being replaced, but
+                // not one that `build` adds, which an old leader would discard.
+                let is_running =
+                    (self.builds.iter()).any(|(other, _)| other.storage == build.storage);
                 let conflicts = (response.storage_conflicts.iter()).filter(|conflict| {
-                    conflict.is_replicated && is_refused(conflict, &cluster.manifest, &node.kind)
+                    conflict.is_replicated
+                        && (!is_running || is_refused(conflict, &cluster.manifest, &node.kind))
                 });
                 reasons.extend(conflicts.map(|conflict| {
                     format!(

@@ -104,7 +104,7 @@ fn replicas_read_the_entries_of_other_builds_and_suspend_an_instance_together() 
     .unwrap();
     fs::write(
         project.directory.join("topologies/local.toml"),
-        "[[group]]\nkind = 'shard'\nreplicas = 3\n",
+        "[parameters]\ndrop_unknown_fields = true\n[[group]]\nkind = 'shard'\nreplicas = 3\n",
     )
     .unwrap();
     let run_cluster =
@@ -137,6 +137,18 @@ fn replicas_read_the_entries_of_other_builds_and_suspend_an_instance_together() 
         let expected = (1..=key).map(|first| json!({ "first": first, "second": 0 }));
         assert_eq!(list_pairs(), Value::from_iter(expected));
     }
+
+    // An old leader would discard an added field.
+    let added_field = "durable last_id: Cell<u64>, durable pairs";
+    project.replace_text("src/lib.rs", "durable pairs", added_field);
+    let output = project.run_pavane(
+        "cluster init --topology topologies/local.toml --data-dir data",
+        2,
+    );
+    assert_contains(
+        &output.stderr,
+        "cannot read the new type of `Shard.last_id`",
+    );
 
     run_cluster("down");
     project.replace_text(

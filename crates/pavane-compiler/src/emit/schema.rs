@@ -4,6 +4,7 @@ use crate::ast::{FieldKind, Role};
 use crate::source_text::format_tokens;
 use proc_macro2::TokenStream;
 use quote::ToTokens;
+use std::collections::BTreeMap;
 use syn::ext::IdentExt;
 use syn::{
     Attribute, Data, DeriveInput, Expr, Fields, GenericArgument, Ident, LitStr, PathArguments,
@@ -205,6 +206,32 @@ fn is_pavane_attribute(attribute: &Attribute) -> bool {
     attribute.path().is_ident("pavane")
 }
 
+/// Rejects a cycle of `renamed_from` among `items`, which are names with their attributes. Data from
+/// before and after such a change has the same names.
+fn reject_renaming_cycle<'a>(
+    items: impl Iterator<Item = (&'a Ident, &'a Vec<Attribute>)>,
+) -> syn::Result<()> {
+    let previous_names = BTreeMap::from_iter(items.filter_map(|(name, attributes)| {
+        let options = Options::parse(attributes, &["added", RENAMED_SYNTAX]).ok()?;
+        let name = name.unraw().to_string();
+        let previous = options
+            .renamed_from
+            .filter(|previous| previous.value() != name)?;
+        Some((name, previous))
+    }));
+    for (name, previous) in &previous_names {
+        let chain = std::iter::successors(Some(previous), |name| previous_names.get(&name.value()));
+        if chain
+            .take(previous_names.len())
+            .any(|previous| previous.value() == *name)
+        {
+            let message = "these `renamed_from` attributes form a cycle, so stored data does not show whether it precedes them; deploy a temporary name first";
+            return Err(syn::Error::new_spanned(previous, message));
+        }
+    }
+    Ok(())
+}
+
 /// Lists the attributes of a role or of its field that rustc is to see.
 pub(super) fn list_rust_attributes(attributes: &[Attribute]) -> Vec<Attribute> {
     attributes
@@ -255,6 +282,11 @@ pub(super) fn emit_describe_fields(role: &Role) -> TokenStream {
     let options = Options::parse(&role.attributes, &["migrate(FIELD: OLD_TYPE => FUNCTION)"]);
     let migrations =
         options.map(|options| options.migrations.into_iter().map(emit_migration).collect());
+    let items = role
+        .fields
+        .iter()
+        .map(|field| (&field.name, &field.attributes));
+    let migrations = reject_renaming_cycle(items).and(migrations);
     let statements = role.fields.iter().map(emit_field).chain([migrations]);
     let statements = statements.map(|result| result.unwrap_or_else(syn::Error::into_compile_error));
     code! {
@@ -302,6 +334,11 @@ fn list_borsh_options(attributes: &[Attribute]) -> Vec<String> {
 /// With `has_initializer`, a method of the type computes its skipped fields after decoding.
 fn emit_fields(fields: &Fields, has_initializer: bool) -> syn::Result<TokenStream> {
     let (mut output, mut position, mut added_count) = (TokenStream::new(), 0, 0);
+    reject_renaming_cycle(
+        fields
+            .iter()
+            .filter_map(|field| Some((field.ident.as_ref()?, &field.attrs))),
+    )?;
     for field in fields {
         let (ty, borsh_options) = (&field.ty, list_borsh_options(&field.attrs).join(","));
         if borsh_options
@@ -353,6 +390,11 @@ fn emit_variants(
         .replace(' ', "")
         .contains("use_discriminant=true");
     let (mut output, mut base_tag, mut base_index) = (TokenStream::new(), code!(0), 0);
+    reject_renaming_cycle(
+        data.variants
+            .iter()
+            .map(|variant| (&variant.ident, &variant.attrs)),
+    )?;
     for (index, variant) in data.variants.iter().enumerate() {
         let discriminant = variant.discriminant.as_ref().map(|pair| &pair.1);
         if let Some(discriminant) = discriminant.filter(|_| uses_discriminants) {

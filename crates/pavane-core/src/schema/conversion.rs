@@ -2,17 +2,19 @@
 //! and variants. A conversion never drops data and never guesses a value.
 
 use super::graph::{Decoder, Kind, Migrator, TypeGraph, TypeNode};
+use super::versions::Decisions;
 use crate::codec::create_error;
 use crate::{Data, Schema, SchemaHasher, decode, encode, encode_into};
 use borsh::BorshDeserialize;
-use std::io;
+use std::{collections::BTreeSet, io};
 
 /// The source of one field of a converted record.
 #[derive(Debug)]
 enum Source {
     /// The stored field at this index.
     Stored(usize),
-    Default(fn(&mut Vec<u8>)),
+    /// The encoded value of an added field.
+    Default(Vec<u8>, Decisions),
 }
 
 /// The conversion of one type. Numbers without a name are indices of other steps.
@@ -35,7 +37,7 @@ enum Step {
     },
     /// The stored tag, the new tag and the contents of each variant.
     Variants(Vec<(u8, u8, Option<usize>)>),
-    Migrate(usize, Migrator),
+    Migrate(usize, Migrator, Decisions),
 }
 
 /// The conversions of the types that one durable field stores.
@@ -77,6 +79,35 @@ impl Conversion {
 
     pub(crate) fn is_identity(&self) -> bool {
         self.roots.is_empty()
+    }
+
+    /// Returns the decisions of the steps that can run.
+    pub(crate) fn collect_decisions(&self) -> Decisions {
+        let (mut pending, mut visited) = (self.roots.clone(), BTreeSet::new());
+        let mut all = Decisions::default();
+        while let Some(index) = pending.pop() {
+            match &self.steps[index] {
+                _ if !visited.insert(index) => {}
+                Step::Copy(_) | Step::WidenInteger { .. } => {}
+                Step::Repeat { steps, .. } => pending.extend(steps),
+                Step::Record { steps, sources } => {
+                    pending.extend(steps);
+                    for source in sources {
+                        if let Source::Default(_, decisions) = source {
+                            all.merge(decisions);
+                        }
+                    }
+                }
+                Step::Variants(variants) => {
+                    pending.extend(variants.iter().filter_map(|variant| variant.2))
+                }
+                Step::Migrate(step, _, decisions) => {
+                    pending.push(*step);
+                    all.merge(decisions);
+                }
+            }
+        }
+        all
     }
 
     /// Decodes a stored value of the field's type at `type_index`, and advances `input`.
@@ -140,11 +171,11 @@ impl Conversion {
                     offsets.push(fields.len());
                 }
                 for source in sources {
-                    match *source {
-                        Source::Stored(index) => {
+                    match source {
+                        &Source::Stored(index) => {
                             output.extend(&fields[offsets[index]..offsets[index + 1]])
                         }
-                        Source::Default(encode_default) => encode_default(output),
+                        Source::Default(bytes, _) => output.extend(bytes),
                     }
                 }
             }
@@ -156,7 +187,7 @@ impl Conversion {
                 output.push(new_tag);
                 step.map_or(Ok(()), |step| self.run_step(step, input, output))?;
             }
-            &Step::Migrate(step, migrate) => {
+            &Step::Migrate(step, migrate, _) => {
                 let mut previous = Vec::new();
                 self.run_step(step, input, &mut previous)?;
                 migrate(&previous, output)?;
@@ -165,6 +196,9 @@ impl Conversion {
         Ok(())
     }
 }
+
+/// Stands for the nodes of a step that [`Planner::plan_type`] never reuses.
+const NO_PAIR: (usize, usize) = (usize::MAX, usize::MAX);
 
 struct Planner<'a> {
     stored: &'a TypeGraph,
@@ -227,28 +261,42 @@ impl<'a> Planner<'a> {
         self.steps.len() - 1
     }
 
+    /// Converts `old` to the version of `new` as which it was written, and migrates it from there.
     fn create_step(&mut self, old: usize, new: usize) -> Result<Step, String> {
         let (stored, current) = (self.stored, self.current);
-        let version = current
-            .list_versions(new)
-            .position(|index| current.is_same_type(stored, old, index));
-        if let (Some(0), Some(decode)) = (version, current.find_decoder(new)) {
-            return Ok(Step::Copy(decode));
-        }
-        match (version, current.nodes[new].code.migration) {
-            (Some(0), _) | (_, None) => self.convert_structure(old, new),
-            (Some(_), Some((previous, migrate))) => {
-                Ok(Step::Migrate(self.plan_type(old, previous)?, migrate))
+        let chain = Vec::from_iter(current.list_versions(new));
+        let (mut plans, mut first_error) = (Vec::new(), None);
+        for (position, &version) in chain.iter().enumerate() {
+            let is_same = current.is_same_type(stored, old, version);
+            let plan = match current.find_decoder(version).filter(|_| is_same) {
+                Some(decode) => Ok(Step::Copy(decode)),
+                None => self.convert_structure(old, version),
+            };
+            match plan {
+                Ok(step) => plans.push((position, step)),
+                Err(error) if is_same => return Err(error),
+                Err(error) => _ = first_error.get_or_insert(error),
             }
-            (None, Some((previous, migrate))) => {
-                self.convert_structure(old, new).or_else(|error| {
-                    Ok(Step::Migrate(
-                        self.plan_type(old, previous).or(Err(error))?,
-                        migrate,
-                    ))
-                })
+            if is_same {
+                break;
             }
         }
+        if let Some(error) = first_error.filter(|_| plans.is_empty()) {
+            return Err(error);
+        }
+        let versions = Vec::from_iter(plans.iter().map(|plan| chain[plan.0]));
+        let selected = current.select_version(stored, old, &versions)?;
+        let (position, mut step) = plans.swap_remove(selected);
+        let description = (old, current.encode_own_structure(chain[position]));
+        let mut decisions = Decisions::new(&description, selected > 0);
+        decisions.is_reinterpreted =
+            selected > 0 && !current.is_same_type(stored, old, chain[position]);
+        for &version in chain[..position].iter().rev() {
+            let (_, migrate) = (current.nodes[version].code.migration).expect("a version follows");
+            let previous = self.add_step(NO_PAIR, step);
+            step = Step::Migrate(previous, migrate, std::mem::take(&mut decisions));
+        }
+        Ok(step)
     }
 
     fn convert_structure(&mut self, old: usize, new: usize) -> Result<Step, String> {
@@ -256,7 +304,7 @@ impl<'a> Planner<'a> {
         let step = match new_node.kind {
             kind if kind != old_node.kind => None,
             Kind::Struct | Kind::Enum if self.current.is_exchanged(self.stored, old, new) => None,
-            Kind::Struct | Kind::Variant => Some(self.convert_fields(old_node, new_node)?),
+            Kind::Struct | Kind::Variant => Some(self.convert_fields(old, new_node)?),
             Kind::Enum => Some(self.convert_variants(old_node, new_node)?),
             Kind::Named if old_node.name == new_node.name => self.convert_arguments(old, new)?,
             Kind::Named => parse_integer(old_node)
@@ -300,7 +348,7 @@ impl<'a> Planner<'a> {
         let mut steps = self.plan_children(old, new)?;
         let name = self.current.nodes[new].name.as_str();
         let (name, suffix) = name.split_once(' ').unwrap_or((name, ""));
-        let mut add_copy = |decode| self.add_step((usize::MAX, usize::MAX), Step::Copy(decode));
+        let mut add_copy = |decode| self.add_step(NO_PAIR, Step::Copy(decode));
         let create_record = |steps: Vec<usize>| Step::Record {
             sources: (0..steps.len()).map(Source::Stored).collect(),
             steps,
@@ -362,21 +410,35 @@ impl<'a> Planner<'a> {
         Ok(matches)
     }
 
-    fn convert_fields(&mut self, old: &TypeNode, new: &TypeNode) -> Result<Step, String> {
+    fn convert_fields(&mut self, old_index: usize, new: &TypeNode) -> Result<Step, String> {
         let (stored, current) = (self.stored, self.current);
+        let old = &stored.nodes[old_index];
         let (mut steps, mut sources) = (vec![0; old.children.len()], Vec::new());
         for (child, source) in self.match_children(old, new, "field")? {
             let field = &current.nodes[child];
             let location = format!("field `{}` of `{}`", field.name, new.name);
             let is_optional = current.nodes[field.children[0]].name == "Option";
+            let create_default = |bytes: Vec<u8>| {
+                let description = (
+                    old_index,
+                    field.code.previous_name.unwrap_or(&field.name),
+                    &bytes,
+                );
+                let decisions = Decisions::new(&description, is_optional && bytes != [0]);
+                Source::Default(bytes, decisions)
+            };
             sources.push(match (source, field.code.encode_default) {
                 (Some(index), _) => {
                     let step = self.plan_type(stored.nodes[old.children[index]].children[0], field.children[0]);
                     steps[index] = step.map_err(|error| format!("in {location}, {error}"))?;
                     Source::Stored(index)
                 }
-                (None, Some(encode_default)) => Source::Default(encode_default),
-                (None, None) if is_optional => Source::Default(|output| output.push(0)),
+                (None, Some(encode_default)) => {
+                    let mut bytes = Vec::new();
+                    encode_default(&mut bytes);
+                    create_default(bytes)
+                }
+                (None, None) if is_optional => create_default(vec![0]),
                 (None, None) => return Err(format!(
                     "the stored data lacks {location}; mark it `#[pavane(added)]` or `#[pavane(added = VALUE)]`"
                 )),

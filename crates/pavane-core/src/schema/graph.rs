@@ -57,7 +57,7 @@ pub(crate) struct TypeNode {
 }
 
 impl TypeNode {
-    fn is_definition(&self) -> bool {
+    pub fn is_definition(&self) -> bool {
         matches!(self.kind, Kind::Struct | Kind::Enum)
     }
 }
@@ -185,6 +185,17 @@ impl TypeGraph {
 
     /// Returns whether the bytes of node `old` of `stored` mean the same as those of node `new`.
     pub fn is_same_type(&self, stored: &Self, old: usize, new: usize) -> bool {
+        self.is_same_apart_from(stored, old, new, &BTreeSet::new())
+    }
+
+    /// Like [`Self::is_same_type`]. Below `new`, the nodes in `ignored` equal any stored node.
+    pub fn is_same_apart_from(
+        &self,
+        stored: &Self,
+        old: usize,
+        new: usize,
+        ignored: &BTreeSet<usize>,
+    ) -> bool {
         let (mut pending, mut visited) = (vec![(old, new)], BTreeSet::new());
         while let Some(pair) = pending.pop() {
             let (old, new) = (&stored.nodes[pair.0], &self.nodes[pair.1]);
@@ -217,7 +228,8 @@ impl TypeGraph {
                     old.children
                         .iter()
                         .copied()
-                        .zip(new.children.iter().copied()),
+                        .zip(new.children.iter().copied())
+                        .filter(|pair| !ignored.contains(&pair.1)),
                 );
             }
         }

@@ -9,11 +9,13 @@ mod graph;
 mod legacy;
 mod role;
 mod samples;
+mod versions;
 
 pub use conversion::{Conversion, convert_stored};
 pub use legacy::LegacyDifference;
-pub(crate) use role::{Mismatch, RetiredValue, StoredTypes};
+pub(crate) use role::{ConsumedTypes, Mismatch, RetiredValue, StoredTypes};
 pub use role::{RoleSchema, StorageConflict, StorageDescription};
+pub(crate) use versions::Decisions;
 
 use crate::{BootNonce, Data, RecoveryId, decode, encode_into};
 use crate::{Joined, Max, Member, MemberMap, MemberSet, Min, Refusal, RefusalKind, Replies};

@@ -1,13 +1,18 @@
 //! The durable fields of a role and their migrations, and where a stored field goes in this build.
 
 use super::graph::TypeGraph;
+use super::versions::Decisions;
 use super::{Conversion, SchemaHasher};
 use crate::{Durable, NodeKind, Parameters, Role, RoleId, RoleState, encode};
 use serde::{Deserialize, Serialize};
-use std::{any::Any, collections::BTreeMap};
+use std::any::Any;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The encoded [`TypeGraph`] of each durable field of a role, by `Role.field`.
 pub(crate) type StoredTypes = BTreeMap<String, Vec<u8>>;
+
+/// The name and the encoded [`TypeGraph`] of each field that a migration of a role consumes.
+pub(crate) type ConsumedTypes = BTreeSet<(String, Vec<u8>)>;
 
 /// The value of a field that only an earlier build has.
 pub(crate) trait RetiredValue: Durable + Any {}
@@ -40,6 +45,10 @@ pub(crate) enum Mismatch {
     Unknown(String),
     #[error("cannot open the stored field `{0}`: {1}")]
     Changed(String, String),
+    #[error(
+        "a migration has consumed the stored field `{0}`, which this build still has; run a build that has no such field or, if it is a new one, give it another name"
+    )]
+    Consumed(String),
 }
 
 /// The types of a role's durable fields. Generated code fills it.
@@ -47,6 +56,7 @@ pub struct RoleSchema {
     pub(super) hasher: SchemaHasher,
     pub(crate) targets: Vec<Target>,
     pub(crate) types: StoredTypes,
+    pub(crate) consumed_types: ConsumedTypes,
 }
 
 impl RoleSchema {
@@ -55,6 +65,7 @@ impl RoleSchema {
             hasher: SchemaHasher::for_storage(),
             targets: Vec::new(),
             types: StoredTypes::new(),
+            consumed_types: ConsumedTypes::new(),
         };
         state.describe_fields(&mut schema);
         schema
@@ -101,6 +112,8 @@ impl RoleSchema {
             run: Box::new(run),
         });
         let root = self.hasher.collect_node(describe);
+        let stored_type = encode(&self.hasher.graph.extract_type(root, false));
+        self.consumed_types.insert((name.to_owned(), stored_type));
         self.targets.push(Target {
             name,
             previous_name: None,
@@ -111,18 +124,28 @@ impl RoleSchema {
 
     /// Returns the types of data without a schema: those before every change that the build declares.
     pub(crate) fn list_original_types(&self) -> StoredTypes {
-        let (migrations, fields): (Vec<_>, Vec<_>) = self
-            .targets
-            .iter()
-            .partition(|target| target.migration.is_some());
+        let mut targets = Vec::from_iter(&self.targets);
+        targets.sort_by_key(|target| (target.migration.is_none(), target.previous_name.is_none()));
         let mut types = StoredTypes::new();
-        for target in migrations.into_iter().chain(fields) {
+        for target in targets {
             let name = target.previous_name.unwrap_or(target.name).to_owned();
             types
                 .entry(name)
                 .or_insert_with(|| encode(&self.hasher.graph.extract_type(target.root, true)));
         }
         types
+    }
+
+    /// Returns whether data of `types` has the previous name of `target`, and precedes its renaming.
+    fn is_renaming_pending<'a>(&'a self, types: &StoredTypes, target: &'a Target) -> bool {
+        // A stored field with the new name is an earlier one only if it is renamed too.
+        let find_successor = |target: &&Target| {
+            (self.targets.iter()).find(|next| next.previous_name == Some(target.name))
+        };
+        let mut chain =
+            std::iter::successors(Some(target), find_successor).take(self.targets.len());
+        (target.previous_name).is_some_and(|name| types.contains_key(name))
+            && chain.any(|target| !types.contains_key(target.name))
     }
 
     /// Returns the index of the target that takes the field `name` of `types`, and its conversion.
@@ -134,32 +157,84 @@ impl RoleSchema {
         let create_error = |difference| Mismatch::Changed(name.to_owned(), difference);
         let stored = TypeGraph::decode_stored(&types[name])
             .map_err(|error| create_error(error.to_string()))?;
-        let is_named = |target: &Target| {
-            target.name == name
-                || target.previous_name == Some(name) && !types.contains_key(target.name)
+        let list_targets = |is_selected: &dyn Fn(&Target) -> bool| {
+            Vec::from_iter(
+                (0..self.targets.len()).filter(|&index| is_selected(&self.targets[index])),
+            )
         };
-        let candidates = self
-            .targets
-            .iter()
-            .enumerate()
-            .filter(|(_, target)| is_named(target));
-        let plans = candidates.map(|(index, target)| {
-            (
-                index,
-                Conversion::plan_field(&stored, &self.hasher.graph, target.root),
-            )
+        let mut candidates = list_targets(&|target| {
+            target.previous_name == Some(name) && self.is_renaming_pending(types, target)
         });
-        // An equal type is the best match, and a field is a better one than a migration.
-        let best = plans.min_by_key(|(index, plan)| {
-            let is_changed = !plan.as_ref().is_ok_and(Conversion::is_identity);
-            (
-                plan.is_err(),
-                is_changed,
-                self.targets[*index].migration.is_some(),
-            )
-        });
-        let (index, plan) = best.ok_or_else(|| Mismatch::Unknown(name.to_owned()))?;
-        Ok((index, plan.map_err(create_error)?))
+        match candidates.len() {
+            0 => candidates.extend(self.find_field(name)),
+            1 => {}
+            _ => return Err(create_error("it has several successors".into())),
+        }
+        candidates.extend(list_targets(&|target| {
+            target.name == name && target.migration.is_some()
+        }));
+        let (graph, mut plans, mut first_error) = (&self.hasher.graph, Vec::new(), None);
+        for index in candidates {
+            match Conversion::plan_field(&stored, graph, self.targets[index].root) {
+                Ok(conversion) => plans.push((index, conversion)),
+                Err(error) => _ = first_error.get_or_insert(error),
+            }
+        }
+        if plans.is_empty() {
+            return Err(
+                first_error.map_or_else(|| Mismatch::Unknown(name.to_owned()), create_error)
+            );
+        }
+        let roots = Vec::from_iter(plans.iter().map(|plan| self.targets[plan.0].root));
+        let position = graph.select_version(&stored, 0, &roots);
+        Ok(plans.swap_remove(position.map_err(create_error)?))
+    }
+
+    /// Returns the index in `targets` of this build's field `name`.
+    fn find_field(&self, name: &str) -> Option<usize> {
+        (self.targets.iter()).position(|target| target.name == name && target.migration.is_none())
+    }
+
+    /// Returns the decisions by which the stored field `name` becomes the target at `index`.
+    pub(crate) fn collect_decisions(
+        &self,
+        name: &str,
+        index: usize,
+        conversion: &Conversion,
+    ) -> Decisions {
+        let (mut decisions, target_name) =
+            (conversion.collect_decisions(), self.targets[index].name);
+        if target_name != name {
+            let is_reused = self.find_field(name).is_some();
+            decisions.merge(&Decisions::new(&target_name, is_reused));
+            decisions.is_reinterpreted |= is_reused;
+        }
+        decisions
+    }
+
+    /// Lists the fields of this build that precede a migration which data of `types` has completed.
+    /// The build would serve such a field without its value, and make the migration run again.
+    pub(crate) fn list_consumed_fields<'a>(
+        &self,
+        types: &StoredTypes,
+        consumed_types: &'a ConsumedTypes,
+    ) -> BTreeSet<&'a str> {
+        let is_outdated = |(name, bytes): &&(String, Vec<u8>)| {
+            let Some(index) = self.find_field(name) else {
+                return false;
+            };
+            let (field, graph) = (&self.targets[index], &self.hasher.graph);
+            if !types.contains_key(name) {
+                return !self.is_renaming_pending(types, field);
+            }
+            let is_converted_back = (self.find_target(types, name))
+                .is_ok_and(|(target, conversion)| target == index && !conversion.is_identity());
+            is_converted_back
+                && TypeGraph::decode_stored(bytes)
+                    .is_ok_and(|consumed| graph.is_same_type(&consumed, 0, field.root))
+        };
+        let consumed = consumed_types.iter().filter(is_outdated);
+        consumed.map(|entry| entry.0.as_str()).collect()
     }
 }
 
@@ -168,6 +243,9 @@ impl RoleSchema {
 pub struct StorageDescription {
     /// By the name of the hosted role: whether it is replicated, and its fields.
     roles: BTreeMap<String, (bool, StoredTypes)>,
+    /// By the name of a hosted role with migrations: the fields that they consume.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    consumed_types: BTreeMap<String, ConsumedTypes>,
 }
 
 /// A field of another build that this build cannot open.
@@ -194,12 +272,14 @@ impl NodeKind {
 
     /// Returns the types that nodes of this kind store.
     pub fn describe_storage(&self) -> StorageDescription {
-        let roles = self
-            .list_schemas()
-            .map(|(name, is_replicated, schema)| (name.to_owned(), (is_replicated, schema.types)));
-        StorageDescription {
-            roles: roles.collect(),
+        let mut description = StorageDescription::default();
+        for (name, is_replicated, schema) in self.list_schemas() {
+            (description.roles).insert(name.to_owned(), (is_replicated, schema.types));
+            if !schema.consumed_types.is_empty() {
+                (description.consumed_types).insert(name.to_owned(), schema.consumed_types);
+            }
         }
+        description
     }
 
     /// Lists the fields of `other`, which another build described, that this build would refuse.
@@ -209,17 +289,27 @@ impl NodeKind {
             let schema = schemas
                 .iter()
                 .find(|entry| (entry.0, entry.1) == (role.as_str(), is_replicated));
+            let mut add_conflict = |field: &str, mismatch: Mismatch| {
+                conflicts.push(StorageConflict {
+                    field: field.to_owned(),
+                    is_replicated,
+                    is_unknown: matches!(mismatch, Mismatch::Unknown(_)),
+                    message: mismatch.to_string(),
+                })
+            };
             for field in types.keys() {
                 let mismatch = match schema {
                     Some((_, _, schema)) => schema.find_target(types, field).err(),
                     None => Some(Mismatch::Unknown(field.clone())),
                 };
-                conflicts.extend(mismatch.map(|mismatch| StorageConflict {
-                    field: field.clone(),
-                    is_replicated,
-                    is_unknown: matches!(mismatch, Mismatch::Unknown(_)),
-                    message: mismatch.to_string(),
-                }));
+                if let Some(mismatch) = mismatch {
+                    add_conflict(field, mismatch);
+                }
+            }
+            if let Some(((_, _, schema), consumed)) = schema.zip(other.consumed_types.get(role)) {
+                for field in schema.list_consumed_fields(types, consumed) {
+                    add_conflict(field, Mismatch::Consumed(field.to_owned()));
+                }
             }
         }
         conflicts

@@ -21,8 +21,9 @@ use bytes::Bytes;
 use std::{collections::VecDeque, io, rc::Rc};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Version 2 adds [`Section::PhaseBegin`], and version 3 the sections after it.
-const FORMAT_VERSION: u8 = 3;
+/// Version 2 adds [`Section::PhaseBegin`], and version 3 the sections after it. Version 4 extends
+/// [`Section::Schemas`], the tables of the node and the changes of a [`crate::Logged`].
+const FORMAT_VERSION: u8 = 4;
 const MAXIMUM_CHUNK_BYTES: usize = 4 << 20;
 /// A pass that frees nothing still shortens recovery. It follows changes of this many times its size.
 const PINNED_PASS_FACTOR: u64 = 64;
@@ -160,11 +161,13 @@ impl Storage {
     }
 
     /// Runs the migrations of a role that starts. Returns whether a record must follow, with their
-    /// changes or with the first schema of the data.
+    /// changes, with the first schema of the data, or with values that depend on an attribute.
     pub fn open_fields(&mut self, instance: &mut RoleInstance) -> io::Result<bool> {
         match self.get_schema_error() {
             Some(error) => Err(create_error(error)),
-            None => Ok(self.routes.run_migrations(instance) || self.routes.is_assumed()),
+            None => Ok(self.routes.run_migrations(instance)
+                || self.routes.is_assumed()
+                || self.routes.has_alternative()),
         }
     }
 
@@ -422,7 +425,7 @@ impl Storage {
                     }
                 }
                 Section::Schemas => {
-                    let section = BorshDeserialize::deserialize(&mut input)?;
+                    let section = routes::SchemaSection::read(version, &mut input)?;
                     if let Err(error) = self.routes.apply_section(fields, settings, section) {
                         self.skip_records(error);
                     }
@@ -560,7 +563,7 @@ pub(crate) fn list_field_changes(record: &Bytes, name: &str) -> io::Result<Vec<B
     while !input.is_empty() {
         match Section::deserialize(input)? {
             Section::Genesis => {}
-            Section::Schemas => _ = routes::SchemaSection::deserialize(input)?,
+            Section::Schemas => _ = routes::SchemaSection::read(record[0], input)?,
             section @ (Section::Changes | Section::Replacement) => {
                 let (stored_name, bytes) = (read_slice(input)?, read_slice(input)?);
                 if matches!(section, Section::Changes) && stored_name == name.as_bytes() {

@@ -2,15 +2,18 @@
 
 use super::{DurableFields, RoleInstance, refuse_unknown_name};
 use crate::codec::create_error;
-use crate::schema::{Conversion, Mismatch, RetiredValue, RoleSchema, StoredTypes};
+use crate::schema::{
+    ConsumedTypes, Conversion, Decisions, Mismatch, RetiredValue, RoleSchema, StoredTypes,
+};
 use crate::settings::Settings;
 use crate::{Durable, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::{collections::BTreeMap, fmt, io, rc::Rc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{fmt, io, rc::Rc};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The contents of [`super::Section::Schemas`].
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize)]
 pub(super) struct SchemaSection {
     /// The types of the sections that follow.
     types: StoredTypes,
@@ -18,12 +21,39 @@ pub(super) struct SchemaSection {
     migrated_names: Vec<String>,
     /// If the earlier records have no schema, a hash of the type as which each field was read.
     original_hashes: BTreeMap<String, u64>,
+    /// The fields that the migrations of this or any earlier build consume.
+    consumed_types: ConsumedTypes,
+    /// For each field of the earlier records, the [`Decisions::hashes`] with which it was read.
+    /// Records of version 3 have none.
+    decision_hashes: Option<BTreeMap<String, BTreeSet<u64>>>,
+}
+
+impl SchemaSection {
+    /// Decodes a section of a record with the format `version`, and advances `input`.
+    pub fn read(version: u8, input: &mut &[u8]) -> io::Result<Self> {
+        let (types, migrated_names, original_hashes): (_, Vec<String>, _) =
+            BorshDeserialize::deserialize(input)?;
+        let (consumed_types, decision_hashes) = if version > 3 {
+            BorshDeserialize::deserialize(input)?
+        } else {
+            let names = migrated_names.iter().cloned();
+            (names.map(|name| (name, Vec::new())).collect(), None)
+        };
+        Ok(Self {
+            types,
+            migrated_names,
+            original_hashes,
+            consumed_types,
+            decision_hashes,
+        })
+    }
 }
 
 struct Route {
     /// An index into [`RoleSchema::targets`].
     target: usize,
     conversion: Conversion,
+    decisions: Decisions,
     /// The value so far, if the target is a migration.
     retired_value: Option<Box<dyn RetiredValue>>,
     /// Whether any data has been applied.
@@ -43,6 +73,7 @@ pub(super) struct Routes {
     has_mismatch: bool,
     by_name: BTreeMap<Vec<u8>, Route>,
     migrated_names: Vec<String>,
+    consumed_types: ConsumedTypes,
 }
 
 impl fmt::Debug for Routes {
@@ -56,6 +87,7 @@ impl Routes {
     fn new(
         schema: Rc<RoleSchema>,
         types: StoredTypes,
+        consumed_types: ConsumedTypes,
         settings: &Settings,
     ) -> (Self, Option<String>) {
         let (mut routes, mut error) = (Self::default(), None);
@@ -64,6 +96,7 @@ impl Routes {
                 Ok((target, conversion)) => {
                     let route = Route {
                         target,
+                        decisions: schema.collect_decisions(name, target, &conversion),
                         conversion,
                         retired_value: None,
                         is_used: false,
@@ -74,6 +107,10 @@ impl Routes {
                 Err(mismatch) => _ = error.get_or_insert_with(|| mismatch.to_string()),
             }
         }
+        if let Some(name) = schema.list_consumed_fields(&types, &consumed_types).first() {
+            error = Some(Mismatch::Consumed(name.to_string()).to_string());
+        }
+        routes.consumed_types = consumed_types;
         routes.is_current = types == schema.types;
         (routes.schema, routes.types, routes.has_mismatch) = (Some(schema), types, error.is_some());
         (routes, error)
@@ -84,7 +121,13 @@ impl Routes {
         if self.schema.is_none()
             && let Some(schema) = fields.get_schema()
         {
-            *self = Self::new(schema.clone(), schema.list_original_types(), settings).0;
+            *self = Self::new(
+                schema.clone(),
+                schema.list_original_types(),
+                ConsumedTypes::new(),
+                settings,
+            )
+            .0;
             self.is_assumed = true;
         }
     }
@@ -95,6 +138,11 @@ impl Routes {
 
     pub fn has_mismatch(&self) -> bool {
         self.has_mismatch
+    }
+
+    /// Whether the values that were read depend on an attribute whose deletion would not be refused.
+    pub fn has_alternative(&self) -> bool {
+        (self.by_name.values()).any(|route| route.is_used && route.decisions.has_alternative)
     }
 
     /// Whether the next record must state the types of this build.
@@ -113,15 +161,27 @@ impl Routes {
             return;
         };
         let assumed_types = self.types.iter().filter(|_| self.is_assumed);
+        let decision_hashes = self.types.keys().filter_map(|name| {
+            let hashes = &self.by_name.get(name.as_bytes())?.decisions.hashes;
+            (!hashes.is_empty()).then(|| (name.clone(), hashes.clone()))
+        });
         let section = SchemaSection {
             types: schema.types.clone(),
             migrated_names: std::mem::take(&mut self.migrated_names),
             original_hashes: assumed_types
                 .map(|(name, bytes)| (name.clone(), xxh3_64(bytes)))
                 .collect(),
+            consumed_types: &self.consumed_types | &schema.consumed_types,
+            decision_hashes: Some(decision_hashes.collect()),
         };
         encode_into(&(super::Section::Schemas, &section), output);
-        *self = Self::new(schema.clone(), section.types, settings).0;
+        *self = Self::new(
+            schema.clone(),
+            section.types,
+            section.consumed_types,
+            settings,
+        )
+        .0;
     }
 
     /// Switches to the types of `section`.
@@ -137,7 +197,12 @@ impl Routes {
         let Some(schema) = self.schema.clone() else {
             return Ok(());
         };
-        let (routes, error) = Self::new(schema.clone(), section.types, settings);
+        let (routes, error) = Self::new(
+            schema.clone(),
+            section.types,
+            section.consumed_types,
+            settings,
+        );
         let mut previous = std::mem::replace(self, routes);
         error.map_or(Ok(()), Err)?;
         for (name, stored_type) in &previous.types {
@@ -157,11 +222,26 @@ impl Routes {
             }
             let is_migrated = section.migrated_names.contains(name);
             let target = &schema.targets[route.target];
-            match self
-                .by_name
-                .values_mut()
-                .find(|next| next.target == route.target)
-            {
+            let next = (self.by_name.values_mut()).find(|next| next.target == route.target);
+            let is_read_equally = match &section.decision_hashes {
+                // The previous build reads its own records as they are.
+                _ if previous.is_current => true,
+                None => !route.decisions.is_reinterpreted,
+                Some(hashes) => {
+                    let hashes = hashes.get(name).cloned().unwrap_or_default();
+                    // A later build adds the decisions with which it reads the next records too.
+                    let is_later =
+                        (next.as_ref()).is_none_or(|next| !next.decisions.hashes.is_empty());
+                    hashes == route.decisions.hashes
+                        || is_later && hashes.is_subset(&route.decisions.hashes)
+                }
+            };
+            if !is_read_equally {
+                return Err(format!(
+                    "another build has converted the oldest records of `{name}` differently; restore the `pavane` attributes of that build until it has completed a checkpoint"
+                ));
+            }
+            match next {
                 Some(next) if !is_migrated => {
                     (next.retired_value, next.is_used) = (route.retired_value, true)
                 }

@@ -87,6 +87,21 @@ fn a_missing_json_option_gives_one_error_that_names_it() {
 }
 
 #[test]
+fn names_cannot_be_exchanged_by_renaming() {
+    let [first, second] = ["B", "A"].map(|name| format!("#[pavane(renamed_from = \"{name}\")]"));
+    let errors = compile_source(&format!(
+        "use pavane::prelude::*;
+        #[pavane::data] struct Fields {{ {first} A: u8, {second} B: u8 }}
+        #[pavane::data] enum Variants {{ {first} A, {second} B }}
+        choreography! {{
+            protocol Shop;
+            role Peer {{ {first} durable A: Cell<u8>, {second} durable B: Cell<u8> }}
+        }}"
+    ));
+    assert_eq!(errors.matches("form a cycle").count(), 3, "{errors}");
+}
+
+#[test]
 fn a_constant_of_a_pattern_must_be_in_scope() {
     let poll =
         "procedure poll() at a: Peer with group: [Peer] { group.(1) -> a._: u32 until any(TERM); }";

@@ -4,8 +4,10 @@
 #[allow(dead_code)]
 mod cluster;
 
+#[macro_use]
 mod migrations;
 
+mod ambiguities;
 mod changes;
 mod names;
 mod record_sizes;

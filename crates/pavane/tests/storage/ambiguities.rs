@@ -1,0 +1,241 @@
+//! Stored data that a build could read in several ways is read as declared, or refused.
+
+use crate::cluster::{Cluster, Log};
+use pavane::convert_stored;
+
+#[track_caller]
+fn assert_refused(result: Result<String, String>, expected: &str) {
+    let error = result.unwrap_err();
+    assert!(error.contains(expected), "{error}");
+}
+
+define_build!(accounts {
+    #[pavane::data]
+    pub enum Tier { Free }
+    #[pavane::data]
+    pub struct Account { pub quota: u32, pub tier: Tier }
+} {
+    role Store { durable accounts: Table<u8, Account> }
+} |store, quota| _ = store.accounts.insert(0, Account { quota: quota.into(), tier: Tier::Free }));
+
+/// Defines a build in which `Tier` has another variant, and `Account` a wider `quota`.
+macro_rules! define_wide_accounts {
+    ($name:ident [$($type_attribute:tt)*] [$($role_attribute:tt)*]) => {
+        define_build!($name {
+            #[pavane::data]
+            pub enum Tier { Free, Paid }
+            #[pavane::data]
+            pub struct AccountV1 { pub quota: u32, pub tier: Tier }
+            #[pavane::data]
+            $($type_attribute)*
+            pub struct Account { pub quota: u64, pub tier: Tier }
+
+            impl From<AccountV1> for Account {
+                fn from(old: AccountV1) -> Self {
+                    Self { quota: u64::from(old.quota) * 100, tier: old.tier }
+                }
+            }
+
+            #[allow(dead_code)]
+            fn migrate_accounts(store: &mut Store, accounts: Table<u8, AccountV1>) {
+                for (&key, account) in accounts.iter() {
+                    store.accounts.insert(key, account.clone().into());
+                }
+            }
+        } {
+            $($role_attribute)*
+            role Store { durable accounts: Table<u8, Account> }
+        } |_, _| ());
+    };
+}
+
+define_wide_accounts!(type_migration [#[pavane(migrate_from = AccountV1)]] []);
+define_wide_accounts!(role_migration [] [#[pavane(migrate(accounts: Table<u8, AccountV1> => migrate_accounts))]]);
+define_wide_accounts!(no_migration [] []);
+
+#[test]
+fn a_migration_runs_although_a_nested_type_has_changed_and_can_then_be_deleted() {
+    for run in [type_migration::run, role_migration::run] {
+        let log = &mut Log::new();
+        accounts::run(log, &[3]).unwrap();
+        for run in [run, run, no_migration::run] {
+            let expected = "{0: Account { quota: 300, tier: Free }}";
+            assert_eq!(run(log, &[]).unwrap(), expected);
+        }
+    }
+}
+
+#[test]
+fn data_that_fits_two_versions_equally_is_refused() {
+    #[pavane::data]
+    struct Stored {
+        count: u32,
+    }
+    #[pavane::data]
+    struct Previous {
+        count: u32,
+        removed: Option<u8>,
+    }
+    #[pavane::data]
+    #[pavane(migrate_from = Previous)]
+    struct Current {
+        count: u32,
+        added: Option<u8>,
+    }
+    impl From<Previous> for Current {
+        fn from(old: Previous) -> Self {
+            let (count, added) = (old.count + 1, None);
+            Self { count, added }
+        }
+    }
+    let error = convert_stored::<_, Current>(&Stored { count: 1 }).unwrap_err();
+    assert!(error.to_string().contains("converts to several"), "{error}");
+}
+
+define_build!(two_cells {} {
+    role Store { durable first: Cell<u8>, durable second: Cell<u8> }
+} |store, value| (*store.first, *store.second) = (value, value + 1));
+
+define_build!(reused_name {} {
+    role Store {
+        durable first: Cell<u8>,
+        durable second: Cell<u8>,
+        #[pavane(renamed_from = "second")]
+        durable third: Cell<u8>,
+    }
+} |_, _| ());
+
+define_build!(shifted_names {} {
+    role Store {
+        durable first: Cell<u8>,
+        #[pavane(renamed_from = "first")]
+        durable second: Cell<u8>,
+        #[pavane(renamed_from = "second")]
+        durable third: Cell<u8>,
+    }
+} |_, _| ());
+
+define_build!(three_cells {} {
+    role Store { durable first: Cell<u8>, durable second: Cell<u8>, durable third: Cell<u8> }
+} |_, _| ());
+
+define_build!(two_successors {} {
+    role Store {
+        durable first: Cell<u8>,
+        #[pavane(renamed_from = "second")]
+        durable third: Cell<u8>,
+        #[pavane(renamed_from = "second")]
+        durable fourth: Cell<u8>,
+    }
+} |_, _| ());
+
+#[test]
+fn a_renamed_field_takes_the_data_although_another_has_its_old_name() {
+    let log = &mut Log::new();
+    two_cells::run(log, &[4]).unwrap();
+    assert_refused(two_successors::run(log, &[]), "several successors");
+    let runs = [reused_name::run, shifted_names::run];
+    for (run, expected) in runs.into_iter().zip(["4; 0; 5", "0; 4; 5"]) {
+        let log = &mut log.clone();
+        for run in [run, run, three_cells::run] {
+            assert_eq!(run(log, &[]).unwrap(), expected);
+        }
+    }
+}
+
+define_build!(merged {} {
+    #[pavane(migrate(second: Cell<u8> => |store, second| *store.first += *second))]
+    role Store { durable first: Cell<u8> }
+} |_, _| ());
+
+define_build!(widened {} {
+    role Store { durable first: Cell<u16> }
+} |store, value| *store.first += u16::from(value));
+
+define_build!(widened_with_second {} {
+    role Store { durable first: Cell<u16>, durable second: Cell<u8> }
+} |_, _| ());
+
+#[test]
+fn a_build_that_still_has_a_merged_field_refuses_the_data() {
+    let (log, expected) = (&mut Log::new(), "a migration has consumed");
+    two_cells::run(log, &[4]).unwrap();
+    assert_eq!(merged::run(log, &[]).unwrap(), "9");
+    assert_refused(two_cells::run(log, &[]), expected);
+    // A later build without the attribute writes a checkpoint, and the earlier records are deleted.
+    assert_eq!(widened::run(log, &[1]).unwrap(), "10");
+    log.drain(..log.len() - 1);
+    assert_eq!(widened::run(log, &[]).unwrap(), "10");
+    assert_refused(widened_with_second::run(log, &[]), expected);
+
+    let (old, new) = (two_cells::nodes::store(), merged::nodes::store());
+    assert_eq!(new.list_storage_conflicts(&old.describe_storage()), []);
+    let conflicts = old.list_storage_conflicts(&new.describe_storage());
+    assert_eq!(conflicts.len(), 1);
+    assert!(conflicts[0].field == "Store.second" && !conflicts[0].is_unknown);
+}
+
+define_build!(narrowed {} {
+    #[pavane(migrate(first: Cell<u16> => |store, first| *store.first = (*first / 2) as u8))]
+    role Store { durable first: Cell<u8> }
+} |_, _| ());
+
+#[test]
+fn a_build_that_could_convert_a_migrated_field_back_refuses_the_data() {
+    let log = &mut Log::new();
+    widened::run(log, &[8]).unwrap();
+    assert_eq!(narrowed::run(log, &[]).unwrap(), "4");
+    assert_refused(widened::run(log, &[]), "a migration has consumed");
+}
+
+/// Defines a build whose rows have `$field`s. A write of 0 stores a row, and any other 3 MiB.
+macro_rules! define_rows {
+    ($name:ident $($field:tt)*) => {
+        define_build!($name {
+            #[pavane::data]
+            #[derive(Default)]
+            pub struct Row { pub id: u8, $($field)* }
+        } {
+            role Store { durable rows: Table<u8, Row>, durable large: Table<u8, String> }
+        } |store, id| {
+            if id == 0 {
+                store.rows.insert(id, Row::default());
+            } else {
+                store.large.insert(id, "a".repeat(3 << 20));
+            }
+        });
+    };
+}
+
+define_rows!(without_limit);
+define_rows!(added_limit #[pavane(added = Some(500))] pub limit: Option<u32>);
+define_rows!(plain_limit pub limit: Option<u32>);
+
+#[test]
+fn deleting_an_attribute_changes_no_value_that_was_served() {
+    for (first, second, values, expected) in [
+        (
+            added_limit::run as fn(&mut _, &_) -> _,
+            plain_limit::run as fn(&mut _, &_) -> _,
+            &[][..],
+            "limit: Some(500)",
+        ),
+        (plain_limit::run, added_limit::run, &[1], "limit: None"),
+    ] {
+        let log = &mut Log::new();
+        without_limit::run(log, &[0]).unwrap();
+        for fields in [first(log, values), second(log, &[])] {
+            let fields = fields.unwrap();
+            assert!(fields.contains(expected), "{fields:.100}");
+        }
+    }
+}
+
+#[test]
+fn deleting_an_attribute_before_the_end_of_the_checkpoint_is_refused() {
+    let log = &mut Log::new();
+    without_limit::run(log, &[0, 1, 2, 3]).unwrap();
+    added_limit::run(log, &[]).unwrap();
+    let result = plain_limit::run(log, &[]).map(|_| String::new());
+    assert_refused(result, "another build has converted");
+}

@@ -1,6 +1,7 @@
 //! A client that avoids slow and failed gateways, and retries and hedges its requests.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::path::Path;
@@ -16,9 +17,9 @@ use metastore::{
     ClientId, CommitResponse, Condition, Item, Key, Write, assign_leases, commit, get_lease, read,
     read_log, release_assigned_leases, renew_lease,
 };
-use pavane::runtime::client::{Client, ClientConfig, ClientError};
+use pavane::runtime::client::{Client, ClientConfig, ClientError, is_unknown_procedure};
 use pavane::runtime::config::ClusterDirectory;
-use pavane::{Call, RefusalKind, Watermark};
+use pavane::{Call, Refusal, RefusalKind, Watermark};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -202,6 +203,7 @@ impl Pool {
                 balancer.record_failure(gateway, now_us);
                 return (gateway, result);
             }
+            Err(error) if is_from_other_kind(error) => balancer.record_failure(gateway, now_us),
             Err(error) if !is_permanent(error) => balancer.record_refusal(id, gateway, now_us),
             _ => balancer.record_answer(id, gateway, now_us),
         }
@@ -317,6 +319,7 @@ impl StoreClient {
         running.push(start_attempt(attempts.get_gateway()));
         running.extend(probed_gateway.map(start_attempt));
         let mut last_error = None;
+        let mut other_kinds = BTreeSet::new();
         while Instant::now() < deadline {
             let decision =
                 lock_mutex(&pool.balancer).decide_attempt(&mut attempts, pool.get_time_us());
@@ -346,8 +349,11 @@ impl StoreClient {
                     }
                     return Ok(response);
                 }
-                Err(error) if is_permanent(&error) => return Err(StoreError::Permanent(error)),
                 Err(error) => {
+                    other_kinds.extend(is_from_other_kind(&error).then_some(gateway));
+                    if is_permanent(&error) || other_kinds.len() == pool.connections.len() {
+                        return Err(StoreError::Permanent(error));
+                    }
                     attempts.mark_refused(gateway, pool.get_time_us());
                     last_error = Some(error.to_string());
                 }
@@ -397,11 +403,20 @@ fn classify_request<C: Call>(request: &C) -> Duplication {
     }
 }
 
+/// Whether the node is no gateway. It may have the address of one that was moved.
+fn is_from_other_kind(error: &ClientError) -> bool {
+    matches!(error, ClientError::Refused(refusal) if is_unknown_procedure(refusal))
+}
+
+/// Whether every gateway would refuse the request in this way.
+pub(crate) fn is_permanent_refusal(refusal: &Refusal) -> bool {
+    matches!(refusal.kind, RefusalKind::Invalid | RefusalKind::Expired)
+        && !is_unknown_procedure(refusal)
+}
+
 fn is_permanent(error: &ClientError) -> bool {
     match error {
-        ClientError::Refused(refusal) => {
-            matches!(refusal.kind, RefusalKind::Invalid | RefusalKind::Expired)
-        }
+        ClientError::Refused(refusal) => is_permanent_refusal(refusal),
         ClientError::MalformedResponse(_) => true,
         ClientError::Connect { .. } | ClientError::Disconnected(_) => false,
     }

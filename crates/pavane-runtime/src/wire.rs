@@ -49,6 +49,9 @@ impl ProcedureId {
     }
 }
 
+/// Begins the message with which a node refuses a typed request for a procedure that it lacks.
+pub(crate) const UNKNOWN_PROCEDURE_TEXT: &str = "unknown procedure; ";
+
 /// The indices of the two nodes of a peer connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PeerPair {

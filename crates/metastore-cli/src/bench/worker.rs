@@ -196,7 +196,7 @@ impl<'a> Worker<'a> {
     }
 
     fn handle_refusal(&mut self, id: u64, gateway: usize, refusal: Refusal, now_us: u64) {
-        let is_permanent = matches!(refusal.kind, RefusalKind::Invalid | RefusalKind::Expired);
+        let is_permanent = crate::client::is_permanent_refusal(&refusal);
         if !is_permanent {
             self.balancer.record_refusal(id, gateway, now_us);
         }

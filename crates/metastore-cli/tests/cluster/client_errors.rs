@@ -1,8 +1,11 @@
 //! No mistake of a client gets a wrong answer, or affects another client.
 
+use metastore_cli::{Gateways, StoreClient, StoreError};
 use serde_json::{Value, json};
 
-use crate::support::{Cluster, call_gateway, list_keys_by_shard, load_topology, post_json};
+use crate::support::{
+    Cluster, TIMEOUT, call_gateway, list_keys_by_shard, load_topology, post_json,
+};
 
 const MICROSECONDS: u64 = 1_800_000_000_000_000;
 const HOUR_US: u64 = 3_600_000_000;
@@ -54,6 +57,27 @@ fn reused_ids_are_never_acknowledged_without_effect() {
     assert_eq!(call_gateway(&gateways[1], "acquire_lease", &request), grant);
     request["holder"] = "y".into();
     assert_eq!(post_json(&gateways[1], "acquire_lease", request).0, 400);
+}
+
+#[tokio::test]
+async fn node_of_another_kind_at_a_gateways_address_fails_no_request() {
+    let cluster = Cluster::start("single");
+    let gateways = Gateways::load(cluster.get_directory()).unwrap();
+    let others = cluster.list_nodes("http_address", |node| node["kind"] != "gateway");
+    let read_key = async |addresses| {
+        let config = gateways.config.clone();
+        let client = StoreClient::new(Gateways { addresses, config }).with_timeout(TIMEOUT);
+        client.read_keys(vec!["key".into()]).await
+    };
+    for _ in 0..20 {
+        let addresses = [&others[..], &gateways.addresses[..1]].concat();
+        read_key(addresses).await.unwrap();
+    }
+    let result = read_key(others).await;
+    assert!(
+        matches!(result, Err(StoreError::Permanent(_))),
+        "{result:?}"
+    );
 }
 
 #[test]

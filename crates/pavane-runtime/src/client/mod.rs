@@ -27,7 +27,7 @@ use crate::admin::AdminRequest;
 pub use crate::admin::{NodeStatus, Partition, StuckInstance};
 pub use crate::channel::{Channel, ReadState};
 pub use crate::wire::{MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, WireError};
-use crate::wire::{Packet, encode_packet};
+use crate::wire::{Packet, UNKNOWN_PROCEDURE_TEXT, encode_packet};
 pub use connect::{ClientConfig, Stream};
 use driver::Shared;
 
@@ -51,6 +51,11 @@ pub enum ClientError {
     /// The response does not decode as the result type.
     #[error("malformed response: {0}")]
     MalformedResponse(io::Error),
+}
+
+/// Whether `refusal` says that its node lacks the procedure. Another node may serve the same request.
+pub fn is_unknown_procedure(refusal: &Refusal) -> bool {
+    refusal.message.starts_with(UNKNOWN_PROCEDURE_TEXT)
 }
 
 /// One connection to one node. Clones share it, and it closes when the last clone and the last

@@ -18,8 +18,8 @@ use crate::config::Settings;
 use crate::network::http::HttpError;
 use crate::network::{Connection, ConnectionId, Connections, Protocol, Waker};
 use crate::wire::{
-    MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, Packet, ProcedureId, WireError, decode_packet,
-    encode_packet,
+    MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, Packet, ProcedureId, UNKNOWN_PROCEDURE_TEXT, WireError,
+    decode_packet, encode_packet,
 };
 
 /// The parameter bytes of the requests in progress, past which requests are refused.
@@ -152,7 +152,7 @@ impl Clients {
                         "the client has another version of the types of `{}`",
                         procedure.info.name
                     ),
-                    None => format!("unknown procedure; {}", self.describe_procedures()),
+                    None => format!("{UNKNOWN_PROCEDURE_TEXT}{}", self.describe_procedures()),
                 };
                 Refusal::new(RefusalKind::Invalid, message)
             })

@@ -7,32 +7,32 @@ As a program, it increments a counter with a conditional commit and prints the n
 
 from __future__ import annotations
 
+import _thread
 import argparse
+import copy
 import http.client
 import json
 import math
 import os
 import queue
 import random
-import select
 import socket
 import ssl
 import sys
 import threading
 import time
 import uuid
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from enum import Enum
+from functools import partial
 from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import quote
 
 RETRIABLE_STATUS_CODES = frozenset({408, 429, 500, 503, 504})
-# A request body of this length fits an idle socket's buffer, so sending it never blocks.
-MAX_DIRECT_BODY_BYTES = 8192
 MAX_FORK_DELAY_SECONDS = 30.0
 
 # The policy and its constants are those of the Rust client, in crates/metastore-cli/src/balancer.
@@ -243,8 +243,9 @@ class _Balancer:
 
     def record_status(self, call: _Call, gateway: _Gateway, status: int | None, now: float) -> None:
         """Record the end of an attempt. `status` is None if its connection failed."""
-        is_refused = status is None or status in RETRIABLE_STATUS_CODES
-        if status is None:
+        is_down = status in {None, http.client.NOT_FOUND}
+        is_refused = is_down or status in RETRIABLE_STATUS_CODES
+        if is_down:
             gateway.mark_down(now)
         elif is_refused:
             gateway.refusal_end = now + REFUSAL_PERIOD_SECONDS
@@ -351,33 +352,54 @@ def _decode_bytes(value: Any) -> Any:
     return bytes(value) if isinstance(value, list) else value
 
 
-def _format_request(gateway: _Gateway, name: str, body: bytes) -> bytes:
+def _format_request(gateway: _Gateway, name: str, body: bytes, cluster_id: str | None) -> bytes:
     """`HTTPConnection.request` would send the head and the body in separate packets."""
     head = f"POST /v1/{quote(name)} HTTP/1.1\r\nHost: {gateway.address}\r\n"
+    if cluster_id:
+        head += f"Pavane-Cluster-Id: {quote(cluster_id)}\r\n"
     return f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
 
 
-def _send_without_blocking(gateway: _Gateway, name: str, body: bytes) -> HTTPConnection | None:
-    """Return the idle connection on which the request was sent, or None if it was not."""
-    if len(body) > MAX_DIRECT_BODY_BYTES or not hasattr(select, "POLLRDHUP"):
-        return None
-    try:
-        connection = gateway.idle_connections.pop()
-    except IndexError:
-        return None
-    try:
-        connection.send(_format_request(gateway, name, body))
-    except OSError:
-        connection.close()
-        return None
-    return connection
+def _load_tls_context(directory: Path) -> ssl.SSLContext:
+    context = ssl.create_default_context(cafile=directory / "ca.pem")
+    context.load_cert_chain(directory / "client.pem", directory / "client.key")
+    return context
 
 
-def _wait_for_response(connection: HTTPConnection, timeout_seconds: float) -> bool:
-    """Return whether `connection` has input within `timeout_seconds`, and is still open."""
-    poller = select.poll()
-    poller.register(connection.sock, select.POLLIN | select.POLLRDHUP)
-    return any(event == select.POLLIN for _, event in poller.poll(max(timeout_seconds, 0) * 1000))
+class _Workers:
+    """The threads that run all calls and attempts of one process.
+
+    A caller's thread only waits, so a signal handler that raises, or that makes a call, finds no lock
+    held. A worker never ends: it would then hold a lock of OpenSSL that a fork cannot wait for.
+    """
+
+    def __init__(self) -> None:
+        self._idle_queues: list[queue.SimpleQueue[Callable[[], None]]] = []
+
+    def start_task(self, task: Callable[[], None]) -> None:
+        try:
+            tasks = self._idle_queues.pop()
+        except IndexError:
+            tasks = queue.SimpleQueue()
+            # Unlike `threading.Thread`, this takes no lock.
+            _thread.start_new_thread(self._run_tasks, (tasks,))
+        tasks.put(task)
+
+    def _run_tasks(self, tasks: queue.SimpleQueue[Callable[[], None]]) -> None:
+        while True:
+            tasks.get()()
+            self._idle_queues.append(tasks)
+
+
+# By process id, for a fork in C code, which runs no hook. A descendant may get the same id again.
+_WORKERS: dict[int, _Workers] = {}
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_WORKERS.clear)
+
+
+def _get_workers() -> _Workers:
+    """The result also identifies the current process."""
+    return _WORKERS.get(os.getpid()) or _WORKERS.setdefault(os.getpid(), _Workers())
 
 
 class _ForkGuard:
@@ -402,12 +424,14 @@ class _ForkGuard:
             self._condition.notify_all()
 
     def _reset_state(self) -> None:
-        self._entry_lock, self._condition = threading.RLock(), threading.Condition()
+        self._entry_lock, self._count_lock = threading.RLock(), threading.RLock()
+        self._condition = threading.Condition(self._count_lock)
         self._attempt_count = 0
 
     def _wait_for_attempts(self) -> None:
         self._entry_lock.acquire()
-        with self._condition:
+        # A signal can interrupt `Condition.__exit__`, which is Python code, before it unlocks.
+        with self._count_lock:
             self._condition.wait_for(lambda: self._attempt_count <= 0, MAX_FORK_DELAY_SECONDS)
 
 
@@ -417,8 +441,8 @@ _FORK_GUARD = _ForkGuard()
 class MetastoreClient:
     """Prefers a gateway on this machine, avoids slow and failed ones, and retries and hedges.
 
-    Threads and forked processes may share a client. Each concurrent call has its own
-    connection and client id. With TLS, a fork waits until the running attempts have ended.
+    Threads, signal handlers and forked processes may share a client. Each concurrent call has its
+    own connection and client id. With TLS, a fork waits until the running attempts have ended.
     """
 
     def __init__(
@@ -427,42 +451,57 @@ class MetastoreClient:
         tls_context: ssl.SSLContext | None = None,
         timeout_seconds: float = 30.0,
         attempt_timeout_seconds: float = 5.0,
+        cluster_id: str | None = None,
     ) -> None:
-        """Create a client of the gateways at `addresses`, each `host:port`. It connects lazily."""
+        """Create a client of the gateways at `addresses`, each `host:port`. It connects lazily.
+
+        With `cluster_id`, the nodes of any other cluster refuse its requests.
+        """
         if not addresses:
             raise ValueError("`addresses` must name at least one gateway")
         self._addresses = list(addresses)
+        self._cluster_id = cluster_id
         self._tls_context = tls_context
+        # The source of `_tls_context`, which cannot be pickled.
+        self._tls_directory: Path | None = None
         self._timeout_seconds = timeout_seconds
         self._attempt_timeout_seconds = attempt_timeout_seconds
-        # By process id. A child could inherit its parent's lock in the locked state.
-        self._processes: dict[int, _Process] = {}
+        # A child could inherit its parent's lock in the locked state.
+        self._processes: dict[_Workers, _Process] = {}
         # Covers every response that the client has returned. A child process inherits it.
         self._watermark = ""
         self._has_found_loss = False
 
     def __getstate__(self) -> dict[str, Any]:
         """Keep the connections and ids out of a copied or pickled client."""
-        return {**vars(self), "_processes": {}}
+        tls_context = None if self._tls_directory else self._tls_context
+        return {**vars(self), "_processes": {}, "_tls_context": tls_context}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)
+        if self._tls_directory:
+            self._tls_context = _load_tls_context(self._tls_directory)
+
+    def __deepcopy__(self, _: object) -> MetastoreClient:
+        return copy.copy(self)
 
     @classmethod
     def open_directory(cls, data_directory: Path, timeout_seconds: float = 30.0) -> MetastoreClient:
         """Create a client with the gateways and certificates of a cluster's `data_directory`."""
         manifest = json.loads((data_directory / "cluster.json").read_text(encoding="utf-8"))
-        tls_context = None
-        if manifest["tls"]:
-            tls_directory = data_directory / "tls"
-            tls_context = ssl.create_default_context(cafile=tls_directory / "ca.pem")
-            tls_context.load_cert_chain(tls_directory / "client.pem", tls_directory / "client.key")
         addresses = [node["address"] for node in manifest["nodes"] if node["kind"] == "gateway"]
-        return cls(addresses, tls_context, timeout_seconds)
+        client = cls(addresses, None, timeout_seconds, cluster_id=manifest["cluster_id"])
+        if manifest["tls"]:
+            client._tls_directory = (data_directory / "tls").absolute()
+            client._tls_context = _load_tls_context(client._tls_directory)
+        return client
 
     def close(self) -> None:
         """Close the connections."""
-        self._close_process(os.getpid())
+        self._close_process(_get_workers())
 
-    def _close_process(self, process_id: int) -> None:
-        if process := self._processes.pop(process_id, None):
+    def _close_process(self, workers: _Workers) -> None:
+        if process := self._processes.pop(workers, None):
             for gateway in process.balancer.gateways:
                 for connection in gateway.idle_connections:
                     connection.close()
@@ -513,40 +552,54 @@ class MetastoreClient:
         Raise TimeoutError if no gateway answers in time; a commit may then still take effect.
         """
         body = json.dumps(request, default=lambda value: list(memoryview(value))).encode()
+        run_call = partial(self._run_call, name, body, _classify_request(name, request))
+        outcomes: queue.SimpleQueue[str | Exception] = queue.SimpleQueue()
+        is_waiting = True
+
+        def report_outcome() -> None:
+            try:
+                outcomes.put(run_call(lambda: is_waiting))
+            except Exception as error:
+                outcomes.put(error)
+
+        try:
+            _get_workers().start_task(report_outcome)
+            outcome = outcomes.get()
+        finally:
+            is_waiting = False
+        if isinstance(outcome, Exception):
+            raise outcome
+        return json.loads(outcome)
+
+    def _run_call(
+        self, name: str, body: bytes, duplication: _Duplication, is_waiting: Callable[[], bool]
+    ) -> str:
+        """Return the body of the response. No attempt starts once the caller has been interrupted."""
         deadline = time.monotonic() + self._timeout_seconds
         process = self._get_process()
         balancer = process.balancer
         results: queue.SimpleQueue[tuple[_Gateway, _Response]] = queue.SimpleQueue()
         with process.lock:
-            call, targets = balancer.start_call(_classify_request(name, request), time.monotonic())
+            call, targets = balancer.start_call(duplication, time.monotonic())
 
-        def run_attempt(gateway: _Gateway, connection: HTTPConnection | None = None) -> None:
-            with self._get_fork_guard():
-                response = self._post_verified_request(process, gateway, name, body, connection)
+        def run_attempt(gateway: _Gateway) -> None:
+            try:
+                with self._get_fork_guard():
+                    response = self._post_verified_request(process, gateway, name, body)
+            except ValueError as error:
+                response = _Response(None, f"malformed response: {error}")
             with process.lock:
                 balancer.record_status(call, gateway, response.status, time.monotonic())
             results.put((gateway, response))
 
-        # A thread costs more than a request, so only an attempt that may be hedged gets one.
-        is_direct = len(targets) == 1 and call.duplication is _Duplication.CHEAP
-        connection = None
-        if is_direct and not self._has_found_loss:
-            with self._get_fork_guard():
-                connection = _send_without_blocking(targets[0], name, body)
-        if connection:
-            attempt = (targets.pop(), connection)
-            timeout_seconds = min(balancer.get_hedge_delay(), self._timeout_seconds)
-            if _wait_for_response(connection, timeout_seconds):
-                run_attempt(*attempt)
-            else:
-                threading.Thread(target=run_attempt, args=attempt, daemon=True).start()
-
         cause = "the gateway did not answer"
-        while True:
+        # Another kind of node may have the address of a gateway that was moved.
+        candidates = set(balancer.gateways)
+        while is_waiting():
             while targets:
-                threading.Thread(target=run_attempt, args=(targets.pop(),), daemon=True).start()
+                _get_workers().start_task(partial(run_attempt, targets.pop()))
             if (remaining := deadline - time.monotonic()) <= 0:
-                raise TimeoutError(f"`{name}` failed for {self._timeout_seconds} s; last, {cause}")
+                break
             with process.lock:
                 decision = balancer.decide_attempt(call, time.monotonic())
             if isinstance(decision, _Gateway):
@@ -565,17 +618,23 @@ class MetastoreClient:
             if status == http.client.OK:
                 with process.lock:
                     balancer.finish_call(call, gateway, time.monotonic())
-                return json.loads(text)
+                return text
             cause = f"status {status}: {text.strip()}" if status else f"{gateway.address}: {text}"
+            if status == http.client.NOT_FOUND:
+                candidates.discard(gateway)
+                if candidates:
+                    continue
             if status and status not in RETRIABLE_STATUS_CODES:
                 raise RequestRefusedError(f"`{name}` was refused with {cause}")
+        raise TimeoutError(f"`{name}` failed for {self._timeout_seconds} s; last, {cause}")
 
     def _get_process(self) -> _Process:
-        # The id of a parent process may be reused. Closing an inherited socket sends nothing.
-        for process_id in self._processes.keys() - {os.getpid()}:
-            self._close_process(process_id)
-        process = self._processes.get(os.getpid())
-        return process or self._processes.setdefault(os.getpid(), _Process(self._addresses))
+        workers = _get_workers()
+        # Closing an inherited socket sends nothing.
+        for inherited in set(self._processes) - {workers}:
+            self._close_process(inherited)
+        process = self._processes.get(workers)
+        return process or self._processes.setdefault(workers, _Process(self._addresses))
 
     def _get_fork_guard(self) -> AbstractContextManager[None]:
         return _FORK_GUARD if self._tls_context else nullcontext()
@@ -587,18 +646,12 @@ class MetastoreClient:
         return HTTPConnection(address, timeout=timeout)
 
     def _post_verified_request(
-        self,
-        process: _Process,
-        gateway: _Gateway,
-        name: str,
-        body: bytes,
-        sent_connection: HTTPConnection | None,
+        self, process: _Process, gateway: _Gateway, name: str, body: bytes
     ) -> _Response:
         """Return the response, unless the history at `gateway` may lack this client's watermark."""
-        needs_verification = self._has_found_loss and not sent_connection
-        if needs_verification and (failure := self._verify_history(process, gateway)):
+        if self._has_found_loss and (failure := self._verify_history(process, gateway)):
             return failure
-        response = self._post_request(process, gateway, name, body, sent_connection)
+        response = self._post_request(process, gateway, name, body)
         with process.lock:
             later = _select_later_watermark(self._watermark, response.watermark)
             if later is not None:
@@ -628,25 +681,20 @@ class MetastoreClient:
         return None
 
     def _post_request(
-        self,
-        process: _Process,
-        gateway: _Gateway,
-        name: str,
-        body: bytes,
-        sent_connection: HTTPConnection | None = None,
+        self, process: _Process, gateway: _Gateway, name: str, body: bytes
     ) -> _Response:
-        """`sent_connection`, if any, already carries the request."""
         while True:
             try:
-                connection, is_reused = sent_connection or gateway.idle_connections.pop(), True
+                connection, is_reused = gateway.idle_connections.pop(), True
             except IndexError:
                 connection, is_reused = self._create_connection(gateway.address), False
             try:
-                if not sent_connection:
-                    connection.send(_format_request(gateway, name, body))
-                sent_connection = None
+                connection.send(_format_request(gateway, name, body, self._cluster_id))
                 with http.client.HTTPResponse(connection.sock) as response:
                     response.begin()
+                    # `begin` takes the end of the stream for the end of the headers.
+                    if response.length is None and not response.chunked:
+                        raise http.client.IncompleteRead(b"")
                     text = response.read().decode()
             except (OSError, http.client.HTTPException) as error:
                 connection.close()
@@ -656,7 +704,7 @@ class MetastoreClient:
                 return _Response(None, str(error))
             if not response.will_close:
                 gateway.idle_connections.append(connection)
-            if response.will_close or self._processes.get(os.getpid()) is not process:
+            if response.will_close or self._processes.get(_get_workers()) is not process:
                 connection.close()
             return _Response(response.status, text, response.getheader("Pavane-Watermark", ""))
 

@@ -1,18 +1,19 @@
 """Tests the client against a real cluster with mutual TLS. `pavane` must be on the PATH."""
 
+import copy
+import json
 import multiprocessing
+import pickle
 import shutil
 import socket
 import ssl
 import subprocess
 import sys
 import tempfile
-import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from http import HTTPStatus
-from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import metastore_client
@@ -50,25 +51,6 @@ class ForkTest(unittest.TestCase):
         # While the attempt runs, the second call raises BlockingIOError.
         self.assertNotEqual(connection.recv(65536), b"")
         self.assertEqual(connection.recv(65536, socket.MSG_DONTWAIT), b"")
-
-
-class RetryTest(unittest.TestCase):
-    def test_commit_is_repeated_with_its_ids_after_status_408(self) -> None:
-        bodies = []
-
-        class Handler(BaseHTTPRequestHandler):
-            def do_POST(self) -> None:
-                bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
-                self.send_response(HTTPStatus.OK if bodies[1:] else HTTPStatus.REQUEST_TIMEOUT)
-                self.end_headers()
-                self.wfile.write(b'{"status": "committed", "position": 7}')
-
-        server = self.enterContext(HTTPServer(("127.0.0.1", 0), Handler))
-        threading.Thread(target=server.serve_forever).start()
-        self.addCleanup(server.shutdown)
-        client = MetastoreClient([f"127.0.0.1:{server.server_port}"], None, TIMEOUT_SECONDS)
-        self.assertEqual(client.commit_writes({"key": "value"}), 7)
-        self.assertEqual(bodies[0], bodies[1])
 
 
 class ClientTest(unittest.TestCase):
@@ -152,6 +134,20 @@ class ClientTest(unittest.TestCase):
         self.assertEqual([worker.exitcode for worker in workers], [0] * 8)
         log = self.client.call_procedure("read_log", {"from": position, "limit": 1000})
         self.assertEqual(len({entry["client_id"] for entry in log["entries"]}), 9)
+
+    def test_copied_and_pickled_clients_keep_their_certificates(self) -> None:
+        self.client.commit_writes({"copied": "1"})
+        for client in (copy.deepcopy(self.client), pickle.loads(pickle.dumps(self.client))):
+            self.assertEqual(self.enterContext(closing(client)).read_keys(["copied"])[0].value, "1")
+
+    def test_gateways_of_another_cluster_are_not_used(self) -> None:
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        manifest = json.loads((self.data_directory / "cluster.json").read_text())
+        (directory / "cluster.json").write_text(json.dumps(manifest | {"cluster_id": "1" * 32}))
+        (directory / "tls").symlink_to(self.data_directory / "tls")
+        with closing(MetastoreClient.open_directory(directory, timeout_seconds=1)) as client:
+            self.assertRaises(TimeoutError, client.commit_writes, {"foreign": "1"})
+        self.assertIsNone(self.client.read_keys(["foreign"])[0].value)
 
     def test_threads_share_one_client(self) -> None:
         with ThreadPoolExecutor(8) as executor:

@@ -360,8 +360,7 @@ impl Connections {
             if is_client && usage.start_time.is_some() && usage.output_bytes == 0 {
                 let message =
                     format!("the request is incomplete after a timeout of {INPUT_TIMEOUT:?}");
-                let refusal = Refusal::new(RefusalKind::Unavailable, message);
-                self.abort_connection(id, HttpError(StatusCode::REQUEST_TIMEOUT, refusal));
+                self.abort_connection(id, HttpError::new(StatusCode::REQUEST_TIMEOUT, message));
             } else {
                 self.limits.eviction_count += u64::from(is_client);
                 self.close_connection(id, Some(ErrorKind::TimedOut.into()));

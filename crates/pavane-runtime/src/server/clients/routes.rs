@@ -173,6 +173,20 @@ impl Server {
         })
     }
 
+    /// The client may have further addresses, at which its own cluster still listens.
+    fn verify_cluster_id(&self, request: &Request) -> Result<(), Refusal> {
+        match request.headers().get("pavane-cluster-id") {
+            Some(expected) if *expected != self.cluster_id.to_string() => Err(Refusal::new(
+                RefusalKind::Unavailable,
+                format!(
+                    "node `{}` belongs to cluster {}, not to cluster {expected:?}",
+                    self.entry.name, self.cluster_id
+                ),
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the response, or `None` if a procedure answers.
     fn handle_http_request(
         &mut self,
@@ -180,6 +194,7 @@ impl Server {
         request: Request,
     ) -> Result<Option<Response>, HttpError> {
         let (method, path, body) = (request.method(), request.uri().path(), request.body());
+        self.verify_cluster_id(&request)?;
         let route = self.find_route(path)?;
         let allowed_methods = route.get_allowed_methods();
         if !allowed_methods

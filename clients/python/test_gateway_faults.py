@@ -1,0 +1,156 @@
+"""Tests the client against mock gateways, and under signals and forks. It needs no cluster."""
+
+import multiprocessing
+import os
+import signal
+import ssl
+import threading
+import unittest
+from collections.abc import Callable
+from contextlib import closing, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from io import BufferedIOBase
+from typing import Any
+from unittest import mock
+
+import metastore_client
+from metastore_client import MetastoreClient, RequestRefusedError
+
+# Generous, since it only bounds a failing test.
+TIMEOUT_SECONDS = 120
+
+
+def format_response(status: int) -> bytes:
+    body = b'{"status": "committed", "position": 7}'
+    return b"HTTP/1.1 %d Status\r\nContent-Length: %d\r\n\r\n%s" % (status, len(body), body)
+
+
+class GatewayFaultTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.bodies: list[bytes] = []
+        self.client_ports: list[int] = []
+
+    def start_gateway(self, respond: Callable[[BufferedIOBase], object]) -> str:
+        """Return the address of a server that calls `respond`, and disconnects if that raises."""
+        test = self
+
+        class Handler(BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_POST(self) -> None:
+                test.bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
+                test.client_ports.append(self.client_address[1])
+                try:
+                    respond(self.wfile)
+                except OSError:
+                    self.close_connection = True
+
+        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        self.addCleanup(server.shutdown)
+        return f"127.0.0.1:{server.server_port}"
+
+    def start_constant_gateway(self, status: int) -> str:
+        return self.start_gateway(lambda output: output.write(format_response(status)))
+
+    def create_client(self, *addresses: str) -> MetastoreClient:
+        client = MetastoreClient(addresses, None, TIMEOUT_SECONDS, 2 * TIMEOUT_SECONDS)
+        return self.enterContext(closing(client))
+
+    def assert_first_response_is_retried(self, first_response: bytes) -> None:
+        def respond(output: BufferedIOBase) -> None:
+            output.write(format_response(200) if self.bodies[1:] else first_response)
+            raise ConnectionAbortedError
+
+        client = self.create_client(self.start_gateway(respond))
+        self.assertEqual(client.commit_writes({"key": "value"}), 7)
+        self.assertEqual(self.bodies[0], self.bodies[1])
+
+    def test_commit_is_repeated_with_its_ids_after_status_408(self) -> None:
+        self.assert_first_response_is_retried(format_response(408))
+
+    def test_commit_is_repeated_after_a_truncated_head(self) -> None:
+        self.assert_first_response_is_retried(b"HTTP/1.1 200 OK\r\n")
+
+    def test_node_without_the_procedure_is_left_for_a_gateway(self) -> None:
+        addresses = [self.start_constant_gateway(status) for status in (404, 200, 404)]
+        for _ in range(20):
+            self.assertEqual(self.create_client(*addresses).commit_writes({"key": "value"}), 7)
+        with self.assertRaisesRegex(RequestRefusedError, "status 404"):
+            self.create_client(addresses[0], addresses[2]).commit_writes({"key": "value"})
+
+    def test_stalled_response_is_hedged(self) -> None:
+        test_end, stall_ends = threading.Event(), []
+        stalls: list[threading.Event] = []
+
+        def respond(output: BufferedIOBase) -> None:
+            response = format_response(200)
+            output.write(response[:-1])
+            with suppress(IndexError):
+                stall_ends.append(stalls.pop().wait(TIMEOUT_SECONDS / 4))
+            output.write(response[-1:])
+
+        client = self.create_client(self.start_gateway(respond), self.start_gateway(respond))
+        self.addCleanup(test_end.set)
+        client.commit_writes({"key": "value"})
+        stalls.append(test_end)
+        self.assertEqual(client.commit_writes({"key": "value"}), 7)
+        self.assertEqual(stall_ends, [])
+
+    def test_descendant_with_the_same_process_id_opens_its_own_connection(self) -> None:
+        client = self.create_client(self.start_constant_gateway(200))
+        client.commit_writes({"key": "value"})
+        process_id = os.getpid()
+
+        def commit_as_ancestor() -> None:
+            with mock.patch("os.getpid", return_value=process_id):
+                client.commit_writes({"key": "value"})
+
+        parent_ports = set(self.client_ports)
+        self.run_in_child(commit_as_ancestor)
+        self.assertNotIn(self.client_ports[-1], parent_ports)
+
+    def run_in_child(self, function: Callable[[], None]) -> None:
+        child = multiprocessing.get_context("fork").Process(target=function)
+        child.start()
+        child.join(TIMEOUT_SECONDS / 4)
+        self.addCleanup(child.kill)
+        self.assertEqual(child.exitcode, 0)
+
+    def test_signal_handler_calls_the_client_during_a_call(self) -> None:
+        client = self.create_client(self.start_constant_gateway(200))
+        start_call = metastore_client._Balancer.start_call
+
+        def commit_with_signal() -> None:
+            positions, signals = [], [signal.SIGUSR1]
+            signal.signal(signals[0], lambda *_: positions.append(client.commit_writes({"b": ""})))
+
+            def signal_and_start(*arguments: Any) -> object:
+                if signals:
+                    signal.pthread_kill(threading.main_thread().ident or 0, signals.pop())
+                return start_call(*arguments)
+
+            with mock.patch.object(metastore_client._Balancer, "start_call", signal_and_start):
+                positions.append(client.commit_writes({"a": ""}))
+            self.assertEqual(positions, [7, 7])
+
+        self.run_in_child(commit_with_signal)
+
+    def test_tls_runs_only_on_threads_that_get_no_signal_and_never_end(self) -> None:
+        """A thread that ends during a fork, or that an exception interrupts, can keep a lock."""
+        thread_ids = []
+
+        def record_thread(*_: object, **__: object) -> None:
+            thread_ids.append(threading.get_native_id())
+            raise ConnectionResetError
+
+        context = mock.Mock(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), wrap_socket=record_thread)
+        client = MetastoreClient([self.start_constant_gateway(200)], context, 0.05)
+        while len(thread_ids) < 10:
+            self.assertRaises(TimeoutError, client.read_keys, ["key"])
+        self.assertNotIn(threading.get_native_id(), thread_ids)
+        self.assertLessEqual(set(map(str, thread_ids)), set(os.listdir("/proc/self/task")))
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -56,6 +56,9 @@ pub struct NodeStatus {
     pub procedures: Vec<String>,
     /// The number of its frames.
     pub frame_count: usize,
+    /// Whether it has a durable frame that has not ended, or a durable message without an acknowledgement.
+    #[serde(default)]
+    pub has_durable_work: bool,
     /// The frames that have been blocked for a long time, grouped by statement.
     pub stuck_instances: Vec<StuckInstance>,
     /// The durable instances that have panicked, and await `pavane cluster resolve`.

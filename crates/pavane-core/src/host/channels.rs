@@ -1,12 +1,15 @@
 //! Exactly-once delivery of durable messages: sequence numbers, retransmission and deduplication.
 
 use super::flow::Windows;
+use crate::codec::create_error;
 use crate::{
-    Delivery, Durable, Header, Lineage, Message, Output, RoleId, SequenceNumber, Table, encode,
+    Delivery, Durable, Header, Lineage, Message, Output, PartId, PartInfo, RoleId, SequenceNumber,
+    Table, encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::time::Duration;
 
 /// The number of messages in one batch of a retransmission.
@@ -59,6 +62,37 @@ impl Channels {
 
     pub fn count_unacknowledged(&self) -> usize {
         self.unacknowledged.len()
+    }
+
+    /// Fails if an unacknowledged message is of a procedure that `parts` lack or have in another version.
+    /// Its receiver would refuse it for ever, although no frame of its instance may be left.
+    pub fn verify_versions(&self, parts: &[&PartInfo]) -> io::Result<()> {
+        let ids = self
+            .unacknowledged
+            .values()
+            .map(|message| message.header.part);
+        for id in BTreeSet::from_iter(ids.filter(|&id| id != PartId::NONE)) {
+            // The sending and the receiving part differ only in their index, the last byte.
+            let has_version = |part: &&PartInfo| {
+                part.list_accepted_ids()
+                    .iter()
+                    .any(|own| own.0 >> 8 == id.0 >> 8)
+            };
+            if parts.iter().any(has_version) {
+                continue;
+            }
+            let procedure = match parts.iter().find(|part| part.id.has_same_procedure(id)) {
+                Some(part) => format!(
+                    "procedure `{}`, since this build has another version of it",
+                    part.procedure.name
+                ),
+                None => "a procedure that this build lacks".to_owned(),
+            };
+            return Err(create_error(format!(
+                "cannot deliver a stored message of {procedure}; start the previous build on all nodes, and stop it once none has `has_durable_work` in its status; or, if version 0.1.0 or 0.2.0 stored it and its source is unchanged, put `#[resume_legacy_frames]` before the procedure"
+            )));
+        }
+        Ok(())
     }
 
     /// Lists the unacknowledged messages that their receiver may not have stored.

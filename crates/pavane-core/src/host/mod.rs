@@ -231,6 +231,7 @@ impl Host {
             self.restore_defaults(|name, _| volatile_fields.iter().any(|listed| listed == name));
         }
         self.load_stored_frames(surroundings)?;
+        (self.services.channels).verify_versions(&self.get_program().parts)?;
         self.start_triggers(surroundings);
         Ok(())
     }

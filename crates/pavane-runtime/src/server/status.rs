@@ -71,6 +71,7 @@ impl Server {
                 .map(|(name, value)| (name.to_owned(), value))
                 .collect(),
             frame_count: self.node.count_frames(),
+            has_durable_work: self.node.has_durable_work(),
             stuck_instances: self.list_stuck_instances(),
             suspended_instances: self.suspension_file.suspensions.list_instances(),
         }

@@ -110,6 +110,64 @@ fn a_stored_frame_with_a_changed_type_is_refused() {
     assert!(error.to_string().starts_with(expected), "{error}");
 }
 
+/// Defines one build of a protocol whose sender has no frame once it has sent its message.
+macro_rules! define_transfer {
+    ($name:ident, $amount:ty) => {
+        mod $name {
+            use crate::case::*;
+
+            choreography! {
+                protocol Transfers;
+                use role crate::case::Peer;
+                node peer { Peer }
+
+                durable on request transfer() at a: Peer {
+                    let b: Peer = a.(get_peer(context, 1));
+                    a.(100) -> b.amount: $amount;
+                    b.{ self.stored.set(*self.stored + u32::from(amount)); }
+                }
+            }
+        }
+    };
+}
+
+define_transfer!(narrow, u8);
+define_transfer!(wide, u16);
+
+#[test]
+fn an_unacknowledged_message_of_a_changed_procedure_is_refused() {
+    let mut cluster = recover_build!(narrow, vec![Log::new(); 3]).unwrap();
+    cluster.send_request(0, narrow::transfer::Request {});
+    assert_eq!(cluster.count_frames(), [0; 3]);
+    for (error, expected) in [
+        (
+            recover_build!(wide, cluster.logs.clone()).err(),
+            "procedure `transfer`",
+        ),
+        (
+            recover_build!(original, cluster.logs.clone()).err(),
+            "a procedure that this build lacks",
+        ),
+    ] {
+        let text = error.unwrap().to_string();
+        assert!(
+            text.contains(&format!("cannot deliver a stored message of {expected}")),
+            "{text}"
+        );
+    }
+
+    let mut cluster = recover_build!(narrow, cluster.logs).unwrap();
+    cluster.run_for(ABANDON_TIMEOUT);
+    assert_eq!(
+        *cluster.nodes[1]
+            .get_role::<crate::case::Peer>()
+            .unwrap()
+            .stored,
+        100
+    );
+    recover_build!(wide, cluster.logs).unwrap();
+}
+
 #[test]
 fn a_stored_frame_resumes_if_only_the_name_of_its_type_changed() {
     assert_order_completes(recover_build!(renamed, start_order().logs).unwrap());

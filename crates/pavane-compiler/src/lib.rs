@@ -69,6 +69,7 @@ pub fn compile_choreography(tokens: TokenStream, options: Options) -> Compilatio
         // A statement that did not parse is missing, so checking would report its variables too.
         let has_valid_syntax = diagnostics.get_error_count() == 0;
         let roles = check::check_items(&choreography, &mut diagnostics);
+        check::check_attributes(&choreography, &mut diagnostics);
         let mut procedures = Vec::new();
         for source in choreography.procedures.iter().filter(|_| has_valid_syntax) {
             let error_count = diagnostics.get_error_count();
@@ -77,6 +78,7 @@ pub fn compile_choreography(tokens: TokenStream, options: Options) -> Compilatio
                 procedures.push(procedure);
             }
         }
+        check::find_key_types(&mut procedures, &mut diagnostics);
         project::find_inner_timeouts(&mut procedures);
         project::find_external_callees(&mut procedures);
         let mut projections = Vec::from_iter(

@@ -237,6 +237,14 @@ impl Visitor {
         Ok(quote!(#value, #pattern #keyword #guard))
     }
 
+    /// Visits `vec![value; count]`, and returns its new tokens.
+    fn visit_repetition(&mut self, tokens: TokenStream) -> syn::Result<TokenStream> {
+        let mut repetition: syn::ExprRepeat = syn::parse2(quote!([#tokens]))?;
+        self.visit_expr_repeat_mut(&mut repetition);
+        let syn::ExprRepeat { expr, len, .. } = repetition;
+        Ok(quote!(#expr; #len))
+    }
+
     /// Visits the arguments of a macro that takes expressions, and returns their new tokens.
     fn visit_arguments(&mut self, tokens: TokenStream) -> syn::Result<TokenStream> {
         let mut arguments = Punctuated::<Expr, Token![,]>::parse_terminated.parse2(tokens)?;
@@ -394,7 +402,10 @@ impl VisitMut for Visitor {
         let visited = if name == "matches" {
             self.visit_matches(tokens.clone()).ok()
         } else if EXPRESSION_MACROS.iter().any(|known| name == known) {
-            self.visit_arguments(tokens.clone()).ok()
+            let visited = self.visit_arguments(tokens.clone());
+            visited
+                .or_else(|_| self.visit_repetition(tokens.clone()))
+                .ok()
         } else {
             None
         };

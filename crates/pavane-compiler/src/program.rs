@@ -57,6 +57,8 @@ pub(crate) struct Procedure {
     /// Whether it has a `return;` without a value.
     pub has_returns: bool,
     pub has_loops: bool,
+    /// The type that every `key` of a call of this procedure must have.
+    pub key_type: Option<Type>,
     pub sites: Vec<Site>,
     /// The procedure's own body, then the blocks of its `par` statements.
     pub bodies: Vec<Body>,
@@ -489,6 +491,8 @@ pub(crate) struct Call {
     pub index: usize,
     pub arguments: Vec<Code>,
     pub key: Option<Code>,
+    /// Whether the callee must have a key type, because it may be in another choreography.
+    pub needs_key_type: bool,
     pub result: Option<VariableId>,
     pub ordinal: u32,
 }

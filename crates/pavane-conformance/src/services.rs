@@ -61,6 +61,7 @@ choreography! {
     }
 
     /// The target of calls with a key.
+    #[key(u32)]
     durable procedure compute(tag: u32) -> u32 at peer: Peer {
         yield peer;
         return peer.(self.log(context, tag, &[], 1));

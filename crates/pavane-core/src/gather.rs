@@ -85,7 +85,8 @@ impl<T: Join> Joined<T> {
     pub fn new(threshold: usize) -> Self {
         Self {
             value: None,
-            missing_count: threshold as u32,
+            // No group has this many members.
+            missing_count: threshold.try_into().unwrap_or(u32::MAX),
         }
     }
 

@@ -111,6 +111,7 @@ impl Checker<'_> {
                 index,
                 arguments,
                 key: key.take(),
+                needs_key_type: false,
                 result: result.take(),
                 ordinal,
             };

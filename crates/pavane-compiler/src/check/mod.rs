@@ -1,14 +1,18 @@
 //! [`ast`] to [`program`](crate::program): resolves names, and checks that every value is used
 //! where it is located.
 
+mod attributes;
 mod call;
 mod communication;
 mod control;
 mod item;
+mod keys;
 mod pattern;
 mod scope;
 
+pub(crate) use attributes::{check_attributes, reject_attributes};
 pub(crate) use item::{Roles, check_items};
+pub(crate) use keys::find_key_types;
 
 use crate::ast::{self, StatementKind, Trigger};
 use crate::diagnostic::Diagnostics;
@@ -44,6 +48,7 @@ pub(crate) fn check_procedure(
             regions: Vec::new(),
             has_returns: false,
             has_loops: false,
+            key_type: None,
             inner_timeouts: Default::default(),
             external_callees: Default::default(),
             sites: Vec::new(),

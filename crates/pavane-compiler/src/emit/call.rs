@@ -132,12 +132,25 @@ impl PartEmitter<'_> {
             emit_tuple(&names),
             &call.arguments,
         );
-        match call.key.as_ref().map(|key| self.emit_reference(key, None)) {
-            Some(key) => code!({
-                let key = { #key pavane_core::encode(value) };
-                #child
-                #context.call_keyed(part, child, &key);
-            }),
+        let path = &call.path;
+        match &call.key {
+            Some(key) => {
+                let message = format!(
+                    "a call with `key` from another `choreography!` needs `#[key(Type)]` before `{}`",
+                    format_tokens(path)
+                );
+                let assertion = (call.needs_key_type).then(|| code!(@path => const _: () = ::core::assert!(#path::HAS_KEY_TYPE, #message);));
+                let (value, encoding) = (
+                    self.emit_reference(key, None),
+                    code!(@key.expression => #path::encode_key(value)),
+                );
+                code!({
+                    #assertion
+                    let key = { #value #encoding };
+                    #child
+                    #context.call_keyed(part, child, &key);
+                })
+            }
             None => {
                 let site = get_site(self.part.name);
                 code!({ #(#notes)* #child #context.call(part, child, #site, #indices, 0); })

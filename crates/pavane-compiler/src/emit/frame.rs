@@ -59,7 +59,7 @@ impl PartEmitter<'_> {
             trait #steps_trait { #(#signatures;)* }
 
             // Each variable is declared once for each step that holds it, and not each one changes it.
-            #[allow(unused_mut, unused_assignments, unused_braces, unreachable_code)]
+            #[allow(unused_mut, unused_assignments, unused_braces, unused_labels, unreachable_code)]
             #(#lint_levels)*
             impl #steps_trait for #role_type { #(#signatures { #bodies })* }
 
@@ -71,7 +71,7 @@ impl PartEmitter<'_> {
                     wake: pavane_core::Wake,
                 ) -> ::std::io::Result<pavane_core::Wait> {
                     let role = role.downcast_mut().expect("the role of the part");
-                    <#role_type as #steps_trait>::run_step(role, self, context, wake)
+                    <#role_type as #steps_trait>::run_step(role, self, context, wake).map_err(|(error,)| error)
                 }
 
                 fn get_site(&self) -> u32 {

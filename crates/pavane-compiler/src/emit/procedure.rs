@@ -7,7 +7,8 @@ use super::{emit_documented, emit_in_child_module};
 use crate::ast::{self, Trigger};
 use crate::program::{ExternalCallees, NameId, Procedure};
 use crate::project::{
-    Fact, Local, Projection, describe_conflict, describe_first_timeout, list_results,
+    Fact, Local, Projection, can_hold_removed_timeout, describe_conflict, describe_first_timeout,
+    list_results,
 };
 use crate::source_text::format_tokens;
 use proc_macro2::TokenStream;
@@ -164,6 +165,7 @@ pub(super) struct ProcedureEmitter<'a> {
     /// The names whose identifier an earlier name of the procedure also has.
     pub repeated_names: HashSet<NameId>,
     pub is_broadcast: bool,
+    pub can_hold_removed_timeout: bool,
     pub protocol: &'a Ident,
     schema: TokenStream,
 }
@@ -190,6 +192,7 @@ impl<'a> ProcedureEmitter<'a> {
                 .filter(|&name| !idents.insert(&procedure[name].ident))
                 .collect(),
             is_broadcast,
+            can_hold_removed_timeout: can_hold_removed_timeout(procedure),
             protocol,
             schema,
         }
@@ -317,14 +320,24 @@ impl<'a> ProcedureEmitter<'a> {
             }
         });
         let (name, result) = (&procedure.header.name, emit_result_type(&procedure.header));
-        let protocol = self.protocol.to_string();
+        let (protocol, has_key_type) = (self.protocol.to_string(), procedure.key_type.is_some());
+        let key_type = match &procedure.key_type {
+            Some(ty) => ty.to_token_stream(),
+            None => code!((impl pavane_core::borsh::BorshSerialize + ?::core::marker::Sized)),
+        };
         code! {
             #[doc(hidden)]
-            #[allow(private_interfaces, clippy::too_many_arguments)]
+            #[allow(private_interfaces, clippy::too_many_arguments, clippy::ptr_arg)]
             impl #name {
                 pub const PROTOCOL: &'static str = #protocol;
 
                 #(#participants)*
+
+                pub const HAS_KEY_TYPE: bool = #has_key_type;
+
+                pub fn encode_key(key: &#key_type) -> ::std::vec::Vec<u8> {
+                    pavane_core::encode(key)
+                }
 
                 pub fn decode_result(payload: &[u8]) -> ::std::io::Result<#result> {
                     pavane_core::decode(payload)

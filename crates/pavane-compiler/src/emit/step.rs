@@ -7,8 +7,7 @@ use crate::program::{
     ActionId, ActionKind, Procedure, Quorum, RegionId, RegionKind, list_predicates,
 };
 use crate::project::{
-    Fact, Flow, Instruction, Local, State, Update, VertexKind, Wake, can_hold_removed_timeout,
-    list_cleanups,
+    Fact, Flow, Instruction, Local, State, Update, VertexKind, Wake, list_cleanups,
 };
 use proc_macro2::{Span, TokenStream};
 use std::collections::BTreeSet;
@@ -88,23 +87,39 @@ impl PartEmitter<'_> {
                 }
             }
         };
+        // No error converts into this tuple, so a `?` that a macro hides in local code does not compile.
         let signature = code! {
             fn run_step(
                 &mut #role,
                 frame: &mut #frame_type,
                 #[allow(unused_variables)] #context: &mut pavane_core::Context,
                 wake: pavane_core::Wake,
-            ) -> ::std::io::Result<pavane_core::Wait>
+            ) -> ::core::result::Result<pavane_core::Wait, (::std::io::Error,)>
         };
         HeaderMethod { signature, body }
     }
 
-    /// Returns whether `state` waits for a label or binding, where a build without `#[await_labels]`
-    /// may have stored the frame with an early timeout.
+    /// Returns whether `state` waits for a label or binding without a timeout, where an earlier build
+    /// with the same fingerprint may have stored the frame with an early one.
     fn can_hold_removed_timeout(&self, state: usize) -> bool {
-        can_hold_removed_timeout(self.procedure)
+        self.parent.can_hold_removed_timeout
+            && state > 0
+            && !self.has_timeout(state)
             && matches!(self.part.get_state(state), State::Receive(alternatives)
                 if alternatives.iter().any(|next| self.procedure.is_inserted(next.action)))
+    }
+
+    fn has_timeout(&self, state: usize) -> bool {
+        let vertices = &self.part.vertices;
+        vertices[state].edges.last().is_some_and(|edge| {
+            matches!(
+                vertices[edge.target].kind,
+                VertexKind::Step {
+                    wake: Wake::Timeout(_) | Wake::EarlyTimeout(_),
+                    ..
+                }
+            )
+        })
     }
 
     fn emit_segment(&self, head: usize, flow: &[Instruction]) -> TokenStream {
@@ -172,7 +187,9 @@ impl PartEmitter<'_> {
             }
             Instruction::Loop { header, body } => {
                 let (label, body) = (create_label("repeat", *header), self.emit_flow(body));
-                code!(#label: loop { #body })
+                // In a labelled block, a `break` or `continue` that a macro hides does not compile.
+                let block = create_label("iteration", *header);
+                code!(#label: loop { #block: { #body } })
             }
             Instruction::Continue(header) => {
                 let label = create_label("repeat", *header);
@@ -246,16 +263,7 @@ impl PartEmitter<'_> {
         let context = &self.context;
         let action = self.part.get_state(state).get_action();
         let vertices = &self.part.vertices;
-        let has_timeout = vertices[state].edges.last().is_some_and(|edge| {
-            matches!(
-                vertices[edge.target].kind,
-                VertexKind::Step {
-                    wake: Wake::Timeout(_) | Wake::EarlyTimeout(_),
-                    ..
-                }
-            )
-        });
-        let cancellation = (has_timeout || self.can_hold_removed_timeout(state))
+        let cancellation = (self.has_timeout(state) || self.can_hold_removed_timeout(state))
             .then(|| code!(#context.cancel_timeout(#STATEMENT_SLOT);));
         match wake {
             Wake::Continue => {
@@ -334,7 +342,7 @@ impl PartEmitter<'_> {
         let point = &self.projection.points[message];
         let (index, ty) = (point.index, self.emit_payload_type(*message));
         step.wake = code!(pavane_core::Wake::Message { point: #index, payload, .. });
-        step.decoding = code!(@self.procedure[*message].ty => let message: #ty = pavane_core::decode(payload)?;);
+        step.decoding = code!(@self.procedure[*message].ty => let message: #ty = pavane_core::decode(payload).map_err(|error| (error,))?;);
         let value = variable.map_or(code!(_), |id| self.emit_binding(Local::Variable(id)));
         let pattern = emit_payload(
             value,
@@ -373,7 +381,8 @@ impl PartEmitter<'_> {
         let (index, ty) = (point.index, &self.procedure[*message].ty);
         let sender = (!point.is_join).then(|| code!(sender,));
         step.wake = code!(pavane_core::Wake::Message { point: #index, #sender payload, .. });
-        step.decoding = code!(@ty => let reply: #ty = pavane_core::decode(payload)?;);
+        step.decoding =
+            code!(@ty => let reply: #ty = pavane_core::decode(payload).map_err(|error| (error,))?;);
         let ((replies, binding), retry) = (self.emit_accumulator(*variable), &step.retry);
         let (is_complete, marks) = (self.emit_gather_test(action), self.emit_site_marks(action));
         let context = &self.context;
@@ -433,7 +442,8 @@ impl PartEmitter<'_> {
                     let path = &call.path;
                     let ty = self.procedure[result].ty.as_ref().map(|ty| code!(: #ty));
                     let binding = self.emit_binding(Local::Variable(result));
-                    let value = code!(@path => #path::decode_result(payload)?);
+                    let value =
+                        code!(@path => #path::decode_result(payload).map_err(|error| (error,))?);
                     step.decoding = code!(let result #ty = #value;);
                     step.prologue = code!(let #binding = result;);
                 }
@@ -450,7 +460,7 @@ impl PartEmitter<'_> {
                 let (branches, retry) = ((0..=u8::MAX).take(bodies.len()), &step.retry);
                 step.prologue = code! {
                     match branch {
-                        #(#branches => #results = ::core::option::Option::Some(pavane_core::decode(payload)?),)*
+                        #(#branches => #results = ::core::option::Option::Some(pavane_core::decode(payload).map_err(|error| (error,))?),)*
                         _ => ::core::unreachable!("the `par` has no block {}", branch),
                     }
                     if #(#results.is_none())||* { #retry }

@@ -46,6 +46,7 @@ impl Parser<'_> {
     fn parse_item(&mut self, input: ParseStream, output: &mut Choreography) -> syn::Result<()> {
         let attributes = Attribute::parse_outer(input)?;
         if take_keyword(input, "use") {
+            crate::check::reject_attributes(&attributes, "a `use` item", self.diagnostics);
             let paths = if take_keyword(input, "protocol") {
                 &mut output.used_protocols
             } else if take_keyword(input, "role") {

@@ -26,9 +26,12 @@ pub(super) fn allows_early_timeouts(procedure: &Procedure) -> bool {
 }
 
 /// Returns whether a stored frame of `procedure` can hold an early timeout that its state no longer
-/// has, because the attribute was added later. That keeps the fingerprint.
+/// has. Adding the attribute can keep the fingerprint, and so does removing the timeout of a callee.
 pub(crate) fn can_hold_removed_timeout(procedure: &Procedure) -> bool {
-    procedure.can_be_durable() && !allows_early_timeouts(procedure)
+    let mut kinds = procedure.actions.iter().map(|action| &action.kind);
+    procedure.can_be_durable()
+        && (!allows_early_timeouts(procedure)
+            || kinds.any(|kind| matches!(kind, ActionKind::Call(_))))
 }
 
 /// A timeout that also runs in an earlier state.

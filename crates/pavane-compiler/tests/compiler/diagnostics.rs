@@ -4,7 +4,8 @@ use crate::{compile_source, wrap_body};
 use pavane_compiler::diagnostic::Severity;
 use proc_macro2::{TokenStream, TokenTree};
 
-pub const FIXTURES: [&str; 9] = [
+pub const FIXTURES: [&str; 10] = [
+    include_str!("fixtures/attributes.pavane"),
     include_str!("fixtures/patterns.pavane"),
     include_str!("fixtures/timeouts.pavane"),
     include_str!("fixtures/syntax.pavane"),
@@ -37,6 +38,18 @@ fn fixtures_report_exactly_their_marked_lines() {
             .map(|diagnostic| (diagnostic.get_line(), &diagnostic.message));
         assert_eq!(Vec::from_iter(unexpected), [], "{title}");
     }
+}
+
+#[test]
+fn a_use_item_takes_no_attribute() {
+    let source =
+        "protocol P; /** Documented. */ use role x::A; #[cfg(test)] use protocol x::Other;";
+    let diagnostics = compile_source(source).diagnostics;
+    let messages = Vec::from_iter(diagnostics.iter().map(|item| &item.message));
+    assert_eq!(
+        messages,
+        ["the attribute `#[cfg(test)]` does not apply to a `use` item"]
+    );
 }
 
 #[test]

@@ -110,10 +110,35 @@ impl Host {
     }
 
     fn run_tasks(&mut self, surroundings: &mut Surroundings) {
+        // A restart forgets the volatile frames that are older than this step, so a panic in one of
+        // them would not repeat. They continue last, when no durable frame is blamed for it.
+        let (mut started_handles, mut volatile_returns) = (Vec::new(), Vec::new());
         while let Some(task) = self.tasks.pop_front() {
+            match task {
+                _ if !self.is_attributed() => {}
+                Task::Continue(handle) if self.is_volatile(handle) => started_handles.push(handle),
+                Task::Return { parent, .. }
+                    if self.is_volatile(parent)
+                        && !started_handles.iter().rev().any(|&handle| handle == parent) =>
+                {
+                    volatile_returns.push(task);
+                    continue;
+                }
+                _ => {}
+            }
             self.run_task(surroundings, task)
                 .expect("a frame decodes the result of its own call");
         }
+        if !volatile_returns.is_empty() {
+            self.end_attribution(true);
+            self.tasks.extend(volatile_returns);
+            self.run_tasks(surroundings);
+        }
+    }
+
+    fn is_volatile(&self, handle: Handle) -> bool {
+        let slot = self.entries.resolve_handle(handle);
+        slot.is_some_and(|slot| !self.entries.slots[slot].id.is_durable())
     }
 
     /// Returns the outermost caller of the frame at `slot` whose `scope` has failed. That caller
@@ -153,7 +178,13 @@ impl Host {
                 let Some(index) = children.iter().position(|listed| listed.handle == *child) else {
                     return Ok(());
                 };
-                let branch = children.remove(index).branch;
+                let Child {
+                    branch, is_owned, ..
+                } = children.remove(index);
+                // The step began in another instance, so no scope around the caller has been tested.
+                if !is_owned && let Some(caller) = self.find_failed_scope(surroundings, slot) {
+                    return self.resume_frame(surroundings, caller, Wake::Condition);
+                }
                 result
                     .as_deref()
                     .map_or(Wake::Abandon, |payload| Wake::Returned { branch, payload })

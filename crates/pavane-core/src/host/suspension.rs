@@ -178,6 +178,12 @@ impl Host {
         true
     }
 
+    /// Returns whether a panic would suspend a frame.
+    #[inline]
+    pub(super) fn is_attributed(&self) -> bool {
+        self.suspended.shared.running_step.get().is_some()
+    }
+
     #[inline]
     pub(super) fn end_attribution(&self, is_attributed: bool) {
         if is_attributed {

@@ -182,3 +182,69 @@ fn a_label_cannot_disable_a_timeout_of_another_choreography() {
     let refused_count = cases.iter().filter(|case| case.2).count();
     assert_eq!(errors.matches("error[").count(), refused_count, "{errors}");
 }
+
+/// Returns the errors of `items` in a choreography, after a library with two durable procedures.
+fn compile_items(items: &str) -> String {
+    compile_source(&format!(
+        "use pavane::prelude::*;
+        macro_rules! run {{ ($($tokens:tt)*) => {{ $($tokens)* }} }}
+        mod library {{
+            use pavane::prelude::*;
+            choreography! {{
+                protocol Library;
+                role Peer {{}}
+                durable procedure untyped() at a: Peer {{}}
+                #[key(u64)]
+                durable procedure typed() at a: Peer {{}}
+            }}
+        }}
+        choreography! {{ protocol Shop; use protocol library::Library; use role library::Peer; {items} }}"
+    ))
+}
+
+#[test]
+fn no_macro_lets_local_code_leave_its_step() {
+    for (code, expected) in [
+        ("run!(pavane::decode::<u32>(&[]).ok());", ""),
+        ("vec![pavane::decode::<u32>(&[])?; 2];", "cannot leave"),
+        ("run!(pavane::decode::<u32>(&[])?);", "E0277"),
+        (
+            "run!(if x { return Err(std::io::Error::other(\"\").into()); });",
+            "E0277",
+        ),
+        ("run!(if x { break; });", "E0695"),
+        ("run!(if x { continue; });", "E0695"),
+    ] {
+        let errors = compile_items(&format!(
+            "on request order(x: bool) at a: Peer {{ while a.(x) {{ a.{{ {code} }} }} }}"
+        ));
+        assert!(
+            errors.contains(expected) && errors.is_empty() == expected.is_empty(),
+            "{code}: {errors}"
+        );
+    }
+}
+
+#[test]
+fn all_keys_of_a_procedure_have_one_type() {
+    for (calls, expected) in [
+        ("call library::typed() at a key (1);", ""),
+        ("call library::typed() at a key (x);", "E0308"),
+        (
+            "call library::untyped() at a key (x);",
+            "needs `#[key(Type)]`",
+        ),
+        (
+            "call own() at a key (x); call own() at a key (1_u64);",
+            "E0308",
+        ),
+    ] {
+        let errors = compile_items(&format!(
+            "durable procedure own() at a: Peer {{}} on request order(x: u32) at a: Peer {{ {calls} }}"
+        ));
+        assert!(
+            errors.contains(expected) && errors.is_empty() == expected.is_empty(),
+            "{calls}: {errors}"
+        );
+    }
+}

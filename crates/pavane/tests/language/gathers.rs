@@ -106,3 +106,19 @@ fn a_predicate_is_tested_before_the_first_reply_and_overridden_by_the_last() {
     });
     case::create_explorer().assert_outcomes(&["a:0", "a:2"]);
 }
+
+#[test]
+fn a_join_never_meets_a_count_beyond_32_bits() {
+    define_case!(case {
+        let group: [Peer] = a.(list_peers(context, &[1]));
+        group.(()) -> a.replies: join () until count(1 << 32) or timeout (DELAY);
+        emit a.(replies.is_met());
+    });
+    let outcomes = case::create_explorer().list_outcomes();
+    assert!(
+        outcomes
+            .iter()
+            .all(|outcome| outcome.starts_with("a:false")),
+        "{outcomes:?}"
+    );
+}

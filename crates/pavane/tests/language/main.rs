@@ -15,6 +15,7 @@ mod flow;
 mod gathers;
 mod interruptions;
 mod items;
+mod keys;
 mod labels;
 mod redeployment;
 mod responders;

@@ -1,0 +1,57 @@
+//! Refuses the attributes that no pass uses. Those of roles, fields and node kinds go to rustc.
+
+use crate::ast::{Choreography, Trigger};
+use crate::diagnostic::Diagnostics;
+use crate::source_text::format_tokens;
+use syn::spanned::Spanned;
+use syn::{Attribute, Meta};
+
+/// Reports each attribute of a procedure or parameter that would have no effect.
+pub(crate) fn check_attributes(choreography: &Choreography, diagnostics: &mut Diagnostics) {
+    for procedure in &choreography.procedures {
+        let is_request = matches!(procedure.trigger, Trigger::Request);
+        for attribute in &procedure.attributes {
+            let is_used = match format_tokens(attribute.path()).as_str() {
+                "doc" | "allow" | "warn" | "deny" => true,
+                "await_labels" | "resume_legacy_frames" => matches!(attribute.meta, Meta::Path(_)),
+                "derive" | "serde" => is_request,
+                "key" => matches!(procedure.trigger, Trigger::Call),
+                _ => false,
+            };
+            if !is_used {
+                report_attribute(attribute, "this procedure", diagnostics);
+            }
+        }
+        let participants = procedure.participants.iter().filter(|_| !is_request);
+        for parameter in participants.flat_map(|participant| &participant.parameters) {
+            reject_attributes(&parameter.attributes, "this parameter", diagnostics);
+        }
+    }
+}
+
+/// Reports each of `attributes` but doc comments.
+pub(crate) fn reject_attributes(
+    attributes: &[Attribute],
+    target: &str,
+    diagnostics: &mut Diagnostics,
+) {
+    for attribute in attributes {
+        if !attribute.path().is_ident("doc") {
+            report_attribute(attribute, target, diagnostics);
+        }
+    }
+}
+
+fn report_attribute(attribute: &Attribute, target: &str, diagnostics: &mut Diagnostics) {
+    let text = format_tokens(&attribute.meta);
+    let message = format!("the attribute `#[{text}]` does not apply to {target}");
+    let hint = match attribute.path().is_ident("cfg") {
+        true => "put the item into a `choreography!` of its own, with `#[cfg]` before that block",
+        false => {
+            "a procedure takes `allow`, `warn`, `deny`, `await_labels` and `resume_legacy_frames`; a `procedure` also `key`, and a request `derive` and `serde`"
+        }
+    };
+    diagnostics
+        .add_error(attribute.span(), message)
+        .set_hint(hint);
+}

@@ -173,6 +173,8 @@ pub struct ProcedureInfo {
     /// Whether it has more than one name. Their nodes must then run one version of it, even if only its
     /// callees have messages.
     pub has_several_names: bool,
+    /// Each procedure that it calls, as `Protocol::procedure`, and whether that call has a `key`.
+    pub callees: &'static [(&'static str, bool)],
     /// Whether it has a `within` or `scope`, whose interruption may leave other names waiting.
     pub has_regions: bool,
     /// Whether it has a `return;`, by which a member of a group can end without telling other names.

@@ -14,7 +14,7 @@ pub struct BuildDescription {
     pub scalable_kinds: BTreeSet<String>,
     /// Whether the kind has a replicated role.
     pub is_replicated: bool,
-    /// Whether it has a durable field, or a part of a durable procedure.
+    /// Whether it has a durable field, or a part of a procedure that can be durable.
     pub has_durable_state: bool,
     /// Whether it has an `on request` procedure.
     pub has_requests: bool,
@@ -22,12 +22,35 @@ pub struct BuildDescription {
     pub storage: StorageDescription,
     /// The fingerprint of each procedure of the protocol, including its types.
     fingerprints: BTreeMap<String, u64>,
-    /// The procedures of which the kind has a part, and whether such a part receives messages or is stored.
+    /// The procedures of which the kind has a part, and whether such a part is stored, or depends on another node's.
     hosted_procedures: BTreeMap<String, bool>,
+    /// Those of them whose frames can be stored.
+    #[serde(default)]
+    durable_procedures: BTreeSet<String>,
 }
 
 fn format_name(procedure: &ProcedureInfo) -> String {
     format!("{}::{}", procedure.protocol, procedure.name)
+}
+
+/// Lists the procedures that are declared durable or called with a `key`, and all that they call.
+fn list_durable_procedures(system: &System) -> BTreeSet<String> {
+    let protocols = system.list_protocols().into_iter();
+    let procedures = Vec::from_iter(protocols.flat_map(|protocol| protocol.procedures));
+    let mut names = BTreeSet::new();
+    loop {
+        let previous_count = names.len();
+        for procedure in &procedures {
+            let is_durable = procedure.is_durable || names.contains(&format_name(procedure));
+            names.extend(is_durable.then(|| format_name(procedure)));
+            let callees =
+                (procedure.callees.iter()).filter(|&&(_, is_keyed)| is_durable || is_keyed);
+            names.extend(callees.map(|&(name, _)| name.to_owned()));
+        }
+        if names.len() == previous_count {
+            return names;
+        }
+    }
 }
 
 impl BuildDescription {
@@ -42,11 +65,14 @@ impl BuildDescription {
                 )
             });
         let mut hosted_procedures = BTreeMap::<_, bool>::new();
+        let mut durable_procedures = list_durable_procedures(system);
         for part in kind.list_parts() {
-            *hosted_procedures
-                .entry(format_name(part.procedure))
-                .or_default() |= part.procedure.is_durable || !part.points.is_empty();
+            let name = format_name(part.procedure);
+            let is_shared = part.procedure.has_several_names || !part.points.is_empty();
+            let is_stored = durable_procedures.contains(&name);
+            *hosted_procedures.entry(name).or_default() |= is_stored || is_shared;
         }
+        durable_procedures.retain(|name| hosted_procedures.contains_key(name));
         let scalable_kinds = system.kinds.iter().filter(|kind| kind.is_scalable);
         let mut triggers = kind.list_parts().filter_map(|part| part.trigger);
         Self {
@@ -56,13 +82,13 @@ impl BuildDescription {
                 .programs
                 .iter()
                 .any(|program| program.role.is_replicated),
-            has_durable_state: kind.has_durable_fields()
-                || kind.list_parts().any(|part| part.procedure.is_durable),
+            has_durable_state: kind.has_durable_fields() || !durable_procedures.is_empty(),
             has_requests: triggers
                 .any(|trigger| matches!(trigger.kind, pavane_core::TriggerKind::Request(_))),
             storage: kind.describe_storage(),
             fingerprints: fingerprints.collect(),
             hosted_procedures,
+            durable_procedures,
         }
     }
 
@@ -77,6 +103,19 @@ impl BuildDescription {
         self.list_refused_procedures(other)
             .chain(other.list_refused_procedures(self))
             .collect()
+    }
+
+    /// Lists the procedures whose frames a node of this build may have stored, and that its replacement
+    /// with the build `successor` lacks.
+    pub fn list_removed_procedures<'a>(
+        &'a self,
+        successor: &'a Self,
+    ) -> impl Iterator<Item = &'a str> {
+        (self.durable_procedures.iter())
+            .filter(|name| {
+                self.kind == successor.kind && !successor.hosted_procedures.contains_key(*name)
+            })
+            .map(String::as_str)
     }
 
     fn list_refused_procedures<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a str> {
@@ -127,6 +166,81 @@ mod tests {
         },
         kinds: &[],
     };
+
+    /// Defines one build of a protocol in which a stateless kind has only a callee's frames.
+    macro_rules! define_build {
+        ($name:ident, $limit:literal, $($items:tt)*) => {
+            mod $name {
+                use pavane::prelude::*;
+
+                choreography! {
+                    protocol Jobs;
+                    role Worker {}
+                    node worker { Worker }
+
+                    procedure back_off(count: u32) at worker: Worker {
+                        if worker.(count < $limit) {
+                            sleep worker.(Duration::from_secs(1));
+                        }
+                    }
+
+                    procedure attempt() at worker: Worker {
+                        call back_off(1) at worker;
+                    }
+
+                    $($items)*
+                }
+            }
+        };
+    }
+
+    define_build!(volatile, 10, on request run() at worker: Worker { call attempt() at worker; });
+    define_build!(edited_volatile, 20, on request run() at worker: Worker { call attempt() at worker; });
+    define_build!(durable, 10, durable on request run() at worker: Worker { call attempt() at worker; });
+    define_build!(edited_durable, 20, durable on request run() at worker: Worker { call attempt() at worker; });
+    define_build!(keyed, 10, on request run() at worker: Worker { call attempt() at worker key (1_u8); });
+    define_build!(extended, 10,
+        on request run() at worker: Worker { call attempt() at worker; }
+        durable on request audit() at worker: Worker { sleep worker.(Duration::from_secs(1)); }
+    );
+
+    macro_rules! describe_build {
+        ($name:ident) => {
+            &BuildDescription::new(&$name::describe_system(), &$name::nodes::worker())
+        };
+    }
+
+    #[test]
+    fn callee_of_a_durable_procedure_or_of_a_keyed_call_is_durable() {
+        let count_differences =
+            |old: &BuildDescription, new| old.list_incompatible_procedures(new).len();
+        let (old, new) = (describe_build!(volatile), describe_build!(edited_volatile));
+        assert_eq!(
+            (count_differences(old, new), old.has_durable_state),
+            (0, false)
+        );
+        let (old, new) = (describe_build!(durable), describe_build!(edited_durable));
+        assert_eq!(
+            old.list_incompatible_procedures(new),
+            ["Jobs::back_off"].into()
+        );
+        let keyed = describe_build!(keyed);
+        assert!(keyed.has_durable_state);
+        assert!(
+            keyed
+                .durable_procedures
+                .iter()
+                .eq(["Jobs::attempt", "Jobs::back_off"])
+        );
+    }
+
+    #[test]
+    fn durable_procedure_can_be_added_but_not_removed() {
+        let (old, new) = (describe_build!(volatile), describe_build!(extended));
+        assert!(old.list_incompatible_procedures(new).is_empty());
+        assert_eq!(old.list_removed_procedures(new).count(), 0);
+        assert!(new.list_removed_procedures(old).eq(["Jobs::audit"]));
+    }
 
     #[test]
     fn only_a_change_that_reaches_other_nodes_is_incompatible() {

@@ -93,10 +93,6 @@ impl Build {
                 verify_legacy_upgrade(&old_path, &self.directory.join(kind))?;
             }
         }
-        // A cluster that is mixed already needs restarts to become uniform.
-        if !survey.incompatibilities.is_empty() {
-            return Ok(());
-        }
         for (running, _) in &survey.builds {
             let mut conflicts = self.list_storage_conflicts(running)?;
             conflicts.retain(|conflict| is_refused(conflict, &cluster.manifest, &running.kind));
@@ -107,13 +103,18 @@ impl Build {
                 summarize_items(conflicts.iter().map(ToString::to_string), "\n  ")
             );
         }
-        let mut reasons = survey.list_incompatibilities(cluster, self.descriptions.values())?;
-        if survey
-            .reports
-            .iter()
-            .any(|report| report.has_other_wire_version())
-        {
-            reasons.insert("the wire version differs".to_owned());
+        let mut reasons = BTreeSet::new();
+        for (running, _) in &survey.builds {
+            let own = self.descriptions.get(&running.kind).into_iter();
+            let names = own.flat_map(|own| running.list_removed_procedures(own));
+            reasons.extend(names.map(|name| format!("durable procedure `{name}` is removed")));
+        }
+        // A cluster that is mixed already needs restarts to become uniform.
+        if survey.incompatibilities.is_empty() {
+            reasons.extend(survey.list_incompatibilities(cluster, self.descriptions.values())?);
+            if (survey.reports.iter()).any(|report| report.has_other_wire_version()) {
+                reasons.insert("the wire version differs".to_owned());
+            }
         }
         ensure!(
             reasons.is_empty(),

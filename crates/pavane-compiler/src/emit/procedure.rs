@@ -5,7 +5,7 @@ use super::schema::emit_schema_hash;
 use super::type_check::{TypeChecks, emit_public_field, has_derived_encoding};
 use super::{emit_documented, emit_in_child_module};
 use crate::ast::{self, Trigger};
-use crate::program::{ExternalCallees, NameId, Procedure};
+use crate::program::{ActionKind, ExternalCallees, NameId, Procedure};
 use crate::project::{
     Fact, Local, Projection, can_hold_removed_timeout, describe_conflict, describe_first_timeout,
     list_results,
@@ -213,6 +213,17 @@ impl<'a> ProcedureEmitter<'a> {
         let (has_regions, has_returns) = (!procedure.regions.is_empty(), procedure.has_returns);
         let has_only_plain_receives = procedure.has_only_plain_receives();
         let (schema, has_several_names) = (&self.schema, procedure.names.len() > 1);
+        let callees = procedure
+            .actions
+            .iter()
+            .filter_map(|action| match &action.kind {
+                // Each participant has an action.
+                ActionKind::Call(call) if call.index == 0 => {
+                    let (path, is_keyed) = (&call.path, call.key.is_some());
+                    Some(code!(@path => (#path::QUALIFIED_NAME, #is_keyed)))
+                }
+                _ => None,
+            });
         let layout_hash = self.projection.layout_hash;
         let qualified_name = format!("{protocol}::{name}");
         let ids = self.parts.iter().zip(0..=u8::MAX).map(|(items, index)| {
@@ -231,6 +242,7 @@ impl<'a> ProcedureEmitter<'a> {
                 schema: #schema,
                 is_durable: #is_durable,
                 has_several_names: #has_several_names,
+                callees: &[#(#callees),*],
                 has_regions: #has_regions,
                 has_returns: #has_returns,
                 has_only_plain_receives: #has_only_plain_receives,
@@ -325,11 +337,13 @@ impl<'a> ProcedureEmitter<'a> {
             Some(ty) => ty.to_token_stream(),
             None => code!((impl pavane_core::borsh::BorshSerialize + ?::core::marker::Sized)),
         };
+        let qualified_name = format!("{}::{}", self.protocol, name.unraw());
         code! {
             #[doc(hidden)]
             #[allow(private_interfaces, clippy::too_many_arguments, clippy::ptr_arg)]
             impl #name {
                 pub const PROTOCOL: &'static str = #protocol;
+                pub const QUALIFIED_NAME: &'static str = #qualified_name;
 
                 #(#participants)*
 

@@ -18,9 +18,14 @@ sequencer's own guard compared `restore_time_ms`, which every emptied replica ra
   however long it is kept.
 - The sequencer uses an acceptance only if `operator_time_ms` exceeds every time that a shard has recorded. Comparing with its own
   stored time would fail when its own state is what was lost.
+- A marker records the generation that it is for, and is void once the node has [moved](bug-moved-back-directory.md). The same holds for
+  `restore`, whose backup may contain directories that moved nodes left behind. `accept-loss` marks the nodes that start in its directory,
+  also those without any file left, and no longer those that have moved away. Ignoring the marker of every other generation was
+  rejected, since a changed port or a restore onto new hosts would then void it.
 
 **Tests.** The scenarios `emptied-after-acceptance-3` and `partly-accepted-loss-3` of the log, and `loss-after-acceptance` of the sequencer,
-each with a mutation that restores the old rule.
+each with a mutation that restores the old rule. `replica_that_returns_to_a_machine_inherits_no_accepted_loss` and
+`accepted_loss_covers_moved_replicas_and_those_that_left_no_file` are in `crates/metastore-cli/tests/cluster/moved_nodes.rs`.
 
 **Cost.** `accept-loss` must run on the machines of the lost replicas, as its output has always said. Running it on one surviving
-machine no longer suffices.
+machine no longer suffices. The marker of a node that has moved has version 2.

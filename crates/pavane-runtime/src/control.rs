@@ -81,6 +81,13 @@ impl ControlClient {
         })
     }
 
+    /// Returns a client of the same cluster that presents the node certificate of `certificates`.
+    pub(crate) fn with_certificates(&self, certificates: &Certificates) -> Result<Self, String> {
+        let mut client = self.clone();
+        client.config.tls = Some(certificates.create_client_config(tls::Identity::Node)?);
+        Ok(client)
+    }
+
     /// Sends `request` to the node at `address`, and waits up to 5 s for the response.
     pub async fn send_request(
         &self,

@@ -13,7 +13,8 @@ use crate::config::{
     ClusterDirectory, ClusterId, ConfigError, Manifest, NodeEntry, write_file_atomically,
 };
 
-const RECORD_VERSION: u32 = 1;
+/// Version 1 is the special case in which no node [has a data history](NodeEntry::has_data_history).
+const RECORD_VERSION: u32 = 2;
 
 /// The part of a manifest that reaches running nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,8 +132,8 @@ impl PlacementRecord {
         let (checksum, json) = bytes.split_first_chunk()?;
         let record: Self = serde_json::from_slice(json).ok()?;
         let is_intact = xxh3_64(json).to_le_bytes() == *checksum;
-        (is_intact && (record.version, record.cluster_id) == (RECORD_VERSION, cluster_id))
-            .then_some(record)
+        let is_readable = (1..=RECORD_VERSION).contains(&record.version);
+        (is_intact && is_readable && record.cluster_id == cluster_id).then_some(record)
     }
 
     /// Durably records the placement of `manifest` for the process of `node`.
@@ -141,8 +142,9 @@ impl PlacementRecord {
         node: &NodeEntry,
         manifest: &Manifest,
     ) -> Result<(), ConfigError> {
+        let has_data_history = manifest.nodes.iter().any(NodeEntry::has_data_history);
         let record = Self {
-            version: RECORD_VERSION,
+            version: if has_data_history { RECORD_VERSION } else { 1 },
             cluster_id: manifest.cluster_id,
             generation: node.generation,
             placement: manifest.get_placement(),
@@ -160,6 +162,19 @@ impl ClusterDirectory {
     /// Returns the generation with which the node called `name` last ran in this directory.
     pub fn load_last_generation(&self, name: &str, cluster_id: ClusterId) -> Option<u64> {
         PlacementRecord::load(self, name, cluster_id).map(|record| record.generation)
+    }
+
+    /// Adds the placement of `manifest` to the record of the stopped node called `name`, if it has one here.
+    pub fn record_placement(&self, name: &str, manifest: &Manifest) -> Result<(), ConfigError> {
+        let record = PlacementRecord::load(self, name, manifest.cluster_id);
+        let Some((record, index)) = record.zip(manifest.find_node(name)) else {
+            return Ok(());
+        };
+        let node = NodeEntry {
+            generation: record.generation,
+            ..manifest.nodes[index].clone()
+        };
+        PlacementRecord::save(self, &node, manifest)
     }
 
     /// Adds what the nodes in this directory have recorded to `manifest`. A node whose record

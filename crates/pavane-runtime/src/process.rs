@@ -116,6 +116,7 @@ fn run_node(system: &System, kind: &NodeKind, arguments: &Arguments) -> Result<S
     }
     crate::memory::unmap_file_pages();
     server.run_until_stopped()?;
+    server.record_stop();
     Ok(server)
 }
 

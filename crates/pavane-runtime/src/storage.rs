@@ -191,7 +191,7 @@ impl Storage {
             Some(append) => append.write_record(&self.writer)?,
             None => match self.completions.try_recv() {
                 Ok(result) => result?,
-                Err(mpsc::TryRecvError::Empty) => return self.record_voting().map(|()| None),
+                Err(mpsc::TryRecvError::Empty) => return self.update_history().map(|()| None),
                 Err(mpsc::TryRecvError::Disconnected) => return Err(NodeError::Panicked),
             },
         };
@@ -199,16 +199,22 @@ impl Storage {
         self.last_duration = completion.duration;
         self.history
             .record_sync(completion.end_offset, self.was_joining)?;
-        self.record_voting()?;
+        self.update_history()?;
         node.handle_synced(completion.end_offset);
         Ok(Some(completion))
     }
 
-    fn record_voting(&mut self) -> Result<(), NodeError> {
+    fn update_history(&mut self) -> Result<(), NodeError> {
+        self.history.poll_rename();
         if self.was_voting && !self.is_writing {
             self.history.mark_voting()?;
         }
         Ok(())
+    }
+
+    /// See [`DiskHistory::record_stop`].
+    pub fn record_stop(&mut self) {
+        self.history.record_stop();
     }
 
     /// See [`DiskHistory::is_incomplete`].

@@ -6,6 +6,7 @@ mod certificates;
 mod client_errors;
 mod commands;
 mod contact;
+mod disk_evidence;
 mod durability;
 #[path = "../executables/mod.rs"]
 mod executables;
@@ -14,6 +15,7 @@ mod leadership;
 mod leases;
 mod lost_history;
 mod lost_machines;
+mod moved_nodes;
 mod overload;
 mod placement;
 mod processes;

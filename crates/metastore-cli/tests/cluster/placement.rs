@@ -95,7 +95,7 @@ impl Machines {
         );
     }
 
-    fn run_init(&self, topology: &str) -> Output {
+    pub(crate) fn run_init(&self, topology: &str) -> Output {
         let path = self.get_path("topology.toml");
         fs::write(&path, topology).unwrap();
         let mut command = self.create_command(OPERATOR, "init");
@@ -195,14 +195,14 @@ impl Machines {
 
 impl Drop for Machines {
     fn drop(&mut self) {
-        for number in 1..=6 {
+        for number in 1..=9 {
             _ = self.create_command(&format!("m{number}"), "down").output();
         }
     }
 }
 
 #[track_caller]
-fn assert_refused(output: Output, expected: &str) {
+pub(crate) fn assert_refused(output: Output, expected: &str) {
     let stderr = String::from_utf8_lossy(&output.stderr);
     assert!(
         output.status.code() == Some(2) && stderr.contains(expected),
@@ -419,10 +419,12 @@ fn certificates_and_a_host_change_while_the_cluster_serves() {
         _ = fs::remove_file(machines.get_path(&format!("{name}/tls/ca.key")));
     }
     machines.distribute_files("old-client");
+    machines.run_pavane("m1", "down");
     assert_refused(
         machines.run_init(&format_with_host("127.0.0.7")),
         "certificates renew",
     );
+    machines.start_machines(&["m1"]);
 
     let pids = machines.get_fields("pid");
     machines.run_under_load(|| {

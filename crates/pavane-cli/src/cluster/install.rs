@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
-use pavane_runtime::config::{ClusterDirectory, FormerAddress, Manifest, Topology};
+use pavane_runtime::config::{ClusterDirectory, Manifest, Topology};
 
 use super::builds::Build;
 use super::survey::Survey;
-use super::{Cluster, certificates, relocation};
+use super::{Cluster, relocation};
 use crate::files::{create_private_directory, lock_directory};
 use crate::harness::build_nodes;
 use crate::workspace::PackageArguments;
@@ -135,37 +135,31 @@ impl InstallArguments {
                     || previous.list_answering_nodes(survey).is_empty(),
                 "nodes with and without TLS cannot connect; run `pavane cluster down` before `tls` changes"
             );
-            let moved_names = relocation::verify_new_addresses(
-                previous,
-                survey,
-                &manifest,
-                &build,
-                self.data_moved,
-            )?;
-            for node in
-                (previous.manifest.nodes.iter()).filter(|node| moved_names.contains(&node.name))
-            {
-                let former = FormerAddress::new(node.address.clone());
-                manifest.former_addresses.insert(node.name.clone(), former);
-            }
-            manifest.nodes_with_moved_data.extend(moved_names);
-            certificates::cover_new_hosts(previous, &manifest, &build)?;
+            relocation::record_new_hosts(previous, &mut manifest, &build, self.data_moved);
+            relocation::apply_new_addresses(previous, survey, &manifest, &build)?;
         }
 
-        // Running nodes learn of new nodes and addresses from their peers.
+        // Running nodes adopt new nodes and addresses without a restart.
         let mut needs_restart = previous_manifest.is_some_and(|previous| {
             let (nodes, machines) = (manifest.nodes.clone(), manifest.machines.clone());
             manifest
                 != Manifest {
                     nodes,
                     machines,
-                    nodes_with_moved_data: manifest.nodes_with_moved_data.clone(),
-                    former_addresses: manifest.former_addresses.clone(),
                     bootstrap_deadline_ms: manifest.bootstrap_deadline_ms,
                     ..previous.clone()
                 }
         });
         directory.install_manifest(&manifest)?;
+        // A directory that stays on the old host then refuses to start, whichever `cluster.json` is beside it.
+        for (old, new) in previous_manifest
+            .iter()
+            .flat_map(|previous| previous.nodes.iter().zip(&manifest.nodes))
+        {
+            if new.data_move_generation > old.generation {
+                directory.record_placement(&new.name, &manifest)?;
+            }
+        }
         let cluster = Cluster {
             directory,
             manifest,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use pavane_runtime::config::{Manifest, NodeEntry};
-use pavane_runtime::control::{ControlRequest, Placement};
+use pavane_runtime::control::{BuildDescription, ControlRequest, Placement};
 
 use super::builds::Build;
 use super::majority::{get_majority, run_with_maintenance_locks, verify_majorities};
@@ -15,6 +15,9 @@ use super::survey::Survey;
 use super::{Cluster, DirectoryArgument, TimeoutArgument, signal};
 use crate::files::lock_directory;
 use crate::output::print_line;
+
+/// Short, because `init` holds the lock of its directory, for which the other command may be waiting.
+const INSTALL_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args, Debug)]
 pub struct MoveArguments {
@@ -46,40 +49,48 @@ fn can_copy_data(build: &Build, replicas: &[NodeReport]) -> bool {
     replicas.len() > 1 && description.is_none_or(|description| description.is_replicated)
 }
 
-/// Verifies that the new addresses in `manifest` cost no group its majority, and no node its data.
-/// `survey` describes the nodes of `previous`. Returns the nodes whose data the operator has moved.
-pub fn verify_new_addresses(
+/// Records in `manifest` whether each node with another host than in `previous` has its data there.
+pub fn record_new_hosts(
     previous: &Cluster,
-    survey: &Survey,
-    manifest: &Manifest,
+    manifest: &mut Manifest,
     build: &Build,
     is_data_moved: bool,
-) -> Result<BTreeSet<String>> {
-    let mut moved_names = BTreeSet::new();
-    let (mut changed_names, mut empty_names) = (BTreeSet::new(), BTreeSet::new());
-    let pairs = previous.manifest.nodes.iter().zip(&manifest.nodes);
-    for (old, new) in pairs {
-        if old.address != new.address {
-            changed_names.insert(&new.name);
-        }
-        let has_local_data =
-            || previous.directory.get_node_directory(&new.name).exists() && new.is_local();
+) {
+    let cluster_id = manifest.cluster_id;
+    for (old, new) in previous.manifest.nodes.iter().zip(&mut manifest.nodes) {
         let is_other_host =
             old.get_host() != new.get_host() || old.machine.is_some() != new.machine.is_some();
-        if is_other_host && has_stored_data(build, &new.kind) {
-            if is_data_moved {
-                // A node of an unknown build may store nothing, and would then refuse to serve.
-                let has_log = new.group.is_some() || build.descriptions.contains_key(&new.kind);
-                moved_names.extend(has_log.then(|| new.name.clone()));
-            } else if !has_local_data() {
-                empty_names.insert(&new.name);
+        if !is_other_host || !has_stored_data(build, &new.kind) {
+            continue;
+        }
+        if is_data_moved {
+            // A node of an unknown build may store nothing, and would then refuse to serve.
+            if new.group.is_some() || build.descriptions.contains_key(&new.kind) {
+                new.record_data_move(old);
             }
+        } else if !previous.directory.has_current_directory(old, cluster_id) || !new.is_local() {
+            new.record_empty_start(old);
         }
     }
-    for replicas in survey.reports.chunk_by(is_same_group) {
+}
+
+/// Verifies that the new addresses in `manifest` end no running process, and cost no group its majority
+/// and no node its data. `reports` describe the nodes of `previous`.
+fn verify_new_addresses(
+    previous: &Manifest,
+    reports: &[NodeReport],
+    manifest: &Manifest,
+    build: &Build,
+) -> Result<()> {
+    let (mut changed_names, mut empty_names) = (BTreeSet::new(), BTreeSet::new());
+    for (old, new) in previous.nodes.iter().zip(&manifest.nodes) {
+        changed_names.extend((old.generation != new.generation).then_some(&new.name));
+        empty_names.extend((new.min_data_generation > old.generation).then_some(&new.name));
+    }
+    for replicas in reports.chunk_by(is_same_group) {
         if replicas.iter().any(NodeReport::has_answered) {
             verify_majorities(replicas, |replica| changed_names.contains(&replica.name)).context(
-                "a new address ends a node's running process, so change one machine at a time",
+                "a node with a new address must restart, so change one machine at a time",
             )?;
         }
         let is_empty = |replica: &NodeReport| empty_names.contains(&replica.name);
@@ -87,12 +98,66 @@ pub fn verify_new_addresses(
             ensure!(
                 can_copy_data(build, replicas) && verify_majorities(replicas, is_empty).is_ok(),
                 "the topology gives node `{0}` another host, and no voting majority can supply its data there; \
-                 pass --data-moved if that host has nodes/{0}. If the cluster has never run, delete its directory instead",
+                 pass --data-moved if that host has the current nodes/{0}. If the cluster has never run, delete its directory instead",
                 replica.name
             );
         }
     }
-    Ok(moved_names)
+    for (report, old) in reports.iter().zip(&previous.nodes) {
+        ensure!(
+            !report.is_active() || !changed_names.contains(&report.name),
+            "the topology gives node `{}` another address, but it runs at {}; first run `pavane cluster down` on its machine",
+            report.name,
+            old.address
+        );
+    }
+    Ok(())
+}
+
+/// Verifies the added nodes and new addresses of `manifest`, and sends them to the running nodes, so that
+/// later commands in other directories count with them. `survey` describes the nodes of `previous`.
+pub fn apply_new_addresses(
+    previous: &Cluster,
+    survey: &Survey,
+    manifest: &Manifest,
+    build: &Build,
+) -> Result<()> {
+    let pairs = previous.manifest.nodes.iter().zip(&manifest.nodes);
+    let changed_nodes = Vec::from_iter(
+        pairs.filter_map(|(old, new)| (old.generation != new.generation).then_some(old)),
+    );
+    let added_nodes = &manifest.nodes[previous.manifest.nodes.len()..];
+    if changed_nodes.is_empty() && added_nodes.is_empty() {
+        return super::certificates::cover_new_hosts(previous, manifest, build);
+    }
+    run_with_maintenance_locks(
+        previous,
+        survey,
+        &changed_nodes,
+        INSTALL_LOCK_TIMEOUT,
+        || {
+            let nodes = Vec::from_iter(&previous.manifest.nodes);
+            let reports = StatusClient::new(previous)?.query_nodes(&nodes)?;
+            verify_new_addresses(&previous.manifest, &reports, manifest, build)?;
+            super::certificates::cover_new_hosts(previous, manifest, build)?;
+            // A build that cannot run beside the added nodes learns of them when it is replaced.
+            let accepts_nodes = |running: &BuildDescription| {
+                (added_nodes.iter()).all(|node| running.scalable_kinds.contains(&node.kind))
+            };
+            if survey
+                .builds
+                .iter()
+                .all(|(running, _)| accepts_nodes(running))
+            {
+                return publish_placement(previous, survey, manifest.get_placement());
+            }
+            ensure!(
+                changed_nodes.is_empty(),
+                "the running build does not know the added nodes, so it cannot be told of the new addresses; make the two changes separately"
+            );
+            Ok(())
+        },
+    )
 }
 
 /// Verifies that a majority of `replicas` answer and have all data that they ever synced, and that `name` is dead.
@@ -220,10 +285,6 @@ impl MoveArguments {
                 .move_node(index, self.to.as_deref())
                 .map_err(anyhow::Error::msg)?;
         }
-        // A directory that such a node finds on its new machine is an outdated one.
-        manifest
-            .nodes_with_moved_data
-            .retain(|name| !names.contains(name));
         super::certificates::cover_new_hosts(&cluster, &manifest, &cluster.inspect_build())?;
         publish_placement(&cluster, &survey, manifest.get_placement())?;
         cluster.manifest = manifest;
@@ -282,7 +343,7 @@ fn publish_placement(cluster: &Cluster, survey: &Survey, placement: Placement) -
         .remove(0))
     .with_context(|| {
         format!(
-            "node `{}` did not confirm the move; see `pavane cluster status`",
+            "node `{}` did not confirm the new placement; see `pavane cluster status`",
             first.name
         )
     })?;

@@ -1,5 +1,6 @@
 //! `restore` and `accept-loss`, which change the directories of a stopped cluster.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
@@ -170,6 +171,28 @@ fn stage_installed_directories(
     Ok(names)
 }
 
+/// Lists the nodes that start in the directory of `cluster`, including those that have no file left in it.
+fn list_hosted_nodes(cluster: &Cluster) -> Result<Vec<&NodeEntry>> {
+    let Cluster {
+        directory,
+        manifest,
+    } = cluster;
+    let (mut nodes, mut machines) = (Vec::new(), BTreeSet::new());
+    for node in &manifest.nodes {
+        let has_run_here = directory.get_node_directory(&node.name).exists()
+            || directory.load_storage_marker(&node.name)?.is_some();
+        // A translated address is not local.
+        let is_hosted = node.is_local()
+            || has_run_here && node.generation == 0
+            || directory.has_current_directory(node, manifest.cluster_id);
+        nodes.extend(is_hosted.then_some(node));
+        machines.extend((is_hosted && has_run_here).then_some(&node.machine));
+    }
+    // Several machines may share this host and have a directory each.
+    nodes.retain(|node| machines.is_empty() || machines.contains(&node.machine));
+    Ok(nodes)
+}
+
 impl OfflineArguments {
     /// Verifies that no node of `cluster` runs, and returns locks that keep the local ones from starting.
     /// `tls_root` is the directory whose certificates the queries use.
@@ -240,10 +263,7 @@ impl OfflineArguments {
             false => root,
         };
         let _node_locks = self.verify_stopped(&cluster, tls_root)?;
-        let marker = RestoreMarker {
-            time_ms: get_restore_time_ms(&cluster, index.time_ms)?,
-            accepts_loss: false,
-        };
+        let time_ms = get_restore_time_ms(&cluster, index.time_ms)?;
         let exchanges = stage_nodes(&cluster, &backup, &index)?;
 
         cluster.directory.begin_restore()?;
@@ -254,13 +274,20 @@ impl OfflineArguments {
         if !cluster.directory.get_manifest_path().exists() {
             cluster.directory.save_manifest(&cluster.manifest)?;
         }
-        let replaced_name = format!("{REPLACED_PREFIX}{}", marker.time_ms);
+        let replaced_name = format!("{REPLACED_PREFIX}{time_ms}");
         let kept_path = root.join(&replaced_name);
         let mut linked_paths: Vec<PathBuf> = Vec::new();
         for (name, exchange) in exchanges {
             linked_paths.extend(exchange.exchange_files(&replaced_name, &kept_path.join(name))?);
         }
         for name in &index.node_names {
+            // The backup also has the directories that moved nodes have left behind.
+            let generation = backup.load_last_generation(name, cluster.manifest.cluster_id);
+            let marker = RestoreMarker {
+                time_ms,
+                accepts_loss: false,
+                generation: generation.unwrap_or(0),
+            };
             cluster.directory.save_restore_marker(name, marker)?;
         }
         sync_path(&root.join("nodes"))?;
@@ -291,24 +318,14 @@ impl OfflineArguments {
         let _lock = lock_directory(root)?;
         cluster.directory.verify_no_pending_restore()?;
         let _node_locks = self.verify_stopped(cluster, root)?;
-        let marker = RestoreMarker {
-            time_ms: get_restore_time_ms(cluster, 0)?,
-            accepts_loss: true,
-        };
-        let directory = &cluster.directory;
-        for replicas in cluster.manifest.list_groups() {
-            let mut nodes = Vec::new();
-            for node in replicas {
-                let has_run_here = directory.get_node_directory(&node.name).exists()
-                    || directory.load_storage_marker(&node.name)?.is_some();
-                nodes.extend(has_run_here.then_some(node));
-            }
-            if nodes.is_empty() {
-                nodes.extend(replicas.iter().filter(|node| node.is_local()));
-            }
-            for node in nodes {
-                directory.save_restore_marker(&node.name, marker)?;
-            }
+        let time_ms = get_restore_time_ms(cluster, 0)?;
+        for node in list_hosted_nodes(cluster)? {
+            let marker = RestoreMarker {
+                time_ms,
+                accepts_loss: true,
+                generation: node.generation,
+            };
+            cluster.directory.save_restore_marker(&node.name, marker)?;
         }
         print_line(
             "The next start continues without the data that is lost. Run this on every machine, then `pavane cluster up`",

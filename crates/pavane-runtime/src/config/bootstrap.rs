@@ -25,11 +25,15 @@ impl Manifest {
     /// manifest that were made before that start.
     pub(super) fn is_bootstrapped(&self, node: &NodeEntry, is_replicated: bool) -> bool {
         let is_expired = |deadline_ms| get_unix_time_ms() > deadline_ms;
+        // A replica is moved without its data only while other replicas have stored data.
+        let is_moved_replica =
+            |other: &NodeEntry| node.is_same_group(other) && other.min_data_generation > 0;
         self.bootstrapped_groups.contains(node.get_group_name())
-            || self.nodes_with_moved_data.contains(&node.name)
+            || node.data_move_generation > 0
             || is_replicated
                 && node.group.is_some()
-                && self.bootstrap_deadline_ms.is_some_and(is_expired)
+                && (self.bootstrap_deadline_ms.is_some_and(is_expired)
+                    || self.nodes.iter().any(is_moved_replica))
     }
 }
 

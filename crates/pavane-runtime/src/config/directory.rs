@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 
-use super::{ConfigError, MANIFEST_VERSION, Manifest, Topology};
+use super::placement::DataMovesOfVersion2;
+use super::{ConfigError, MANIFEST_VERSION, Manifest, NodeEntry, Topology};
 use crate::tls;
 
 /// A cluster's data directory: `cluster.json`, `tls/`, and `nodes/NAME/` for each node.
@@ -123,7 +124,12 @@ impl ClusterDirectory {
         let mut manifest: Manifest = serde_json::from_slice(&bytes).map_err(create_error)?;
         if version == 1 {
             manifest.migrate_from_version_1();
+        } else if version == 2 {
+            let moves: DataMovesOfVersion2 =
+                serde_json::from_slice(&bytes).map_err(create_error)?;
+            manifest.migrate_from_version_2(moves);
         }
+        manifest.version = MANIFEST_VERSION;
         Ok(manifest)
     }
 
@@ -136,6 +142,10 @@ impl ClusterDirectory {
             manifest
                 .bootstrapped_groups
                 .extend(stored.bootstrapped_groups);
+        }
+        // The lowest sufficient version keeps the file readable for the build that `rollback` installs.
+        if !manifest.nodes.iter().any(NodeEntry::has_data_history) {
+            manifest.version = 2;
         }
         let bytes = serde_json::to_vec_pretty(&manifest).expect("a manifest has only string keys");
         if fs::read(self.get_manifest_path()).is_ok_and(|stored| stored == bytes) {

@@ -8,13 +8,11 @@ use std::time::SystemTime;
 
 use pavane_core::Recovery;
 
-use super::former_address::spawn_announcer;
+use super::former_address::Announcer;
 use super::progress::{Progress, RestoreTimes};
 use super::{
     ClusterDirectory, ConfigError, Manifest, NodeEntry, StorageMarker, write_file_atomically,
 };
-use crate::control::ControlClient;
-use crate::placement::PlacementRecord;
 
 /// Each start rewrites this file. A copy of it has another change time.
 const START_FILE: &str = "start";
@@ -38,12 +36,12 @@ pub(crate) struct DiskHistory {
     restore_times: RestoreTimes,
     /// Whether this is the first start after `restore` or `accept-loss`.
     is_restored: bool,
-    /// Whether this is the first start after `init --data-moved`.
-    is_moved: bool,
     /// Whether the manifest lists the node's group as bootstrapped.
     is_bootstrap_recorded: bool,
-    /// Dropping it stops the announcements to the node's former address.
-    _announcer: Option<std::sync::mpsc::Sender<()>>,
+    /// Whether this restored replica has yet to vote. Until then, the directory that the restore has
+    /// replaced remains the current one, and the restore applies to each start.
+    is_restore_pending: bool,
+    announcer: Option<Announcer>,
 }
 
 fn read_start_stamp(path: &Path) -> Option<u64> {
@@ -104,27 +102,18 @@ impl DiskHistory {
         let last_restore_time_ms = saved_marker.map_or(0, |marker| marker.restore_time_ms);
         let progress = Progress::load(directory, node, cluster_id)?;
         let mut restore_times = progress.get_restore_times();
-        let is_restored = restore.time_ms > last_restore_time_ms.max(restore_times.marker_time_ms);
+        let is_restored = restore.applies_to(node)
+            && restore.time_ms > last_restore_time_ms.max(restore_times.marker_time_ms);
         restore_times.marker_time_ms = restore.time_ms;
         if is_restored {
             restore_times.operator_time_ms = restore.time_ms;
         }
         let accepts_loss = restore.accepts_loss && is_restored;
-        let is_moved = manifest.nodes_with_moved_data.contains(&node.name)
-            && PlacementRecord::load(directory, &node.name, cluster_id)
-                .is_some_and(|record| record.generation != node.generation);
         let node_directory = directory.get_node_directory(&node.name);
         let start_stamp = read_start_stamp(&node_directory.join(START_FILE));
-        let announcer = match manifest.former_addresses.get(&node.name) {
-            Some(former) => {
-                let client = ControlClient::new(directory, manifest)?;
-                let announcer = spawn_announcer(client, former.clone(), manifest.get_placement());
-                Some(announcer.map_err(|error| ConfigError::from_io(&node_directory, error))?)
-            }
-            None => None,
-        };
         Ok(Self {
-            _announcer: announcer,
+            announcer: Announcer::spawn(directory, node, manifest)?,
+            is_restore_pending: is_restored && !accepts_loss && is_replicated,
             directory: directory.clone(),
             node: node.clone(),
             marker: StorageMarker {
@@ -142,7 +131,6 @@ impl DiskHistory {
             progress,
             restore_times,
             is_restored,
-            is_moved,
             is_bootstrap_recorded: manifest.bootstrapped_groups.contains(node.get_group_name()),
         })
     }
@@ -155,18 +143,31 @@ impl DiskHistory {
 
     /// Records a start in the locked directory. One that was emptied or is a copy counts as restored now.
     pub fn record_start(&mut self, end_offset: u64) -> Result<Recovery, ConfigError> {
+        if let Some(announcer) = &mut self.announcer {
+            announcer.save_certificates()?;
+        }
         let is_log_empty = end_offset == 0;
+        self.is_restore_pending &= !is_log_empty;
         let has_lost_disk = match is_log_empty {
             true => self.expects_data,
-            false => !self.is_restored && !self.progress.is_current(end_offset, self.is_moved),
+            false => !self.is_restored && !self.progress.is_current(end_offset),
         };
         // An acceptance keeps its time, by which a protocol recognizes one that it has used.
         if (has_lost_disk || self.is_copy) && !self.accepts_loss {
             self.marker.restore_time_ms = get_unix_time_ms().max(self.marker.restore_time_ms);
         }
-        if !has_lost_disk && (!is_log_empty || self.is_replicated) {
+        if !has_lost_disk && !self.is_restore_pending && (!is_log_empty || self.is_replicated) {
             self.progress
                 .begin_recording(end_offset, self.restore_times)?;
+        }
+        // A later start could take the directory for current: one without a lineage by the placement
+        // record of this start, and that of a replica by the entries that it copies without voting.
+        let needs_mark = match self.progress.lacks_lineage() {
+            true => !is_log_empty,
+            false => self.is_replicated,
+        };
+        if has_lost_disk && needs_mark {
+            self.progress.mark_outdated()?;
         }
         if !is_log_empty {
             self.mark_stored()?;
@@ -194,6 +195,7 @@ impl DiskHistory {
     /// Records that the log is synced up to `end_offset`. Call it before an output depends on that.
     /// While a replica with a lost disk `is_joining`, its previous directory remains the current one.
     pub fn record_sync(&mut self, end_offset: u64, is_joining: bool) -> Result<(), ConfigError> {
+        self.is_restore_pending &= is_joining;
         if !is_joining && !self.progress.is_recording() {
             self.progress
                 .begin_recording(end_offset, self.restore_times)?;
@@ -203,6 +205,16 @@ impl DiskHistory {
         }
         self.progress.record_offset(end_offset)?;
         self.mark_stored()
+    }
+
+    /// Call it in each turn of the event loop.
+    pub fn poll_rename(&mut self) {
+        self.progress.poll_rename();
+    }
+
+    /// Records that the node makes no further output.
+    pub fn record_stop(&mut self) {
+        self.progress.record_stop();
     }
 
     /// It uses a thread, because a command may hold the manifest's lock for long. The next start
@@ -221,6 +233,9 @@ impl DiskHistory {
     }
 
     fn mark_stored(&mut self) -> Result<(), ConfigError> {
+        if self.is_restore_pending {
+            return Ok(());
+        }
         if self.marker.start_stamp.is_none() {
             let path = self.get_path(START_FILE);
             write_start_file(&path).map_err(|error| ConfigError::from_io(&path, error))?;
@@ -245,5 +260,41 @@ impl DiskHistory {
         self.marker.has_voted = true;
         self.record_bootstrap();
         self.mark_stored()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::Topology;
+
+    #[test]
+    fn current_directory_outlasts_starts_on_an_outdated_copy_that_grows() {
+        let temporary = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::new(temporary.path());
+        let topology = Topology::parse("[[group]]\nkind = 'a'\nreplicas = 3", "a.toml".as_ref());
+        let manifest = directory.apply_topology(&topology.unwrap()).unwrap();
+        let node = &manifest.nodes[0];
+        let path = directory.get_node_directory(&node.name);
+        let [copy_path, current_path] = ["copy", "current"].map(|name| temporary.path().join(name));
+        // Returns whether the disk is lost. Such a replica appends without voting.
+        let run_node = |start_offset, end_offset| {
+            let mut history = DiskHistory::load(&directory, node, &manifest, true).unwrap();
+            let has_lost_disk = history.record_start(start_offset).unwrap().has_lost_disk;
+            history.record_sync(end_offset, has_lost_disk).unwrap();
+            has_lost_disk
+        };
+        assert!(!run_node(0, 100));
+        fs::create_dir(&copy_path).unwrap();
+        fs::copy(path.join("lineage.json"), copy_path.join("lineage.json")).unwrap();
+        assert!(!run_node(100, 200));
+
+        fs::rename(&path, &current_path).unwrap();
+        fs::rename(&copy_path, &path).unwrap();
+        assert!(run_node(100, 300));
+        assert!(run_node(300, 400));
+        fs::remove_dir_all(&path).unwrap();
+        fs::rename(&current_path, &path).unwrap();
+        assert!(!run_node(200, 300));
     }
 }

@@ -11,10 +11,9 @@ use super::former_address::FormerAddress;
 use super::placement::{list_machines, place_nodes, rank_replicas};
 use super::{ConfigError, MachineSpec, ParameterValue, Settings, SettingsOverrides, Topology};
 
-/// The format version of the manifest file. Version 1 had no machines, ranks or generations.
-pub const MANIFEST_VERSION: u32 = 2;
-/// The factor of the counter in [`NodeEntry::generation`].
-const GENERATION_STRIDE: u64 = 1_000_000_000;
+/// The format version of the manifest file. Version 1 had no machines, ranks or generations, and
+/// version 2 did not record which directories a move outdates.
+pub const MANIFEST_VERSION: u32 = 3;
 
 /// Distinguishes clusters, so that a node refuses another cluster's peers, clients and data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +66,21 @@ pub struct NodeEntry {
     /// raises it, and a process of a lower generation no longer belongs to the cluster.
     #[serde(default)]
     pub generation: u64,
+    /// A directory or restore marker of a lower generation is outdated, since the node may have
+    /// stored data elsewhere after it.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub min_data_generation: u64,
+    /// The generation that the last `init --data-moved` began, or 0. Its first start trusts a copy of
+    /// the directory, and it never starts as a new node.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub data_move_generation: u64,
+    /// The addresses that the node had before each such move.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_addresses: Vec<FormerAddress>,
+}
+
+fn is_zero(value: &u64) -> bool {
+    *value == 0
 }
 
 impl NodeEntry {
@@ -78,15 +92,11 @@ impl NodeEntry {
     /// Returns whether its host is an address of this machine.
     pub fn is_local(&self) -> bool {
         let mut candidates = (self.get_host(), 0).to_socket_addrs().into_iter().flatten();
-        candidates.any(|candidate| UdpSocket::bind(candidate).is_ok())
-    }
-
-    /// A generation is a counter followed by a hash of the address. Two copies of a manifest thus
-    /// agree if they receive the same change, and one wins if they receive different ones.
-    pub(super) fn advance_generation(&mut self) {
-        let hash = xxhash_rust::xxh3::xxh3_64(self.address.as_bytes());
-        self.generation = (self.generation / GENERATION_STRIDE + 1) * GENERATION_STRIDE
-            + hash % GENERATION_STRIDE;
+        // With `ip_nonlocal_bind`, any address can be bound, but only a local one is a valid source.
+        candidates.any(|candidate| {
+            let socket = UdpSocket::bind(candidate);
+            (socket.and_then(|socket| socket.connect(socket.local_addr()?))).is_ok()
+        })
     }
 
     /// Returns whether both nodes are replicas of one group.
@@ -115,12 +125,6 @@ pub struct Manifest {
     /// The machines, including those without a node.
     #[serde(default)]
     pub machines: Vec<MachineSpec>,
-    /// The nodes whose data the operator has copied to another host. They never start as new ones.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub nodes_with_moved_data: BTreeSet<String>,
-    /// The previous address of each of those nodes.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub former_addresses: BTreeMap<String, FormerAddress>,
     /// The replica groups that have elected a leader, and the unreplicated nodes that have stored data.
     /// An empty directory of one is a lost disk. Nodes and commands add to their own copy of the set.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
@@ -160,12 +164,6 @@ impl Manifest {
                 .map(|spec| (spec.kind.clone(), spec.runtime.clone()))
                 .collect(),
             machines: topology.machines.clone(),
-            nodes_with_moved_data: previous
-                .map(|manifest| manifest.nodes_with_moved_data.clone())
-                .unwrap_or_default(),
-            former_addresses: previous
-                .map(|manifest| manifest.former_addresses.clone())
-                .unwrap_or_default(),
             bootstrapped_groups: previous
                 .map(|manifest| manifest.bootstrapped_groups.clone())
                 .unwrap_or_default(),
@@ -178,7 +176,6 @@ impl Manifest {
 
     /// Derives what a manifest of version 1 lacks.
     pub(super) fn migrate_from_version_1(&mut self) {
-        self.version = MANIFEST_VERSION;
         self.machines = list_machines(&self.nodes);
         rank_replicas(&mut self.nodes);
     }

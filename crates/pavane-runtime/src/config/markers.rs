@@ -9,9 +9,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::directory::has_entries;
-use super::{ClusterDirectory, ClusterId, ConfigError, write_file_atomically};
+use super::{ClusterDirectory, ClusterId, ConfigError, NodeEntry, write_file_atomically};
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 adds [`RestoreMarker::generation`]. Every other file, and a marker of generation 0, has version 1.
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Versioned<T> {
@@ -41,6 +42,18 @@ pub struct RestoreMarker {
     pub time_ms: u64,
     /// Whether acknowledged changes may be missing. It applies to one start.
     pub accepts_loss: bool,
+    /// The generation of the restored directory, or that of the node whose loss is accepted.
+    #[serde(default)]
+    pub generation: u64,
+}
+
+impl RestoreMarker {
+    /// Returns false if `node` has left the marker behind in a move.
+    pub(super) fn applies_to(&self, node: &NodeEntry) -> bool {
+        // A restored directory may be moved before its first start.
+        self.generation >= node.min_data_generation
+            && (!self.accepts_loss || self.generation >= node.data_move_generation)
+    }
 }
 
 impl ClusterDirectory {
@@ -52,9 +65,18 @@ impl ClusterDirectory {
         self.get_node_directory(name).join("restore.json")
     }
 
-    /// Reads the storage marker of the node called `name`.
+    /// Reads the storage marker of the node called `name`. A damaged one still shows that the node has stored data.
     pub fn load_storage_marker(&self, name: &str) -> Result<Option<StorageMarker>, ConfigError> {
-        load_marker(&self.get_storage_marker_path(name))
+        let path = self.get_storage_marker_path(name);
+        if !is_damaged(&path) {
+            return load_marker(&path);
+        }
+        Ok(self.find_manifest()?.map(|manifest| StorageMarker {
+            cluster_id: manifest.cluster_id,
+            restore_time_ms: 0,
+            start_stamp: None,
+            has_voted: true,
+        }))
     }
 
     /// Lists the path and cluster of each readable storage marker.
@@ -104,12 +126,16 @@ impl ClusterDirectory {
         name: &str,
         marker: StorageMarker,
     ) -> Result<(), ConfigError> {
-        save_marker(&self.get_storage_marker_path(name), marker)
+        save_marker(&self.get_storage_marker_path(name), 1, marker)
     }
 
-    /// Reads the restore marker of the node called `name`.
+    /// Reads the restore marker of the node called `name`. A damaged one applies to no start.
     pub fn load_restore_marker(&self, name: &str) -> Result<Option<RestoreMarker>, ConfigError> {
-        load_marker(&self.get_restore_marker_path(name))
+        let path = self.get_restore_marker_path(name);
+        match is_damaged(&path) {
+            true => Ok(Some(RestoreMarker::default())),
+            false => load_marker(&path),
+        }
     }
 
     /// Durably replaces the restore marker of the stopped node called `name`.
@@ -118,8 +144,19 @@ impl ClusterDirectory {
         name: &str,
         marker: RestoreMarker,
     ) -> Result<(), ConfigError> {
-        save_marker(&self.get_restore_marker_path(name), marker)
+        let version = if marker.generation > 0 {
+            FORMAT_VERSION
+        } else {
+            1
+        };
+        save_marker(&self.get_restore_marker_path(name), version, marker)
     }
+}
+
+/// Returns whether the file at `path` exists, and is no marker of any version.
+fn is_damaged(path: &Path) -> bool {
+    let parse_marker = |bytes: &[u8]| serde_json::from_slice::<Versioned<serde_json::Value>>(bytes);
+    fs::read(path).is_ok_and(|bytes| parse_marker(&bytes).is_err())
 }
 
 pub(super) fn load_marker<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, ConfigError> {
@@ -129,8 +166,9 @@ pub(super) fn load_marker<T: DeserializeOwned>(path: &Path) -> Result<Option<T>,
     };
     let create_error = |error| ConfigError::from_message(path, error);
     let Versioned { version, contents } = serde_json::from_slice(&bytes).map_err(create_error)?;
-    if version != FORMAT_VERSION {
-        let message = format!("version {version} is not supported; expected {FORMAT_VERSION}");
+    if !(1..=FORMAT_VERSION).contains(&version) {
+        let message =
+            format!("version {version} is not supported; expected at most {FORMAT_VERSION}");
         return Err(ConfigError::from_message(path, message));
     }
     serde_json::from_value(contents).map_err(create_error)
@@ -144,13 +182,14 @@ pub(super) fn create_marker_directory(directory: &Path) -> io::Result<()> {
     File::open(directory.join(".."))?.sync_all()
 }
 
-pub(super) fn save_marker(path: &Path, contents: impl Serialize) -> Result<(), ConfigError> {
+pub(super) fn save_marker(
+    path: &Path,
+    version: u32,
+    contents: impl Serialize,
+) -> Result<(), ConfigError> {
     let directory = path.parent().expect("a marker is in a directory");
     create_marker_directory(directory).map_err(|error| ConfigError::from_io(directory, error))?;
-    let marker = Versioned {
-        version: FORMAT_VERSION,
-        contents,
-    };
+    let marker = Versioned { version, contents };
     let bytes = serde_json::to_vec(&marker).expect("a marker has only string keys");
     write_file_atomically(path, &bytes, 0o600)
 }

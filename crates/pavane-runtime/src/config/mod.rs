@@ -3,6 +3,7 @@
 mod bootstrap;
 mod directory;
 mod disk_history;
+mod file_id;
 mod former_address;
 mod manifest;
 mod markers;

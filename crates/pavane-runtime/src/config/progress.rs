@@ -5,18 +5,24 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, symlink};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pavane_core::Recovery;
 use serde::{Deserialize, Serialize};
 
+use super::file_id::read_file_id;
 use super::markers::{create_marker_directory, load_marker, save_marker};
 use super::{ClusterDirectory, ClusterId, ConfigError, NodeEntry};
+use crate::placement::PlacementRecord;
 
-const RECORD_VERSION: u32 = 1;
+/// Version 1 had the same fields, and [file ids](read_file_id) without inode generations.
+const RECORD_VERSION: u32 = 2;
+/// The least time between two renames of a record. Each costs a block of the file system's journal.
+const RENAME_INTERVAL: Duration = Duration::from_secs(1);
+const LINEAGE_VERSION: u32 = 1;
 const LINK_EXTENSION: &str = "link";
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -52,19 +58,36 @@ struct ProgressRecord {
     end_offset: u64,
 }
 
-/// Returns a value that differs in a copy of the file, and survives `mv`, `chmod` and `chown`.
-fn read_file_id(path: &Path) -> u64 {
-    fs::symlink_metadata(path).map_or(0, |metadata| {
-        let creation_time = metadata.created().unwrap_or(SystemTime::UNIX_EPOCH);
-        let age = creation_time.duration_since(SystemTime::UNIX_EPOCH);
-        Recovery::derive_id(&(metadata.ino(), age.unwrap_or_default().as_nanos()))
-    })
-}
-
 /// Identifies the record at `path` and the symbolic link to it. `cp` overwrites a regular file in
 /// place, which keeps its id, but it replaces a link.
-fn read_record_id(path: &Path) -> u64 {
-    read_file_id(path) ^ read_file_id(&path.with_extension(LINK_EXTENSION))
+fn read_record_id(path: &Path, version: u32) -> u64 {
+    let read_id = |path: &Path| read_file_id(path, version > 1);
+    read_id(path) ^ read_id(&path.with_extension(LINK_EXTENSION))
+}
+
+/// The file name `START` or `START.RENAME` of a record. Each start and each rename uses a higher one. An
+/// earlier copy of `markers/` therefore cannot overwrite the latest record in place, and keep its id.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct RecordName {
+    start_number: u64,
+    rename_count: u64,
+}
+
+impl RecordName {
+    fn parse(text: &str) -> Option<Self> {
+        let (start_number, rename_count) = text.split_once('.').unwrap_or((text, "0"));
+        Some(Self {
+            start_number: start_number.parse().ok()?,
+            rename_count: rename_count.parse().ok()?,
+        })
+    }
+
+    fn get_path(self, directory: &Path) -> PathBuf {
+        directory.join(match self.rename_count {
+            0 => self.start_number.to_string(),
+            count => format!("{}.{count}", self.start_number),
+        })
+    }
 }
 
 fn read_boot_id() -> Option<u64> {
@@ -75,13 +98,17 @@ fn read_boot_id() -> Option<u64> {
 /// The evidence about one node's directory.
 pub(super) struct Progress {
     cluster_id: ClusterId,
-    generation: u64,
+    node: NodeEntry,
+    /// The generation of the last process that used the directory.
+    directory_generation: Option<u64>,
     lineage_path: PathBuf,
     lineage: Lineage,
     record_directory: PathBuf,
-    /// The names of the files in `record_directory`, ascending. Each start uses a higher one, so
-    /// copying an earlier `markers/` over this one does not overwrite the latest record.
-    start_numbers: Vec<u64>,
+    /// The records in `record_directory`, ascending.
+    record_names: Vec<RecordName>,
+    /// The time of the last rename, and whether the offset has changed since.
+    rename_time: Option<Instant>,
+    needs_rename: bool,
     record: Option<(PathBuf, ProgressRecord)>,
     /// The file of `record`, from [`Self::begin_recording`] on.
     file: Option<File>,
@@ -99,15 +126,15 @@ impl Progress {
         let record_directory =
             (directory.get_root()).join(format!("markers/{}.progress", node.name));
         let entries = fs::read_dir(&record_directory).into_iter().flatten();
-        let mut start_numbers: Vec<u64> = entries
-            .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+        let mut record_names: Vec<_> = entries
+            .filter_map(|entry| RecordName::parse(entry.ok()?.file_name().to_str()?))
             .collect();
-        start_numbers.sort_unstable();
+        record_names.sort_unstable();
         // A crash during a start can leave an incomplete file after the previous one.
-        let record = start_numbers.iter().rev().find_map(|number| {
-            let path = record_directory.join(number.to_string());
+        let record = record_names.iter().rev().find_map(|name| {
+            let path = name.get_path(&record_directory);
             let record: ProgressRecord = borsh::from_slice(&fs::read(&path).ok()?).ok()?;
-            ((record.version, record.cluster_id) == (RECORD_VERSION, cluster_id.0))
+            ((1..=RECORD_VERSION).contains(&record.version) && record.cluster_id == cluster_id.0)
                 .then_some((path, record))
         });
         // A damaged file matches no record, so the disk counts as lost.
@@ -117,11 +144,15 @@ impl Progress {
         };
         Ok(Self {
             cluster_id,
-            generation: node.generation,
+            node: node.clone(),
+            directory_generation: PlacementRecord::load(directory, &node.name, cluster_id)
+                .map(|record| record.generation),
             lineage: load_marker(&lineage_path).map_or(unknown_lineage, Option::unwrap_or_default),
             lineage_path,
             record_directory,
-            start_numbers,
+            record_names,
+            rename_time: None,
+            needs_rename: false,
             record,
             file: None,
         })
@@ -132,21 +163,43 @@ impl Progress {
     }
 
     /// Returns whether a log that ends at `end_offset` has every record that the node has synced.
-    /// `is_moved` is the operator's statement that the directory is that of the previous generation.
-    pub fn is_current(&self, end_offset: u64, is_moved: bool) -> bool {
+    pub fn is_current(&self, end_offset: u64) -> bool {
+        let min_generation = self.node.min_data_generation;
+        // The operator has stated that a directory of these generations is the current one.
+        let moved_generations = min_generation..self.node.data_move_generation;
+        let is_moved = (self.directory_generation)
+            .is_some_and(|generation| moved_generations.contains(&generation));
         let Some((path, record)) = &self.record else {
-            return is_moved || self.lineage.id == 0;
+            return is_moved
+                || self.lacks_lineage()
+                    && self.directory_generation.unwrap_or(0) >= min_generation;
         };
-        let is_moved = is_moved && record.generation != self.generation;
+        let is_moved = is_moved && record.generation < self.node.data_move_generation;
         if !record.lineage_ids.contains(&self.lineage.id) {
             return is_moved;
         }
         let is_exact = record.is_final || Some(record.boot_id) == read_boot_id();
-        let is_original = record.lineage_file_id == read_file_id(&self.lineage_path);
+        let is_original =
+            record.lineage_file_id == read_file_id(&self.lineage_path, record.version > 1);
         // A record that was copied with the directory is as old as the directory.
-        let is_record_original = record.record_file_id == read_record_id(path);
+        let is_record_original = record.record_file_id == read_record_id(path, record.version);
         end_offset >= record.end_offset
-            && (is_moved || is_record_original && (is_original || is_exact))
+            && (is_moved
+                || record.generation >= min_generation
+                    && is_record_original
+                    && (is_original || is_exact))
+    }
+
+    /// Returns whether the directory is new, or of release 0.3.0 or earlier.
+    pub fn lacks_lineage(&self) -> bool {
+        self.lineage.id == 0
+    }
+
+    /// Durably gives the directory an id that no record has, so that it stays outdated until
+    /// [`Self::begin_recording`], even if its log grows beyond the recorded offset.
+    pub fn mark_outdated(&mut self) -> Result<(), ConfigError> {
+        self.lineage.id = rand::random_range(1..u64::MAX);
+        save_marker(&self.lineage_path, LINEAGE_VERSION, self.lineage)
     }
 
     pub fn is_recording(&self) -> bool {
@@ -159,7 +212,7 @@ impl Progress {
         end_offset: u64,
         restore_times: RestoreTimes,
     ) -> Result<(), ConfigError> {
-        let lineage_file_id = read_file_id(&self.lineage_path);
+        let lineage_file_id = read_file_id(&self.lineage_path, true);
         let is_continued = self.record.as_ref().is_some_and(|(_, record)| {
             (record.lineage_ids, record.lineage_file_id) == ([self.lineage.id; 2], lineage_file_id)
                 && end_offset >= record.end_offset
@@ -173,7 +226,7 @@ impl Progress {
         self.create_record(ProgressRecord {
             version: RECORD_VERSION,
             cluster_id: self.cluster_id.0,
-            generation: self.generation,
+            generation: self.node.generation,
             lineage_ids: [self.lineage.id, id],
             lineage_file_id,
             record_file_id: 0,
@@ -186,8 +239,8 @@ impl Progress {
             return Ok(());
         }
         self.lineage = Lineage { id, restore_times };
-        save_marker(&self.lineage_path, self.lineage)?;
-        let file_id = read_file_id(&self.lineage_path);
+        save_marker(&self.lineage_path, LINEAGE_VERSION, self.lineage)?;
+        let file_id = read_file_id(&self.lineage_path, true);
         self.update_record(true, |record| {
             (record.lineage_ids, record.lineage_file_id) = ([id; 2], file_id);
         })
@@ -195,23 +248,25 @@ impl Progress {
 
     fn create_record(&mut self, mut record: ProgressRecord) -> io::Result<()> {
         create_marker_directory(&self.record_directory)?;
-        let start_number = self
-            .start_numbers
-            .last()
-            .map_or(1, |last| last.saturating_add(1));
-        let path = self.record_directory.join(start_number.to_string());
+        let start_number =
+            (self.record_names.last()).map_or(1, |last| last.start_number.saturating_add(1));
+        let name = RecordName {
+            start_number,
+            rename_count: 0,
+        };
+        let path = name.get_path(&self.record_directory);
         let file = (File::options().write(true).create_new(true).mode(0o600)).open(&path)?;
-        // Without symbolic links, the file's id alone identifies the record.
+        // Only its id is used. Without symbolic links, the file's id alone identifies the record.
         _ = symlink(
             start_number.to_string(),
             path.with_extension(LINK_EXTENSION),
         );
-        record.record_file_id = read_record_id(&path);
+        record.record_file_id = read_record_id(&path, RECORD_VERSION);
         file.write_all_at(&pavane_core::encode(&record), 0)?;
         file.sync_all()?;
         File::open(&self.record_directory)?.sync_all()?;
-        for number in std::mem::replace(&mut self.start_numbers, vec![start_number]) {
-            let old_path = self.record_directory.join(number.to_string());
+        for old_name in std::mem::replace(&mut self.record_names, vec![name]) {
+            let old_path = old_name.get_path(&self.record_directory);
             _ = fs::remove_file(old_path.with_extension(LINK_EXTENSION));
             fs::remove_file(old_path)?;
         }
@@ -221,7 +276,43 @@ impl Progress {
 
     /// Records that the log is synced up to `end_offset`. It has no effect before [`Self::begin_recording`].
     pub fn record_offset(&mut self, end_offset: u64) -> Result<(), ConfigError> {
+        self.needs_rename = true;
         self.update_record(false, |record| record.end_offset = end_offset)
+    }
+
+    /// Renames the record if its offset has changed, at most once in [`RENAME_INTERVAL`].
+    pub fn poll_rename(&mut self) {
+        if self.needs_rename
+            && self
+                .rename_time
+                .is_none_or(|time| time.elapsed() >= RENAME_INTERVAL)
+        {
+            self.rename_record();
+        }
+    }
+
+    /// It needs no sync, since the record is valid under either name. It fails if `markers/` was deleted,
+    /// which the next start finds.
+    fn rename_record(&mut self) {
+        (self.needs_rename, self.rename_time) = (false, Some(Instant::now()));
+        let (Some(_), Some((path, _)), [name]) =
+            (&self.file, &mut self.record, &mut self.record_names[..])
+        else {
+            return;
+        };
+        name.rename_count += 1;
+        let new_path = name.get_path(&self.record_directory);
+        if fs::rename(&path, &new_path).is_ok() {
+            *path = new_path;
+        }
+    }
+
+    /// Records that no output will depend on a later offset. If this write is lost, a copy of the
+    /// directory counts as outdated after the next boot.
+    pub fn record_stop(&mut self) {
+        _ = self.update_record(false, |record| record.is_final = true);
+        self.rename_record();
+        self.file = None;
     }
 
     fn update_record(
@@ -240,8 +331,7 @@ impl Progress {
 }
 
 impl Drop for Progress {
-    /// If this write is lost, a copy of the directory counts as outdated after the next boot.
     fn drop(&mut self) {
-        _ = self.update_record(false, |record| record.is_final = true);
+        self.record_stop();
     }
 }

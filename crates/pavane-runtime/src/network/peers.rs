@@ -55,6 +55,10 @@ pub(crate) struct Peers {
     node_index: usize,
     group_nodes: Range<usize>,
     addresses: Vec<Box<str>>,
+    /// The replicas of this node's group whose generation is above 0. A process on a former machine
+    /// can claim that generation, but cannot listen on its address. They get packets only through connections
+    /// to that address, so such a process never rejoins or votes.
+    moved_replicas: Vec<usize>,
     /// The payload of [`Packet::Placement`].
     placement_json: Vec<u8>,
     pub tls: Option<Arc<rustls::ClientConfig>>,
@@ -89,6 +93,7 @@ impl Peers {
             node_index,
             group_nodes,
             addresses: Vec::new(),
+            moved_replicas: Vec::new(),
             placement_json: Vec::new(),
             tls,
             max_queue_bytes: manifest
@@ -112,6 +117,9 @@ impl Peers {
     fn set_manifest(&mut self, manifest: &Manifest) {
         let nodes = manifest.nodes.iter();
         self.addresses = nodes.map(|node| node.address.as_str().into()).collect();
+        self.moved_replicas = (self.group_nodes.clone())
+            .filter(|&index| manifest.nodes[index].generation > 0)
+            .collect();
         self.placement_json = serde_json::to_vec(&manifest.get_placement())
             .expect("a placement has only string and integer keys");
     }
@@ -159,7 +167,9 @@ impl Peers {
         let peer = self.peers.entry(index).or_default();
         // Both nodes prefer the connection that the lower index opened. With data in both
         // directions, TCP needs no separate acknowledgement segments.
-        let id = if self.node_index < index {
+        let id = if self.moved_replicas.contains(&index) {
+            peer.outgoing
+        } else if self.node_index < index {
             peer.outgoing.or(peer.incoming)
         } else {
             peer.incoming.or(peer.outgoing)
@@ -353,10 +363,13 @@ impl Peers {
         index: usize,
     ) {
         let peer = self.peers.entry(index).or_default();
-        peer.has_connected = true;
-        peer.retry_interval = Duration::ZERO;
-        peer.attempted_bytes = 0;
-        let backlog = std::mem::take(&mut peer.backlog);
+        let mut backlog = Vec::new();
+        if peer.outgoing == Some(id) || !self.moved_replicas.contains(&index) {
+            peer.has_connected = true;
+            peer.retry_interval = Duration::ZERO;
+            peer.attempted_bytes = 0;
+            backlog = std::mem::take(&mut peer.backlog);
+        }
         if let Some(connection) = connections.find_connection(id) {
             connection.protocol = Protocol::Peer(index);
             connection.channel.get_output().extend_from_slice(&backlog);
@@ -497,6 +510,42 @@ mod tests {
             run_turn(&mut peers, &mut connections, start_time.elapsed());
         }
         listener.accept().unwrap();
+    }
+
+    #[test]
+    fn moved_replica_gets_packets_only_at_its_address() {
+        let [listener, other_listener] = [(); 2].map(|()| TcpListener::bind(ANY_PORT).unwrap());
+        let (_, mut connections) = begin_attempt(Vec::new());
+        let topology = "[[group]]\nkind = 'a'\nreplicas = 2";
+        let topology = Topology::parse(topology, "a.toml".as_ref()).unwrap();
+        let mut manifest = Manifest::resolve_topology(&topology, None).unwrap();
+        manifest.move_node(1, None).unwrap();
+        manifest.nodes[1].address = listener.local_addr().unwrap().to_string();
+        let mut peers = Peers::new(&manifest, 0, 0..2, None, Waker::new().unwrap());
+
+        // A second process of the replica connects between two packets.
+        peers.send_packet(&mut connections, 1, &Packet::Probe, b"first");
+        let stream = (connections.listener).connect_stream(other_listener.local_addr().unwrap());
+        let id = connections.add_connection(stream.unwrap(), None, Protocol::Undetermined);
+        let id = id.unwrap();
+        peers.accept_peer(&mut connections, id, 1);
+        peers.send_packet(&mut connections, 1, &Packet::Probe, b"second");
+        assert_eq!(
+            connections.prepare_output(id).unwrap().get_queued_bytes(),
+            0
+        );
+
+        connections.close_connection(id, None);
+        connections.take_closure().unwrap();
+        while peers.peers[&1].outgoing.is_none() {
+            run_turn(&mut peers, &mut connections, Duration::ZERO);
+        }
+        connections.flush_connections(true);
+        drop(connections);
+        let mut bytes = Vec::new();
+        io::Read::read_to_end(&mut listener.accept().unwrap().0, &mut bytes).unwrap();
+        let text = String::from_utf8_lossy(&bytes);
+        assert!(text.contains("first") && text.ends_with("second"), "{text}");
     }
 
     #[test]

@@ -61,7 +61,8 @@ impl Deployment {
         let mut manifest = directory.load_manifest()?;
         let create_error =
             |message| ConfigError::from_message(&directory.get_manifest_path(), message);
-        if let Some(record) = PlacementRecord::load(directory, name, manifest.cluster_id) {
+        let record = PlacementRecord::load(directory, name, manifest.cluster_id);
+        if let Some(record) = &record {
             manifest
                 .merge_placement(&record.placement)
                 .map_err(|cause| {
@@ -69,13 +70,17 @@ impl Deployment {
                         "it does not fit the stored data of node `{name}`: {cause}"
                     ))
                 })?;
-            // A node whose host is a name listens on all interfaces, which would also succeed on its old machine.
-            if let Some(node) = manifest.nodes.iter().find(|node| node.name == name)
-                && node.generation != record.generation
-                && !node.is_local()
-            {
-                return Err(create_error(describe_replacement(node)));
-            }
+        }
+        // A node whose host is a name listens on all interfaces, which would also succeed on its old machine.
+        if let Some(node) = manifest.nodes.iter().find(|node| node.name == name)
+            && node.generation != record.map_or(0, |record| record.generation)
+            && !node.is_local()
+        {
+            return Err(create_error(format!(
+                "{}. If this is its machine, make `{}` resolve to one of its interfaces",
+                describe_replacement(node),
+                node.get_host()
+            )));
         }
         let load_certificates = || Certificates::load(&directory.get_tls_directory());
         Ok(Self {
@@ -102,6 +107,11 @@ impl Deployment {
 }
 
 impl Server {
+    /// Records a graceful stop, for a process that exits without dropping the server.
+    pub fn record_stop(&mut self) {
+        self.storage.record_stop();
+    }
+
     /// Makes an added or moved node known to its group and to the first one, which tell their peers.
     pub(super) fn announce_placement(&mut self) {
         let groups = self.membership.list_groups();

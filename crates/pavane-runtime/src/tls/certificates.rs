@@ -43,7 +43,7 @@ const FILE_NAMES: [&str; 7] = [
 ];
 
 /// The files of a TLS directory, by name. A process needs only some of them.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Certificates(BTreeMap<String, String>);
 
 /// Handshakes run on a node's event loop, and a new leader gets hundreds at once. With `rcgen`'s
@@ -140,6 +140,13 @@ impl Certificates {
         self.write_pending_files(directory)
     }
 
+    /// Returns the files with which a node connects to another.
+    pub(crate) fn select_node_files(mut self) -> Self {
+        (self.0)
+            .retain(|name, _| [AUTHORITIES_FILE, "node.pem", "node.key"].contains(&name.as_str()));
+        self
+    }
+
     fn list_changed_files(&self, directory: &Path) -> impl Iterator<Item = (PathBuf, &String)> {
         (FILE_NAMES.into_iter())
             .filter_map(|name| Some((directory.join(name), self.0.get(name)?)))
@@ -191,7 +198,7 @@ impl Certificates {
             .map_err(|error| format!("{AUTHORITIES_FILE}: {error}"))
     }
 
-    pub(super) fn create_client_config(
+    pub(crate) fn create_client_config(
         &self,
         identity: Identity,
     ) -> Result<Arc<ClientConfig>, String> {

@@ -82,10 +82,14 @@ impl Cluster {
         command
     }
 
-    pub async fn start_node(&mut self, name: &str) {
+    pub fn spawn_node(&mut self, name: &str) {
         let log = File::create(self.get_log_path(name)).unwrap();
         let child = self.create_command(name).stderr(log).spawn().unwrap();
         assert!(self.children.insert(name.to_owned(), child).is_none());
+    }
+
+    pub async fn start_node(&mut self, name: &str) {
+        self.spawn_node(name);
         wait_until(async || {
             let exit = self.children.get_mut(name).unwrap().try_wait().unwrap();
             assert!(exit.is_none(), "{name} exited: {}", self.read_log(name));

@@ -304,3 +304,26 @@ pub async fn address_outside_loopback_requires_tls() {
         "is not on loopback, so `tls` must be true",
     );
 }
+
+pub async fn moved_node_does_not_start_on_another_machine() {
+    let mut cluster = Cluster::start("tls = true", &[REPLICAS[0]]).await;
+    cluster.kill_node(REPLICAS[0]).await;
+    let index = cluster.manifest.find_node(REPLICAS[0]).unwrap();
+    cluster.manifest.move_node(index, None).unwrap();
+    // The node would listen on all interfaces, since its host is no IP address. This one has an empty
+    // label, so the resolver refuses it without a query.
+    cluster.manifest.nodes[index].address = "other..invalid:0".to_owned();
+    cluster.directory.save_manifest(&cluster.manifest).unwrap();
+    let path = cluster.directory.get_node_directory(REPLICAS[0]);
+    for _ in 0..2 {
+        cluster.spawn_node(REPLICAS[0]);
+        wait_until(async || {
+            let log = cluster.read_log(REPLICAS[0]);
+            assert!(!log.contains("listening"), "{log}");
+            log.contains("no longer runs here")
+        })
+        .await;
+        assert_eq!(cluster.wait_for_exit(REPLICAS[0]).await, Some(1));
+        _ = std::fs::remove_dir_all(&path);
+    }
+}

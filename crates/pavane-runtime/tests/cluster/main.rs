@@ -52,6 +52,7 @@ fn main() {
             tls_node_refuses_clients_without_its_certificate,
             client_certificate_cannot_act_as_a_peer,
             address_outside_loopback_requires_tls,
+            moved_node_does_not_start_on_another_machine,
         },
         lifecycle::{
             acknowledged_writes_survive_a_kill_and_compaction,

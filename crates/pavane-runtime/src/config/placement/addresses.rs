@@ -60,15 +60,37 @@ pub(super) fn update_addresses(
     nodes: &mut [NodeEntry],
     previous: &Manifest,
 ) {
+    // The nodes' entries are current, but `previous.machines` lacks the edits in other directories.
+    let mut lowest_ports = BTreeMap::new();
+    for node in &previous.nodes {
+        let port = get_port(&node.address);
+        let lowest_port = lowest_ports.entry(&node.machine).or_insert(port);
+        *lowest_port = port.min(*lowest_port);
+    }
     for (node, previous_node) in nodes.iter_mut().zip(&previous.nodes) {
         let machine = find_machine(machines, node);
         let first_port = machine.and_then(get_first_port);
-        let previous_machine = find_machine(&previous.machines, previous_node);
-        let keeps_port =
-            first_port.is_none() || first_port == previous_machine.and_then(get_first_port);
+        let keeps_port = first_port.is_none()
+            || previous_node.machine.is_some()
+                && (first_port == lowest_ports[&previous_node.machine]
+                    || find_machine(&previous.machines, previous_node)
+                        .is_none_or(|machine| first_port == get_first_port(machine)));
         let port = get_port(&node.address).filter(|_| keeps_port);
         node.address = port.map_or_else(String::new, |port| format_address(machine, port));
     }
+}
+
+/// Refuses two nodes with one address.
+pub(super) fn verify_addresses(nodes: &[NodeEntry]) -> Result<(), String> {
+    let mut names = BTreeMap::new();
+    for NodeEntry { name, address, .. } in nodes {
+        if let Some(other) = names.insert(address, name) {
+            return Err(format!(
+                "two nodes have the address {address}, `{other}` and `{name}`; give their machines different `first_port` values, or run `pavane cluster move` for one"
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// Gives each of `nodes` that has no address the lowest unassigned port of its machine, or a loopback
@@ -83,14 +105,7 @@ pub(super) fn assign_addresses(
         list_candidate_ports(read_ephemeral_ports(), reserve_port_block(missing_count))
             .filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
     let mut addresses = BTreeSet::from_iter(reserved_addresses.iter().map(ToString::to_string));
-    for node in nodes.iter().filter(|node| !node.address.is_empty()) {
-        if !addresses.insert(node.address.clone()) {
-            return Err(format!(
-                "two nodes have the address {}; give their machines different `first_port` values",
-                node.address
-            ));
-        }
-    }
+    addresses.extend(nodes.iter().map(|node| node.address.clone()));
     let mut port_ranges = BTreeMap::new();
     for node in nodes.iter_mut().filter(|node| node.address.is_empty()) {
         let machine = find_machine(machines, node);

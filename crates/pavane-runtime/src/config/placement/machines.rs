@@ -99,6 +99,10 @@ fn identify_machine<'a>(
     let NodeEntry { name, kind, .. } = node;
     let (machine_name, host) = (node.machine.as_deref().unwrap_or_default(), node.get_host());
     let find_renamed = || {
+        // Another directory, with other names, has placed the node.
+        if find_machine(&previous.machines, node).is_none() {
+            return find_by_host(machines, host);
+        }
         find_by_host(&previous.machines, host)?;
         let is_new = |name: &str| previous.machines.iter().all(|machine| machine.name != name);
         find_by_host(machines, host).filter(|machine| is_new(&machine.name))
@@ -140,6 +144,41 @@ pub(super) fn update_machines(
         set_machine(node, machine.transpose()?);
     }
     Ok(nodes)
+}
+
+/// Returns `machines` with the hosts that `nodes` have. Only the nodes' entries travel between copies of
+/// a manifest, so `machines` lacks the edits in other directories. Any other contradiction is refused.
+pub(super) fn reconcile_machines(
+    machines: &[MachineSpec],
+    nodes: &[NodeEntry],
+) -> Result<Vec<MachineSpec>, String> {
+    let mut hosts = BTreeMap::new();
+    for node in nodes {
+        let (Some(name), host) = (&node.machine, node.get_host()) else {
+            continue;
+        };
+        let machine = find_machine(machines, node);
+        let is_host_of_other = machine.is_none_or(|machine| machine.get_host() != host)
+            && machines.iter().any(|other| other.get_host() == host);
+        if is_host_of_other
+            || machine.is_some_and(|machine| Some(machine.get_domain()) != node.domain.as_deref())
+            || *hosts.entry(name).or_insert(host) != host
+        {
+            return Err(format!(
+                "node `{}` is on machine `{name}` at {host}, in the failure domain `{}`, which contradicts the machines in \
+                 this cluster.json; first run `pavane cluster init` here with the current topology",
+                node.name,
+                node.domain.as_deref().unwrap_or(name)
+            ));
+        }
+    }
+    let mut machines = machines.to_vec();
+    for machine in &mut machines {
+        if let Some(&host) = hosts.get(&machine.name) {
+            machine.host = Some(host.to_owned());
+        }
+    }
+    Ok(machines)
 }
 
 /// Refuses two replicas of one group in one failure domain.

@@ -2,14 +2,17 @@
 //! operator moves the node or edits its machine.
 
 mod addresses;
+mod history;
 mod machines;
 
 use std::collections::BTreeMap;
 
 use super::{GroupSpec, Manifest, NodeEntry, Topology};
-use addresses::{assign_addresses, update_addresses};
+use addresses::{assign_addresses, update_addresses, verify_addresses};
+pub(super) use history::DataMovesOfVersion2;
+use history::{EDIT_INCREMENT, MOVE_INCREMENT};
 pub(super) use machines::list_machines;
-use machines::{assign_machines, update_machines, verify_domains};
+use machines::{assign_machines, reconcile_machines, update_machines, verify_domains};
 
 /// Lists the nodes of `topology` in index order. Those of the `previous` manifest come first.
 pub(super) fn place_nodes(
@@ -31,9 +34,10 @@ pub(super) fn place_nodes(
     verify_domains(&nodes)?;
     update_addresses(machines, &mut nodes, previous);
     assign_addresses(machines, &mut nodes, &[])?;
+    verify_addresses(&nodes)?;
     for (index, node) in nodes.iter_mut().enumerate() {
         if previous.nodes.get(index).map(|node| &node.address) != Some(&node.address) {
-            node.advance_generation();
+            node.advance_generation(EDIT_INCREMENT);
         }
     }
     Ok(nodes)
@@ -53,20 +57,22 @@ impl Manifest {
                 "the cluster has no machine `{name}`; add it to the topology and run `pavane cluster init`"
             ));
         }
+        let machines = reconcile_machines(&self.machines, &self.nodes)?;
         let mut nodes = self.nodes.clone();
         let source = nodes[node_index].machine.take();
         nodes[node_index].domain = None;
         nodes[node_index].address.clear();
-        assign_machines(&self.machines, &mut nodes, |machine| match target {
+        assign_machines(&machines, &mut nodes, |machine| match target {
             Some(name) => machine.name == name,
             None => Some(&machine.name) != source.as_ref(),
         })?;
-        assign_addresses(
-            &self.machines,
-            &mut nodes,
-            &[&self.nodes[node_index].address],
-        )?;
-        nodes[node_index].advance_generation();
+        assign_addresses(&machines, &mut nodes, &[&self.nodes[node_index].address])?;
+        let node = &mut nodes[node_index];
+        node.advance_generation(MOVE_INCREMENT);
+        // Any other node that can be moved stores nothing.
+        if node.group.is_some() {
+            node.record_empty_start(&self.nodes[node_index]);
+        }
         self.nodes = nodes;
         Ok(())
     }
@@ -88,6 +94,9 @@ fn create_nodes(spec: &GroupSpec) -> impl Iterator<Item = NodeEntry> {
             address: String::new(),
             rank: 0,
             generation: 0,
+            min_data_generation: 0,
+            data_move_generation: 0,
+            former_addresses: Vec::new(),
         })
     })
 }

@@ -1,0 +1,277 @@
+//! The evidence by which a node tells its current directory from others.
+
+use std::fs;
+use std::path::Path;
+use std::sync::atomic::Ordering;
+
+use serde_json::Value;
+
+use crate::placement::{Machines, OPERATOR, copy_path, format_topology};
+use crate::support::{expect_success, wait_until};
+
+const NAMES: [&str; 3] = ["m1", "m2", "m3"];
+
+/// Like `rsync --recursive --inplace --delete`, which keeps the inode of each file that both directories have.
+fn overwrite_in_place(source: &Path, destination: &Path) {
+    for entry in fs::read_dir(destination).unwrap().map(Result::unwrap) {
+        if fs::symlink_metadata(source.join(entry.file_name())).is_err() {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        let (file_type, path) = (
+            entry.file_type().unwrap(),
+            destination.join(entry.file_name()),
+        );
+        if file_type.is_dir() {
+            overwrite_in_place(&entry.path(), &path);
+        } else if file_type.is_file() {
+            fs::write(path, fs::read(entry.path()).unwrap()).unwrap();
+        }
+    }
+}
+
+impl Machines {
+    /// Runs `action` for the replicas of each machine.
+    fn signal_replicas(&self, action: &str) {
+        for (index, name) in NAMES.iter().enumerate() {
+            self.run_pavane(
+                name,
+                &format!("{action} shard-0-{index} shard-1-{index} sequencer-0-{index}"),
+            );
+        }
+    }
+
+    fn list_record_names(&self, path: &str) -> Vec<std::ffi::OsString> {
+        let entries = fs::read_dir(self.get_path(path)).unwrap();
+        let mut names = Vec::from_iter(entries.map(|entry| entry.unwrap().file_name()));
+        names.sort();
+        names
+    }
+
+    /// Runs `init --data-moved` with the hosts `127.0.SUBNET.N`, and starts the nodes on copies of
+    /// the directories in `sources`.
+    fn move_data(&self, subnet: u8, sources: [&str; 3], destinations: [&str; 3]) {
+        let topology = format_topology(&[1, 2, 3]).replace("127.0.0.", &format!("127.0.{subnet}."));
+        self.stop_machines(&sources);
+        expect_success(self.run_init_in(
+            OPERATOR,
+            &format!("tls = true\n{topology}"),
+            &["--data-moved"],
+        ));
+        for ((source, destination), name) in sources.iter().zip(destinations).zip(NAMES) {
+            self.distribute_files(destination);
+            copy_path(
+                &self.get_path(source).join("nodes"),
+                &self.get_path(destination).join("nodes"),
+            );
+            self.run_pavane(destination, &format!("up --machine {name}"));
+        }
+        self.run_pavane(OPERATOR, "status --wait");
+    }
+}
+
+#[test]
+fn rollback_that_keeps_the_inodes_and_includes_the_markers_is_refused() {
+    for is_killed in [false, true] {
+        let machines = Machines::start("");
+        machines.signal_replicas("pause");
+        for name in NAMES {
+            copy_path(
+                &machines.get_path(name),
+                &machines.get_path(&format!("old-{name}")),
+            );
+        }
+        machines.signal_replicas("resume");
+        machines.commit_keys(10);
+        if is_killed {
+            for (index, name) in NAMES.iter().enumerate() {
+                let path = format!("{name}/markers/shard-0-{index}.progress");
+                wait_until(|| {
+                    machines.list_record_names(&path)
+                        != machines.list_record_names(&format!("old-{path}"))
+                });
+            }
+            machines.signal_replicas("kill");
+        }
+        machines.stop_machines(&NAMES);
+        for path in NAMES
+            .iter()
+            .flat_map(|name| [format!("{name}/nodes"), format!("{name}/markers")])
+        {
+            overwrite_in_place(
+                &machines.get_path(&format!("old-{path}")),
+                &machines.get_path(&path),
+            );
+        }
+        machines.expect_lost_data(NAMES);
+    }
+}
+
+#[test]
+fn graceful_stop_makes_the_recorded_offset_exact_after_a_reboot() {
+    const BOOT_ID_OFFSET: usize = 60;
+
+    let machines = Machines::start("");
+    machines.stop_machines(&NAMES);
+    for name in NAMES {
+        let root = machines.get_path(name);
+        fs::rename(root.join("nodes"), root.join("original")).unwrap();
+        copy_path(&root.join("original"), &root.join("nodes"));
+        let directories = fs::read_dir(root.join("markers")).unwrap();
+        let entries =
+            directories.flat_map(|entry| fs::read_dir(entry.unwrap().path()).into_iter().flatten());
+        for path in entries
+            .map(|entry| entry.unwrap().path())
+            .filter(|path| !path.is_symlink())
+        {
+            let mut record = fs::read(&path).unwrap();
+            record[BOOT_ID_OFFSET] ^= 1;
+            fs::write(path, record).unwrap();
+        }
+    }
+    for name in NAMES {
+        machines.start_machine(name);
+    }
+    machines.run_pavane(OPERATOR, "status --wait --timeout 60");
+    machines.verify_keys();
+}
+
+#[test]
+fn damaged_markers_stop_no_replica_and_hide_no_loss() {
+    let machines = Machines::start("");
+    let damage_markers = || {
+        machines.stop_machines(&NAMES);
+        for (index, name) in NAMES.iter().enumerate() {
+            for path in [
+                format!("markers/shard-0-{index}.json"),
+                format!("nodes/shard-1-{index}/restore.json"),
+            ] {
+                fs::write(machines.get_path(name).join(path), "").unwrap();
+            }
+        }
+    };
+    damage_markers();
+    machines.start_machines(&NAMES);
+    machines.verify_keys();
+
+    damage_markers();
+    let path = machines.get_path("operator/cluster.json");
+    let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    manifest["bootstrapped_groups"] = Value::Array(Vec::new());
+    fs::write(path, manifest.to_string()).unwrap();
+    for (index, name) in NAMES.iter().enumerate() {
+        fs::remove_dir_all(machines.get_path(&format!("{name}/nodes/shard-0-{index}"))).unwrap();
+    }
+    machines.expect_lost_data(NAMES);
+}
+
+#[test]
+fn current_directories_serve_after_refused_starts_on_a_partial_restore() {
+    let machines = Machines::start("");
+    let run_with_backup = |action: &str| {
+        for name in &NAMES[..2] {
+            let mut command = machines.create_command(name, action);
+            command.arg(machines.get_path(&format!("backup-{name}")));
+            expect_success(command.output().unwrap());
+        }
+    };
+    machines.stop_machines(&NAMES);
+    run_with_backup("backup");
+    machines.start_machines(&NAMES);
+    machines.commit_keys(10);
+    machines.stop_machines(&NAMES);
+    for name in &NAMES[..2] {
+        let root = machines.get_path(name);
+        fs::rename(root.join("nodes"), root.join("original")).unwrap();
+    }
+    run_with_backup("restore");
+    for _ in 0..2 {
+        NAMES.iter().for_each(|name| machines.start_machine(name));
+        machines.expect_refusal(
+            OPERATOR,
+            "status --wait --timeout 1",
+            "0 of 3 replicas vote",
+        );
+        machines.stop_machines(&NAMES);
+    }
+    for name in &NAMES[..2] {
+        let root = machines.get_path(name);
+        fs::remove_dir_all(root.join("nodes")).unwrap();
+        fs::rename(root.join("original"), root.join("nodes")).unwrap();
+    }
+    NAMES.iter().for_each(|name| machines.start_machine(name));
+    machines.run_pavane(OPERATOR, "status --wait --timeout 60");
+    assert_eq!(machines.key_count.load(Ordering::Relaxed), 50);
+    machines.verify_keys();
+}
+
+#[test]
+fn first_hosts_are_told_after_a_second_move_a_new_authority_and_thirty_days() {
+    let machines = Machines::start("tls = true\n");
+    let (second, third) = (["m4", "m5", "m6"], ["m7", "m8", "m9"]);
+    machines.move_data(1, NAMES, second);
+    for action in ["add-authority", "renew", "remove-old-authorities"] {
+        machines.run_pavane(OPERATOR, &format!("certificates {action}"));
+    }
+    let path = machines.get_path("operator/cluster.json");
+    let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    manifest["nodes"][0]["former_addresses"][0]["expiry_time_ms"] = 1.into();
+    fs::write(path, manifest.to_string()).unwrap();
+    machines.move_data(2, second, third);
+
+    for (directory, name) in [
+        ("m1", "shard-0-0"),
+        ("m2", "shard-0-1"),
+        ("m6", "shard-0-2"),
+    ] {
+        // The command fails if the node exits before it answers.
+        _ = machines
+            .create_command(directory, &format!("start {name}"))
+            .output();
+        let log_path = machines.get_path(&format!("{directory}/logs/{name}.log"));
+        wait_until(|| {
+            fs::read_to_string(&log_path)
+                .unwrap()
+                .contains("was moved to 127.0.2.")
+        });
+    }
+    machines.verify_keys();
+}
+
+#[test]
+fn data_move_is_recorded_in_the_directories_beside_the_command() {
+    let machines = Machines::start("");
+    machines.stop_machines(&NAMES);
+    let topology = format_topology(&[1, 2, 3]).replace("127.0.0.", "127.0.1.");
+    expect_success(machines.run_init_in("m1", &topology, &["--data-moved"]));
+    fs::remove_file(machines.get_path("m1/cluster.json")).unwrap();
+    assert!(
+        machines
+            .run_pavane("m1", "address shard-0-0")
+            .starts_with("127.0.1.1:")
+    );
+}
+
+/// All files are those of the first start, and no process knows more, so no node can tell the two apart.
+#[test]
+#[should_panic(expected = "the store serves again")]
+fn machines_that_all_start_from_the_initial_manifest_bootstrap_no_second_store() {
+    let machines = Machines::start("");
+    machines.stop_machines(&NAMES);
+    let path = machines.get_path("operator/cluster.json");
+    let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    manifest["bootstrapped_groups"] = Value::Array(Vec::new());
+    fs::write(path, manifest.to_string()).unwrap();
+    for name in NAMES {
+        fs::remove_dir_all(machines.get_path(name)).unwrap();
+        machines.distribute_files(name);
+        machines.start_machine(name);
+    }
+    let output = machines
+        .create_command(OPERATOR, "status --wait --timeout 60")
+        .output();
+    let is_serving = output.unwrap().status.success();
+    drop(machines);
+    assert!(!is_serving, "the store serves again");
+}

@@ -1,0 +1,273 @@
+//! The directories, markers and manifests that changes of the placement leave behind.
+
+use std::fs;
+use std::process::Output;
+
+use serde_json::Value;
+
+use crate::placement::{Machines, OPERATOR, assert_refused, copy_path, format_topology};
+use crate::support::{EXECUTABLE_DIRECTORY, expect_success, wait_until};
+
+const NAMES: [&str; 3] = ["m1", "m2", "m3"];
+
+impl Machines {
+    /// Runs `init` with `topology` and `flags` in `directory`.
+    pub(crate) fn run_init_in(&self, directory: &str, topology: &str, flags: &[&str]) -> Output {
+        let path = self.get_path("topology.toml");
+        fs::write(&path, topology).unwrap();
+        let mut command = self.create_command(directory, "init");
+        command.arg("--executables").arg(&*EXECUTABLE_DIRECTORY);
+        command
+            .args(flags)
+            .arg("--topology")
+            .arg(path)
+            .output()
+            .unwrap()
+    }
+
+    /// Adds the machines 4 and 5, which host no node.
+    fn add_spare_machines(&self) {
+        expect_success(self.run_init(&format_topology(&[1, 2, 3, 4, 5])));
+        for name in ["m1", "m2", "m3", "m4", "m5"] {
+            self.distribute_files(name);
+        }
+    }
+
+    pub(crate) fn start_machine(&self, name: &str) {
+        self.run_pavane(name, &format!("up --machine {name}"));
+    }
+
+    fn wait_for_lost_data(&self, node_name: &str) {
+        wait_until(|| {
+            assert_ne!(self.get_fields("state")[node_name], "serving");
+            let problem = self.get_fields("problem")[node_name].to_string();
+            problem.contains("its stored data is lost")
+        });
+    }
+
+    /// Waits until no replica leads, from which another one could copy the log.
+    fn wait_for_no_leader(&self) {
+        wait_until(|| {
+            let values = self.get_fields("is_leader");
+            values
+                .as_object()
+                .unwrap()
+                .values()
+                .all(|value| value != true)
+        });
+    }
+
+    /// Starts machines 1 to 3, and moves the nodes of machine 1 to machine 4.
+    fn start_with_drained_machine() -> Self {
+        let machines = Self::start("");
+        machines.add_spare_machines();
+        machines.run_pavane("m4", "replace m1 --to m4");
+        machines.stop_machines(&["m1"]);
+        expect_success(machines.run_init(&format_topology(&[1, 2, 3, 4, 5])));
+        machines
+    }
+
+    /// Leaves 10 commits on machines 2 and 4 only, stops both, and moves the nodes of machine 4 to machine 1.
+    fn move_back_after_commits(&self) {
+        self.stop_machines(&["m3"]);
+        self.commit_keys(10);
+        self.stop_machines(&["m4"]);
+        self.wait_for_no_leader();
+        self.start_machine("m3");
+        self.run_pavane(OPERATOR, "replace m4 --to m1 --no-start");
+        self.stop_machines(&["m2"]);
+        self.distribute_files("m1");
+    }
+}
+
+#[test]
+fn directory_from_before_a_move_is_outdated_when_the_replica_returns() {
+    let machines = Machines::start_with_drained_machine();
+    machines.move_back_after_commits();
+    for _ in 0..2 {
+        machines.start_machine("m1");
+        machines.expect_refusal("m5", "replace m2 --to m5", "only 1 of the 3 replicas");
+        machines.stop_machines(&["m1"]);
+    }
+    machines.start_machines(&["m1", "m2"]);
+    machines.verify_keys();
+}
+
+#[test]
+fn replica_that_returns_to_a_machine_inherits_no_accepted_loss() {
+    let machines = Machines::start_with_drained_machine();
+    let names = ["m2", "m3", "m4"];
+    machines.stop_machines(&names);
+    machines.distribute_files("m1");
+    machines.run_pavane("m1", "accept-loss");
+    machines.start_machines(&names);
+    machines.move_back_after_commits();
+    machines.start_machine("m1");
+    machines.wait_for_lost_data("shard-0-0");
+    machines.start_machines(&["m2"]);
+    machines.verify_keys();
+}
+
+#[test]
+fn accepted_loss_covers_moved_replicas_and_those_that_left_no_file() {
+    let machines = Machines::start_with_drained_machine();
+    let names = ["m2", "m3", "m4"];
+    machines.stop_machines(&names);
+    for name in ["m3", "m4"] {
+        let index = if name == "m3" { 2 } else { 0 };
+        let path = machines.get_path(name);
+        fs::remove_dir_all(path.join(format!("nodes/shard-0-{index}"))).unwrap();
+        fs::remove_file(path.join(format!("markers/shard-0-{index}.json"))).unwrap();
+    }
+    // As in a data directory that both replicas share.
+    copy_path(
+        &machines.get_path("m2/markers/shard-0-1.json"),
+        &machines.get_path("m3/markers/shard-0-1.json"),
+    );
+    for name in names {
+        machines.run_pavane(name, "accept-loss");
+    }
+    machines.start_machines(&names);
+    machines.commit_keys(10);
+}
+
+#[test]
+fn hosts_that_return_do_not_serve_the_directories_that_were_left_there() {
+    let machines = Machines::start("");
+    machines.stop_machines(&NAMES);
+    machines.change_all_hosts();
+    let new_directories = ["m4", "m5", "m6"];
+    let copy_nodes = |source: &str, destination: &str| {
+        let destination = machines.get_path(destination).join("nodes");
+        _ = fs::remove_dir_all(&destination);
+        copy_path(&machines.get_path(source).join("nodes"), &destination);
+    };
+    for (old, new) in NAMES.iter().zip(new_directories) {
+        machines.distribute_files(new);
+        copy_nodes(old, new);
+        machines.run_pavane(new, &format!("up --machine {old}"));
+    }
+    machines.commit_keys(10);
+    machines.stop_machines(&new_directories);
+
+    let topology = format_topology(&[1, 2, 3]);
+    let first_host_only = topology
+        .replace("127.0.0.2", "127.0.1.2")
+        .replace("127.0.0.3", "127.0.1.3");
+    machines.distribute_files("m1");
+    assert_refused(
+        machines.run_init_in("m1", &first_host_only, &[]),
+        "pass --data-moved",
+    );
+    expect_success(machines.run_init_in(OPERATOR, &topology, &["--data-moved"]));
+    machines.expect_lost_data(NAMES);
+
+    for (old, new) in NAMES.iter().zip(new_directories) {
+        copy_nodes(new, old);
+    }
+    machines.start_machines(&NAMES);
+    machines.verify_keys();
+}
+
+#[test]
+fn two_edits_of_the_ports_keep_the_directories_current() {
+    let machines = Machines::start("");
+    machines.stop_machines(&NAMES);
+    let topology = format_topology(&[1, 2, 3]);
+    let addresses = machines.get_fields("http_address");
+    let port = addresses["shard-0-0"]
+        .as_str()
+        .unwrap()
+        .rsplit_once(':')
+        .unwrap()
+        .1;
+    // Each machine has a host of its own, on which the ports of the cluster are free.
+    for first_port in ["1", port] {
+        let topology = topology.replace("host =", &format!("first_port = {first_port}\nhost ="));
+        expect_success(machines.run_init(&topology));
+    }
+    machines.start_machines(&NAMES);
+    machines.verify_keys();
+}
+
+#[test]
+fn new_address_needs_a_stopped_node_and_counts_for_later_commands() {
+    let machines = Machines::start("");
+    machines.add_spare_machines();
+    let topology = format_topology(&[1, 2, 3, 4, 5]).replace("127.0.0.3", "127.0.0.6");
+    machines.distribute_files("m6");
+    assert_refused(
+        machines.run_init_in("m6", &topology, &[]),
+        "first run `pavane cluster down`",
+    );
+
+    machines.stop_machines(&["m3"]);
+    expect_success(machines.run_init_in("m6", &topology, &[]));
+    let address = machines.get_fields("http_address")["shard-0-2"].to_string();
+    assert!(address.contains("127.0.0.6:"), "{address}");
+    machines.expect_refusal("m4", "replace m2 --to m4", "only 1 of the 3 replicas");
+    machines.run_pavane("m6", "up --machine m3");
+    machines.run_pavane(OPERATOR, "status --wait");
+
+    // The machines in this directory's manifest still have the former host.
+    machines.run_pavane("m2", "move gateway-0 --to m3 --no-start");
+    let address = machines.get_fields("http_address")["gateway-0"].to_string();
+    assert!(address.contains("127.0.0.6:"), "{address}");
+}
+
+#[test]
+fn added_nodes_are_known_to_other_directories_before_they_start() {
+    let machines = Machines::start("");
+    let topology = format_topology(&[1, 2, 3]).replace("count = 1", "count = 2");
+    expect_success(machines.run_init_in("m2", &topology, &[]));
+    assert!(machines.get_fields("http_address")["gateway-1"].is_string());
+}
+
+#[test]
+fn data_move_that_another_machine_has_published_is_trusted() {
+    let machines = Machines::start("");
+    machines.add_spare_machines();
+    machines.run_pavane("m4", "move gateway-0 --to m4");
+    machines.stop_machines(&NAMES);
+    let mut topology = format_topology(&[1, 2, 3, 4, 5]);
+    for number in 1..=3 {
+        topology = topology.replace(&format!("127.0.0.{number}"), &format!("127.0.1.{number}"));
+    }
+    expect_success(machines.run_init_in("m4", &topology, &["--data-moved"]));
+    machines.stop_machines(&["m4"]);
+    machines.start_machine("m4");
+    for name in NAMES {
+        // Without its markers, the directory is like a copy on a new host.
+        fs::remove_dir_all(machines.get_path(name).join("markers")).unwrap();
+        expect_success(machines.run_init_in(name, &topology, &["--data-moved"]));
+        machines.start_machine(name);
+    }
+    machines.run_pavane(OPERATOR, "status --wait --timeout 60");
+    machines.verify_keys();
+}
+
+#[test]
+fn moved_replica_proves_the_bootstrap_to_machines_with_the_initial_manifest() {
+    let machines = Machines::start("");
+    machines.add_spare_machines();
+    machines.run_pavane("m4", "replace m3 --to m4 --no-start");
+    machines.stop_machines(&NAMES);
+    for name in [OPERATOR, "m4"] {
+        let path = machines.get_path(name).join("cluster.json");
+        let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        manifest["bootstrapped_groups"] = Value::Array(Vec::new());
+        fs::write(path, manifest.to_string()).unwrap();
+    }
+    machines.start_machine("m4");
+    for name in ["m1", "m2"] {
+        fs::remove_dir_all(machines.get_path(name)).unwrap();
+        machines.distribute_files(name);
+        machines.start_machine(name);
+    }
+    machines.expect_refusal(
+        OPERATOR,
+        "status --wait --timeout 2",
+        "0 of 3 replicas vote",
+    );
+    machines.wait_for_lost_data("shard-0-2");
+}

@@ -1,0 +1,73 @@
+//! Tells a file from its copies.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::SystemTime;
+
+use pavane_core::Recovery;
+use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
+
+/// Returns a value that differs in a copy of the file, and survives `mv`, `chmod` and `chown`. A file
+/// system reuses inode numbers, so the value includes the birth time or, if there is none and
+/// `uses_generation`, the inode's generation.
+pub(super) fn read_file_id(path: &Path, uses_generation: bool) -> u64 {
+    fs::symlink_metadata(path).map_or(0, |metadata| {
+        let instance = match metadata.created() {
+            Ok(time) => (time
+                .duration_since(SystemTime::UNIX_EPOCH)
+                .unwrap_or_default())
+            .as_nanos(),
+            Err(_) if uses_generation && metadata.is_file() => {
+                read_inode_generation(path).map_or(0, u128::from)
+            }
+            Err(_) => 0,
+        };
+        Recovery::derive_id(&(metadata.ino(), instance))
+    })
+}
+
+#[allow(unsafe_code, reason = "`rustix` has no safe wrapper of this `ioctl`")]
+fn read_inode_generation(path: &Path) -> Option<u64> {
+    const FS_IOC_GETVERSION: Opcode = opcode::read::<std::ffi::c_long>(b'v', 1);
+
+    let (file, mut generation) = (File::open(path).ok()?, 0_u64);
+    // SAFETY: the call writes an `int` or a `long` to `generation`, which is initialized and large enough.
+    unsafe { ioctl(&file, Updater::<FS_IOC_GETVERSION, _>::new(&mut generation)) }.ok()?;
+    Some(generation)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    #[ignore = "needs root"]
+    fn file_with_a_reused_inode_and_no_birth_time_has_another_id_as_root() {
+        let directory = tempfile::tempdir().unwrap();
+        let run_script = |script: &str| {
+            let mut command = Command::new("sh");
+            let status = command
+                .args(["-ec", script])
+                .current_dir(&directory)
+                .status();
+            assert!(status.unwrap().success(), "{script}");
+        };
+        run_script(
+            "mkdir disk; mkfs.ext4 -q -I 128 image 8M; mount -o loop image disk; touch disk/file",
+        );
+        let path = directory.path().join("disk/file");
+        let read_ids = || [false, true].map(|uses_generation| read_file_id(&path, uses_generation));
+        let original = read_ids();
+        run_script("chmod 400 disk/file; umount disk; mount -o loop image disk");
+        let remounted = read_ids();
+        run_script("rm disk/file; touch disk/file");
+        let recreated = read_ids();
+        run_script("umount disk");
+        assert_eq!(remounted, original);
+        assert_eq!(recreated[0], original[0]);
+        assert_ne!(recreated[1], original[1]);
+    }
+}

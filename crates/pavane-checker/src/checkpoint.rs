@@ -36,6 +36,10 @@ pub(crate) fn save_checkpoint(
     notes: &mut Vec<String>,
     write_search: impl FnOnce(&mut dyn Write) -> io::Result<()>,
 ) {
+    // A resumed search would not verify the stored steps again, and could pass with their symmetry.
+    if transitions.get_asymmetry().is_some() {
+        return remove_checkpoint(Some(options));
+    }
     if let Err(error) = write_file(options, transitions, write_search) {
         notes.push(format!("cannot save {}: {error}", options.path.display()));
     }

@@ -113,6 +113,8 @@ pub struct InitialState {
     pub observer: Vec<u8>,
     /// The coverage sites that the start of the nodes and the setup reached.
     pub sites: Vec<u64>,
+    /// The `sometimes` properties that those steps satisfy.
+    pub goals: GoalMask,
     /// The events that the observer has read.
     pub events: Vec<Vec<u8>>,
 }

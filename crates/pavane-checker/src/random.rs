@@ -207,7 +207,9 @@ pub fn explore(transitions: &Transitions, options: &SearchOptions) -> Exploratio
             }
         }
     };
-    std::thread::scope(|scope| (0..options.thread_count).for_each(|_| _ = scope.spawn(run_worker)));
+    std::thread::scope(|scope| {
+        (0..options.thread_count).for_each(|_| _ = crate::search::spawn_worker(scope, run_worker))
+    });
     let mut result = totals
         .into_inner()
         .expect("no thread panics under this lock");

@@ -326,3 +326,21 @@ pub(crate) fn release_free_memory() {
     // SAFETY: the function has no precondition, and any thread may call it at any time.
     unsafe { libmimalloc_sys::mi_collect(true) }
 }
+
+/// The stack of each thread that runs user code. The analysis of stale messages also recurses over
+/// the graph of a node's states.
+pub(crate) const WORKER_STACK_BYTES: usize = 256 << 20;
+
+pub(crate) fn spawn_worker<'scope, R: Send + 'scope>(
+    scope: &'scope std::thread::Scope<'scope, '_>,
+    run: impl FnOnce() -> R + Send + 'scope,
+) -> std::thread::ScopedJoinHandle<'scope, R> {
+    let builder = std::thread::Builder::new().stack_size(WORKER_STACK_BYTES);
+    (builder.spawn_scoped(scope, run)).expect("the system can start a thread")
+}
+
+/// Runs user code outside a search, where the caller's stack may be small.
+pub(crate) fn run_on_worker<R: Send>(run: impl FnOnce() -> R + Send) -> R {
+    std::thread::scope(|scope| spawn_worker(scope, run).join())
+        .unwrap_or_else(|payload| std::panic::resume_unwind(payload))
+}

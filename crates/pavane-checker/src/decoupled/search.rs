@@ -66,7 +66,7 @@ fn run_workers(workers: &mut [Worker], run: impl Fn(&mut Worker) + Sync) {
     let (first, others) = workers.split_first_mut().expect("there is a worker");
     std::thread::scope(|scope| {
         for worker in others {
-            scope.spawn(|| run(worker));
+            crate::search::spawn_worker(scope, || run(worker));
         }
         run(first);
     });

@@ -26,7 +26,7 @@ use crate::symmetry::Canonicalizer;
 use crate::transitions::Transitions;
 
 /// The stack of a thread, which recurses once for each step: a base, and a size for each step.
-const STACK_BYTES: [usize; 2] = [16 << 20, 4 << 10];
+const STACK_BYTES: [usize; 2] = [crate::search::WORKER_STACK_BYTES, 4 << 10];
 const STACK_BYTE_LIMIT: usize = 4 << 30;
 /// A task copies its path, so a thread gives away no subtree below this depth.
 const TASK_DEPTH_LIMIT: usize = 512;

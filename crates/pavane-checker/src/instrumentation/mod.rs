@@ -14,6 +14,7 @@ mod library_calls;
 mod statics;
 
 use std::hash::RandomState;
+use std::sync::OnceLock;
 
 pub use self::allocator::InstrumentedAllocator;
 pub(crate) use self::allocator::get_suspension_flag;
@@ -21,6 +22,23 @@ pub(crate) use self::exit::ExitGuard;
 pub use self::library_calls::forward_call;
 pub(crate) use self::statics::has_shared_statics;
 pub use self::statics::watch_statics;
+
+static SCENARIO_ACCESS: OnceLock<&'static str> = OnceLock::new();
+
+/// Calls `list_scenarios`, and records whether its result can differ between runs of this executable.
+pub fn watch_scenarios<R>(list_scenarios: impl FnOnce() -> R) -> R {
+    library_calls::take_first_access();
+    let scenarios = list_scenarios();
+    if let Some(access) = library_calls::take_first_access() {
+        _ = SCENARIO_ACCESS.set(access);
+    }
+    scenarios
+}
+
+/// Describes the first call of the C library under [`watch_scenarios`].
+pub(crate) fn get_scenario_access() -> Option<&'static str> {
+    SCENARIO_ACCESS.get().copied()
+}
 
 /// Returns a number that grows by one with each `RandomState` of this thread, including its own.
 fn read_hash_seed() -> u64 {

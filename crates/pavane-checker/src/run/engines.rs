@@ -57,6 +57,9 @@ pub fn check_machine(
                 machine.find_exceeded_limit(result.peak_in_flight, &mut messages);
         }
     }
+    if let Ok(Ok(initial)) = transitions.run_guarded(0, |machine| machine.create_initial_state()) {
+        transitions.record_goals(initial.goals);
+    }
     let goals = layout.goals.iter().enumerate();
     let missing = goals.filter(|(index, _)| transitions.get_reached_goals() >> index & 1 == 0);
     let missing: Vec<&str> = missing.map(|(_, name)| name.as_str()).collect();

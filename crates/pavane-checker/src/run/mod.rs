@@ -13,10 +13,11 @@ mod vacuity;
 mod variants;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use pavane_core::System;
+use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::arguments::{CheckArguments, Reduction, ReplayArguments};
 pub use self::command::run_main;
@@ -28,7 +29,7 @@ use self::supervisor::Supervision;
 use crate::conformance::{ConformanceReport, check_conformance};
 use crate::machine::Machine;
 use crate::scenario::Scenario;
-use crate::search::{CheckpointOptions, Engine, SearchOptions};
+use crate::search::{CheckpointOptions, Engine, SearchOptions, run_on_worker};
 use crate::system::SystemMachine;
 use crate::trace::{self, Replay, Trace, TraceStep};
 use crate::transitions::Transitions;
@@ -141,6 +142,9 @@ impl Checker {
         mut on_report: impl FnMut(&ScenarioReport),
     ) -> Result<Vec<ScenarioReport>, String> {
         let scenarios = self.select_scenarios(arguments)?;
+        if arguments.checkpoint.is_some() {
+            hash_scenario_source()?;
+        }
         let create =
             |scenario: &&Scenario| self.create_machine(scenario, &arguments.volatile_field);
         let machines = scenarios
@@ -167,7 +171,7 @@ impl Checker {
                 .map_err(|cause| format!("scenario `{}`: {cause}", scenario.name))?;
             let mut options = self.create_options(scenario, Engine::Random, arguments, 0);
             options.schedule_count = arguments.schedules.unwrap_or(CONFORMANCE_SCHEDULE_COUNT);
-            let report = check_conformance(&self.system, machine, &options);
+            let report = run_on_worker(|| check_conformance(&self.system, machine, &options));
             Ok(ConformanceReport {
                 name: scenario.name.clone(),
                 ..report
@@ -189,7 +193,7 @@ impl Checker {
         let protocol_fingerprint = format!("{:016x}", machine.compute_protocol_fingerprint());
         // The user may edit the files during the search.
         let sources = pages::load_sources(machine.list_sites().iter().map(|site| site.file));
-        let (finding, variant_index) = self.search_variants(scenario, &machine, arguments);
+        let finding = self.search_variants(scenario, &machine, arguments);
         let mut report = finding.report;
         report.name.clone_from(&scenario.name);
         report.contracts.clone_from(&scenario.contracts);
@@ -203,7 +207,9 @@ impl Checker {
                 volatile_fields: arguments.volatile_field.clone(),
                 protocol_fingerprint: protocol_fingerprint.clone(),
                 seed: arguments.seed,
-                variant_index,
+                variant_index: finding.scenario.variant_index,
+                allows_deadlock: finding.scenario.allows_deadlock,
+                collection_limit: finding.scenario.limits.collections,
                 model_version: trace::MODEL_VERSION,
                 violation,
                 steps,
@@ -247,22 +253,27 @@ impl Checker {
         let (schedule_count, step_limit) = scenario.random_schedules.unwrap_or((1_000, 2_000));
         let reductions = arguments.get_reductions();
         let create_checkpoint = |directory: &PathBuf| {
-            // Any change of the code or of the scenario changes the executable.
-            let executable = std::env::current_exe().and_then(std::fs::read).ok()?;
             let settings = format!(
-                "{} {engine:?} {reductions:?} {:?}",
-                scenario.name, arguments.volatile_field
+                "{} {engine:?} {reductions:?} {:?} {:?}",
+                scenario.name,
+                arguments.volatile_field,
+                (scenario.is_collector_probe, scenario.limits.collections),
             );
+            // One scenario can need several searches, and each must find its own file.
+            let suffixes = [
+                (scenario.is_collector_probe, ".probe"),
+                (scenario.limits.collections > Some(0), ".sweep"),
+                (!reductions.symmetry, ".no-symmetry"),
+            ];
+            let suffix =
+                String::from_iter(suffixes.iter().filter(|pair| pair.0).map(|pair| pair.1));
+            let stem = get_file_stem(scenario, arguments);
             Some(CheckpointOptions {
-                path: directory.join(format!(
-                    "{}.{}.checkpoint",
-                    self.package,
-                    get_file_stem(scenario, arguments)
-                )),
+                path: directory.join(format!("{}.{stem}{suffix}.checkpoint", self.package)),
                 interval: arguments
                     .checkpoint_interval
                     .unwrap_or(Duration::from_secs(600)),
-                key: xxhash_rust::xxh3::xxh3_128(&[&executable, settings.as_bytes()].concat()),
+                key: hash_scenario_source().ok()? ^ xxh3_128(settings.as_bytes()),
             })
         };
         SearchOptions {
@@ -302,6 +313,8 @@ impl Checker {
         })?;
         let mut scenario = crate::system::adapt_scenario_to_trace(scenario, &trace.steps);
         scenario.variant_index = trace.variant_index;
+        scenario.allows_deadlock |= trace.allows_deadlock && trace.variant_index > 0;
+        scenario.limits.collections = scenario.limits.collections.or(trace.collection_limit);
         if trace.model_version == 0 {
             scenario.counts_all_instances = true;
             scenario.limits.duplicates.get_or_insert(0);
@@ -397,6 +410,21 @@ impl Checker {
         self.check_scenarios(&arguments, assert_passed)
             .unwrap_or_else(|error| panic!("{error}"));
     }
+}
+
+/// Returns a hash that changes with any change of the code or of a scenario.
+fn hash_scenario_source() -> Result<u128, String> {
+    // This link still names the running executable after a build has replaced the file.
+    static EXECUTABLE_HASH: LazyLock<std::io::Result<u128>> =
+        LazyLock::new(|| Ok(xxh3_128(&std::fs::read("/proc/self/exe")?)));
+    if let Some(access) = crate::instrumentation::get_scenario_access() {
+        return Err(format!(
+            "`list_scenarios` {access}, so a checkpoint could belong to other scenarios; read its \
+             settings at compile time, as with `env!` or `include_str!`, or omit --checkpoint"
+        ));
+    }
+    (EXECUTABLE_HASH.as_ref().copied())
+        .map_err(|error| format!("--checkpoint needs /proc/self/exe: {error}"))
 }
 
 fn list_code_changes(mutation: &Option<String>, volatile_fields: &[String]) -> Vec<String> {

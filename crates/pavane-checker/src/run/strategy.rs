@@ -14,7 +14,7 @@ use super::{CheckArguments, Checker, DEFAULT_STEP_TIMEOUT, Reduction, ScenarioRe
 use super::{check_machine, diagnosis, vacuity};
 use crate::machine::Machine;
 use crate::scenario::Scenario;
-use crate::search::{Engine, Exploration, Progress, SearchOptions};
+use crate::search::{Engine, Exploration, Progress, SearchOptions, run_on_worker};
 use crate::system::SystemMachine;
 use crate::trace::{self, TraceStep};
 use crate::transitions::Transitions;
@@ -33,6 +33,8 @@ pub(super) struct Finding {
     /// The schedule of the violation, and what its steps do.
     pub counterexample: Option<(Vec<TraceStep>, Execution)>,
     pub peak_steps: Vec<TraceStep>,
+    /// The scenario under which those steps replay, with the changes of its variant or sweep.
+    pub scenario: Scenario,
     /// Whether the memory limit ended the search, while another one may have used part of it.
     pub has_exceeded_shared_memory: bool,
     /// Whether a limit of time, memory or states, or another engine, stopped the search.
@@ -81,15 +83,22 @@ impl Checker {
                     let report = self
                         .search_machine(&probe, &(machine as _), arguments, start)
                         .report;
-                    report
-                        .violation
-                        .is_some_and(|violation| violation.kind != ViolationKind::Vacuous)
+                    match report.violation {
+                        Some(violation) => violation.kind != ViolationKind::Vacuous,
+                        // Any limit but the probe's own leaves the question open.
+                        None => {
+                            report.result == Verdict::Incomplete
+                                && probe
+                                    .state_limit
+                                    .is_none_or(|limit| report.state_count < limit)
+                        }
+                    }
                 })
             })
         };
         if !(has_ended
             && machine.can_add_collection()
-            && (machine.sample_unreachable_initiators()
+            && (run_on_worker(|| machine.sample_unreachable_initiators())
                 || decides_quiescence && has_probe_failed()))
         {
             return finding;
@@ -207,6 +216,7 @@ impl Strategy<'_> {
             report: ScenarioReport::new(&transitions, engine, &exploration),
             counterexample: None,
             peak_steps: Vec::new(),
+            scenario: self.scenario.clone(),
             has_exceeded_shared_memory: reason.starts_with(MEMORY_REASON_PREFIX),
             is_interrupted: true,
             asymmetry: None,
@@ -282,6 +292,7 @@ fn run_search(
         report,
         counterexample,
         peak_steps: trace::record_steps(transitions, &exploration.peak_steps),
+        scenario: scenario.clone(),
         asymmetry,
     }
 }

@@ -14,6 +14,8 @@ pub(super) const CANCELLATION_REASON: &str = "another engine has decided the sce
 pub(super) const MEMORY_REASON_PREFIX: &str = "the memory limit";
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The rest of a longer time between two polls is a pause of the process, and counts toward no step.
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a job may still call user code after it was asked to stop.
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long one call of such a job may have run.
@@ -77,6 +79,7 @@ impl Supervision {
             let transitions =
                 Transitions::with_watchdog(machine.clone(), watchdog.clone(), self.repeat_count);
             let (job, job_progress) = (job.clone(), progress.clone());
+            let mut poll_time = Instant::now();
             let builder = std::thread::Builder::new().stack_size(STACK_BYTES);
             let thread = builder.spawn(move || _ = sender.send(job(&transitions, job_progress)));
             let thread = thread.expect("the system can start a thread");
@@ -100,7 +103,11 @@ impl Supervision {
                     ),
                     Err(mpsc::RecvTimeoutError::Timeout) => {}
                 }
-                if watchdog.mark_overdue_calls(self.step_timeout) {
+                let previous_time = std::mem::replace(&mut poll_time, Instant::now());
+                if let Some(pause) = (poll_time - previous_time).checked_sub(MAX_POLL_INTERVAL) {
+                    watchdog.deduct_pause(pause, poll_time);
+                }
+                if watchdog.mark_overdue_calls(self.step_timeout, poll_time) {
                     progress.request_stop("a step did not return");
                     break;
                 }

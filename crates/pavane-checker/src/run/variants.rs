@@ -81,17 +81,26 @@ fn list_bounds(
         limit,
         cutoff_count: 0,
     };
-    bounds.into_iter().map(create_report).collect()
+    let per_node_limits = (scenario.limits.restarts.iter())
+        .filter(|restarts| restarts.is_per_node)
+        .filter_map(|restarts| {
+            let (kind_name, disks) = (&restarts.kind_name, &restarts.disks);
+            let name = format!("restarts of each {kind_name} with disks {disks:?}");
+            Some(create_report((&name, restarts.limit.try_into().ok()?)))
+        });
+    per_node_limits
+        .chain(bounds.into_iter().map(create_report))
+        .collect()
 }
 
 impl Checker {
-    /// Searches `scenario` and its variants. Returns the finding, and the index of its variant or 0.
+    /// Searches `scenario` and its variants. Returns the first violation, or else the main search's finding.
     pub(super) fn search_variants(
         &self,
         scenario: &Scenario,
         machine: &Arc<SystemMachine>,
         arguments: &CheckArguments,
-    ) -> (Finding, u16) {
+    ) -> Finding {
         let start = Instant::now();
         let mut finding = self.search_scenario(scenario, machine, arguments);
         let permutation_count = count_permutations(machine, &finding.report);
@@ -141,7 +150,7 @@ impl Checker {
                 .expect("a variant has the nodes and budgets of its scenario");
             let other = self.search_scenario(&variant, &variant_machine, &arguments);
             if has_violation(&other) || is_required && other.report.result == Verdict::Incomplete {
-                return (other, variant.variant_index);
+                return other;
             } else if is_sampled || other.report.result == Verdict::Incomplete {
                 break;
             }
@@ -153,6 +162,6 @@ impl Checker {
         }
         let bounds = list_bounds(scenario, machine, &finding.report, variant_count);
         finding.report.bounds.extend(bounds);
-        (finding, 0)
+        finding
     }
 }

@@ -3,8 +3,7 @@
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-/// The analysis of stale messages recurses over the graph of a node's states.
-const STACK_BYTES: usize = 256 << 20;
+use crate::search::WORKER_STACK_BYTES;
 
 /// A counter with cache lines of its own, so that updates do not evict the fields around it.
 #[derive(Default)]
@@ -30,7 +29,7 @@ pub(super) fn run_in_pool<R: Send>(thread_count: usize, search: impl FnOnce() ->
         return search();
     }
     let builder = rayon_core::ThreadPoolBuilder::new().num_threads(thread_count);
-    let pool = builder.stack_size(STACK_BYTES).build();
+    let pool = builder.stack_size(WORKER_STACK_BYTES).build();
     pool.expect("the system can start threads").install(search)
 }
 

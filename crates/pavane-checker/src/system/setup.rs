@@ -139,6 +139,7 @@ impl SetupRun<'_> {
             self.state.observer = observed.observer;
         }
         self.state.sites.extend(outcome.sites);
+        self.state.goals |= outcome.goals;
         self.state.events.extend(outcome.events);
         Ok(())
     }

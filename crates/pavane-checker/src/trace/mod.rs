@@ -41,6 +41,12 @@ pub struct Trace {
     /// The variant of the scenario that the steps belong to, or 0 for its main search.
     #[serde(default)]
     pub variant_index: u16,
+    /// Whether that search had no check of deadlocks, and so no budget of losses.
+    #[serde(default)]
+    pub allows_deadlock: bool,
+    /// Its limit on the sweeps of the collector, which may be a default that the search has added.
+    #[serde(default)]
+    pub collection_limit: Option<usize>,
     /// 0 up to version 0.3.0, in which every instance has its own id and no duplicate is a default.
     #[serde(default)]
     pub model_version: u16,

@@ -149,10 +149,17 @@ impl Watchdog {
         self.has_failed_calls.store(true, Ordering::Release);
     }
 
-    /// Marks the calls that have run for longer than `timeout`, and suspends their threads. Returns
-    /// whether there is a new one.
-    pub fn mark_overdue_calls(&self, timeout: Duration) -> bool {
-        let keys = self.suspend_calls(timeout);
+    /// Deducts `pause`, for which the process was stopped until `now`, from the running calls.
+    pub(crate) fn deduct_pause(&self, pause: Duration, now: Instant) {
+        for mut call in self.running_calls.iter_mut() {
+            call.start = now.min(call.start + pause);
+        }
+    }
+
+    /// Marks the calls that at `now` have run for longer than `timeout`, and suspends their threads.
+    /// Returns whether there is a new one.
+    pub fn mark_overdue_calls(&self, timeout: Duration, now: Instant) -> bool {
+        let keys = self.suspend_calls(timeout, now);
         for &key in &keys {
             let message = "user code did not return within the step timeout";
             self.record_failure(key, Violation::new(ViolationKind::NonTermination, message));
@@ -160,9 +167,10 @@ impl Watchdog {
         !keys.is_empty()
     }
 
-    fn suspend_calls(&self, timeout: Duration) -> Vec<u128> {
+    fn suspend_calls(&self, timeout: Duration, now: Instant) -> Vec<u128> {
         let is_new = |call: &RunningCall| {
-            call.start.elapsed() > timeout && !call.is_suspended.swap(true, Ordering::Relaxed)
+            now.duration_since(call.start) > timeout
+                && !call.is_suspended.swap(true, Ordering::Relaxed)
         };
         let calls = self.running_calls.iter();
         calls
@@ -181,7 +189,7 @@ impl Watchdog {
     /// Makes every further call unwind, and suspends those that have run for longer than `timeout`.
     pub(crate) fn cancel_calls(&self, timeout: Duration) {
         self.is_cancelled.store(true, Ordering::Relaxed);
-        if !self.suspend_calls(timeout).is_empty() {
+        if !self.suspend_calls(timeout, Instant::now()).is_empty() {
             self.has_interrupted_call.store(true, Ordering::Release);
         }
     }

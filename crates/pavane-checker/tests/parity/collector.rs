@@ -1,11 +1,16 @@
 //! The collector of durable frames.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use pavane::checker::ReplayArguments;
 use pavane::checker::prelude::*;
+use pavane::checker::run::Verdict;
+use pavane::checker::trace::ReplayEnd;
 use pavane::checker::violation::ViolationKind;
 use pavane::prelude::*;
 
 use crate::assert_all_engines_fail;
-use crate::support::{assert_engines_agree, assert_passes, check_with};
+use crate::support::{assert_engines_agree, assert_passes, check_with, create_arguments};
 
 choreography! {
     protocol Collected;
@@ -65,15 +70,86 @@ fn an_instance_whose_message_is_late_is_not_collected() {
     assert_engines_agree(describe_system(), &scenario);
 }
 
-#[test]
-fn a_collection_that_random_schedules_miss_is_explored() {
-    let scenario = Scenario::new("rare-collection")
+fn create_rare_collection() -> Scenario {
+    Scenario::new("rare-collection")
         .add_nodes(nodes::front(), 1)
         .add_nodes(nodes::back(), 1)
         .add_request("front", submit_rarely::Request {})
         .add_request("front", submit_rarely::Request {})
-        .allow_deadlock();
-    let (report, _) = check_with(describe_system(), scenario, |_| {});
+        .allow_deadlock()
+}
+
+#[test]
+fn a_collection_that_random_schedules_miss_is_explored() {
+    let (report, _) = check_with(describe_system(), create_rare_collection(), |_| {});
     let kind = report.violation.as_ref().map(|violation| violation.kind);
     assert_eq!(kind, Some(ViolationKind::Panic), "{report}");
+}
+
+#[test]
+fn an_interrupted_search_for_work_of_the_collector_is_no_pass() {
+    const TIME_LIMIT: Duration = Duration::from_secs(3);
+
+    // Each search starts the node once, so the main search is the only one without a delay.
+    let has_started = AtomicBool::new(false);
+    let scenario = create_rare_collection()
+        .set_engine(Engine::Stateful)
+        .map_recoveries("front", move |_, recovery| {
+            if has_started.swap(true, Ordering::Relaxed) {
+                std::thread::sleep(TIME_LIMIT + Duration::from_millis(200));
+            }
+            vec![recovery]
+        });
+    let (report, _) = check_with(describe_system(), scenario, |arguments| {
+        arguments.time_limit = Some(TIME_LIMIT)
+    });
+    assert_ne!(report.result, Verdict::Passed, "{report}");
+}
+
+fn create_swept_scenario() -> Scenario {
+    Scenario::new("swept")
+        .add_nodes(nodes::front(), 1)
+        .add_nodes(nodes::back(), 1)
+        .set_parameter("is_refusing", true)
+        .add_request("front", submit::Request {})
+        .allow_deadlock()
+        .set_engine(Engine::Stateful)
+}
+
+#[test]
+fn the_peak_of_a_search_with_the_default_sweep_replays() {
+    let directory = tempfile::tempdir().unwrap();
+    let checker = Checker::new("test", describe_system(), &[create_swept_scenario()]);
+    let reports = checker.check_scenarios(&create_arguments(&directory), |_| {});
+    let arguments = ReplayArguments {
+        trace: reports.unwrap().remove(0).peak_trace_path.unwrap(),
+        ..ReplayArguments::default()
+    };
+    assert_eq!(
+        checker.replay_trace(&arguments).unwrap().end,
+        ReplayEnd::Passed
+    );
+}
+
+#[test]
+fn the_search_with_the_default_sweep_resumes_from_its_own_checkpoint() {
+    let directory = tempfile::tempdir().unwrap();
+    // Only the search with the sweep has executions of this length.
+    let check_scenario = |depth_limit| {
+        check_with(describe_system(), create_swept_scenario(), |arguments| {
+            arguments.checkpoint = Some(directory.path().to_owned());
+            arguments.depth_limit = depth_limit;
+        })
+        .0
+    };
+    assert_eq!(check_scenario(Some(6)).result, Verdict::Incomplete);
+    let report = check_scenario(None);
+    assert_eq!(report.result, Verdict::Passed, "{report}");
+    assert!(
+        report
+            .notes
+            .iter()
+            .any(|note| note.starts_with("resumed from")),
+        "{report:#}"
+    );
 }

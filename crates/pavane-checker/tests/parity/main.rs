@@ -7,6 +7,7 @@ mod hints;
 mod limits;
 mod network;
 mod old_disks;
+mod reports;
 mod signals;
 mod starts;
 #[path = "../choreographies/support.rs"]

@@ -9,9 +9,11 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use super::flags::Flags;
-use crate::files::{create_directory, update_file};
+use crate::files::{copy_executable, create_directory, update_file};
 use crate::harness::{Overlay, build_checker};
 use crate::workspace::ProtocolPackage;
+
+const EXECUTABLE_NAME: &str = "pavane-check";
 
 /// The result of a check. Of several results, the greatest is reported.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,15 +53,31 @@ impl Verdict {
 pub struct Checker<'a> {
     package: &'a ProtocolPackage,
     path: PathBuf,
-    /// Holds the executable of a mutation, which no other invocation may replace.
+    /// Holds an executable that no other invocation may replace.
     private_directory: Option<TempDir>,
 }
 
 impl<'a> Checker<'a> {
     pub fn build(package: &'a ProtocolPackage, overlay: &Overlay) -> Result<Self> {
+        Self::build_executable(package, overlay, !overlay.is_empty())
+    }
+
+    /// Builds a checker that runs later, when another invocation may have built other code.
+    pub fn build_private(package: &'a ProtocolPackage) -> Result<Self> {
+        let checker = Self::build_executable(package, &Overlay::new(), true)?;
+        let directory = package.get_output_directory().join(&package.profile);
+        copy_executable(&checker.path, &directory.join(EXECUTABLE_NAME))?;
+        Ok(checker)
+    }
+
+    fn build_executable(
+        package: &'a ProtocolPackage,
+        overlay: &Overlay,
+        is_private: bool,
+    ) -> Result<Self> {
         let output_directory = package.get_output_directory();
         create_directory(&output_directory)?;
-        let private_directory = (!overlay.is_empty())
+        let private_directory = is_private
             .then(|| tempfile::tempdir_in(&output_directory))
             .transpose()?;
         let directory = private_directory
@@ -67,7 +85,7 @@ impl<'a> Checker<'a> {
             .map_or(output_directory.join(&package.profile), |directory| {
                 directory.path().to_owned()
             });
-        let path = directory.join("pavane-check");
+        let path = directory.join(EXECUTABLE_NAME);
         build_checker(package, overlay, &path)?;
         // The HTML pages show the patched text, under the path that `file!()` gives.
         for (source_path, text) in overlay {

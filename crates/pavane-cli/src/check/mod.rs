@@ -83,7 +83,7 @@ fn check_packages(packages: &[ProtocolPackage], flags: &Flags) -> Result<Verdict
     // A compile error should not surface hours into a suite.
     let checkers = packages
         .iter()
-        .map(|package| Checker::build(package, &Overlay::new()))
+        .map(Checker::build_private)
         .collect::<Result<Vec<_>>>()?;
     let mut verdicts = Vec::new();
     let mut all_scenarios = Vec::new();

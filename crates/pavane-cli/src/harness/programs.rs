@@ -145,7 +145,7 @@ pub fn build_checker(
         [true, false].map(|is_local| harness.user_crates.list_crate_names(is_local));
     let call = format!(
         "pavane::checker::instrumentation::watch_statics(&{local_crates:?}, &{external_crates:?});\n    \
-         let scenarios = protocol::list_scenarios(); // A protocol crate exports this function.\n    \
+         let scenarios = pavane::checker::instrumentation::watch_scenarios(protocol::list_scenarios); // A protocol crate exports this function.\n    \
          pavane::checker::run_main({:?}, protocol::describe_system(), scenarios)",
         package.name
     );

@@ -190,6 +190,24 @@ fn workspace_root_checks_every_protocol_crate() {
         "check -p second --threads 2 --mutation one-acknowledgement",
         1,
     );
+
+    // While the first checker runs, it replaces the shared executable of the second, as a build would.
+    let shared_path = get_target_directory().join("pavane/second/release/pavane-check");
+    let header = "pub fn list_scenarios() -> Vec<Scenario> {";
+    let statement = format!("std::fs::copy(\"/bin/false\", {shared_path:?}).unwrap();");
+    let source_path = directory.path().join("protocols/first/src/scenarios.rs");
+    let source = fs::read_to_string(&source_path).unwrap();
+    assert_contains(&source, header);
+    fs::write(
+        source_path,
+        source.replace(header, &format!("{header}{statement}")),
+    )
+    .unwrap();
+    assert_contains(&run_pavane("check --threads 2", 0).stdout, "second: passed");
+    assert_contains(
+        &run_pavane("check -p first --checkpoint checkpoints", 2).stderr,
+        "`list_scenarios` uses a file",
+    );
     assert_contains(
         &run_pavane("build", 2).stderr,
         "select one protocol crate with -p: first, second",

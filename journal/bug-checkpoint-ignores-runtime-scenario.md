@@ -1,0 +1,16 @@
+# A checkpoint was resumed under another scenario
+
+**Found by** a model that wrote none of the code, testing the checker.
+
+**How it showed.** `list_scenarios` read a limit from the environment. An interrupted search was resumed with a stricter limit, and
+passed.
+
+**Cause.** The key assumed that every change of a scenario changes the executable.
+
+**Fix.** `list_scenarios` runs under the instrumentation of steps. If it reads the environment, a file, a clock or randomness,
+`--checkpoint` is refused with the remedy. Hashing the scenario cannot work, since its properties are closures. `pavane mutants
+--resume` has the same mistake for included files, and is still open.
+
+**Test.** `workspace_root_checks_every_protocol_crate` in pavane-cli.
+
+**Cost.** Such scenarios must read their settings at compile time to use checkpoints.

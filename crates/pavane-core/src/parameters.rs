@@ -15,6 +15,9 @@ pub enum ParameterValue {
 
 /// A type that a `parameter` field can have.
 pub trait Parameter: Sized {
+    /// Whether only a scenario may override a field of this type.
+    const IS_SCENARIO_ONLY: bool = false;
+
     /// Returns `value` as this type, or `None` if it has another type or is out of range.
     fn convert_value(value: ParameterValue) -> Option<Self>;
 
@@ -59,6 +62,8 @@ pub struct ParameterInfo {
     pub name: &'static str,
     /// Whether a value fits the type of the field.
     pub accepts_value: fn(ParameterValue) -> bool,
+    /// [`Parameter::IS_SCENARIO_ONLY`].
+    pub is_scenario_only: bool,
 }
 
 impl ParameterInfo {
@@ -67,7 +72,30 @@ impl ParameterInfo {
         Self {
             name,
             accepts_value: |value| T::convert_value(value).is_some(),
+            is_scenario_only: T::IS_SCENARIO_ONLY,
         }
+    }
+}
+
+impl crate::System {
+    /// Like [`Self::validate_parameters`], for the overrides of a cluster.
+    ///
+    /// # Errors
+    /// Also if one names a parameter that only a scenario may override.
+    pub fn validate_cluster_parameters(&self, parameters: &Parameters) -> Result<(), String> {
+        self.validate_parameters(parameters)?;
+        let hosted = self.kinds.iter().flat_map(|kind| kind.roles);
+        for role in hosted.flat_map(|role| role.info.list_roles()) {
+            for info in role.parameters.iter().filter(|info| info.is_scenario_only) {
+                let names = [info.name.to_owned(), format!("{}.{}", role.name, info.name)];
+                if let Some(name) = names.iter().find(|&name| parameters.0.contains_key(name)) {
+                    return Err(format!(
+                        "parameter `{name}` is only for scenarios, and would void the guarantees of a cluster; remove it"
+                    ));
+                }
+            }
+        }
+        Ok(())
     }
 }
 

@@ -51,6 +51,7 @@ pub use pavane_core::{
 pub use pavane_macros::*;
 #[doc(inline)]
 pub use pavane_runtime as runtime;
+pub use scenario_flag::ScenarioFlag;
 
 /// The items that generated code uses.
 #[doc(hidden)]
@@ -58,6 +59,7 @@ pub use pavane_core as __private;
 
 #[doc(hidden)]
 pub mod mutant_selection;
+mod scenario_flag;
 
 /// The items that a choreography and its local code use.
 pub mod prelude {

@@ -48,7 +48,7 @@ impl Topology {
         let validate_parameters = |table: &str, values: &BTreeMap<String, ParameterValue>| {
             values.iter().try_for_each(|(name, &value)| {
                 let parameters = Parameters([(name.clone(), value.into())].into());
-                let result = system.validate_parameters(&parameters);
+                let result = system.validate_cluster_parameters(&parameters);
                 result.map_err(|message| (format!("{table}.{name}"), message))
             })
         };

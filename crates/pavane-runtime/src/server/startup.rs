@@ -175,7 +175,7 @@ fn create_node_config(
     node_index: usize,
 ) -> Result<NodeConfig, String> {
     let parameters = manifest.get_parameters(&manifest.nodes[node_index].kind);
-    system.validate_parameters(&parameters)?;
+    system.validate_cluster_parameters(&parameters)?;
     Ok(NodeConfig {
         membership: create_membership(system, manifest)?,
         node_index,

@@ -90,6 +90,7 @@ pub(crate) struct Environment {
     pub entry_reads: EntryReads,
     pub is_voting: Option<bool>,
     pub interruption: Option<&'static str>,
+    /// The last `Output::Watermark` that the node has returned.
     pub watermark: crate::Watermark,
     /// The options to take in checked mode; choices past its end take option 0.
     pub choices: Vec<usize>,

@@ -129,4 +129,6 @@ pub enum Output {
     },
     /// An event.
     Event(Event),
+    /// The watermark of the following responses. A checked node has none.
+    Watermark(crate::Watermark),
 }

@@ -1,6 +1,6 @@
 //! Tells clients how much of a history their responses depend on.
 
-use crate::{Context, RecoveryId, Schema, SchemaHasher, decode, encode};
+use crate::{Context, Output, RecoveryId, Schema, SchemaHasher, decode, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -90,10 +90,14 @@ impl Schema for Watermark {
 }
 
 impl Context<'_> {
-    /// Makes the node's responses carry at least `watermark` from this step on. One of another epoch
-    /// replaces the current one. No role can read it.
+    /// Makes the responses that follow carry at least `watermark`. It is an output of the step, and so
+    /// takes effect once the step's writes are stored. No role can read it.
+    ///
+    /// One of another epoch replaces the current one, and epochs have no order. Where two can be in use,
+    /// raise the watermark that covers a response in the step that sends it.
     pub fn raise_watermark(&mut self, watermark: Watermark) {
-        let current = &mut self.environment.watermark;
-        *current = current.select_later(watermark).unwrap_or(watermark);
+        if !watermark.is_none() && !self.environment.is_checked() {
+            self.services.outputs.push(Output::Watermark(watermark));
+        }
     }
 }

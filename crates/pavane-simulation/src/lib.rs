@@ -14,7 +14,7 @@ pub use network::Network;
 use bytes::Bytes;
 use pavane_core::{
     Call, Membership, Message, Mode, Node, NodeConfig, NodeKind, Output, ParameterValue,
-    Parameters, Refusal, decode, encode,
+    Parameters, Refusal, Watermark, decode, encode,
 };
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -29,6 +29,8 @@ pub struct Simulation {
     pub machines: Vec<Machine>,
     /// The responses that were not taken, by token.
     pub responses: BTreeMap<u64, Result<Bytes, Refusal>>,
+    /// The watermarks of the responses that [`Self::take_response`] has not taken, by token.
+    pub watermarks: BTreeMap<u64, Watermark>,
     kinds: Vec<NodeKind>,
     membership: Arc<Membership>,
     parameters: Arc<Parameters>,
@@ -51,6 +53,7 @@ impl Simulation {
             now: Duration::ZERO,
             machines: (0..node_count).map(|_| Machine::default()).collect(),
             responses: BTreeMap::new(),
+            watermarks: BTreeMap::new(),
             kinds: (0..node_count).map(get_kind).collect(),
             membership: Arc::new(membership),
             parameters: Arc::new(Parameters(parameters.collect())),
@@ -117,6 +120,7 @@ impl Simulation {
     /// Returns the response with `token`, if it has arrived.
     pub fn take_response<C: Call>(&mut self, token: u64) -> Option<Result<C::Response, Refusal>> {
         let result = self.responses.remove(&token)?;
+        self.watermarks.remove(&token);
         Some(result.map(|payload| decode(&payload).unwrap()))
     }
 
@@ -150,7 +154,11 @@ impl Simulation {
             for output in machine.run_tick(self.now) {
                 match output {
                     Output::Message(message) => messages.push((sender, message)),
-                    Output::Response { token, result } => _ = self.responses.insert(token, result),
+                    Output::Response { token, result } => {
+                        self.responses.insert(token, result);
+                        self.watermarks.insert(token, machine.watermark);
+                    }
+                    Output::Watermark(watermark) => machine.watermark = watermark,
                     Output::Event(_) => {}
                 }
             }

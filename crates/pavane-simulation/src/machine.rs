@@ -1,7 +1,7 @@
 //! One node and its disk.
 
 use bytes::Bytes;
-use pavane_core::{Disk, Message, Node, Output, Recovery};
+use pavane_core::{Disk, Message, Node, Output, Recovery, Watermark};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::{io, time::Duration};
@@ -47,6 +47,7 @@ pub struct Machine {
     pub is_paused: bool,
     /// The number of records that the node has written.
     pub write_count: usize,
+    pub(crate) watermark: Watermark,
     disk: SharedDisk,
     checkpoint_offset: u64,
     sync_start: Duration,
@@ -96,7 +97,7 @@ impl Machine {
         }
         node.start_after_recovery(boot_nonce, self.recovery)
             .unwrap();
-        self.node = Some(node);
+        (self.node, self.watermark) = (Some(node), Watermark::default());
     }
 
     pub(crate) fn kill_node(&mut self) {

@@ -98,7 +98,7 @@ impl Cluster {
                     self.client_output.extend_from_slice(&result.unwrap());
                     self.response_count += 1;
                 }
-                Output::Event(_) => {}
+                Output::Event(_) | Output::Watermark(_) => {}
             }
         }
     }

@@ -625,6 +625,7 @@ impl StepBuilder<'_> {
                 }
             }
             Output::Event(event) => self.observe_occurrence(&Occurrence::Event(event)),
+            Output::Watermark(_) => {}
         }
     }
 

@@ -315,6 +315,16 @@ impl Node {
     /// Returns the next output whose durable writes are stored.
     #[inline]
     pub fn poll_output(&mut self) -> Option<Output> {
+        let mut output = self.take_released_output();
+        if let Some(Output::Watermark(raised)) = &mut output {
+            *raised = (self.environment.watermark.select_later(*raised)).unwrap_or(*raised);
+            self.environment.watermark = *raised;
+        }
+        output
+    }
+
+    #[inline]
+    fn take_released_output(&mut self) -> Option<Output> {
         for host in &mut self.hosts {
             if host.released.is_empty() {
                 host.forward_outputs();

@@ -262,11 +262,6 @@ impl Node {
         self.environment.is_voting
     }
 
-    /// Returns the watermark of the responses so far. See `Context::raise_watermark`.
-    pub fn get_watermark(&self) -> crate::Watermark {
-        self.environment.watermark
-    }
-
     /// Returns what a role has passed to `Context::interrupt_requests` since the last call.
     pub fn take_interruption(&mut self) -> Option<&'static str> {
         self.environment.interruption.take()

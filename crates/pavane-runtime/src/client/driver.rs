@@ -16,7 +16,7 @@ use crate::wire::{MAX_FIELD_BYTES, MAX_REQUEST_BYTES};
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 const READ_BYTES: usize = 16 << 10;
 
-type ResponseResult = Result<Vec<u8>, ClientError>;
+pub(super) type ResponseResult = Result<(Vec<u8>, Watermark), ClientError>;
 pub(super) type ResponseReceiver = oneshot::Receiver<ResponseResult>;
 
 #[derive(Default)]
@@ -126,7 +126,8 @@ impl Shared {
                 let sender = state.pending.try_remove(id as usize);
                 let sender = sender
                     .ok_or_else(|| io::Error::other(format!("response id {id} has no request")))?;
-                _ = sender.send(result.map(<[u8]>::to_vec).map_err(ClientError::Refused));
+                let result = result.map(|payload| (payload.to_vec(), state.watermark));
+                _ = sender.send(result.map_err(ClientError::Refused));
             }
             buffer.drain(..buffer.len() - input.len());
         }

@@ -97,7 +97,7 @@ impl Client {
         request: &C,
     ) -> impl Future<Output = Result<C::Response, ClientError>> + Send + use<C> {
         let response = self.send_packet(|output, id| codec::encode_request(output, id, request));
-        async { pavane_core::decode(&response.await?).map_err(ClientError::MalformedResponse) }
+        async { pavane_core::decode(&response.await?.0).map_err(ClientError::MalformedResponse) }
     }
 
     /// Like [`Self::call`], for the Borsh encoding of a `C`.
@@ -108,13 +108,22 @@ impl Client {
 
     /// Like [`Self::call_encoded`], but returns the Borsh encoding of the response.
     pub async fn exchange_bytes<C: Call>(&self, request: &[u8]) -> Result<Vec<u8>, ClientError> {
+        Ok(self.exchange_with_watermark::<C>(request).await?.0)
+    }
+
+    /// Like [`Self::exchange_bytes`], and also returns the watermark of that response.
+    pub async fn exchange_with_watermark<C: Call>(
+        &self,
+        request: &[u8],
+    ) -> Result<(Vec<u8>, Watermark), ClientError> {
         let response = self.send_packet(|output, id| {
             codec::encode_request_with::<C>(output, id, |output| output.extend_from_slice(request));
         });
         response.await
     }
 
-    /// Returns the watermark of the last response, if the node's protocol sets one.
+    /// Returns the watermark of the last response, if the node's protocol sets one. With several calls
+    /// in progress that may be another call's; use [`Self::exchange_with_watermark`].
     pub fn get_watermark(&self) -> Watermark {
         self.connection.shared.get_watermark()
     }
@@ -140,7 +149,7 @@ impl Client {
         request: &AdminRequest,
     ) -> Result<R, ClientError> {
         let json = serde_json::to_vec(request).expect("an admin request has only string keys");
-        let response = self
+        let (response, _) = self
             .send_packet(|output, id| encode_packet(output, &Packet::Admin { id }, &json))
             .await?;
         serde_json::from_slice(&response)
@@ -162,7 +171,7 @@ struct ResponseFuture {
 }
 
 impl Future for ResponseFuture {
-    type Output = Result<Vec<u8>, ClientError>;
+    type Output = driver::ResponseResult;
 
     fn poll(
         mut self: std::pin::Pin<&mut Self>,

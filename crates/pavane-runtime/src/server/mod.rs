@@ -247,6 +247,7 @@ impl Server {
             match output {
                 Output::Message(message) => self.send_message(message),
                 Output::Response { token, result } => self.clients.queue_response(token, result),
+                Output::Watermark(watermark) => self.clients.watermark = watermark,
                 Output::Event(event) => {
                     tracing::debug!(event = %event.type_name, "emitted");
                     if let Some(events) = &self.events {
@@ -255,7 +256,6 @@ impl Server {
                 }
             }
         }
-        self.connections.watermark = self.node.get_watermark();
         self.clients.send_responses(&mut self.connections, self.now);
         if let Some(cause) = self.node.take_interruption() {
             self.clients

@@ -46,6 +46,15 @@ choreography! {
         return back.(self.values.get(&key).cloned());
     }
 
+    /// Returns `length` bytes with `watermark`, after a write.
+    on request put_watermark(watermark: pavane::Watermark, length: u32) -> String at back: Back {
+        back.{
+            self.values.insert("watermark".into(), watermark.to_string());
+            context.raise_watermark(watermark);
+        }
+        return back.("x".repeat(length as usize));
+    }
+
     /// Sends one message and awaits no reply.
     on request post(length: u32) -> bool at front: Front {
         let back: Back = front.(context.get_single_member::<Back>());

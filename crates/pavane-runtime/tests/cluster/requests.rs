@@ -6,7 +6,7 @@ use pavane_runtime::client::{ReadState, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::fixture::*;
-use crate::protocol::{describe_system, echo, nodes, open_gate, pass_gate};
+use crate::protocol::{describe_system, echo, nodes, open_gate, pass_gate, put_watermark};
 
 fn format_post(procedure: &str, body: &str) -> String {
     format!(
@@ -41,6 +41,36 @@ pub async fn pipelined_calls_get_their_own_responses() {
         front.call(&open_gate::Request {}).await.unwrap();
         assert!(blocked.await.unwrap());
     }
+    verify_watermarks(Cluster::start("", &[BACK]).await).await;
+}
+
+/// Each response has the watermark of its own step, although later steps run before its write is synced.
+async fn verify_watermarks(cluster: Cluster) {
+    let client = cluster.connect_client(BACK).await;
+    let mut calls = tokio::task::JoinSet::new();
+    for count in 1..=1_000 {
+        // The epoch changes with each 100 requests.
+        let text = format!("{:016x}-0-{count}", 1 + count / 100);
+        let (client, watermark) = (client.clone(), text.try_into().unwrap());
+        calls.spawn(async move {
+            let request = pavane::encode(&put_watermark::Request {
+                watermark,
+                length: 1,
+            });
+            let response = client.exchange_with_watermark::<put_watermark::Request>(&request);
+            assert_eq!(response.await.unwrap().1.to_string(), watermark.to_string());
+        });
+    }
+    calls.join_all().await;
+
+    // Another thread converts a result of this length to JSON.
+    let body = r#"{"watermark": "00000000000000ff-0-1", "length": 100000}"#;
+    let input = format_post("put_watermark", body).replacen("\r\n", "\r\nConnection: close\r\n", 1);
+    let response = cluster.exchange_bytes(BACK, input.as_bytes()).await;
+    assert_contains(
+        &response.to_lowercase(),
+        "pavane-watermark: 00000000000000ff-0-1",
+    );
 }
 
 pub async fn writer_thread_delivers_large_and_small_responses() {

@@ -78,7 +78,7 @@ impl Cluster {
                 match output {
                     Output::Message(message) => self.in_flight.push_back(message),
                     Output::Response { result, .. } => self.responses.push(result),
-                    Output::Event(_) => {}
+                    Output::Event(_) | Output::Watermark(_) => {}
                 }
             }
         }

@@ -150,8 +150,6 @@ pub(crate) struct Connections {
     next_paced_read: Duration,
     next_peer_flush: Duration,
     pub call_counts: CallCounts,
-    /// What responses to clients carry.
-    pub watermark: Watermark,
 }
 
 impl Connections {
@@ -203,7 +201,6 @@ impl Connections {
             now: Duration::ZERO,
             next_paced_read: Duration::ZERO,
             next_peer_flush: Duration::ZERO,
-            watermark: Watermark::default(),
             call_counts: CallCounts::default(),
         })
     }

@@ -3,7 +3,7 @@
 
 use std::sync::mpsc;
 
-use pavane_core::{Refusal, RefusalKind};
+use pavane_core::{Refusal, RefusalKind, Watermark};
 
 use crate::network::http::HttpError;
 use crate::network::{ConnectionId, Waker};
@@ -24,6 +24,8 @@ pub(super) struct Conversion {
     /// Whether it converts parameters from JSON, and not a result to JSON.
     pub is_request: bool,
     pub input_bytes: usize,
+    /// The watermark of a result.
+    pub watermark: Watermark,
 }
 
 pub(super) struct Converter {

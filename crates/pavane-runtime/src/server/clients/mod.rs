@@ -7,7 +7,7 @@ mod routes;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pavane_core::{Refusal, RefusalKind, RequestInfo, Slots, prefetch_range};
+use pavane_core::{Refusal, RefusalKind, RequestInfo, Slots, Watermark, prefetch_range};
 
 use self::admission::{Admission, Decision};
 use self::converter::{Conversion, Converter};
@@ -52,6 +52,8 @@ pub(super) struct Destination {
 }
 
 type Request = admission::Request<Destination>;
+/// An encoded result, and the watermark of its step.
+type Response = (Bytes, Watermark);
 
 pub(super) struct Procedure {
     pub info: RequestInfo,
@@ -65,7 +67,9 @@ pub(super) struct Clients {
     /// The running requests with their clients' indices, by the token that the node returns with the response.
     pending: Slots<(usize, Request)>,
     pending_bytes: usize,
-    responses: Vec<(u64, Result<Bytes, Refusal>)>,
+    responses: Vec<(u64, Result<Response, Refusal>)>,
+    /// What the responses that are queued from now on carry.
+    pub watermark: Watermark,
     pub admission: Admission<Destination>,
     /// When the input of the connection that is being read arrived.
     arrival_time: Duration,
@@ -89,6 +93,7 @@ impl Clients {
             pending: Slots::default(),
             pending_bytes: 0,
             responses: Vec::new(),
+            watermark: Watermark::default(),
             admission: Admission::new(requests.len(), settings.max_queue_delay),
             arrival_time: Duration::ZERO,
             is_saturated: false,
@@ -161,6 +166,7 @@ impl Clients {
     /// Queues a response until [`Self::send_responses`], and starts to load its request meanwhile.
     pub fn queue_response(&mut self, token: u64, result: Result<Bytes, Refusal>) {
         self.pending.prefetch_slot(token as usize);
+        let result = result.map(|payload| (payload, self.watermark));
         self.responses.push((token, result));
     }
 
@@ -169,7 +175,8 @@ impl Clients {
         // The responses to many connections interleave, so the processor detects no sequential access.
         for (token, result) in &responses {
             let id = self.pending[*token as usize].1.destination.connection;
-            if let (Some(connection), Ok(payload)) = (connections.find_connection(id), result) {
+            if let (Some(connection), Ok((payload, _))) = (connections.find_connection(id), result)
+            {
                 let end = connection.channel.get_output().as_ptr_range().end;
                 prefetch_range(end, RESPONSE_HEADER_BYTES + payload.len());
             }
@@ -191,14 +198,17 @@ impl Clients {
         &mut self,
         connections: &mut Connections,
         token: u64,
-        result: Result<&Bytes, Refusal>,
+        result: Result<&Response, Refusal>,
         now: Duration,
     ) {
         let (client_index, request) = self.pending.remove(token as usize);
         self.pending_bytes -= request.byte_count;
         let latency = now - request.arrival_time;
         connections.response_timing.record_response(latency);
-        let success = result.as_ref().ok().map(|payload| (latency, payload.len()));
+        let success = result
+            .as_ref()
+            .ok()
+            .map(|(payload, _)| (latency, payload.len()));
         self.admission.complete_request(
             client_index,
             request.procedure_index,
@@ -219,10 +229,10 @@ impl Clients {
             Ok(_) if queued_bytes > self.max_queue_bytes => {
                 Err(create_refusal("earlier responses exceed `max_queue_bytes`"))
             }
-            Ok(payload) if payload.len() > MAX_PAYLOAD_BYTES => {
+            Ok((payload, _)) if payload.len() > MAX_PAYLOAD_BYTES => {
                 Err(create_refusal("it exceeds 256 MiB"))
             }
-            Ok(payload)
+            Ok((payload, watermark))
                 if payload.len() >= converter::MIN_INPUT_BYTES
                     && matches!(request.destination.format, ReplyFormat::Http) =>
             {
@@ -231,6 +241,7 @@ impl Clients {
                     procedure_index: request.procedure_index,
                     is_request: false,
                     input_bytes: payload.len(),
+                    watermark: *watermark,
                 };
                 let (info, payload) = (procedure.info, payload.clone());
                 match self
@@ -322,7 +333,7 @@ impl Procedure {
         &mut self,
         connections: &mut Connections,
         Destination { connection, format }: Destination,
-        result: Result<&Bytes, Refusal>,
+        result: Result<&Response, Refusal>,
     ) {
         if matches!(format, ReplyFormat::Discarded)
             || !self.end_request(
@@ -345,12 +356,13 @@ impl Procedure {
         &self,
         connections: &mut Connections,
         connection: ConnectionId,
-        result: Result<&Bytes, Refusal>,
+        result: Result<&Response, Refusal>,
     ) {
+        let watermark = result.as_ref().map_or(Watermark::default(), |ok| ok.1);
         let json = result
             .map_err(HttpError::from)
-            .and_then(|payload| format_result(&self.info, payload));
-        send_json_result(connections, connection, json);
+            .and_then(|(payload, _)| format_result(&self.info, payload));
+        send_json_result(connections, connection, json, watermark);
     }
 }
 
@@ -358,20 +370,23 @@ fn send_packet_result(
     connections: &mut Connections,
     connection: ConnectionId,
     id: u64,
-    result: Result<&Bytes, Refusal>,
+    result: Result<&Response, Refusal>,
 ) {
-    let watermark = connections.watermark;
-    let has_new_watermark = (connections.find_connection(connection)).is_some_and(|connection| {
-        std::mem::replace(&mut connection.watermark, watermark) != watermark
+    let new_watermark = (result.as_ref().ok().map(|ok| ok.1)).filter(|&watermark| {
+        (connections.find_connection(connection)).is_some_and(|connection| {
+            std::mem::replace(&mut connection.watermark, watermark) != watermark
+        })
     });
     let Some(channel) = connections.prepare_output(connection) else {
         return;
     };
-    if has_new_watermark {
+    if let Some(watermark) = new_watermark {
         encode_packet(channel.get_output(), &Packet::Watermark(watermark), &[]);
     }
     match result {
-        Ok(payload) => connections.send_response(connection, &Packet::Response { id }, payload),
+        Ok((payload, _)) => {
+            connections.send_response(connection, &Packet::Response { id }, payload)
+        }
         Err(refusal) => encode_packet(channel.get_output(), &Packet::Refusal { id, refusal }, &[]),
     }
 }
@@ -503,7 +518,10 @@ impl Server {
                         &mut self.connections,
                         connection,
                         id,
-                        result.map(Bytes::from).as_ref().map_err(Refusal::clone),
+                        (result
+                            .map(|json| (json.into(), self.clients.watermark))
+                            .as_ref())
+                        .map_err(Refusal::clone),
                     );
                 }
                 _ => return Err(WireError::Unexpected),

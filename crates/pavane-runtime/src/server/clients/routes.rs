@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hyper::StatusCode;
 use hyper::header::{ALLOW, HeaderValue};
-use pavane_core::{Refusal, RefusalKind, RequestInfo};
+use pavane_core::{Refusal, RefusalKind, RequestInfo, Watermark};
 
 use super::converter::{self, Conversion, ConversionResult};
 use super::{ReplyFormat, parse_json};
@@ -52,10 +52,11 @@ pub(super) fn send_json_result(
     connections: &mut Connections,
     id: ConnectionId,
     json: ConversionResult,
+    watermark: Watermark,
 ) {
     let mut response = json.map(|json| create_response(JSON_CONTENT_TYPE, json));
-    if let (Ok(response), false) = (&mut response, connections.watermark.is_none()) {
-        let value = HeaderValue::try_from(connections.watermark.to_string());
+    if let (Ok(response), false) = (&mut response, watermark.is_none()) {
+        let value = HeaderValue::try_from(watermark.to_string());
         let headers = response.headers_mut();
         headers.insert("pavane-watermark", value.expect("a watermark is ASCII"));
     }
@@ -122,6 +123,7 @@ impl Server {
                 procedure_index,
                 is_request: true,
                 input_bytes: body.len(),
+                watermark: Watermark::default(),
             };
             let result = self
                 .clients
@@ -150,7 +152,7 @@ impl Server {
             }
             let refusal = result.as_ref().err().map(|error| error.1.kind);
             if self.clients.procedures[index].end_request(&mut self.connections, id, refusal) {
-                send_json_result(&mut self.connections, id, result);
+                send_json_result(&mut self.connections, id, result, conversion.watermark);
             }
         }
     }

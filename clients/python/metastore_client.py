@@ -32,6 +32,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import quote
 
+ASSIGNMENT_PROCEDURES = frozenset({"assign_leases", "release_assigned_leases"})
 RETRIABLE_STATUS_CODES = frozenset({408, 429, 500, 503, 504})
 MAX_FORK_DELAY_SECONDS = 30.0
 
@@ -68,6 +69,13 @@ class HistoryLostError(Exception):
     """
 
 
+class LogDiscardedError(Exception):
+    """An operator has discarded a part of the history since this client last called `read_log`.
+
+    The positions that it has read may now belong to other entries. The next call reads the new log.
+    """
+
+
 @dataclass(frozen=True)
 class Item:
     """A key with its value and version. Both are None for an absent key."""
@@ -86,7 +94,7 @@ class _Duplication(Enum):
 
 
 def _classify_request(name: str, request: Mapping[str, Any]) -> _Duplication:
-    if name in {"assign_leases", "release_assigned_leases"}:
+    if name in ASSIGNMENT_PROCEDURES:
         return _Duplication.HARMFUL
     try:
         parts = [*request.get("conditions", ()), *request.get("writes", ())]
@@ -471,6 +479,9 @@ class MetastoreClient:
         # Covers every response that the client has returned. A child process inherits it.
         self._watermark = ""
         self._has_found_loss = False
+        self._has_read_log = False
+        # Whether a part of the history was discarded since the last page of the log.
+        self._has_found_discard = False
 
     def __getstate__(self) -> dict[str, Any]:
         """Keep the connections and ids out of a copied or pickled client."""
@@ -551,8 +562,25 @@ class MetastoreClient:
 
         Raise TimeoutError if no gateway answers in time; a commit may then still take effect.
         """
+        deadline = time.monotonic() + self._timeout_seconds
+        if name in ASSIGNMENT_PROCEDURES and request.get("generation") is None:
+            # With one generation, no attempt can undo a later request.
+            generation = self._wait_for_call("get_assignment_generation", {}, deadline)
+            request = {**request, "generation": generation}
+        response = self._wait_for_call(name, request, deadline)
+        if name == "read_log" and request["limit"]:
+            is_discarded, self._has_found_discard = self._has_found_discard, False
+            has_read_log, self._has_read_log = self._has_read_log, True
+            if is_discarded and has_read_log:
+                raise LogDiscardedError(
+                    "the store was restored, or a loss was accepted, after this client had read "
+                    "the log; positions repeat, so read the log again from its start"
+                )
+        return response
+
+    def _wait_for_call(self, name: str, request: Mapping[str, object], deadline: float) -> Any:
         body = json.dumps(request, default=lambda value: list(memoryview(value))).encode()
-        run_call = partial(self._run_call, name, body, _classify_request(name, request))
+        run_call = partial(self._run_call, name, body, _classify_request(name, request), deadline)
         outcomes: queue.SimpleQueue[str | Exception] = queue.SimpleQueue()
         is_waiting = True
 
@@ -572,10 +600,14 @@ class MetastoreClient:
         return json.loads(outcome)
 
     def _run_call(
-        self, name: str, body: bytes, duplication: _Duplication, is_waiting: Callable[[], bool]
+        self,
+        name: str,
+        body: bytes,
+        duplication: _Duplication,
+        deadline: float,
+        is_waiting: Callable[[], bool],
     ) -> str:
         """Return the body of the response. No attempt starts once the caller has been interrupted."""
-        deadline = time.monotonic() + self._timeout_seconds
         process = self._get_process()
         balancer = process.balancer
         results: queue.SimpleQueue[tuple[_Gateway, _Response]] = queue.SimpleQueue()
@@ -670,6 +702,8 @@ class MetastoreClient:
             return response
         history = json.loads(response.text)
         self._has_found_loss = history["status"] == "lost"
+        if history["status"] == "discarded":
+            self._has_found_discard = True
         if history["status"] == "lost":
             return _Response(response.status, verified, is_history_lost=True)
         with process.lock:

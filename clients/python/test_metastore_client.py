@@ -15,11 +15,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from http import HTTPStatus
 from pathlib import Path
+from unittest import mock
 
 import metastore_client
 from metastore_client import (
     HistoryLostError,
     Item,
+    LogDiscardedError,
     MetastoreClient,
     RequestRefusedError,
     _Balancer,
@@ -175,6 +177,8 @@ class ClientTest(unittest.TestCase):
         shutil.copytree(nodes, snapshot, ignore=shutil.ignore_patterns("start", "lineage.json"))
         self.run_cluster_command("up")
         self.client.commit_writes({"rollback": "new"})
+        page = {"from": 1, "limit": 1}
+        self.client.call_procedure("read_log", page)
         self.run_cluster_command("down")
         shutil.rmtree(nodes)
         shutil.rmtree(self.data_directory / "markers")
@@ -185,6 +189,19 @@ class ClientTest(unittest.TestCase):
         for command in ("down", "accept-loss", "up"):
             self.run_cluster_command(command)
         self.assertEqual(self.client.read_keys(["rollback"])[0].value, "old")
+        self.assertRaises(LogDiscardedError, self.client.call_procedure, "read_log", page)
+        self.client.call_procedure("read_log", page)
+
+    def test_all_attempts_of_an_assignment_have_one_generation(self) -> None:
+        with mock.patch.object(self.client, "_run_call", side_effect=["7", "{}"]) as run_call:
+            self.client.call_procedure("release_assigned_leases", {})
+        self.assertEqual(
+            [call.args[:2] for call in run_call.call_args_list],
+            [
+                ("get_assignment_generation", b"{}"),
+                ("release_assigned_leases", b'{"generation": 7}'),
+            ],
+        )
 
     def test_program_prints_the_counter(self) -> None:
         command = (sys.executable, metastore_client.__file__, self.data_directory, "visits")

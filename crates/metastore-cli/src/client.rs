@@ -14,8 +14,8 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use metastore::{
-    ClientId, CommitResponse, Condition, Item, Key, Write, assign_leases, commit, get_lease, read,
-    read_log, release_assigned_leases, renew_lease,
+    ClientId, CommitResponse, Condition, Item, Key, Write, assign_leases, commit,
+    get_assignment_generation, get_lease, read, read_log, release_assigned_leases, renew_lease,
 };
 use pavane::runtime::client::{Client, ClientConfig, ClientError, is_unknown_procedure};
 use pavane::runtime::config::ClusterDirectory;
@@ -98,6 +98,13 @@ pub enum StoreError {
          or run `pavane cluster accept-loss`"
     )]
     HistoryLost(Watermark),
+    /// A `read_log` found that an operator has discarded a part of the history since this client's last
+    /// one, so that its positions may now belong to other entries. The next call reads the new log.
+    #[error(
+        "the store was restored, or a loss was accepted, after this client had read the log; positions \
+         repeat, so read the log again from its start"
+    )]
+    LogDiscarded,
     /// No gateway answered in time. A commit may or may not take effect.
     #[error("no result within {timeout:?}; the last attempt ended with: {last_error}")]
     Timeout {
@@ -111,7 +118,7 @@ pub enum StoreError {
 /// A client with one id. Concurrent calls are pipelined to one gateway, on this machine if there
 /// is one, for as long as it answers as fast as the others.
 ///
-/// Every request of the store is idempotent under its ids, so all are retried.
+/// Every request of the store is idempotent under its ids or its generation, so all are retried.
 pub struct StoreClient {
     gateways: Gateways,
     client_id: ClientId,
@@ -305,6 +312,27 @@ impl StoreClient {
     pub async fn call<C: Call>(&self, request: &C) -> Result<C::Response, StoreError> {
         let deadline = Instant::now() + self.timeout;
         let pool = self.pool.get_or_init(|| self.create_pool()).await;
+        if is_assignment::<C>() {
+            let generation = self.run_call(pool, &get_assignment_generation::Request {}, deadline);
+            let request = add_generation(request, generation.await?);
+            return self.run_call(pool, &request, deadline).await;
+        }
+        let response = self.run_call(pool, request, deadline).await?;
+        let reads_entries = (request as &dyn Any)
+            .downcast_ref::<read_log::Request>()
+            .is_some_and(|request| request.limit > 0);
+        if reads_entries && !pool.witness.continue_log() {
+            return Err(StoreError::LogDiscarded);
+        }
+        Ok(response)
+    }
+
+    async fn run_call<C: Call>(
+        &self,
+        pool: &Arc<Pool>,
+        request: &C,
+        deadline: Instant,
+    ) -> Result<C::Response, StoreError> {
         let id = self.call_count.fetch_add(1, Ordering::Relaxed);
         let encoded: Arc<[u8]> = pavane::encode(request).into();
         let start_attempt = |gateway| pool.clone().run_attempt::<C>(id, gateway, encoded.clone());
@@ -381,9 +409,29 @@ impl StoreClient {
     }
 }
 
+fn is_assignment<C: Call>() -> bool {
+    [
+        assign_leases::Request::NAME,
+        release_assigned_leases::Request::NAME,
+    ]
+    .contains(&C::NAME)
+}
+
+/// Returns `request` with `generation`, unless it has one. All of its attempts then have the same.
+fn add_generation<C: Call>(request: &C, generation: u64) -> C {
+    let mut request: C = pavane::decode(&pavane::encode(request)).expect("it was just encoded");
+    let fields: &mut dyn Any = &mut request;
+    if let Some(assignment) = fields.downcast_mut::<assign_leases::Request>() {
+        assignment.generation.get_or_insert(generation);
+    } else if let Some(release) = fields.downcast_mut::<release_assigned_leases::Request>() {
+        release.generation.get_or_insert(generation);
+    }
+    request
+}
+
 fn classify_request<C: Call>(request: &C) -> Duplication {
     let request: &dyn Any = request;
-    if request.is::<assign_leases::Request>() || request.is::<release_assigned_leases::Request>() {
+    if is_assignment::<C>() {
         return Duplication::Harmful;
     }
     let has_one_key = if let Some(commit::Request {

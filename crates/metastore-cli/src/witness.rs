@@ -14,11 +14,20 @@ pub(crate) struct Witness {
     /// Covers every response that the client has returned.
     watermark: Mutex<Watermark>,
     has_found_loss: AtomicBool,
+    has_read_log: AtomicBool,
+    /// Whether a part of the history was discarded since the last [`Self::continue_log`].
+    has_found_discard: AtomicBool,
 }
 
 impl Witness {
     pub fn get_watermark(&self) -> Watermark {
         *lock_mutex(&self.watermark)
+    }
+
+    /// Notes a page of the log. Returns false if the previous page may belong to another history.
+    pub fn continue_log(&self) -> bool {
+        let has_read_log = self.has_read_log.swap(true, Ordering::Relaxed);
+        !(self.has_found_discard.swap(false, Ordering::Relaxed) && has_read_log)
     }
 
     /// Sends the encoded `request` to `client`. Returns `None` if the history there lacks the watermark.
@@ -32,8 +41,7 @@ impl Witness {
         {
             return Ok(None);
         }
-        let response = client.exchange_bytes::<C>(request).await?;
-        let received = client.get_watermark();
+        let (response, received) = client.exchange_with_watermark::<C>(request).await?;
         let is_intact =
             self.raise_watermark(received) || self.verify_history(client, received).await?;
         let result = is_intact.then(|| pavane::decode(&response)).transpose();
@@ -59,6 +67,9 @@ impl Witness {
         let is_lost = response.status == HistoryStatus::Lost;
         self.has_found_loss.store(is_lost, Ordering::Relaxed);
         let mut watermark = lock_mutex(&self.watermark);
+        let is_discarded = response.status == HistoryStatus::Discarded;
+        self.has_found_discard
+            .fetch_or(is_discarded, Ordering::Relaxed);
         if !is_lost {
             // A concurrent call may have raised it beyond `verified`. The next response then verifies that.
             let fallback = if *watermark == verified {

@@ -32,11 +32,9 @@ impl Store {
         };
         let is_reused = match outcome.content_hash {
             UNKNOWN_CONTENT_HASH => outcome.get_location().is_some_and(|location| {
-                !self
-                    .compare_logged_writes(location, &commit.writes)
-                    .unwrap_or_else(|| {
-                        self.compare_current_entries(outcome.version, &commit.writes)
-                    })
+                let is_match = (self.compare_logged_writes(location, &commit.writes))
+                    .or_else(|| self.compare_current_entries(outcome.version, &commit.writes));
+                is_match == Some(false)
             }),
             recorded_hash => recorded_hash != content_hash,
         };
@@ -68,19 +66,23 @@ impl Store {
         Some(hash_writes(&entry.writes) == hash_writes(writes))
     }
 
-    /// Returns false if a key's current entry shows that no commit with `version` had `writes`.
-    pub fn compare_current_entries(&self, version: u64, writes: &[Write]) -> bool {
+    /// Returns whether the commit with `version` had `writes`, or `None` if the keys' current entries
+    /// do not show that, because one is absent or was overwritten since.
+    pub fn compare_current_entries(&self, version: u64, writes: &[Write]) -> Option<bool> {
         let last_values: BTreeMap<_, _> = writes
             .iter()
             .map(|write| (&write.key, write.value.as_deref()))
             .collect();
-        last_values.into_iter().all(|(key, value)| {
+        let mut result = Some(true);
+        for (key, value) in last_values {
             let entry = self.get_entry(key);
-            entry
-                .get_version()
-                .is_none_or(|current_version| current_version > version)
-                || (entry.version == version && value == Some(entry.value))
-        })
+            if entry.get_version().is_none_or(|current| current > version) {
+                result = None;
+            } else if entry.version != version || value != Some(entry.value) {
+                return Some(false);
+            }
+        }
+        result
     }
 
     /// Returns the indices of the outcomes in the queue.

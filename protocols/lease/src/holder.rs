@@ -126,7 +126,14 @@ impl Holder {
             if !self.cycles.contains_key(&grant.ttl_ms) {
                 self.schedule_cycle(grant.ttl_ms, context);
             }
+            self.note_change(&grant.key);
             self.grants.insert(grant.key.clone(), grant);
+        }
+    }
+
+    fn note_change(&mut self, key: &Key) {
+        if let Some(keys) = &mut self.changed_grants {
+            keys.insert(key.clone());
         }
     }
 
@@ -215,6 +222,7 @@ impl Holder {
                 .is_some_and(|grant| grant.token == *token)
             {
                 self.grants.remove(key);
+                self.note_change(key);
                 self.counters.loss_count += 1;
             }
         }

@@ -19,7 +19,7 @@ use grantor::Renewal;
 use holder::Cycle;
 use pavane::prelude::*;
 use relay::{Confirmation, Lease, OpenRound, Renewals, Round};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use two_phase_commit::{Action, Attempt, Blocker, Failures, Key, Outcome, Waiter};
 
 choreography! {
@@ -53,6 +53,9 @@ choreography! {
         grants: BTreeMap<Key, Grant>,
         /// The leases that it is handing off. It renews them until the handoff has an outcome.
         departing_grants: BTreeMap<Key, Grant>,
+        /// The keys of the grants that it has received or lost. An including role that wants to know of
+        /// them sets this to `Some`, and removes them.
+        changed_grants: Option<BTreeSet<Key>>,
         /// All leases with one time to live are renewed together. This and the timers are by `ttl_ms`.
         cycles: BTreeMap<u64, Cycle>,
         /// Start the next cycle.

@@ -129,7 +129,8 @@ impl Gateway {
         reply: &mut BatchReply,
         context: &mut Context,
     ) -> Option<u64> {
-        context.raise_watermark(reply.watermark);
+        let subscriber = &self.coordinator.subscriber;
+        subscriber.cover_answer((shard, reply.session), reply.watermark, context);
         (self.coordinator).add_part_replies(&mut requests.batch, reply, context);
         let covered_count = self
             .coordinator

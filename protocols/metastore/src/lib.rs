@@ -44,7 +44,9 @@ use routing::{ReadRoute, Route, find_shard, plan_commit};
 use sequencer::{Snapshot, Transaction, Verdict};
 use snapshots::{Share, Snapshots};
 use std::collections::BTreeMap;
-use storage_node::{Instruction, Policy, Rotation, get_successor};
+use storage_node::{
+    Instruction, PASS_ATTEMPT_COUNT, Policy, Rotation, StorageReply, Survey, get_successor,
+};
 use transactions::{RequestIds, Transactions};
 use two_phase_commit::{
     Action, Attempt, Batch, BatchReply, Commit, DirectPart, Failures, Mark, Outcome, Plan,
@@ -105,12 +107,14 @@ choreography! {
         policies: BTreeMap<Key, Policy>,
         /// When each of them is next acquired, handed off or released.
         rotation_timers: Timers<Key>,
-        /// Whether it was told to release its leases.
-        is_releasing: bool,
+        /// The leases with a running `rotate_lease`, and whether their timers have expired again since.
+        rotations: BTreeMap<Key, bool>,
+        /// The highest generation of its instructions.
+        generation: u64,
+        /// That of the last release. Every policy has a higher one.
+        release_generation: u64,
         /// The last request id that it used.
         request_count: u64,
-        /// The holder's `loss_count` when the lost leases were last scheduled.
-        handled_loss_count: u64,
     }
 
     node shard { Leader, Replica, replicated Shard }
@@ -171,7 +175,7 @@ choreography! {
                 let keys: Vec<Key> = gateway.(routed_keys);
                 let result: Result<(), Refusal> = call query_snapshot(Query::Keys(keys.clone())) at gateway;
                 gateway.{ self.read_backlog.remove_request(&shard_indices); }
-                match gateway.(self.take_answers(result).and_then(|answers| answers.merge_keys(&keys, context))) {
+                match gateway.(self.take_answers(result, context).and_then(|answers| answers.merge_keys(&keys, context))) {
                     Ok(response) => { return gateway.(response); }
                     Err(refusal) => { refuse gateway.(refusal); }
                 }
@@ -280,7 +284,7 @@ choreography! {
         }
         let result: Result<(), Refusal> =
             call query_snapshot(Query::create_range(prefix, after, limit)) at gateway;
-        match gateway.(self.take_answers(result)) {
+        match gateway.(self.take_answers(result, context)) {
             Ok(answers) => { return gateway.(answers.merge_range(limit)); }
             Err(refusal) => { refuse gateway.(refusal); }
         }
@@ -293,10 +297,12 @@ choreography! {
         }
         let result: Result<(), Refusal> =
             call query_snapshot(Query::Log { from, length: clamp_length(limit) }) at gateway;
-        match gateway.(self.take_answers(result).and_then(|answers| answers.begin_log_merge(from))) {
+        match gateway.(self.take_answers(result, context).and_then(|answers| answers.begin_log_merge(from))) {
             Ok(started) => {
-                let mut merge: LogMerge = gateway.(started);
+                let watermark: pavane::Watermark = gateway.(started.1);
+                let mut merge: LogMerge = gateway.(started.0);
                 while gateway.(merge.merge_slice()) { yield gateway; }
+                gateway.{ context.raise_watermark(watermark); }
                 defer gateway.(|responder| merge.send_response(responder, context));
             }
             Err(refusal) => { refuse gateway.(refusal); }
@@ -547,13 +553,14 @@ choreography! {
     // Leases of the storage nodes, which acquire, renew and hand them off by themselves.
 
     /// Spreads the leases `names` over the storage nodes. Each acquires and renews its own, and hands
-    /// each off to the next node about every `handoff_interval_ms`.
-    on request assign_leases(names: Vec<Key>, ttl_ms: u64, handoff_interval_ms: Option<u64>)
+    /// each off to the next node about every `handoff_interval_ms`. An attempt with the `generation` of
+    /// `get_assignment_generation` cannot undo a later request.
+    on request assign_leases(names: Vec<Key>, ttl_ms: u64, handoff_interval_ms: Option<u64>, generation: Option<u64>)
         -> HolderStatistics at gateway: Gateway limit (self.page_limit)
     {
         match gateway.(Instruction::create_assignment(&names, ttl_ms, handoff_interval_ms, context)) {
             Ok(instruction) => {
-                let result: Result<HolderStatistics, Refusal> = call instruct_storage(instruction) at gateway;
+                let result: Result<HolderStatistics, Refusal> = call change_assignment(instruction, generation) at gateway;
                 match gateway.(result) {
                     Ok(statistics) => { return gateway.(statistics); }
                     Err(refusal) => { refuse gateway.(refusal); }
@@ -563,9 +570,11 @@ choreography! {
         }
     }
 
-    /// Makes the storage nodes release all of their leases.
-    on request release_assigned_leases() -> HolderStatistics at gateway: Gateway limit (self.page_limit) {
-        let result: Result<HolderStatistics, Refusal> = call instruct_storage(Instruction::Release) at gateway;
+    /// Makes the storage nodes release all of their leases. `generation` is as in `assign_leases`.
+    on request release_assigned_leases(generation: Option<u64>) -> HolderStatistics
+        at gateway: Gateway limit (self.page_limit)
+    {
+        let result: Result<HolderStatistics, Refusal> = call change_assignment(Instruction::Release, generation) at gateway;
         match gateway.(result) {
             Ok(statistics) => { return gateway.(statistics); }
             Err(refusal) => { refuse gateway.(refusal); }
@@ -574,57 +583,75 @@ choreography! {
 
     /// Returns the lease activity of the storage nodes.
     on request get_holder_statistics() -> HolderStatistics at gateway: Gateway limit (self.page_limit) {
-        let result: Result<HolderStatistics, Refusal> = call instruct_storage(Instruction::Report) at gateway;
-        match gateway.(result) {
-            Ok(statistics) => { return gateway.(statistics); }
+        let survey: Survey = call instruct_storage(Instruction::Report.address_all(context), 0) at gateway;
+        match gateway.(survey.require_all(RefusalKind::Unavailable, context)) {
+            Ok(complete) => { return gateway.(complete.statistics); }
             Err(refusal) => { refuse gateway.(refusal); }
         }
     }
 
-    /// Sends `instruction` to all storage nodes, and again to those that do not answer. It succeeds
-    /// only once all have.
-    procedure instruct_storage(instruction: Instruction) -> Result<HolderStatistics, Refusal> at gateway: Gateway {
-        let mut pending: MemberSet = gateway.(context.list_members::<Storage>());
-        let mut total: HolderStatistics = gateway.(HolderStatistics::default());
+    /// Returns a generation above that of every acknowledged `assign_leases` and `release_assigned_leases`.
+    on request get_assignment_generation() -> u64 at gateway: Gateway limit (self.page_limit) {
+        let survey: Survey = call instruct_storage(Instruction::Report.address_all(context), 0) at gateway;
+        match gateway.(survey.require_all(RefusalKind::Unavailable, context)) {
+            Ok(complete) => { return gateway.(complete.generation + 1); }
+            Err(refusal) => { refuse gateway.(refusal); }
+        }
+    }
+
+    /// Gives `instruction` the next generation, or `max_generation` if that is lower, and sends it to the
+    /// storage nodes. It succeeds only once all have applied it.
+    procedure change_assignment(instruction: Instruction, max_generation: Option<u64>)
+        -> Result<HolderStatistics, Refusal> at gateway: Gateway
+    {
+        let survey: Survey = call instruct_storage(instruction.create_survey().address_all(context), 0) at gateway;
+        let generation: u64 = gateway.(max_generation.unwrap_or(u64::MAX).min(survey.generation + 1));
+        let result: Survey = call instruct_storage(instruction.split_shares(&survey, context), generation) at gateway;
+        return gateway.(result.require_all(RefusalKind::Unknown, context).map(|complete| complete.statistics));
+    }
+
+    /// Sends `instructions` to their storage nodes, and again to those that do not answer.
+    procedure instruct_storage(instructions: MemberMap<Instruction>, generation: u64) -> Survey at gateway: Gateway {
+        let mut pending: MemberMap<Instruction> = gateway.(instructions);
+        let mut survey: Survey = gateway.(Survey::default());
         let mut failures: Failures = gateway.(Failures::default());
         while gateway.(!pending.is_empty() && self.coordinator.can_attempt(failures)) {
-            let nodes: [Storage] = gateway.(pending.clone());
-            let shares: MemberMap<Instruction> =
-                gateway.(nodes.map_members(|node| instruction.select_share(node, context)));
-            gateway.(|node| shares[node]) -> nodes.share: Instruction;
-            nodes.(self.apply_instruction(share, context)) -> gateway.replies: HolderStatistics
+            let nodes: [Storage] = gateway.(pending.list_members());
+            gateway.(|node| (pending[node].clone(), generation)) -> nodes.share: (Instruction, u64);
+            nodes.(self.apply_instruction(share.0, share.1, context)) -> gateway.replies: StorageReply
                 until all or timeout (self.coordinator.reply_timeout);
             gateway.{
-                total.add_replies(&replies, &mut pending);
+                survey.add_replies(replies, &mut pending);
                 failures.count_missing_reply();
             }
         }
-        if gateway.(!pending.is_empty()) {
-            return gateway.(Err(instruction.refuse_as_incomplete(pending.len(), context)));
-        }
-        return gateway.(Ok(total));
+        return gateway.(survey);
     }
 
-    /// Makes the next storage node responsible for a lease. Until it confirms, this one stays so,
-    /// and acquires the lease again if it expires.
+    /// Makes the next storage node responsible for a lease, or tells it that the lease is released. Until
+    /// it confirms, this one stays responsible, and acquires the lease again if it expires.
     procedure pass_policy(key: Key) at storage: Storage {
-        let successor: Storage = storage.(get_successor(context));
-        storage.(self.policies.get(&key).map(|&policy| (key.clone(), policy)))?
-            -> successor.lease: (Key, Policy);
-        successor.{
-            self.policies.insert(lease.0.clone(), lease.1);
-            self.schedule_rotation(lease.0, context);
-        }
-        successor.(()) -> storage._: () timeout (self.holder.coordinator_timeout) else { return; }
-        storage.{
-            if !self.holder.grants.contains_key(&key) {
-                self.policies.remove(&key);
-            }
+        let mut attempt_count: u32 = storage.(0);
+        while storage.(attempt_count < PASS_ATTEMPT_COUNT) {
+            storage.{ attempt_count += 1; }
+            let successor: Storage = storage.(get_successor(context));
+            let policy: Option<Policy> = storage.(self.policies.get(&key).copied());
+            storage.((key.clone(), policy)) -> successor.lease: (Key, Option<Policy>);
+            successor.{ self.receive_policy(lease.0, lease.1, context); }
+            successor.(()) -> storage._: () timeout (self.holder.coordinator_timeout / PASS_ATTEMPT_COUNT) else { continue; }
+            storage.{ self.remove_passed_policy(&key, policy); }
+            return;
         }
     }
 
-    on condition recover_leases at storage: Storage when (self.holder.counters.loss_count != self.handled_loss_count) {
-        storage.{ self.schedule_lost_leases(context); }
+    on start watch_grants at storage: Storage {
+        storage.{ self.holder.changed_grants = Some(Default::default()); }
+    }
+
+    on condition schedule_changes at storage: Storage
+        when (self.holder.changed_grants.as_ref().is_some_and(|keys| !keys.is_empty()))
+    {
+        storage.{ self.schedule_changed_leases(context); }
     }
 
     /// Acquires, hands off or releases one lease of a storage node.
@@ -645,7 +672,8 @@ choreography! {
                 call lease::release(shard, transfer) at storage;
             }
             Rotation::Keep => {}
+            Rotation::Running => { return; }
         }
-        storage.{ self.schedule_rotation(key, context); }
+        storage.{ self.end_rotation(key, context); }
     }
 }

@@ -12,7 +12,7 @@ use crate::scan_page::{
     find_last_fitting,
 };
 use crate::{Gateway, ReadResponse, ScanResponse, Shard};
-use pavane::prelude::*;
+use pavane::{Watermark, prelude::*};
 use sequencer::{Frontier, Snapshot};
 use two_phase_commit::{Item, Key, Page, PageLimit};
 
@@ -91,6 +91,7 @@ pub struct Answers {
     next_position: u64,
     /// The position up to which the shards were asked for the log.
     log_end: u64,
+    watermark: Watermark,
     answers: MemberMap<Answer>,
 }
 
@@ -256,13 +257,17 @@ pub(crate) fn clamp_length(limit: u32) -> usize {
 }
 
 impl Gateway {
-    /// Returns the answers of the `query_snapshot` that has returned `result` in this step.
-    pub(crate) fn take_answers(&mut self, result: Result<(), Refusal>) -> Result<Answers, Refusal> {
-        result.map(|()| {
-            self.answers
-                .take()
-                .expect("query_snapshot stored the answers")
-        })
+    /// Returns the answers of the `query_snapshot` that has returned `result` in this step, and makes the
+    /// responses of this step cover them.
+    pub(crate) fn take_answers(
+        &mut self,
+        result: Result<(), Refusal>,
+        context: &mut Context,
+    ) -> Result<Answers, Refusal> {
+        result?;
+        let answers = (self.answers.take()).expect("query_snapshot stored the answers");
+        context.raise_watermark(answers.watermark);
+        Ok(answers)
     }
 }
 
@@ -397,6 +402,7 @@ impl Answers {
         Some(Self {
             first_position: snapshot.first_position,
             next_position: snapshot.next_position,
+            watermark: snapshot.watermark,
             log_end: match parts
                 .iter_ordered::<Shard>()
                 .next()
@@ -526,11 +532,12 @@ impl Answers {
         ScanPage::merge_pages(pages.collect(), clamp_length(limit))
     }
 
-    pub(crate) fn begin_log_merge(self, from: u64) -> Result<LogMerge, Refusal> {
+    pub(crate) fn begin_log_merge(self, from: u64) -> Result<(LogMerge, Watermark), Refusal> {
         let Self {
             first_position,
             next_position,
             log_end,
+            watermark,
             answers,
         } = self;
         if from < first_position {
@@ -546,6 +553,7 @@ impl Answers {
                 _ => panic!("{shard:?} answered a log read with {answer:?}"),
             });
         let log_bounds = (first_position, next_position);
-        Ok(LogMerge::new(pages.collect(), from..log_end, log_bounds))
+        let merge = LogMerge::new(pages.collect(), from..log_end, log_bounds);
+        Ok((merge, watermark))
     }
 }

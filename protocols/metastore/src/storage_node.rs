@@ -1,15 +1,23 @@
 //! The local code of a [`Storage`] node: which leases it acquires, hands off and releases, and when.
+//!
+//! A node holds a lease while it has a policy for it, and releases every other one. Instructions take
+//! effect in the order of their generations, whatever the order of their arrival. Of an assignment and a
+//! release with one generation, which are concurrent, the release is the later.
 
 use crate::limits::{refuse_as_invalid, validate_duration, validate_keys};
 use crate::{HolderStatistics, Storage};
 use lease::{Terms, Transfer, get_lease_key};
 use pavane::prelude::*;
+use std::collections::BTreeMap;
 use two_phase_commit::Key;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The first acquisitions and the releases are spread over this time.
 const START_SPREAD: Duration = Duration::from_millis(200);
 /// So many leases are handed off together, and share their wakeups and packets.
 const GROUP_LENGTH: usize = 16;
+/// The attempts of `pass_policy`, which together take `coordinator_timeout`.
+pub(crate) const PASS_ATTEMPT_COUNT: u32 = 3;
 
 /// How a storage node treats a lease.
 #[pavane::data]
@@ -21,6 +29,8 @@ pub struct Policy {
     group: (usize, usize),
     /// Whether its handoff starts that of its group.
     is_first: bool,
+    /// The generation of its assignment.
+    generation: u64,
 }
 
 /// A change of the storage nodes' leases.
@@ -32,6 +42,18 @@ pub enum Instruction {
     Release,
     /// Change nothing.
     Report,
+    /// Change nothing, and list the leases with a policy.
+    List,
+}
+
+/// A storage node's answer to an [`Instruction`].
+#[pavane::data]
+pub(crate) struct StorageReply {
+    statistics: HolderStatistics,
+    /// The highest generation of its instructions.
+    generation: u64,
+    /// The hashes of the keys that [`Instruction::List`] asks for.
+    key_hashes: Vec<u64>,
 }
 
 pub(crate) enum Rotation {
@@ -39,6 +61,19 @@ pub(crate) enum Rotation {
     HandOff(Transfer),
     Release(Transfer),
     Keep,
+    /// An earlier rotation of the lease has not ended.
+    Running,
+}
+
+/// The sum of the storage nodes' answers to an instruction.
+#[pavane::data]
+#[derive(Default)]
+pub(crate) struct Survey {
+    /// [`StorageReply::key_hashes`] of each node that has answered.
+    key_hashes: MemberMap<Vec<u64>>,
+    pub statistics: HolderStatistics,
+    /// The highest generation of their instructions.
+    pub generation: u64,
 }
 
 impl Instruction {
@@ -62,48 +97,84 @@ impl Instruction {
                 handoff_interval_ms,
                 group: (0, 0),
                 is_first: true,
+                generation: 0,
             },
         ))
     }
 
-    /// Returns the share of `node`. Leases are dealt round-robin.
-    pub(crate) fn select_share(&self, node: Member, context: &Context) -> Self {
-        let Self::Assign(keys, policy) = self else {
-            return self.clone();
-        };
-        let keys = keys
-            .iter()
-            .skip(context.get_index::<Storage>(node))
-            .step_by(context.count_members::<Storage>());
-        Self::Assign(keys.cloned().collect(), *policy)
+    /// Returns this instruction for each storage node.
+    pub(crate) fn address_all(&self, context: &Context) -> MemberMap<Self> {
+        (context.list_members::<Storage>()).map_members(|_| self.clone())
     }
 
-    /// Returns the refusal for an instruction that `missing_count` nodes did not answer.
-    pub(crate) fn refuse_as_incomplete(&self, missing_count: usize, context: &Context) -> Refusal {
-        let node_count = context.count_members::<Storage>();
-        let cause = format!("{missing_count} of {node_count} storage nodes did not answer");
+    /// Returns the instruction whose answers [`Self::split_shares`] needs.
+    pub(crate) fn create_survey(&self) -> Self {
         match self {
-            Self::Report => Refusal::new(RefusalKind::Unavailable, cause),
-            Self::Assign(..) | Self::Release => Refusal::new(
-                RefusalKind::Unknown,
-                format!("{cause}; the others have applied the request, and it can be repeated"),
-            ),
+            Self::Assign(..) => Self::List,
+            _ => Self::Report,
         }
+    }
+
+    /// Returns the share of each node that has answered `survey`. A lease goes to the nodes that have a
+    /// policy for it, so that its new terms replace the old ones. The others are dealt round-robin.
+    pub(crate) fn split_shares(&self, survey: &Survey, context: &Context) -> MemberMap<Self> {
+        let Self::Assign(keys, policy) = self else {
+            return survey.key_hashes.map_values(|_, _| self.clone());
+        };
+        let mut owners = BTreeMap::from_iter(keys.iter().map(|key| (xxh3_64(key), Vec::new())));
+        for (node, hashes) in survey.key_hashes.iter_ordered::<Storage>() {
+            for hash in hashes {
+                owners.entry(*hash).and_modify(|nodes| nodes.push(node));
+            }
+        }
+        let mut shares = MemberMap::<Vec<Key>>::new();
+        for (index, key) in keys.iter().enumerate() {
+            let dealt =
+                [context.get_member_at::<Storage>(index % context.count_members::<Storage>())];
+            let nodes = &owners[&xxh3_64(key)];
+            for &node in if nodes.is_empty() { &dealt[..] } else { nodes } {
+                shares.get_or_default(node).push(key.clone());
+            }
+        }
+        let get_share = |node| shares.get(node).cloned().unwrap_or_default();
+        (survey.key_hashes).map_values(|node, _| Self::Assign(get_share(node), *policy))
     }
 }
 
-impl HolderStatistics {
-    /// Adds the statistics in `replies`, and removes their senders from `pending`.
-    pub(crate) fn add_replies(&mut self, replies: &Replies<Self>, pending: &mut MemberSet) {
-        for (node, statistics) in replies.iter_ordered::<Storage>() {
+impl Survey {
+    /// Adds `replies`, and removes their senders from `pending`.
+    pub(crate) fn add_replies(
+        &mut self,
+        replies: Replies<StorageReply>,
+        pending: &mut MemberMap<Instruction>,
+    ) {
+        for (node, reply) in replies.into_map().into_iter_ordered::<Storage>() {
             pending.remove(node);
-            self.node_count += statistics.node_count;
-            self.held_count += statistics.held_count;
-            self.acquisition_count += statistics.acquisition_count;
-            self.renewal_count += statistics.renewal_count;
-            self.handoff_count += statistics.handoff_count;
-            self.loss_count += statistics.loss_count;
+            self.key_hashes.insert(node, reply.key_hashes);
+            self.generation = self.generation.max(reply.generation);
+            let statistics = reply.statistics;
+            let total = &mut self.statistics;
+            total.node_count += statistics.node_count;
+            total.held_count += statistics.held_count;
+            total.acquisition_count += statistics.acquisition_count;
+            total.renewal_count += statistics.renewal_count;
+            total.handoff_count += statistics.handoff_count;
+            total.loss_count += statistics.loss_count;
         }
+    }
+
+    /// Returns a refusal of this `kind` unless every storage node has answered.
+    pub(crate) fn require_all(self, kind: RefusalKind, context: &Context) -> Result<Self, Refusal> {
+        let node_count = context.count_members::<Storage>();
+        let missing_count = node_count - self.key_hashes.len();
+        if missing_count == 0 {
+            return Ok(self);
+        }
+        let mut message = format!("{missing_count} of {node_count} storage nodes did not answer");
+        if kind == RefusalKind::Unknown {
+            message += "; the others have applied the request, and it can be repeated";
+        }
+        Err(Refusal::new(kind, message))
     }
 }
 
@@ -121,13 +192,15 @@ impl Storage {
     pub(crate) fn apply_instruction(
         &mut self,
         instruction: Instruction,
+        generation: u64,
         context: &Context,
-    ) -> HolderStatistics {
+    ) -> StorageReply {
+        let mut key_hashes = Vec::new();
+        self.generation = self.generation.max(generation);
         let due_keys = match instruction {
-            Instruction::Assign(keys, policy) => {
-                self.is_releasing = false;
+            Instruction::Assign(mut keys, policy) => {
                 let node_index = context.get_index::<Storage>(context.get_member());
-                for key in &keys {
+                keys.retain(|key| {
                     let count = self.policies.len();
                     let (group, is_first) = match self.policies.get(key) {
                         Some(earlier) => (earlier.group, earlier.is_first),
@@ -136,53 +209,86 @@ impl Storage {
                             count.is_multiple_of(GROUP_LENGTH),
                         ),
                     };
-                    self.policies.insert(
-                        key.clone(),
-                        Policy {
-                            group,
-                            is_first,
-                            ..policy
-                        },
-                    );
-                }
+                    let policy = Policy {
+                        group,
+                        is_first,
+                        generation,
+                        ..policy
+                    };
+                    self.add_policy(key, policy)
+                });
                 keys
             }
             Instruction::Release => {
-                self.is_releasing = true;
+                self.release_generation = self.release_generation.max(generation);
                 self.policies
-                    .keys()
-                    .chain(self.holder.grants.keys())
-                    .cloned()
-                    .collect()
+                    .retain(|_, policy| policy.generation > generation);
+                let keys = self.holder.grants.keys();
+                Vec::from_iter(
+                    keys.filter(|&key| !self.policies.contains_key(key))
+                        .cloned(),
+                )
             }
             Instruction::Report => Vec::new(),
+            Instruction::List => {
+                key_hashes.extend(self.policies.keys().map(|key| xxh3_64(key)));
+                Vec::new()
+            }
         };
         for key in due_keys {
-            self.rotation_timers.set(
-                key,
-                context.draw_duration(Duration::ZERO, START_SPREAD),
-                context,
-            );
+            self.schedule_soon(key, context);
         }
         let counters = self.holder.counters;
-        HolderStatistics {
+        let statistics = HolderStatistics {
             node_count: 1,
             held_count: self.holder.grants.len() as u64,
             acquisition_count: counters.acquisition_count,
             renewal_count: counters.renewal_count,
             handoff_count: counters.handoff_count,
             loss_count: counters.loss_count,
+        };
+        StorageReply {
+            statistics,
+            generation: self.generation,
+            key_hashes,
         }
     }
 
-    /// Decides what to do with the lease `key` now.
+    /// Returns false if a later instruction has superseded `policy`.
+    fn add_policy(&mut self, key: &Key, policy: Policy) -> bool {
+        let is_current = policy.generation > self.release_generation
+            && (self.policies.get(key)).is_none_or(|other| other.generation <= policy.generation);
+        if is_current {
+            self.policies.insert(key.clone(), policy);
+        }
+        is_current
+    }
+
+    /// Takes what the previous holder of the lease `key` has for it.
+    pub(crate) fn receive_policy(&mut self, key: Key, policy: Option<Policy>, context: &Context) {
+        if let Some(policy) = policy {
+            self.add_policy(&key, policy);
+        }
+        self.schedule_rotation(key, context);
+    }
+
+    /// Keeps the policy if the lease has returned, or has been assigned again.
+    pub(crate) fn remove_passed_policy(&mut self, key: &Key, passed: Option<Policy>) {
+        if !self.holder.grants.contains_key(key) && self.policies.get(key) == passed.as_ref() {
+            self.policies.remove(key);
+        }
+    }
+
+    /// Decides what to do with the lease `key` now. Unless one is running, [`Self::end_rotation`] follows.
     pub(crate) fn plan_rotation(&mut self, key: &Key, context: &Context) -> Rotation {
-        let token = self.holder.grants.get(key).map(|grant| grant.token);
-        let policy = self
-            .policies
-            .get(key)
-            .copied()
-            .filter(|_| !self.is_releasing);
+        if let Some(is_due) = self.rotations.get_mut(key) {
+            *is_due = true;
+            return Rotation::Running;
+        }
+        self.rotations.insert(key.clone(), false);
+        let grant = self.holder.grants.get(key);
+        let (token, held_ttl_ms) = grant.map(|grant| (grant.token, grant.ttl_ms)).unzip();
+        let policy = self.policies.get(key).copied();
         if let Some(first) = policy.filter(|policy| policy.is_first && token.is_some()) {
             let expected = Policy {
                 is_first: false,
@@ -225,37 +331,58 @@ impl Storage {
                     ..
                 }),
             ) => Rotation::HandOff(create_transfer(Some(get_successor(context)), ttl_ms)),
-            (Some(_), None) => Rotation::Release(create_transfer(None, 0)),
-            (Some(_), Some(_)) => Rotation::Keep,
-            (None, None) => {
-                self.policies.remove(key);
-                Rotation::Keep
+            (Some(_), Some(policy)) if held_ttl_ms != Some(policy.ttl_ms) => {
+                // The time to live is part of the lease's value, so only a transfer changes it.
+                Rotation::Acquire(create_transfer(Some(context.get_member()), policy.ttl_ms))
             }
+            (Some(_), None) => Rotation::Release(create_transfer(None, 0)),
+            (Some(_), Some(_)) | (None, None) => Rotation::Keep,
         }
     }
 
-    /// Sets the time of the next rotation of the lease `key`, if this node is responsible for it.
-    pub(crate) fn schedule_rotation(&mut self, key: Key, context: &Context) {
+    pub(crate) fn end_rotation(&mut self, key: Key, context: &Context) {
+        if let Some(keys) = &mut self.holder.changed_grants {
+            keys.remove(&key);
+        }
+        if self.rotations.remove(&key) == Some(true) {
+            self.schedule_soon(key, context);
+        } else if !self.rotation_timers.is_set(&key) {
+            self.schedule_rotation(key, context);
+        }
+    }
+
+    fn schedule_soon(&mut self, key: Key, context: &Context) {
+        let delay = context.draw_duration(Duration::ZERO, START_SPREAD);
+        self.rotation_timers.set(key, delay, context);
+    }
+
+    /// Sets the time of the next rotation of the lease `key`. A running rotation does that at its end.
+    fn schedule_rotation(&mut self, key: Key, context: &Context) {
+        if self.rotations.contains_key(&key) {
+            return;
+        }
+        let held_ttl_ms = self.holder.grants.get(&key).map(|grant| grant.ttl_ms);
         let Some(policy) = self.policies.get(&key) else {
+            if held_ttl_ms.is_some() {
+                self.schedule_soon(key, context);
+            }
             return;
         };
-        let mean_delay = match (
-            self.is_releasing,
-            self.holder.grants.contains_key(&key),
-            policy.handoff_interval_ms,
-        ) {
-            (true, ..) => START_SPREAD,
-            (false, false, _) => Duration::from_millis(policy.ttl_ms) / 4,
+        let mean_delay = match (held_ttl_ms, policy.handoff_interval_ms) {
             // The first lease of its group ends this delay, unless a failure has separated them.
-            (false, true, Some(interval_ms)) if !policy.is_first => {
+            (Some(_), Some(interval_ms)) if !policy.is_first => {
                 return self.rotation_timers.set(
                     key,
                     Duration::from_millis(interval_ms) * 3 / 2,
                     context,
                 );
             }
-            (false, true, Some(interval_ms)) => Duration::from_millis(interval_ms),
-            (false, true, None) => return,
+            (Some(_), Some(interval_ms)) => Duration::from_millis(interval_ms),
+            (Some(ttl_ms), None) if ttl_ms == policy.ttl_ms => {
+                return self.rotation_timers.cancel(&key);
+            }
+            (Some(_), None) => START_SPREAD,
+            (None, _) => Duration::from_millis(policy.ttl_ms) / 4,
         };
         self.rotation_timers.set(
             key,
@@ -264,17 +391,17 @@ impl Storage {
         );
     }
 
-    /// Schedules the acquisition of the leases that it has lost.
-    pub(crate) fn schedule_lost_leases(&mut self, context: &Context) {
-        self.handled_loss_count = self.holder.counters.loss_count;
-        let lost_keys = self.policies.iter().filter(|(key, policy)| {
-            // With handoffs, a lease without a timer is in the middle of its rotation.
-            let is_waiting =
-                policy.handoff_interval_ms.is_none() || self.rotation_timers.is_set(key);
-            is_waiting && !self.holder.grants.contains_key(*key)
-        });
-        for key in Vec::from_iter(lost_keys.map(|(key, _)| key.clone())) {
-            self.schedule_rotation(key, context);
+    /// Schedules the leases that it has just received or lost, and postpones no other.
+    pub(crate) fn schedule_changed_leases(&mut self, context: &Context) {
+        let keys = self.holder.changed_grants.as_mut().map(std::mem::take);
+        for key in keys.into_iter().flatten() {
+            if self.policies.contains_key(&key) {
+                self.schedule_rotation(key, context);
+            } else if self.holder.grants.contains_key(&key) && !self.rotation_timers.is_set(&key) {
+                // The policy follows the grant of a handoff. Without one, the lease is released.
+                self.rotation_timers
+                    .set(key, self.holder.coordinator_timeout, context);
+            }
         }
     }
 }

@@ -49,7 +49,7 @@ impl Comparison {
 
 impl Sequencer {
     pub(crate) fn begin_recovery(&mut self, context: &mut Context) {
-        if !self.trusts_disks {
+        if !self.trusts_disks.0 {
             let recovery = context.get_recovery();
             self.recovery_id = recovery.id;
             self.restore_time_ms = recovery.restore_time_ms;
@@ -65,7 +65,7 @@ impl Sequencer {
     }
 
     pub(crate) fn get_watermark(&self) -> Watermark {
-        if self.trusts_disks {
+        if self.trusts_disks.0 {
             return Watermark::default();
         }
         Watermark {

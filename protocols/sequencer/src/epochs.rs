@@ -83,7 +83,7 @@ impl Source {
     /// Returns a watermark that covers the positions that this source knows. A subscriber passes it
     /// to [`Context::raise_watermark`] before it reveals an answer of the source.
     pub fn get_watermark(&self) -> Watermark {
-        if self.trusts_disks || !self.is_serving() {
+        if self.trusts_disks.0 || !self.is_serving() {
             return Watermark::default();
         }
         Watermark {

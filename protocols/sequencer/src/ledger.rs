@@ -98,12 +98,13 @@ impl Default for Ledger {
 }
 
 impl Ledger {
-    /// Returns the current end of the global log.
+    /// Returns the current end of the global log, without a watermark.
     pub fn get_snapshot(&self) -> Snapshot {
         Snapshot {
             first_position: self.get_first_position(),
             next_position: self.end.position,
             frontiers: self.sources.map_values(|_, record| record.frontier),
+            watermark: Default::default(),
         }
     }
 

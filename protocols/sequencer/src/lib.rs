@@ -40,7 +40,7 @@ pub use types::*;
 pub use votes::{DirectVote, PartialVotes};
 
 use health::format_members;
-use pavane::{Watermark, prelude::*};
+use pavane::{ScenarioFlag, Watermark, prelude::*};
 use std::collections::{BTreeMap, VecDeque};
 
 /// The default of `retained_bytes`.
@@ -92,10 +92,10 @@ choreography! {
         parameter min_retained_bytes: u64 = MIN_RETAINED_BYTES,
         /// If this is less than `min_retained_bytes`, it replaces that, and no more of the log is served.
         parameter retained_bytes: u64 = RETAINED_BYTES,
-        /// Skips the comparison of histories. Off by default, because an old disk would then go unnoticed.
+        /// Skips the comparison of histories. A topology cannot set it, because an old disk would go unnoticed.
         /// Scenarios turn it on where the restart of a plain role stands for a failover, after which
         /// nothing is compared either (journal/lost-history.md).
-        parameter trusts_disks: bool = false,
+        parameter trusts_disks: ScenarioFlag = ScenarioFlag(false),
     }
 
     /// Owns one local log. The role that includes it calls [`Source::set_progress`] at its start and
@@ -146,7 +146,7 @@ choreography! {
         /// loses this source's evidence of the cut.
         parameter inbox_timeout: Duration = Duration::from_millis(20),
         /// See [`Sequencer::trusts_disks`].
-        parameter trusts_disks: bool = false,
+        parameter trusts_disks: ScenarioFlag = ScenarioFlag(false),
     }
 
     /// Learns positions from the cuts. It may miss any of them.
@@ -157,8 +157,8 @@ choreography! {
         runs: MemberMap<RecentRuns>,
         /// The transactions that the sequencer has yet to be asked for. Each belongs to a frame.
         proposals: Vec<Transaction>,
-        /// The verdicts that frames wait for.
-        verdicts: BTreeMap<TransactionId, Option<Verdict>>,
+        /// The verdicts that frames wait for, each with the watermark of its cut.
+        verdicts: BTreeMap<TransactionId, Option<(Verdict, Watermark)>>,
         /// The number in the last transaction id.
         attempt_count: u64,
         /// Why sources or the sequencer refused to serve at the last probe.
@@ -234,7 +234,7 @@ choreography! {
         let ids: Vec<TransactionId> = subscriber.(self.add_proposals(transactions));
         subscriber.{ self.watch_sequencer(context); }
         wait subscriber.(self.has_verdicts(&ids)) timeout (self.cut_timeout) else {}
-        return subscriber.(ids.iter().map(|&id| self.take_verdict(id)).collect());
+        return subscriber.(ids.iter().map(|&id| self.take_verdict(id, context)).collect());
     }
 
     /// Sends the transactions of all recent calls of `decide` in one message.
@@ -254,13 +254,13 @@ choreography! {
     procedure fetch_snapshot() -> Option<Snapshot> at subscriber: Subscriber {
         let sequencer: Sequencer = subscriber.(context.get_single_member::<Sequencer>());
         subscriber.(()) -> sequencer._: () when (self.is_serving());
-        sequencer.((self.get_snapshot(), self.get_watermark())) -> subscriber.answer: (Snapshot, Watermark)
+        sequencer.(Snapshot { watermark: self.get_watermark(), ..self.get_snapshot() }) -> subscriber.snapshot: Snapshot
             timeout (self.cut_timeout) else
         {
             return subscriber.(None);
         }
-        subscriber.{ context.raise_watermark(answer.1); }
-        return subscriber.(Some(answer.0));
+        subscriber.{ context.raise_watermark(snapshot.watermark); }
+        return subscriber.(Some(snapshot));
     }
 
     /// Returns whether the history contains `watermarks`, or `None` after a timeout.

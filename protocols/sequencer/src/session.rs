@@ -122,7 +122,7 @@ impl Source {
     }
 
     pub(crate) fn begin_recovery(&mut self, context: &mut Context) {
-        if !self.trusts_disks {
+        if !self.trusts_disks.0 {
             self.recovery_id = context.get_recovery().id;
         }
         self.is_claim_due = !self.has_session();

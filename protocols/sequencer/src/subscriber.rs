@@ -1,7 +1,7 @@
 //! The local code of a [`Subscriber`].
 
 use crate::{Notice, Run, SessionId, Subscriber, TransactionId, Verdict};
-use pavane::prelude::*;
+use pavane::{Watermark, prelude::*};
 use std::collections::VecDeque;
 
 const COVERED: Signal = Signal::new("subscriber.covered");
@@ -17,6 +17,8 @@ pub struct RecentRuns {
     /// In another session, the same indices may belong to other entries.
     session: SessionId,
     runs: VecDeque<Run>,
+    /// Covers `runs`. A session belongs to one epoch.
+    watermark: Watermark,
 }
 
 impl Subscriber {
@@ -50,6 +52,19 @@ impl Subscriber {
             .find_position(index)
     }
 
+    /// Makes the responses of this step cover an answer that `source` gave in `session` with `watermark`,
+    /// and the positions that are known of its entries.
+    pub fn cover_answer(
+        &self,
+        (source, session): (Member, SessionId),
+        watermark: Watermark,
+        context: &mut Context,
+    ) {
+        let recent = (self.runs.get(source)).filter(|recent| recent.session == session);
+        let later = recent.and_then(|recent| recent.watermark.select_later(watermark));
+        context.raise_watermark(later.unwrap_or(watermark));
+    }
+
     /// Returns a new id for an attempt of the request with `request_hash`.
     pub fn allocate_transaction_id(
         &mut self,
@@ -72,6 +87,8 @@ impl Subscriber {
             if std::mem::replace(&mut recent.session, session) != session {
                 recent.runs.clear();
             }
+            recent.watermark =
+                (recent.watermark.select_later(notice.watermark)).unwrap_or(notice.watermark);
             let runs = &mut recent.runs;
             // Notices rarely overtake each other.
             let later_runs = runs.iter().rev();
@@ -83,7 +100,7 @@ impl Subscriber {
             context.notify_level(COVERED.with(&source), run.get_end_index());
         }
         for &(id, verdict) in &notice.verdicts {
-            self.set_verdict(id, verdict, context);
+            self.record_verdict(id, (verdict, notice.watermark), context);
         }
     }
 
@@ -94,7 +111,16 @@ impl Subscriber {
 
     /// Records `verdict`, if one on `id` is expected and none is known.
     pub fn set_verdict(&mut self, id: TransactionId, verdict: Verdict, context: &mut Context) {
-        if let Some(slot @ (None | Some(Verdict::Unknown))) = self.verdicts.get_mut(&id) {
+        self.record_verdict(id, (verdict, Watermark::default()), context);
+    }
+
+    fn record_verdict(
+        &mut self,
+        id: TransactionId,
+        verdict: (Verdict, Watermark),
+        context: &mut Context,
+    ) {
+        if let Some(slot @ (None | Some((Verdict::Unknown, _)))) = self.verdicts.get_mut(&id) {
             *slot = Some(verdict);
             context.notify(DECIDED.with(&id));
         }
@@ -105,11 +131,13 @@ impl Subscriber {
         DECIDED.with(&id).until(self.verdicts[&id].is_some())
     }
 
-    /// Returns what is known of `id`, and ends the expectation of its verdict.
-    pub fn take_verdict(&mut self, id: TransactionId) -> Verdict {
-        self.verdicts
-            .remove(&id)
-            .flatten()
-            .unwrap_or(Verdict::Unknown)
+    /// Returns what is known of `id`, makes the responses of this step cover that, and ends the
+    /// expectation of its verdict.
+    pub fn take_verdict(&mut self, id: TransactionId, context: &mut Context) -> Verdict {
+        let Some((verdict, watermark)) = self.verdicts.remove(&id).flatten() else {
+            return Verdict::Unknown;
+        };
+        context.raise_watermark(watermark);
+        verdict
     }
 }

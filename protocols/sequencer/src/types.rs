@@ -173,6 +173,8 @@ pub struct Snapshot {
     pub next_position: u64,
     /// The frontier of each source that has one.
     pub frontiers: MemberMap<Frontier>,
+    /// The history up to the cut. Raise it in the step that reveals a read at this cut.
+    pub watermark: pavane::Watermark,
 }
 
 impl Snapshot {

@@ -129,13 +129,17 @@ impl Coordinator {
     }
 
     /// Returns the verdict of the direct attempt `id`, and the join of its votes if all have arrived.
-    pub(crate) fn end_direct_attempt(&mut self, id: TransactionId) -> (Verdict, Option<Vote>) {
+    pub(crate) fn end_direct_attempt(
+        &mut self,
+        id: TransactionId,
+        context: &mut Context,
+    ) -> (Verdict, Option<Vote>) {
         let replies = self.part_replies.remove(&id.number);
         let replies =
             replies.filter(|replies| replies.missing_count == 0 && !replies.has_lost_reply);
         let vote = replies
             .map(|replies| (replies.rejection).map_or(Vote::new(Tally::Prepared), |vote| *vote));
-        (self.subscriber.take_verdict(id), vote)
+        (self.subscriber.take_verdict(id, context), vote)
     }
 }
 

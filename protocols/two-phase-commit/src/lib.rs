@@ -107,6 +107,8 @@ choreography! {
         changed_keys: BTreeSet<Key>,
         /// The ends of the queue of outcomes at the latest runs of `age_outcomes`, from the newest.
         durable outcome_marks: Cell<VecDeque<u64>>,
+        /// Whether this shard is known never to have had an outcome of a version before 0.3.0.
+        durable lacks_legacy_outcomes: Cell<bool>,
         /// The time after which the abort of an undecided transaction is requested. A slow disk
         /// extends it up to fourfold.
         parameter prepare_timeout: Duration = Duration::from_millis(500),
@@ -225,7 +227,8 @@ choreography! {
 
             // Counted in advance: the loop continues from here only if the attempt has failed.
             coordinator.{ failures.count_failure(); }
-            coordinator.{ context.raise_watermark(answer.3); }
+            let watermark: Watermark = coordinator.(answer.3);
+            coordinator.{ context.raise_watermark(watermark); }
             let session: SessionId = coordinator.(answer.0);
             let reply: Reply = coordinator.(answer.1);
             if let Reply::Finished(outcome) = coordinator.(reply) {
@@ -243,6 +246,7 @@ choreography! {
                 wait coordinator.(self.subscriber.is_covered(shard, session, entry.0 + 1))
                     timeout (self.subscriber.cut_timeout) else { continue; }
                 if let Some(position) = coordinator.(self.subscriber.find_position(shard, session, entry.0)) {
+                    coordinator.{ self.subscriber.cover_answer((shard, session), watermark, context); }
                     return coordinator.(Outcome::Committed { position, version: entry.1 });
                 }
             }
@@ -269,7 +273,7 @@ choreography! {
                 // The caller has sent the parts, and the shards vote in their reports.
                 coordinator.{ self.subscriber.watch_sequencer(context); }
                 wait coordinator.(self.subscriber.has_verdict(header.id)) timeout (self.reply_timeout) else {}
-                coordinator.{ (verdict, vote) = self.end_direct_attempt(header.id); }
+                coordinator.{ (verdict, vote) = self.end_direct_attempt(header.id, context); }
             } else {
                 let participants: [Participant] = coordinator.(plan.list_shards());
                 coordinator.(|shard| plan.create_prepare(shard, header, &retries)) -> participants.attempt: Attempt;
@@ -293,8 +297,10 @@ choreography! {
             }
             let is_answered: bool = coordinator.(vote.is_some());
             let joined: Vote = coordinator.(vote.unwrap_or(Vote::new(Tally::TimedOut)));
-            let tally: Tally = coordinator.(joined.tally);
-            coordinator.{ context.raise_watermark(joined.watermark.unwrap_or_default()); }
+            // No watermark covers the answers of shards in two epochs.
+            let tally: Tally = coordinator.(joined.watermark.map_or(Tally::TimedOut, |_| joined.tally));
+            let watermark: Watermark = coordinator.(joined.watermark.unwrap_or_default());
+            coordinator.{ context.raise_watermark(watermark); }
             coordinator.{ retries.min_base_cut = retries.min_base_cut.max(joined.abort_floor); }
 
             // This attempt can no longer commit. A lost abort is repaired by `expire_part`.
@@ -309,6 +315,7 @@ choreography! {
                 // Unless the home shard records it, a delayed attempt could still commit.
                 let outcome: Outcome =
                     call commit_on_shard(plan.home, plan.create_conflict_attempt()) at coordinator;
+                coordinator.{ if outcome == Outcome::Conflict { context.raise_watermark(watermark); } }
                 return coordinator.(outcome);
             }
             coordinator.{
@@ -407,7 +414,7 @@ choreography! {
             }
         wait coordinator.(self.subscriber.is_covered(shard, answer.0, get_required_count(&answer.1)))
             timeout (self.subscriber.cut_timeout) else {}
-        coordinator.{ context.raise_watermark(answer.2); }
+        coordinator.{ self.subscriber.cover_answer((shard, answer.0), answer.2, context); }
         return coordinator.(Some(self.list_covered_items(shard, query.keys, (answer.0, answer.1))));
     }
 

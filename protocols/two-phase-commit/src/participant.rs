@@ -113,6 +113,7 @@ impl Participant {
         }
         if let Some(required_count) = self.find_conflict(attempt, waiter) {
             if attempt.is_home() {
+                self.detect_first_outcome();
                 self.store
                     .record_conflict(&attempt.commit, content_hash, self.get_retry_limits());
             }
@@ -188,14 +189,15 @@ impl Participant {
             let outcome = self.compare_writes(&attempt.commit.writes, position, version);
             return Some(Reply::Finished(outcome).into());
         }
-        let mut status = self.store.get_request_status(&attempt.commit, content_hash);
-        if self.extends_legacy_commit(attempt, status) {
-            status = RequestStatus::Reused;
-        }
-        Some(match status {
+        let status = self.store.get_request_status(&attempt.commit, content_hash);
+        Some(match self.restrict_legacy_status(attempt, status) {
             RequestStatus::Reused if attempt.is_home() => Reply::Finished(Outcome::Reused).into(),
             // Only the home can rule out that this content has committed as well.
             RequestStatus::New | RequestStatus::Reused => return None,
+            // What it has forgotten belongs to other requests, and the home may still have the outcome.
+            RequestStatus::Expired if !attempt.is_home() && *self.lacks_legacy_outcomes => {
+                return None;
+            }
             RequestStatus::Expired => Reply::Finished(Outcome::Expired).into(),
             RequestStatus::Conflict => Receipt::create_conflict(self.counters.progress.count),
             RequestStatus::Committed {
@@ -226,7 +228,7 @@ impl Participant {
     ///
     /// A prepared write may have committed and made a condition hold, unless the expected version is
     /// already past. Such a condition is left to the lock check, which makes the attempt wait.
-    fn find_conflict(&self, attempt: &Attempt, waiter: Waiter) -> Option<u64> {
+    pub(crate) fn find_conflict(&self, attempt: &Attempt, waiter: Waiter) -> Option<u64> {
         if matches!(attempt.action, Action::RecordConflict { .. }) {
             return Some(0);
         }
@@ -283,6 +285,7 @@ impl Participant {
     }
 
     fn store_commit(&mut self, append: Append) {
+        self.detect_first_outcome();
         let (location, limits) = (append.get_location(), self.get_retry_limits());
         self.store.append_commit(append, limits, |previous| {
             self.undo_queue.push(location, previous);

@@ -16,6 +16,9 @@ use shard_store::combine_hashes;
 pub(crate) enum Tally {
     Prepared,
     Busy,
+    /// A version before 0.3.0 recorded a conflict under these ids, and the conditions at that shard hold.
+    /// Unless one fails elsewhere, the request may have other content.
+    UnconfirmedConflict,
     /// A shard other than the home has found a conflict.
     Conflict,
     /// The home has recorded a conflict, a shard may have forgotten the request, or it has compared writes.
@@ -43,6 +46,7 @@ impl Tally {
         match self {
             Self::Finished(outcome) | Self::Rejected(outcome) => Some(outcome),
             Self::Reused => Some(Outcome::Reused),
+            Self::UnconfirmedConflict => Some(Outcome::Expired),
             Self::LegacyConflict => Some(Outcome::Conflict),
             _ => None,
         }

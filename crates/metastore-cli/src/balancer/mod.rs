@@ -50,7 +50,7 @@ pub enum Duplication {
     Cheap,
     /// It has a large response, or competes with the original for locks.
     Costly,
-    /// It could undo a later request, so it is sent only after the longest hedge delay.
+    /// It reaches every storage node, so it is sent only after the longest hedge delay.
     Harmful,
 }
 

@@ -27,7 +27,9 @@ pub struct LeaseTotals {
 /// Assigns the leases and waits until all are acquired.
 pub async fn start_leases(run: &Run, leases: &Leases, client: &StoreClient) -> Result<LeaseTotals> {
     // An interrupted run leaves its leases assigned, and they would add to this run's load.
-    client.call(&release_assigned_leases::Request {}).await?;
+    client
+        .call(&release_assigned_leases::Request { generation: None })
+        .await?;
     let names: Vec<Key> = (0..leases.count.get())
         .map(|index| run.lease_keys.format_key(index)[LEASE_PREFIX.len()..].into())
         .collect();
@@ -37,6 +39,7 @@ pub async fn start_leases(run: &Run, leases: &Leases, client: &StoreClient) -> R
                 names: names.to_vec(),
                 ttl_ms: leases.ttl_ms,
                 handoff_interval_ms: leases.handoff_interval_ms,
+                generation: None,
             })
             .await?;
     }
@@ -92,7 +95,10 @@ pub async fn stop_leases(
         }
         Err(error) => environment.lease_error = Some(error.to_string()),
     }
-    if let Err(error) = client.call(&release_assigned_leases::Request {}).await {
+    if let Err(error) = client
+        .call(&release_assigned_leases::Request { generation: None })
+        .await
+    {
         (environment.lease_error)
             .get_or_insert(format!("the leases were not all released: {error}"));
     }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use metastore::{CommitResponse, Condition, Write, renew_lease};
+use metastore::{CommitResponse, Condition, Write, read_log, renew_lease};
 use metastore_cli::{StoreClient, StoreError};
 use serde_json::json;
 
@@ -91,6 +91,12 @@ async fn clients_refuse_an_older_state_unless_an_operator_chose_it() {
     cluster.run_pavane(&["up"]);
     send_requests().await;
 
+    let follower = cluster.create_client();
+    let read_log = async || {
+        follower
+            .call(&read_log::Request { from: 1, limit: 1 })
+            .await
+    };
     let backup_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let backup_path = backup_directory.path().to_str().unwrap();
     cluster.run_pavane(&["backup", backup_path]);
@@ -99,6 +105,8 @@ async fn clients_refuse_an_older_state_unless_an_operator_chose_it() {
     cluster.apply_action("resume", &replicas);
     send_requests().await;
     send_requests().await;
+
+    read_log().await.unwrap();
 
     // The gateways and their connections survive.
     roll_back_replicas(&cluster, &replicas);
@@ -130,6 +138,12 @@ async fn clients_refuse_an_older_state_unless_an_operator_chose_it() {
             cluster.run_pavane(arguments);
         }
         send_requests().await;
+        let result = read_log().await;
+        assert!(
+            matches!(result, Err(StoreError::LogDiscarded)),
+            "{result:?}"
+        );
+        read_log().await.unwrap();
     }
     // Neither covers a later rollback.
     roll_back_replicas(&cluster, &replicas);

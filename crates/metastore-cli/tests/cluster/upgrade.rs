@@ -116,14 +116,38 @@ fn start_stored_cluster(kind: &str, release: &str) -> Cluster {
     cluster
 }
 
-/// Repeats each request, and expects the recorded fields of its response.
-fn verify_exchanges(gateway: &str, exchanges: &[Value]) {
+/// Whether the log entry of `exchange` is trimmed, and one of its keys no longer shows what it wrote.
+fn has_unknown_content(gateway: &str, exchange: &Value) -> bool {
+    let (request, response) = (&exchange["request"], &exchange["response"]);
+    let (keys, version) = match request["name"].as_str() {
+        Some(name) => (vec![json!(format!("!lease/{name}"))], &response["token"]),
+        None => {
+            let writes = request["writes"].as_array().into_iter().flatten();
+            let keys = writes.map(|write| write["key"].clone());
+            (keys.collect(), &response["version"])
+        }
+    };
+    let items = call_gateway(gateway, "read", &json!({"keys": keys}))["items"].take();
+    let is_replaced = |item: &Value| item["version"] != *version;
+    request["client_id"] == "early"
+        && !version.is_null()
+        && items.as_array().unwrap().iter().any(is_replaced)
+}
+
+/// Repeats each request, and expects the recorded fields of its response. An outcome without a content
+/// hash may be refused as expired if nothing shows its content.
+fn verify_exchanges(gateway: &str, exchanges: &[Value], release: &str) {
     for exchange in exchanges {
         let (procedure, request) = (
             exchange["procedure"].as_str().unwrap(),
             &exchange["request"],
         );
-        let response = call_gateway(gateway, procedure, request);
+        let (status, response) = post_json(gateway, procedure, request);
+        if status == 410 && lacks_content_hashes(release) && has_unknown_content(gateway, exchange)
+        {
+            continue;
+        }
+        assert_eq!(status, 200, "{procedure} {request}: {response}");
         for (field, expected) in exchange["response"].as_object().unwrap() {
             if !["first_position", "next_position"].contains(&field.as_str()) {
                 assert_eq!(&response[field], expected, "{procedure} {request}: {field}");
@@ -223,7 +247,7 @@ fn verify_released_data(kind: &str, release: &str) {
         serde_json::from_str(&read_text(&cluster, file_name)).unwrap()
     };
     let mut exchanges = read_array("exchanges.json");
-    verify_exchanges(gateway, &exchanges);
+    verify_exchanges(gateway, &exchanges, release);
 
     // The release had compacted the start of the global log.
     let (status, response) = post_json(gateway, "read_log", json!({"from": 1, "limit": 1}));
@@ -261,7 +285,7 @@ fn verify_released_data(kind: &str, release: &str) {
     cluster.apply_action("kill", &nodes);
     cluster.apply_action("start", &nodes);
     cluster.run_pavane(&["status", "--wait"]);
-    verify_exchanges(gateway, &exchanges);
+    verify_exchanges(gateway, &exchanges, release);
     verify_commits(gateway, &exchanges);
     for directory in cluster.list_nodes("data_directory", |node| node["group"].is_string()) {
         let set_aside_path = Path::new(&directory).join("corrupt-1");
@@ -292,7 +316,7 @@ fn find_key_on_other_shard(key: &str) -> String {
         .unwrap()
 }
 
-/// Sends other content under stored ids, and lists the requests that were not refused as invalid.
+/// Sends other content under stored ids, and lists the requests that were not refused.
 fn list_acknowledged_reuses(gateway: &str, exchanges: &[Value]) -> Vec<String> {
     let find_request = |client_id: &str, request_id| {
         find_exchange(exchanges, client_id, request_id)["request"].clone()
@@ -316,6 +340,17 @@ fn list_acknowledged_reuses(gateway: &str, exchanges: &[Value]) -> Vec<String> {
         requests.push(("hand_off_lease", handoff));
     }
     requests.retain(|(procedure, request)| post_json(gateway, procedure, request).0 != 400);
+
+    // Nothing shows the old value of a replaced key, or the content of a conflict.
+    let mut replaced = find_request("early", 1);
+    replaced["writes"][0]["value"] = "other".into();
+    let mut unconditional = find_request("late", 4);
+    unconditional["conditions"] = json!([]);
+    for request in [replaced, unconditional] {
+        if post_json(gateway, "commit", &request).0 != 410 {
+            requests.push(("commit", request));
+        }
+    }
     Vec::from_iter(requests.iter().map(|(_, request)| request.to_string()))
 }
 

@@ -2,8 +2,8 @@
 
 use super::{add_plain_nodes, create_long_key, create_scenario};
 use crate::{
-    HolderStatistics, Shard, Storage, assign_leases, get_holder_statistics, get_lease_key, nodes,
-    release_assigned_leases,
+    HolderStatistics, Shard, Storage, assign_leases, get_assignment_generation,
+    get_holder_statistics, get_lease_key, nodes, release_assigned_leases,
 };
 use pavane::checker::prelude::*;
 
@@ -14,6 +14,7 @@ fn create_assignment(handoff_interval_ms: Option<u64>) -> assign_leases::Request
         names: vec![NAME.into()],
         ttl_ms: 1000,
         handoff_interval_ms,
+        generation: None,
     }
 }
 
@@ -23,7 +24,7 @@ fn create_fleet(name: &str, handoff_interval_ms: Option<u64>) -> Scenario {
         .add_nodes(nodes::storage(), 2)
         .add_setup(Setup::request(
             "gateway",
-            release_assigned_leases::Request {},
+            release_assigned_leases::Request { generation: None },
         ))
         .add_setup(Setup::request(
             "gateway",
@@ -89,13 +90,49 @@ pub fn list_scenarios() -> Vec<Scenario> {
         .add_setup(Setup::start("renew_grant", "storage"))
         .limit_starts("expire", 1)
         .limit_starts("renew_grant", 1),
+        // The release of the setup has the generation 1.
+        create_fleet("late-release", None)
+            .add_request("gateway", get_assignment_generation::Request {})
+            .add_request(
+                "gateway",
+                release_assigned_leases::Request {
+                    generation: Some(1),
+                },
+            )
+            .add_node_invariant("a lease stays assigned", |node| {
+                node.get_role::<Storage>()
+                    .is_none_or(|storage| storage.policies.len() == storage.holder.grants.len())
+            }),
+        create_fleet("release-during-handoff", Some(1000))
+            .add_request(
+                "gateway",
+                release_assigned_leases::Request { generation: None },
+            )
+            .add_node_invariant("no policy outlasts the release", |node| {
+                node.get_role::<Storage>().is_none_or(|storage| {
+                    storage.release_generation <= 1 || storage.policies.is_empty()
+                })
+            })
+            .add_node_invariant("a lease without a policy is about to be released", |node| {
+                node.get_role::<Storage>().is_none_or(|storage| {
+                    let changed_keys = &storage.holder.changed_grants;
+                    storage.holder.grants.keys().all(|key| {
+                        storage.rotation_timers.is_set(key)
+                            || storage.rotations.contains_key(key)
+                            || changed_keys.as_ref().is_some_and(|keys| keys.contains(key))
+                    })
+                })
+            }),
         create_fleet("assigned-release", None)
             .add_setup(Setup::request("gateway", create_assignment(Some(0))))
             .add_setup(Setup::request("gateway", long_name))
             .add_monitor("an invalid assignment is refused", check_validation)
             // The last two requests of the setup must be refused. `version > 0` requires the valid one.
             .allow_unexercised("assign_leases")
-            .add_request("gateway", release_assigned_leases::Request {})
+            .add_request(
+                "gateway",
+                release_assigned_leases::Request { generation: None },
+            )
             .expect_node("the lease is released", |node| {
                 node.get_role::<Shard>().is_some_and(|Shard { grantor }| {
                     grantor.participant.counters.version > 0

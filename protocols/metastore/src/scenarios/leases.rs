@@ -47,6 +47,7 @@ fn create_assignment(ttl_ms: u64, handoff_interval_ms: Option<u64>) -> assign_le
         names: vec![NAME.into()],
         ttl_ms,
         handoff_interval_ms,
+        generation: None,
     }
 }
 
@@ -81,7 +82,10 @@ fn create_fleet(name: &str, handoff_interval_ms: Option<u64>) -> Scenario {
         .add_client(
             Client::new()
                 .send("gateway", get_lease::Request { name: NAME.into() })
-                .send("gateway", release_assigned_leases::Request {})
+                .send(
+                    "gateway",
+                    release_assigned_leases::Request { generation: None },
+                )
                 .send("gateway", get_holder_statistics::Request {})
                 .send("gateway", get_lease::Request { name: NAME.into() }),
         )

@@ -148,6 +148,7 @@ fn assign_names(
             names,
             ttl_ms: TTL_MS,
             handoff_interval_ms,
+            generation: None,
         })
         .unwrap();
     cluster
@@ -255,7 +256,9 @@ fn storage_nodes_renew_hand_off_and_release_their_leases() {
     cluster.run_for(TTL * 15);
     assert_eq!(count_leases(&mut cluster), 30);
 
-    cluster.call(&release_assigned_leases::Request {}).unwrap();
+    cluster
+        .call(&release_assigned_leases::Request { generation: None })
+        .unwrap();
     cluster.run_for(TTL / 2);
     assert_eq!(count_leases(&mut cluster), 0);
 }

@@ -1,5 +1,6 @@
 //! The store's requests on simulated time: what depends on clocks, sizes or long histories.
 
+mod assignments;
 mod batching;
 mod bounded_steps;
 mod cluster;
@@ -11,6 +12,7 @@ mod leases;
 mod requests;
 mod retries;
 mod transactions;
+mod watermarks;
 
 use cluster::SHARD_COUNT;
 use metastore::{Condition, Write, commit, compute_shard_index};

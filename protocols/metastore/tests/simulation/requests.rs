@@ -456,3 +456,19 @@ fn shards_send_little_more_than_the_response() {
     );
     assert!(byte_counts.iter().sum::<usize>() < 1000);
 }
+
+#[test]
+fn a_cluster_cannot_skip_the_comparison_of_histories() {
+    use pavane_core::{ParameterValue, Parameters};
+    for name in [
+        "trusts_disks",
+        "Source.trusts_disks",
+        "Sequencer.trusts_disks",
+    ] {
+        let parameters = Parameters([(name.into(), ParameterValue::Boolean(true))].into());
+        let system = metastore::describe_system();
+        assert_eq!(system.validate_parameters(&parameters), Ok(()));
+        let error = system.validate_cluster_parameters(&parameters).unwrap_err();
+        assert!(error.contains("is only for scenarios"), "{error}");
+    }
+}

@@ -93,3 +93,17 @@ fn a_retry_finds_its_position_among_conflicts_and_expiries() {
     }
     assert_eq!(cluster.call(&request), Ok(outcome));
 }
+
+#[test]
+fn a_recorded_conflict_outlasts_the_outcomes_of_another_shard() {
+    let mut cluster = Cluster::start(0, &[("outcome_window", 8)]);
+    let (home_key, other_key) = (find_key("a", 0), find_key("b", 1));
+    let put = create_put(1, &[(&home_key, "1"), (&other_key, "1")]);
+    let request = add_condition(put, home_key.as_str().into(), Some(1));
+    assert_eq!(cluster.call(&request), Ok(CommitResponse::Conflict));
+    for request_id in 2..40 {
+        let put = create_put(request_id, &[(&other_key, "2")]);
+        cluster.call(&put).unwrap();
+    }
+    assert_eq!(cluster.call(&request), Ok(CommitResponse::Conflict));
+}

@@ -1,0 +1,162 @@
+//! The last acknowledged instruction decides which leases the storage nodes hold, and on which terms.
+
+use crate::cluster::{Cluster, SHARD_COUNT, STORAGE_NODES};
+use metastore::{
+    Key, LeaseDescription, assign_leases, get_assignment_generation, get_holder_statistics,
+    get_lease, release_assigned_leases, release_lease,
+};
+use std::time::Duration;
+
+const SECOND: Duration = Duration::from_secs(1);
+const LEASE_COUNT: usize = 12;
+const RELEASE: release_assigned_leases::Request =
+    release_assigned_leases::Request { generation: None };
+
+fn list_names(prefix: &str) -> Vec<Key> {
+    Vec::from_iter((0..LEASE_COUNT).map(|index| format!("{prefix}{index}").into()))
+}
+
+fn create_assignment(
+    prefix: &str,
+    ttl_ms: u64,
+    handoff_interval_ms: Option<u64>,
+) -> assign_leases::Request {
+    assign_leases::Request {
+        names: list_names(prefix),
+        ttl_ms,
+        handoff_interval_ms,
+        generation: None,
+    }
+}
+
+fn start_holders(ttl_ms: u64, handoff_interval_ms: Option<u64>) -> Cluster {
+    let mut cluster = Cluster::start(0, &[]);
+    let assignment = create_assignment("old", ttl_ms, handoff_interval_ms);
+    cluster.call(&assignment).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(list_held(&mut cluster, "old").len(), LEASE_COUNT);
+    cluster
+}
+
+fn list_held(cluster: &mut Cluster, prefix: &str) -> Vec<LeaseDescription> {
+    let get_lease = |name| cluster.call(&get_lease::Request { name }).unwrap();
+    list_names(prefix)
+        .into_iter()
+        .filter_map(get_lease)
+        .collect()
+}
+
+#[test]
+fn an_assignment_directly_after_a_release_revives_no_other_lease() {
+    let mut cluster = start_holders(60_000, None);
+    cluster.call(&RELEASE).unwrap();
+    cluster
+        .call(&create_assignment("new", 60_000, None))
+        .unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(list_held(&mut cluster, "old"), []);
+    assert_eq!(list_held(&mut cluster, "new").len(), LEASE_COUNT);
+}
+
+#[test]
+fn a_release_covers_the_acquisitions_and_handoffs_that_wait_for_a_shard() {
+    let mut cluster = start_holders(60_000, Some(100));
+    cluster.isolated_nodes = Vec::from_iter(0..SHARD_COUNT);
+    cluster
+        .call(&create_assignment("new", 60_000, None))
+        .unwrap();
+    cluster.run_for(SECOND / 2);
+    cluster.call(&RELEASE).unwrap();
+    cluster.run_for(SECOND / 2);
+    cluster.isolated_nodes.clear();
+    // A grant that arrives after the message of `pass_policy` waits for `coordinator_timeout`.
+    cluster.run_for(7 * SECOND);
+    assert_eq!(list_held(&mut cluster, "old"), []);
+    assert_eq!(list_held(&mut cluster, "new"), []);
+}
+
+#[test]
+fn a_late_attempt_undoes_no_later_instruction() {
+    let mut cluster = start_holders(60_000, None);
+    let get_generation =
+        |cluster: &mut Cluster| cluster.call(&get_assignment_generation::Request {}).ok();
+    let release = release_assigned_leases::Request {
+        generation: get_generation(&mut cluster),
+    };
+    cluster.call(&release).unwrap();
+    let assignment = assign_leases::Request {
+        generation: get_generation(&mut cluster),
+        ..create_assignment("new", 60_000, None)
+    };
+    cluster.call(&assignment).unwrap();
+    cluster.call(&release).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(list_held(&mut cluster, "new").len(), LEASE_COUNT);
+
+    cluster.call(&RELEASE).unwrap();
+    cluster.call(&assignment).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(list_held(&mut cluster, "new"), []);
+}
+
+#[test]
+fn an_assignment_changes_the_terms_of_held_leases_wherever_they_are() {
+    for handoff_interval_ms in [None, Some(300)] {
+        let mut cluster = start_holders(2000, handoff_interval_ms);
+        let mut assignment = create_assignment("old", 60_000, None);
+        assignment.names.rotate_left(1);
+        cluster.call(&assignment).unwrap();
+        cluster.run_for(2 * SECOND);
+        let leases = list_held(&mut cluster, "old");
+        let ttls_ms = Vec::from_iter(leases.iter().map(|lease| lease.ttl_ms));
+        assert_eq!(ttls_ms, [60_000; LEASE_COUNT]);
+        cluster.isolated_nodes = STORAGE_NODES.to_vec();
+        cluster.run_for(3 * SECOND);
+        assert_eq!(list_held(&mut cluster, "old"), leases);
+    }
+}
+
+#[test]
+fn handoffs_continue_after_lost_policies() {
+    let mut cluster = start_holders(1000, Some(200));
+    cluster.loss_probability = 0.1;
+    cluster.run_for(5 * SECOND);
+    cluster.loss_probability = 0.0;
+    cluster.run_for(6 * SECOND);
+    let before = list_held(&mut cluster, "old");
+    cluster.run_for(SECOND);
+    let after = list_held(&mut cluster, "old");
+    assert_eq!(after.len(), LEASE_COUNT);
+    assert!(before.iter().all(|lease| !after.contains(lease)));
+}
+
+#[test]
+fn repeated_losses_of_one_lease_do_not_postpone_the_acquisition_of_others() {
+    let mut cluster = start_holders(4000, None);
+    let mut short = create_assignment("short", 200, None);
+    short.names.truncate(STORAGE_NODES.len());
+    cluster.call(&short).unwrap();
+    cluster.isolated_nodes = STORAGE_NODES.to_vec();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(list_held(&mut cluster, "old"), []);
+    cluster.isolated_nodes.clear();
+    let deadline = cluster.now + 4 * SECOND;
+    while cluster.now < deadline {
+        for name in short.names.clone() {
+            let lease = cluster.call(&get_lease::Request { name: name.clone() });
+            let release = release_lease::Request {
+                client_id: "client".into(),
+                request_id: cluster.allocate_number(),
+                name,
+                token: lease.unwrap().map_or(1, |lease| lease.token),
+            };
+            cluster.call(&release).unwrap();
+        }
+    }
+    let statistics = cluster.call(&get_holder_statistics::Request {}).unwrap();
+    assert!(
+        statistics.loss_count > 3 * LEASE_COUNT as u64,
+        "{statistics:?}"
+    );
+    assert_eq!(list_held(&mut cluster, "old").len(), LEASE_COUNT);
+}

@@ -50,7 +50,7 @@ pub enum Instruction {
 #[pavane::data]
 pub(crate) struct StorageReply {
     statistics: HolderStatistics,
-    /// The highest generation of its instructions.
+    /// The highest generation of its instructions and policies.
     generation: u64,
     /// The hashes of the keys that [`Instruction::List`] asks for.
     key_hashes: Vec<u64>,
@@ -256,6 +256,8 @@ impl Storage {
 
     /// Returns false if a later instruction has superseded `policy`.
     fn add_policy(&mut self, key: &Key, policy: Policy) -> bool {
+        // A policy can outlast every process that got its instruction, and the next release must exceed it.
+        self.generation = self.generation.max(policy.generation);
         let is_current = policy.generation > self.release_generation
             && (self.policies.get(key)).is_none_or(|other| other.generation <= policy.generation);
         if is_current {

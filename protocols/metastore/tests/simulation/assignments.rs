@@ -160,3 +160,24 @@ fn repeated_losses_of_one_lease_do_not_postpone_the_acquisition_of_others() {
     );
     assert_eq!(list_held(&mut cluster, "old").len(), LEASE_COUNT);
 }
+
+#[test]
+fn a_release_covers_the_leases_that_were_handed_off_through_a_rolling_restart() {
+    let mut cluster = start_holders(1000, Some(300));
+    cluster
+        .call(&create_assignment("old", 1000, Some(300)))
+        .unwrap();
+    for node_index in STORAGE_NODES {
+        // Only the leases at the other nodes survive.
+        while cluster.get_node(node_index).list_gauges()["held_leases"] > 4 {
+            cluster.run_tick();
+        }
+        cluster.restart_node(node_index);
+        cluster.run_for(SECOND / 2);
+    }
+    cluster.run_for(2 * SECOND);
+    assert_ne!(list_held(&mut cluster, "old"), []);
+    cluster.call(&RELEASE).unwrap();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(list_held(&mut cluster, "old"), []);
+}

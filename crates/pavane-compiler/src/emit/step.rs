@@ -198,6 +198,35 @@ impl PartEmitter<'_> {
         }
     }
 
+    /// Returns the index of the only part whose messages the timeout of `state` waits for.
+    fn find_awaited_part(&self, state: usize) -> Option<u8> {
+        let (procedure, vertices) = (self.procedure, &self.part.vertices);
+        let actions =
+            vertices[state]
+                .edges
+                .iter()
+                .filter_map(|edge| match &vertices[edge.target].kind {
+                    VertexKind::Step {
+                        wake: Wake::Message(alternative),
+                        ..
+                    } => Some(alternative.action),
+                    VertexKind::Step {
+                        wake: Wake::EarlyTimeout(timeout),
+                        ..
+                    } => Some(timeout.target.action),
+                    VertexKind::Step {
+                        wake: Wake::Reply(action),
+                        ..
+                    } => Some(*action),
+                    _ => None,
+                });
+        let mut senders = actions
+            .map(|action| Some(procedure[procedure[action].kind.get_received_message()?].sender));
+        let sender = senders.next()??;
+        (self.has_timeout(state) && senders.all(|other| other == Some(sender)))
+            .then(|| self.projection.get_part_index(self.part.body, sender) as u8)
+    }
+
     fn emit_suspension(&self, vertex: usize) -> TokenStream {
         let context = &self.context;
         if self.part.vertices[vertex].kind == VertexKind::End {
@@ -218,7 +247,8 @@ impl PartEmitter<'_> {
             _ => code!(Message),
         };
         let state = self.emit_state(vertex);
-        code!(*frame = #state; return ::core::result::Result::Ok(pavane_core::Wait::#wait);)
+        let index = self.find_awaited_part(vertex).into_iter();
+        code!(#(#context.set_awaited_part(#index);)* *frame = #state; return ::core::result::Result::Ok(pavane_core::Wait::#wait);)
     }
 
     /// Returns the arm of the step at `vertex`. It decodes its input before it takes the state, so
@@ -309,7 +339,8 @@ impl PartEmitter<'_> {
                 step.prologue = code!(#cleanups #publication return ::core::result::Result::Ok(pavane_core::Wait::Done););
             }
             &Wake::Interrupted(region) => {
-                step.prologue.extend(cancellation);
+                step.prologue
+                    .extend(code!(#cancellation #context.note_interruption();));
                 self.fill_interruption(state, region, step);
             }
         }

@@ -196,6 +196,13 @@ impl Context<'_> {
             .push(Effect::CallKeyed { part, frame, key });
     }
 
+    /// States that the step has left a `within` or `scope` involuntarily.
+    pub fn note_interruption(&mut self) {
+        if self.services.step_lineage.is_some() {
+            self.services.effects.push(Effect::Interruption);
+        }
+    }
+
     /// Starts `frame` as an independent instance, within the same step.
     pub fn spawn(&mut self, part: &'static PartInfo, frame: Box<dyn Frame>) {
         self.services.effects.push(Effect::Spawn { part, frame });

@@ -167,6 +167,9 @@ impl Host {
         let mut restored: Vec<_> = saved_entries
             .map(|saved| self.restore_entry(surroundings, saved))
             .collect::<io::Result<_>>()?;
+        for &(slot, _) in &restored {
+            self.watch_condition(surroundings, slot);
+        }
         if surroundings.environment.has_channels() {
             (self.services.channels.windows, self.collector) =
                 BorshDeserialize::deserialize(input)?;

@@ -12,6 +12,8 @@ pub(super) struct Deadlines {
     /// By block, in nanoseconds.
     bounds: Vec<u64>,
     earliest: Option<Duration>,
+    /// The deadlines that the last scan found expired and that have not fired, the earliest last. A slot may be stale.
+    pub expired_slots: Vec<(Duration, usize)>,
 }
 
 fn convert_to_nanoseconds(time: Duration) -> u64 {

@@ -1,11 +1,14 @@
 //! The table of a role's frames, with what the node keeps beside each.
 
-use super::{services::AwaitedGroups, waiters::Registration};
+use super::{awaited_groups::AwaitedGroups, waiters::Registration};
 use crate::Slots;
 use crate::{Frame, FrameId, Lineage, Message, PartInfo, Readiness, Wait};
 use hashbrown::HashTable;
 use smallvec::SmallVec;
 use std::{collections::BTreeMap, hash::BuildHasher, time::Duration};
+
+/// The slot of the timeout of the statement that a frame is blocked at. Regions use the others.
+pub(super) const STATEMENT_SLOT: u8 = 0;
 
 #[derive(Clone, Copy)]
 pub(super) struct Timeout {
@@ -63,7 +66,8 @@ pub(super) struct Entry {
     pub trigger_index: Option<u16>,
     pub registration: Registration,
     pub awaited_groups: AwaitedGroups,
-    /// Whether a child may have left a tombstone, which the collector can remove before this frame ends.
+    /// Whether a region of the frame may have been interrupted, or a child may have left a tombstone,
+    /// which the collector can remove before this frame ends.
     pub needs_tombstone: bool,
     generation: u32,
     is_addressable: bool,
@@ -91,7 +95,7 @@ impl Entry {
             token: None,
             trigger_index: None,
             registration: Registration::None,
-            awaited_groups: AwaitedGroups::None,
+            awaited_groups: AwaitedGroups::default(),
             needs_tombstone: false,
             generation: 0,
             is_addressable: false,
@@ -154,9 +158,7 @@ impl Entry {
     pub fn can_end_before_senders(&self) -> bool {
         let procedure = self.part.procedure;
         self.part.has_unbounded_input
-            && (self.needs_tombstone
-                || procedure.has_regions
-                || (procedure.has_returns && self.id.is_shared()))
+            && (self.needs_tombstone || (procedure.has_returns && self.id.is_shared()))
     }
 
     /// Whether only abandonment ends the wait if the message never comes. The collector decides

@@ -1,6 +1,7 @@
 //! Decides which frames a change of leader interrupts.
 
-use super::{Host, entry::Entry};
+use super::Host;
+use super::entry::{Entry, STATEMENT_SLOT};
 use crate::{Header, Member, Wait};
 use std::time::Duration;
 
@@ -24,7 +25,7 @@ fn has_request_of(entry: &Entry, requests: &[&Header]) -> bool {
 }
 
 impl Host {
-    /// Expires the innermost timeout of each frame that waits for an answer from `group`, unless its request
+    /// Expires the timeout of each receive or gather that lacks an answer from `group`, unless its request
     /// is among `delivered_headers`. The new leader answers those, and a timeout would run them twice.
     pub fn expire_timeouts_for(
         &mut self,
@@ -37,13 +38,17 @@ impl Host {
         requests.retain(|header| is_first_message(header));
         requests.sort_unstable_by_key(|header| header.frame.counter);
         for (slot, entry) in self.entries.slots.iter_mut() {
-            let is_awaiting = entry.awaited_groups.may_contain(group)
-                && match entry.wait {
-                    Wait::Message => !has_request_of(entry, &requests),
-                    Wait::Condition => entry.awaited_groups.is_watched(),
-                    _ => false,
-                };
-            if let Some(timeout) = entry.timeouts.last_mut().filter(|_| is_awaiting) {
+            let is_awaiting = match entry.wait {
+                Wait::Message => {
+                    entry.awaited_groups.awaits_answer(group) && !has_request_of(entry, &requests)
+                }
+                Wait::Condition => entry.awaited_groups.is_watched(group),
+                _ => false,
+            };
+            let mut timeouts = entry.timeouts.iter_mut();
+            if is_awaiting
+                && let Some(timeout) = timeouts.find(|timeout| timeout.slot == STATEMENT_SLOT)
+            {
                 timeout.deadline = now;
                 self.deadlines.add_deadline(slot, now);
             }

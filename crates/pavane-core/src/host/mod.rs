@@ -1,6 +1,7 @@
 //! One hosted role: its fields, its frames and its held outputs.
 
 mod actions;
+mod awaited_groups;
 mod canonical;
 mod channels;
 mod children;
@@ -232,7 +233,15 @@ impl Host {
         }
         self.load_stored_frames(surroundings)?;
         (self.services.channels).verify_versions(&self.get_program().parts)?;
+        // The conditions may read volatile fields that the `on start` procedures rebuild.
+        let slots = self.entries.slots.iter();
+        let handles = Vec::from_iter(slots.map(|(slot, _)| self.entries.get_handle(slot)));
         self.start_triggers(surroundings);
+        for handle in handles {
+            if let Some(slot) = self.entries.resolve_handle(handle) {
+                self.watch_condition(surroundings, slot);
+            }
+        }
         Ok(())
     }
 

@@ -46,6 +46,13 @@ impl Host {
         !self.services.outputs.is_empty()
     }
 
+    /// Forgets the bytes of the inputs that have caused no change and no output. No batch would release them.
+    pub(super) fn clear_idle_backlog(&mut self) {
+        if !self.has_changes && !self.has_unsealed_outputs() {
+            self.held.unsealed_bytes = 0;
+        }
+    }
+
     /// Whether the fields differ from what the stored records would rebuild.
     pub fn has_unstored_changes(&mut self) -> bool {
         self.note_changes();

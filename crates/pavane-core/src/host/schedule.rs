@@ -10,11 +10,16 @@ use std::time::Duration;
 const SCAN_PAUSE_PER_FRAME: Duration = Duration::from_nanos(200);
 /// The number of expired keys of one timer field that start in one round.
 const TIMER_BATCH_SIZE: usize = 256;
+/// The number of expired timeouts that fire in one round.
+const TIMEOUT_BATCH_SIZE: usize = 1024;
+/// The number of frames that one drain of the queue runs beyond those that were queued at its start.
+const WAKE_CHAIN_LIMIT: usize = 256;
 /// The number of queued frames whose entries are loaded ahead.
 const PREFETCH_DISTANCE: usize = 6;
 
 impl Host {
     /// Runs the frames whose condition was notified or whose buffered message has become ready.
+    /// Frames that keep waking each other stay queued for [`Self::run_round`].
     #[inline]
     pub fn run_woken_frames(&mut self, surroundings: &mut Surroundings) {
         if !self.services.waiters.ready.is_empty() {
@@ -25,8 +30,11 @@ impl Host {
     fn drain_ready_queue(&mut self, surroundings: &mut Surroundings) {
         // The frames before these indices in the queue have had their entries, and states, prefetched.
         let (mut entry_count, mut state_count) = (0, 0);
-        while !self.services.waiters.ready.is_empty() {
+        for _ in 0..self.services.waiters.ready.len() + WAKE_CHAIN_LIMIT {
             let (ready, slots) = (&mut self.services.waiters.ready, &self.entries.slots);
+            if ready.is_empty() {
+                return;
+            }
             while entry_count < ready.len().min(PREFETCH_DISTANCE) {
                 slots.prefetch_slot(ready[entry_count]);
                 entry_count += 1;
@@ -64,6 +72,7 @@ impl Host {
             return Duration::MAX;
         }
         self.note_changes();
+        self.clear_idle_backlog();
         self.apply_resolutions(surroundings);
         for slot in std::mem::take(&mut self.services.waiters.yielded) {
             if self
@@ -87,7 +96,7 @@ impl Host {
             self.sweep_responders_if_due(surroundings.environment.now),
         ];
         self.run_woken_frames(surroundings);
-        if self.has_stepped {
+        if self.has_stepped || !self.services.waiters.ready.is_empty() {
             surroundings.environment.now
         } else {
             deadlines.into_iter().fold(Duration::MAX, Duration::min)
@@ -96,39 +105,50 @@ impl Host {
 
     fn fire_expired_timeouts(&mut self, surroundings: &mut Surroundings) -> Duration {
         let now = surroundings.environment.now;
-        if now >= self.deadlines.get_earliest().max(self.next_scan) {
-            self.next_scan = now;
-            let mut expired_slots = Vec::new();
-            for slot in self.deadlines.take_due_slots(now).into_iter().flatten() {
-                match self.entries.slots.get(slot).map(Entry::get_deadline) {
-                    Some(deadline) if deadline <= now => expired_slots.push((deadline, slot)),
-                    Some(deadline) => self.deadlines.add_deadline(slot, deadline),
-                    None => continue,
+        if self.deadlines.expired_slots.is_empty()
+            && now >= self.deadlines.get_earliest().max(self.next_scan)
+        {
+            self.scan_deadlines(now);
+        }
+        for _ in 0..TIMEOUT_BATCH_SIZE {
+            let Some((_, slot)) = self.deadlines.expired_slots.pop() else {
+                return self.deadlines.get_earliest().max(self.next_scan);
+            };
+            let Some(entry) = self.entries.slots.get(slot) else {
+                continue;
+            };
+            match entry.timeouts.iter().min_by_key(|timeout| timeout.deadline) {
+                // The scan has removed its bound, and a keepalive adds none.
+                _ if entry.get_deadline() > now => {
+                    self.deadlines.add_deadline(slot, entry.get_deadline())
                 }
-                self.next_scan += SCAN_PAUSE_PER_FRAME;
-            }
-            expired_slots.sort_unstable();
-            for (_, slot) in expired_slots {
-                let Some(entry) = self
-                    .entries
-                    .slots
-                    .get(slot)
-                    .filter(|entry| entry.get_deadline() <= now)
-                else {
-                    continue;
-                };
-                match entry.timeouts.iter().min_by_key(|timeout| timeout.deadline) {
-                    Some(&timeout) => {
-                        if !self.pause_if_congested(slot) {
-                            self.fire_timeout(surroundings, slot, timeout.slot);
-                        }
+                Some(&timeout) => {
+                    if !self.pause_if_congested(slot) {
+                        self.fire_timeout(surroundings, slot, timeout.slot);
                     }
-                    None if entry.id.is_durable() => self.add_suspect(slot, now),
-                    None => self.wake_frame(surroundings, slot, Wake::Abandon),
                 }
+                None if entry.id.is_durable() => self.add_suspect(slot, now),
+                None => self.wake_frame(surroundings, slot, Wake::Abandon),
             }
         }
-        self.deadlines.get_earliest().max(self.next_scan)
+        now
+    }
+
+    fn scan_deadlines(&mut self, now: Duration) {
+        self.next_scan = now;
+        for slot in self.deadlines.take_due_slots(now).into_iter().flatten() {
+            match self.entries.slots.get(slot).map(Entry::get_deadline) {
+                Some(deadline) if deadline <= now => {
+                    self.deadlines.expired_slots.push((deadline, slot))
+                }
+                Some(deadline) => self.deadlines.add_deadline(slot, deadline),
+                None => continue,
+            }
+            self.next_scan += SCAN_PAUSE_PER_FRAME;
+        }
+        self.deadlines
+            .expired_slots
+            .sort_unstable_by(|left, right| right.cmp(left));
     }
 
     fn fire_due_triggers(&mut self, surroundings: &mut Surroundings) -> Duration {

@@ -1,11 +1,10 @@
 //! The part of a hosted role that a running step writes to.
 
+use super::awaited_groups::AwaitedGroups;
 use super::{channels::Channels, responders::ResponderSweeps, waiters::Waiters};
 use crate::environment::Environment;
 use crate::responder::DeferredRequests;
-use crate::{
-    Context, Frame, FrameId, Lineage, Member, Message, Output, PartId, PartInfo, Refusal, RoleId,
-};
+use crate::{Frame, FrameId, Lineage, Member, Message, Output, PartId, PartInfo, Refusal, RoleId};
 use bytes::Bytes;
 use std::time::Duration;
 
@@ -13,6 +12,8 @@ use std::time::Duration;
 pub(crate) enum Effect {
     StartTimeout(u8, Duration),
     CancelTimeout(u8),
+    /// The frame has left a region whose names may still send to it.
+    Interruption,
     Call {
         part: &'static PartInfo,
         frame: Box<dyn Frame>,
@@ -30,53 +31,6 @@ pub(crate) enum Effect {
     },
     PublishVariables(Vec<u8>),
     KeepAlive(PartId, Vec<crate::Name>),
-}
-
-/// The replicated roles to which a frame last sent. A leader change there may have lost the message.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum AwaitedGroups {
-    #[default]
-    None,
-    One(Member),
-    /// A superset: the bit of each group's index modulo 64.
-    Several(u64),
-    /// Set by [`Context::watch_leader`]. It also concerns a frame that waits for a condition.
-    Watched(Member),
-}
-
-impl Context<'_> {
-    /// Expires the timeout of the `wait` that ends this step as soon as the replicated `member` has a new
-    /// leader. Use it where another frame receives the awaited answer. The checker fires timeouts at any time.
-    pub fn watch_leader(&mut self, member: Member) {
-        self.services.awaited_groups = AwaitedGroups::Watched(member);
-    }
-}
-
-impl AwaitedGroups {
-    fn get_bit(group: Member) -> u64 {
-        group.get_group_index().map_or(0, |index| 1 << (index % 64))
-    }
-
-    fn add_group(self, group: Member) -> Self {
-        match self {
-            Self::None | Self::Watched(_) => Self::One(group),
-            Self::One(other) if other == group => self,
-            Self::One(other) => Self::Several(Self::get_bit(other) | Self::get_bit(group)),
-            Self::Several(bits) => Self::Several(bits | Self::get_bit(group)),
-        }
-    }
-
-    pub fn is_watched(self) -> bool {
-        matches!(self, Self::Watched(_))
-    }
-
-    pub fn may_contain(self, group: Member) -> bool {
-        match self {
-            Self::None => false,
-            Self::One(other) | Self::Watched(other) => other == group,
-            Self::Several(bits) => bits & Self::get_bit(group) != 0,
-        }
-    }
 }
 
 /// What a step of a durable frame passes on to its messages and children.
@@ -136,7 +90,7 @@ impl Services {
             counters: Vec::new(),
             counter_hints: [0; 64],
             channels: Channels::default(),
-            awaited_groups: AwaitedGroups::None,
+            awaited_groups: AwaitedGroups::default(),
         }
     }
 
@@ -154,7 +108,8 @@ impl Services {
     /// Prepares for a step of the frame that answers the request `token`.
     #[inline]
     pub(super) fn begin_step(&mut self, token: Option<u64>) {
-        (self.token, self.awaited_groups) = (token, AwaitedGroups::None);
+        self.token = token;
+        self.awaited_groups.clear();
         if self.step_lineage.is_some() {
             self.step_lineage = None;
         }
@@ -189,10 +144,7 @@ impl Services {
 
     #[inline]
     pub fn send_message(&mut self, mut message: Message, environment: &Environment) {
-        let receiver = message.header.receiver;
-        if receiver.get_group_index().is_some() {
-            self.awaited_groups = self.awaited_groups.add_group(receiver);
-        }
+        self.awaited_groups.add_message(&message.header);
         if message.header.frame.is_durable()
             && message.header.part != PartId::NONE
             && environment.has_channels()
@@ -206,20 +158,5 @@ impl Services {
             }
         }
         self.outputs.push(Output::Message(message));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn frame_that_sent_to_two_groups_awaits_no_third() {
-        let [first, second, third] = [3, 40, 41].map(Member::from_group);
-        let awaited = AwaitedGroups::None.add_group(first).add_group(second);
-        assert_eq!(
-            [first, second, third].map(|group| awaited.may_contain(group)),
-            [true, true, false]
-        );
     }
 }

@@ -198,7 +198,7 @@ impl Host {
         parts.find(|part| part.list_accepted_ids().contains(&id))
     }
 
-    /// Returns the frame's slot, and its links for [`Self::restore_links`].
+    /// Returns the frame's slot for [`Self::watch_condition`], and its links for [`Self::restore_links`].
     pub(super) fn restore_entry(
         &mut self,
         surroundings: &mut Surroundings,
@@ -231,7 +231,7 @@ impl Host {
             self.triggers[index].running_count += 1;
         }
         let slot = self.entries.insert(entry);
-        self.block_frame(surroundings, slot);
+        self.index_frame(surroundings, slot);
         Ok((slot, saved.links))
     }
 }

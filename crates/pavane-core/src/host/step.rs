@@ -1,7 +1,7 @@
 //! One atomic step: a frame, and the calls, returns and spawns that it causes.
 
 use super::entry::{Child, Entry, Handle, Timeout};
-use super::services::{AwaitedGroups, StepLineage};
+use super::services::StepLineage;
 use super::{Effect, Host, Surroundings};
 use crate::{
     Condition, Frame, FrameId, Lineage, Output, PartInfo, Readiness, Refusal, RefusalKind, Wait,
@@ -216,6 +216,11 @@ impl Host {
         let entry = &mut self.entries.slots[slot];
         self.has_stepped = true;
         self.services.begin_step(entry.token);
+        if let Wake::Message { point, sender, .. } = wake
+            && entry.part.points[usize::from(point)].is_gather
+        {
+            entry.awaited_groups.remove_reply(sender);
+        }
         if entry.id.is_durable() && surroundings.environment.has_channels() {
             self.services.step_lineage = Some(StepLineage {
                 id: entry.id,
@@ -245,9 +250,7 @@ impl Host {
         is_abandoned: bool,
     ) {
         let entry = &mut self.entries.slots[slot];
-        if wait != Wait::Message || self.services.awaited_groups != AwaitedGroups::None {
-            entry.awaited_groups = self.services.awaited_groups;
-        }
+        (entry.awaited_groups).add_step(&mut self.services.awaited_groups, wait);
         (entry.wait, entry.token) = (wait, self.services.token);
         if !self.services.effects.is_empty() {
             let mut effects = std::mem::take(&mut self.services.effects);
@@ -312,6 +315,7 @@ impl Host {
                 });
             }
             Effect::CancelTimeout(slot) => entry.timeouts.retain(|timeout| timeout.slot != slot),
+            Effect::Interruption => entry.needs_tombstone |= entry.part.has_unbounded_input,
             Effect::KeepAlive(part, names) => {
                 self.send_keepalives(surroundings, slot, part, &names)
             }
@@ -446,6 +450,21 @@ impl Host {
 
     /// Indexes the frame at `slot` under everything that can wake it.
     pub(super) fn block_frame(&mut self, surroundings: &mut Surroundings, slot: usize) {
+        self.index_frame(surroundings, slot);
+        self.watch_condition(surroundings, slot);
+    }
+
+    /// Queues the frame at `slot` if its condition holds, and otherwise indexes it under that.
+    #[inline]
+    pub(super) fn watch_condition(&mut self, surroundings: &mut Surroundings, slot: usize) {
+        if self.register_condition(surroundings, slot) {
+            self.services.waiters.ready.push_back(slot);
+        }
+    }
+
+    /// Like [`Self::block_frame`] without [`Self::watch_condition`], so it runs no code of the frame.
+    #[inline]
+    pub(super) fn index_frame(&mut self, surroundings: &mut Surroundings, slot: usize) {
         self.entries.make_addressable(slot);
         let entry = &mut self.entries.slots[slot];
         entry.step_time_seconds = surroundings.environment.now.as_secs() as u32;
@@ -473,9 +492,6 @@ impl Host {
                 self.services.waiters.ready.push_back(slot);
             }
             entry.extras = Some(extras);
-        }
-        if self.register_condition(surroundings, slot) {
-            self.services.waiters.ready.push_back(slot);
         }
     }
 

@@ -396,3 +396,56 @@ mod replicated {
         assert_eq!(successes, [true, true, false]);
     }
 }
+
+mod growth {
+    use crate::case::*;
+
+    choreography! {
+        protocol Growth;
+        use role crate::case::Peer;
+        #[scalable]
+        node peer { Peer }
+
+        /// The address of `a` moves through `b` to the newest member.
+        durable on request relay() at a: Peer {
+            let b: Peer = a.(get_peer(context, 1));
+            a.(()) -> b._: ();
+            let c: Peer = b.(get_peer(context, context.count_members::<Peer>() - 1));
+            sleep c.(super::HOUR / 12);
+            c.(7) -> a.x: u32;
+            a.{ self.stored.set(x); }
+        }
+
+        durable on request call_within(is_slow: bool) at a: Peer {
+            within a.(DELAY) {
+                let b: Peer = a.(get_peer(context, 1));
+                call answer() at a with b;
+                wait a.(!is_slow);
+            }
+        }
+
+        procedure answer() at a: Peer with b: Peer { b.(()) -> a._: (); }
+    }
+}
+
+#[test]
+fn a_node_that_misses_an_added_one_reclaims_no_frame() {
+    let start_cluster =
+        |node_count| Cluster::start(growth::describe_system(), growth::nodes::peer(), node_count);
+    let mut cluster = start_cluster(3);
+    cluster.nodes[0] = start_cluster(2).nodes.remove(0);
+    cluster.send_request(0, growth::relay::Request {});
+    cluster.run_for(HOUR / 11);
+    assert_eq!(*cluster.nodes[0].get_role::<Peer>().unwrap().stored, 7);
+}
+
+#[test]
+fn only_an_interrupted_region_leaves_a_tombstone() {
+    let frame_counts = [false, true].map(|is_slow| {
+        let mut cluster = Cluster::start(growth::describe_system(), growth::nodes::peer(), 2);
+        cluster.send_request(0, growth::call_within::Request { is_slow });
+        cluster.run_for(DELAY * 2);
+        cluster.count_frames()
+    });
+    assert_eq!(frame_counts, [[0, 0], [1, 0]]);
+}

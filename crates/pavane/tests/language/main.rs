@@ -20,6 +20,7 @@ mod labels;
 mod redeployment;
 mod responders;
 mod results;
+mod scheduling;
 mod statements;
 mod timeouts;
 mod versions;

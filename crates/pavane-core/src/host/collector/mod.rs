@@ -26,8 +26,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{io, time::Duration};
 use sweep::{Progress, Sweep};
 
-/// The greatest number of suspects with which a sweep starts.
+/// The greatest number of suspects with which a sweep starts, unless [`BATCH_DIVISOR`] allows more.
 const BATCH_SIZE: usize = 4096;
+
+/// A sweep scans every entry, so it takes this fraction of them, for a constant cost for each.
+const BATCH_DIVISOR: usize = 16;
 
 /// Sweeps with fewer than [`BATCH_SIZE`] suspects start at most this often per `abandon_timeout`.
 const SWEEPS_PER_TIMEOUT: u32 = 4;
@@ -64,6 +67,8 @@ struct Report {
     round: Version,
     host_index: u32,
     version: Version,
+    /// The number of nodes that the sender knows.
+    node_count: usize,
     /// The targets that a root references.
     rooted: BTreeSet<FrameId>,
     /// The targets that a message referenced since `previous`, or that were not watched all that time.
@@ -192,10 +197,11 @@ impl Host {
             .map(|slot| &self.entries.slots[slot])
             .filter(|entry| entry.is_passive())
             .map(get_target)
-            .take(BATCH_SIZE)
+            .take(BATCH_SIZE.max(self.entries.slots.len() / BATCH_DIVISOR))
             .collect();
-        let hosts = list_hosts(&surroundings.environment.config.membership);
-        collector.sweep = (!targets.is_empty()).then(|| Sweep::new(targets, hosts));
+        let membership = &surroundings.environment.config.membership;
+        let (hosts, node_count) = (list_hosts(membership), membership.get_node_count());
+        collector.sweep = (!targets.is_empty()).then(|| Sweep::new(targets, hosts, node_count));
         self.start_round(now);
     }
 
@@ -206,9 +212,16 @@ impl Host {
         surroundings: &mut Surroundings,
         mut slots: Vec<usize>,
     ) {
+        let waiting = slots.iter().map(|&slot| &self.entries.slots[slot]);
+        let calls = (waiting.filter(|entry| entry.frame.is_none()))
+            .flat_map(|entry| entry.get_lineage().list_derivations(entry.id));
+        let callers = BTreeSet::from_iter(calls.map(|call| call.caller));
+        if callers.is_empty() {
+            return;
+        }
         let entries = self.entries.slots.iter().map(|(_, entry)| entry);
         let started: BTreeMap<_, _> = entries
-            .filter(|entry| entry.id.is_durable())
+            .filter(|entry| callers.contains(&entry.id))
             .filter(|entry| entry.frame.is_some() || entry.is_tombstone())
             .map(|entry| (entry.id, entry.frame.as_deref()))
             .collect();
@@ -264,13 +277,17 @@ impl Host {
         // A frame that is queued to run would look passive.
         self.run_woken_frames(surroundings);
         let now = surroundings.environment.now;
+        let node_count = surroundings.environment.config.membership.get_node_count();
         match decode::<(RoleId, Body)>(&message.payload)?.1 {
             Body::Probe(probe) => {
                 let (member, role) = (message.header.sender, probe.reply_role);
-                let report = Body::Report(self.create_report(&probe, now));
+                let report = Body::Report(self.create_report(&probe, node_count, now));
                 self.send_collector_message(HostAddress { member, role }, &report);
             }
             Body::Report(report) => {
+                // A node that the sweep does not ask may hold references. The suspects return later.
+                let known_count = node_count.max(report.node_count);
+                (self.collector.sweep).take_if(|sweep| sweep.node_count < known_count);
                 let sweep = self.collector.sweep.as_mut();
                 match sweep.map_or(Progress::Waiting, |sweep| sweep.add_report(report)) {
                     Progress::Waiting => {}
@@ -285,7 +302,7 @@ impl Host {
         Ok(())
     }
 
-    fn create_report(&mut self, probe: &Probe, now: Duration) -> Report {
+    fn create_report(&mut self, probe: &Probe, node_count: usize, now: Duration) -> Report {
         let version = self.allocate_version();
         let previous = probe.previous.filter(|last| last.nonce == version.nonce);
         let changed = self.collector.watches.watch_targets(
@@ -299,7 +316,15 @@ impl Host {
         let in_flight = messages.flat_map(list_message_references);
         let mut rooted: BTreeSet<_> = in_flight.filter(is_probed).collect();
         let mut edges = BTreeSet::new();
-        for (_, entry) in self.entries.slots.iter() {
+        // Frames that wake each other can stay queued.
+        let queued_slots = BTreeSet::from_iter(&self.services.waiters.ready);
+        // A tombstone never runs, so its references lead to no message.
+        for (slot, entry) in self
+            .entries
+            .slots
+            .iter()
+            .filter(|(_, entry)| !entry.is_tombstone())
+        {
             // A stored frame contains its own id, its links and its variables.
             let Some(bytes) = self.stored_frames.get(&entry.id) else {
                 continue;
@@ -307,7 +332,7 @@ impl Host {
             let other_bytes = self.encode_mailbox_and_parents(entry);
             let referenced = list_references(bytes).chain(list_references(&other_bytes));
             let referenced = referenced.filter(is_probed);
-            if entry.is_passive() {
+            if entry.is_passive() && !queued_slots.contains(&slot) {
                 edges.extend(referenced.map(|target| (get_target(entry), target)));
             } else {
                 rooted.extend(referenced);
@@ -317,6 +342,7 @@ impl Host {
             round: probe.round,
             host_index: probe.host_index,
             version,
+            node_count,
             rooted,
             changed,
             edges,

@@ -24,6 +24,8 @@ pub(super) enum Progress {
 pub(super) struct Sweep {
     /// Each host, and the version of its last report.
     hosts: Vec<(HostAddress, Option<Version>)>,
+    /// The number of nodes from which the hosts were listed.
+    pub node_count: usize,
     round: Option<Version>,
     /// The indices of the hosts that have not reported in this round.
     pending: BTreeSet<u32>,
@@ -37,8 +39,9 @@ pub(super) struct Sweep {
 }
 
 impl Sweep {
-    pub fn new(suspects: BTreeSet<FrameId>, hosts: Vec<HostAddress>) -> Self {
+    pub fn new(suspects: BTreeSet<FrameId>, hosts: Vec<HostAddress>, node_count: usize) -> Self {
         Self {
+            node_count,
             hosts: hosts.into_iter().map(|host| (host, None)).collect(),
             round: None,
             pending: BTreeSet::new(),

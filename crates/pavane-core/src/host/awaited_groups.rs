@@ -1,0 +1,70 @@
+//! The replicated roles whose change of leader ends the timeout that a frame waits under.
+
+use crate::{Context, Header, Member, Wait};
+use smallvec::SmallVec;
+
+/// What one step, or the steps of a frame since it last sent to a group, await.
+#[derive(Default)]
+pub(super) struct AwaitedGroups {
+    /// Each group with the index of the part that was sent to, or `None` if the group is watched.
+    groups: SmallVec<[(Member, Option<u8>); 2]>,
+    /// The index of the part whose message the frame waits for with a timeout.
+    sender: Option<u8>,
+}
+
+impl Context<'_> {
+    /// Expires the timeout of the `wait` that ends this step as soon as the replicated `member` has a new
+    /// leader. Use it where another frame receives the awaited answer. The checker fires timeouts at any time.
+    pub fn watch_leader(&mut self, member: Member) {
+        self.services.awaited_groups.groups.push((member, None));
+    }
+
+    /// States that the step ends in a receive or gather with a timeout, from the part with `index`.
+    #[doc(hidden)]
+    #[inline]
+    pub fn set_awaited_part(&mut self, index: u8) {
+        self.services.awaited_groups.sender = Some(index);
+    }
+}
+
+impl AwaitedGroups {
+    #[inline]
+    pub fn clear(&mut self) {
+        self.groups.clear();
+        self.sender = None;
+    }
+
+    /// Records a message, which a change of its receiver's leader may lose.
+    #[inline]
+    pub fn add_message(&mut self, header: &Header) {
+        if header.receiver.get_group_index().is_some() {
+            self.groups
+                .push((header.receiver, Some(header.part.0 as u8)));
+        }
+    }
+
+    /// Records the reply of `group` to the gather that the frame waits in.
+    #[inline]
+    pub fn remove_reply(&mut self, group: Member) {
+        self.groups.retain(|entry| *entry != (group, self.sender));
+    }
+
+    /// Takes over what a step that ended in `wait` awaits. A frame that only continues to receive
+    /// still awaits the answers to its earlier messages.
+    #[inline]
+    pub fn add_step(&mut self, step: &mut Self, wait: Wait) {
+        self.sender = step.sender;
+        if wait != Wait::Message || step.groups.iter().any(|entry| entry.1.is_some()) {
+            std::mem::swap(&mut self.groups, &mut step.groups);
+        }
+    }
+
+    /// Returns whether the frame has sent to `group`, and waits with a timeout for the receiver's answer.
+    pub fn awaits_answer(&self, group: Member) -> bool {
+        self.sender.is_some() && self.groups.contains(&(group, self.sender))
+    }
+
+    pub fn is_watched(&self, group: Member) -> bool {
+        self.groups.contains(&(group, None))
+    }
+}

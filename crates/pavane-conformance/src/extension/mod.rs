@@ -52,6 +52,14 @@ pub fn print_extended_program(seed: u64) -> String {
     let has_features = !SMALL_SEEDS.contains(&seed);
     let is_symmetric = has_features && features.random.random_bool(0.35);
     let has_responders = has_features && features.random.random_bool(0.25);
+    // Only the arms of a common `return` repeat a line of the request's last statement.
+    let mut returns = source
+        .lines()
+        .rev()
+        .filter(|line| line.contains("return n0"));
+    let last_return = returns.next();
+    let refusing_line =
+        last_return.filter(|_| seed.is_multiple_of(2) && returns.next() == last_return);
     let role = if is_symmetric { "Peer" } else { "OrderedPeer" };
     let (mut lines, mut is_in_request) = (Vec::new(), false);
     for line in source.lines() {
@@ -79,11 +87,18 @@ pub fn print_extended_program(seed: u64) -> String {
             Some(name) if line.trim_start().starts_with("sleep ") => {
                 lines.push(format!("{line} {name}.{{ self.sleep_count += 1; }}"));
             }
+            _ if refusing_line == Some(line) => lines.push(print_refusal(line)),
             _ if is_in_request && has_responders => lines.push(features.defer_result(line)),
             _ => lines.push(line.into()),
         }
     }
     lines.join("\n") + "\n"
+}
+
+/// Returns the `return` statement on `line` as a `refuse` that evaluates the same expression.
+fn print_refusal(line: &str) -> String {
+    let value = line.trim_start().trim_start_matches("return n0.");
+    format!("refuse n0.({{ {value} Refusal::new(RefusalKind::Unknown, \"refused\") }});")
 }
 
 /// Returns the `choreography!` block of `seed`, unless the compiler refuses it.

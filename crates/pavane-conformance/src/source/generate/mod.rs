@@ -2,6 +2,7 @@
 
 mod communication;
 mod control;
+mod ending;
 mod template;
 
 use super::{FAULTY_SEEDS, REGRESSION_SEEDS, compile_source, print_program};
@@ -63,6 +64,9 @@ pub fn generate_program(seed: u64) -> Program {
         generator.add_binding(&mut scope, &mut body);
     }
     generator.finish_body(&mut scope, &mut body);
+    let (is_durable, awaits_labels) =
+        (generator.random.random_bool(0.5), !generator.is_varied(0.5));
+    let has_ending = generator.vary_ending(&scope, &mut body);
     let request = Procedure {
         group_flags: vec![false],
         has_result: true,
@@ -70,8 +74,8 @@ pub fn generate_program(seed: u64) -> Program {
     };
     generator.procedures.insert(0, request);
     let mut program = Program {
-        is_durable: generator.random.random_bool(0.5),
-        awaits_labels: !generator.is_varied(0.5),
+        is_durable,
+        awaits_labels: awaits_labels && !has_ending,
         procedures: generator.procedures,
     };
     // The compiler refuses a timeout that cannot cover the label before it.

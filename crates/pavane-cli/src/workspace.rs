@@ -84,15 +84,38 @@ pub fn list_library_sources(directory: &Path) -> Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-/// Whether the library names `list_scenarios` at its root, or defines it anywhere, as for a glob export.
+fn has_glob(tree: &syn::UseTree) -> bool {
+    match tree {
+        syn::UseTree::Glob(_) => true,
+        syn::UseTree::Path(path) => has_glob(&path.tree),
+        syn::UseTree::Group(group) => group.items.iter().any(has_glob),
+        syn::UseTree::Name(_) | syn::UseTree::Rename(_) => false,
+    }
+}
+
+/// A file that does not parse may have one, and its build reports the error.
+fn has_glob_export(path: &Path) -> bool {
+    let file = read_text(path)
+        .ok()
+        .and_then(|text| syn::parse_file(&text).ok());
+    file.is_none_or(|file| {
+        file.items.iter().any(|item| {
+            matches!(item, syn::Item::Use(item)
+                if matches!(item.vis, syn::Visibility::Public(_)) && has_glob(&item.tree))
+        })
+    })
+}
+
+/// Whether the library names `list_scenarios` at its root, or has a glob export and defines it.
 fn exports_scenarios(package: &Package) -> bool {
     let has_text = |path: &Path, pattern| read_text(path).is_ok_and(|text| text.contains(pattern));
     find_library_source(package).is_some_and(|root_path| {
         has_text(root_path, "list_scenarios")
-            || (list_library_sources(get_directory(package))
-                .into_iter()
-                .flatten())
-            .any(|path| has_text(&path, "fn list_scenarios"))
+            || has_glob_export(root_path)
+                && (list_library_sources(get_directory(package))
+                    .into_iter()
+                    .flatten())
+                .any(|path| has_text(&path, "fn list_scenarios("))
     })
 }
 
@@ -176,7 +199,7 @@ impl PackageArguments {
                             selected.push(package);
                         } else if find_library_source(package).is_some() {
                             eprintln!(
-                                "skipping package `{}`, whose sources do not define `list_scenarios`; -p selects it",
+                                "skipping package `{}`, which does not seem to export `list_scenarios`; -p selects it",
                                 package.name
                             );
                         }

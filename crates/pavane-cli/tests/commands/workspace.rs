@@ -16,7 +16,8 @@ fn every_library_is_selected_or_reported_as_skipped() {
             "src/scenarios.rs",
         ),
         ("glob", "pub use scenarios::*;", "src/scenarios/mod.rs"),
-        ("helper", "", "tests/scenarios.rs"),
+        ("helper", "pub use other::*;", "tests/scenarios.rs"),
+        ("private", "use pavane::prelude::*;", "src/tests.rs"),
     ] {
         let manifest = format!(
             "package = {{ name = '{name}', edition = '2024' }}\ndependencies.pavane.path = {pavane_path:?}"

@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use clap::{Args, Parser, Subcommand};
+use clap::{Arg, ArgAction, Args, Parser, Subcommand};
 use metastore::{ByteString, Condition, Write};
 use metastore_cli::bench;
 use metastore_cli::workload::Fault;
@@ -14,7 +14,12 @@ use metastore_cli::workload::Fault;
 ///
 /// Exit codes: 0 success; 1 conflict, absent key or violation; 2 error; 3 incomplete verification.
 #[derive(Parser)]
-#[command(name = "metastore", version)]
+#[command(name = "metastore", version, disable_help_flag = true)]
+// Subcommands have no `-h`: a key or value that starts with it would print the help and exit with 0.
+#[command(args = [
+    Arg::new("summary").short('h').action(ArgAction::HelpShort).help("Print a summary of the help"),
+    Arg::new("help").long("help").action(ArgAction::Help).global(true).help("Print help"),
+])]
 pub struct Arguments {
     #[command(subcommand)]
     pub command: Command,
@@ -238,4 +243,30 @@ fn parse_condition(argument: OsString) -> Result<Condition, String> {
         key: bytes[..index].into(),
         version: Some(version),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn data_that_starts_like_the_help_flag_is_no_success() {
+        let get_exit_code = |line: &str| {
+            let result = Arguments::try_parse_from(format!("metastore {line}").split(' '));
+            result.err().map(|error| error.exit_code())
+        };
+        for line in [
+            "put key -hQ3x",
+            "put key -h",
+            "get -hQ",
+            "delete -hQ",
+            "lease get -hQ",
+        ] {
+            assert_eq!(get_exit_code(line), Some(2), "{line}");
+        }
+        for line in ["-h", "--help", "put --help", "lease get --help"] {
+            assert_eq!(get_exit_code(line), Some(0), "{line}");
+        }
+        assert_eq!(get_exit_code("put -- key -hQ3x"), None);
+    }
 }

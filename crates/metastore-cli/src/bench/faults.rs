@@ -179,7 +179,7 @@ impl FaultSchedule {
             FaultAction::PartitionOutbound => (list_others(), Vec::new()),
             FaultAction::PartitionInbound => (Vec::new(), list_others()),
             FaultAction::Heal => (Vec::new(), Vec::new()),
-            FaultAction::Wipe => return self.wipe_replicas(nodes),
+            FaultAction::Wipe => return self.wipe_replicas(nodes).await,
             _ => return self.run_command(action, nodes),
         };
         let partition = Partition { drop_to, drop_from };
@@ -189,8 +189,18 @@ impl FaultSchedule {
         try_join_all(calls).await.map(drop)
     }
 
-    fn wipe_replicas(&self, nodes: &[&NodeEntry]) -> Result<()> {
-        ensure_minority(nodes, &self.nodes)?;
+    async fn wipe_replicas(&self, nodes: &[&NodeEntry]) -> Result<()> {
+        // A replica that is down or does not vote may lack its data, as after an earlier `wipe`.
+        let is_peer = |other: &&NodeEntry| {
+            !nodes.contains(other) && nodes.iter().any(|node| node.is_same_group(other))
+        };
+        let queries = self.nodes.iter().filter(is_peer).map(async |peer| {
+            let status = query_status(&self.config, &peer.address).await;
+            (!status.is_ok_and(|status| status.is_voting == Some(true))).then_some(peer)
+        });
+        let mut lost_nodes = nodes.to_vec();
+        lost_nodes.extend(join_all(queries).await.into_iter().flatten());
+        ensure_minority(&lost_nodes, &self.nodes)?;
         self.run_command(FaultAction::Kill, nodes)?;
         for node in nodes {
             let path = self.directory.get_node_directory(&node.name);
@@ -257,7 +267,7 @@ fn ensure_minority(selected: &[&NodeEntry], nodes: &[NodeEntry]) -> Result<()> {
         let replica_count = nodes.iter().filter(is_member).count();
         ensure!(
             2 * selected_count < replica_count,
-            "`wipe` names {selected_count} of the {replica_count} replicas of {group}, which is not a minority"
+            "after this `wipe`, {selected_count} of the {replica_count} replicas of {group} would be empty, down or not voting, which is not a minority"
         );
     }
     Ok(())

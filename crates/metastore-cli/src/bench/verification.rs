@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::log_reader::LostEntry;
 use super::verifier::{Answers, LogSegment, Verifier, ViolationKind, Violations};
+use crate::StoreError;
 
 /// Larger batches make fewer wakeups.
 const REPLAY_INTERVAL: Duration = Duration::from_millis(10);
@@ -77,7 +78,10 @@ pub fn verify_inputs(
     };
     let (mut violations, mut unverified_count) = verifier.finish(log_result.is_ok());
     let log_error = log_result.err();
-    if let Some(error) = log_error.as_ref().filter(|error| error.is::<LostEntry>()) {
+    let is_loss = |error: &&anyhow::Error| {
+        error.is::<LostEntry>() || matches!(error.downcast_ref(), Some(StoreError::HistoryLost(_)))
+    };
+    if let Some(error) = log_error.as_ref().filter(is_loss) {
         violations.add(ViolationKind::LostCommit, || error.to_string());
     }
     for input in inputs {
@@ -90,5 +94,20 @@ pub fn verify_inputs(
         violations,
         unverified_count,
         log_error: log_error.map(|error| format!("{error:#}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lost_history_is_a_violation() {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let error = StoreError::HistoryLost(Default::default());
+        sender.send(Input::LogEnd(Err(error.into()))).unwrap();
+        drop(sender);
+        let verification = verify_inputs(Verifier::new(Vec::new(), 0, 0), 1, receiver);
+        assert_eq!(verification.violations.get_count(), 1);
     }
 }

@@ -296,3 +296,20 @@ fn loss_of_all_disks_is_reported() {
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert!(report["violation_count"].as_u64() > Some(0), "{report:#}");
 }
+
+#[test]
+fn wipe_is_refused_while_another_replica_does_not_vote() {
+    let cluster = Cluster::start("single");
+    cluster.run_pavane(&["kill", "shard-0-1"]);
+    let sentinel_path = cluster.get_directory().join("nodes/shard-0-0/sentinel");
+    std::fs::write(&sentinel_path, "").unwrap();
+    let workload_path = get_protocol_path("workloads/put.toml");
+    let mut command = cluster.create_metastore_command(&["bench", "--workload", &workload_path]);
+    command.args("--key-count 100 --rate 10 --duration 1 --fault 0:wipe:shard-0-0".split(' '));
+    let message = String::from_utf8(command.output().unwrap().stderr).unwrap();
+    assert!(
+        message.contains("2 of the 3 replicas of shard-0"),
+        "{message}"
+    );
+    assert!(sentinel_path.exists());
+}

@@ -15,6 +15,7 @@
 //! arrives before the replay passes its position, and only the current state of each key is kept.
 
 mod answers;
+mod conflicts;
 mod log_segment;
 #[cfg(test)]
 mod tests;
@@ -26,7 +27,8 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 
 pub use answers::{Answers, Condition, ReadItem, RequestIdentity, SendPoint, SentCommit, Write};
-use answers::{CommitClaim, Conflict, ReadClaim, SentCommitDigest, hash_writes};
+use answers::{CommitClaim, ReadClaim, SentCommitDigest, hash_writes};
+use conflicts::{Conflicts, Deadline};
 use log_segment::LogEntry;
 pub use log_segment::LogSegment;
 pub use violations::{ViolationKind, Violations};
@@ -91,7 +93,7 @@ pub struct Verifier {
     /// Each batch with the lowest position that it has a claim about.
     pending: Vec<(u64, Answers)>,
     unknown_commits: HashMap<RequestIdentity, SentCommitDigest>,
-    conflicts: Vec<Conflict>,
+    conflicts: Conflicts,
     /// Reads by the write that they wait for: a key and its version, or `None` for a delete.
     waiting_reads: HashMap<(u32, Option<u64>), SmallVec<[ReadClaim; 1]>>,
     violations: Violations,
@@ -111,7 +113,7 @@ impl Verifier {
             writes: VecDeque::new(),
             pending: Vec::new(),
             unknown_commits: HashMap::default(),
-            conflicts: Vec::new(),
+            conflicts: Conflicts::default(),
             waiting_reads: HashMap::default(),
             violations: Violations::default(),
         }
@@ -122,7 +124,9 @@ impl Verifier {
             .merge(std::mem::take(&mut answers.violations));
         self.unknown_commits
             .extend(answers.unknown_commits.drain(..));
-        self.conflicts.append(&mut answers.conflicts);
+        for conflict in answers.conflicts.drain(..) {
+            self.conflicts.add_conflict(conflict);
+        }
         answers.sort_claims();
         if let Some(position) = answers.get_min_position() {
             self.pending.push((position, answers));
@@ -202,10 +206,11 @@ impl Verifier {
             let (claims, remainder) = commits.split_at(claim_count);
             commits = remainder;
             self.check_entry(entry, claims);
+            self.check_conflicts(entry);
             self.apply_entry(entry);
         }
         // Under overload many answers wait, so the scan is amortized over the replayed entries.
-        let waiting_count = (self.conflicts.len() + self.waiting_reads.capacity()) as u64;
+        let waiting_count = (self.conflicts.get_count() + self.waiting_reads.capacity()) as u64;
         if (self.replayed_position - self.scanned_position) * SCAN_COST_PER_ENTRY >= waiting_count {
             self.scanned_position = self.replayed_position;
             self.check_deadlines(self.replayed_send_time_us);
@@ -220,7 +225,7 @@ impl Verifier {
             let read_count: usize = self.waiting_reads.values().map(SmallVec::len).sum();
             return (
                 self.violations,
-                (claim_count + read_count + self.conflicts.len()) as u64,
+                (claim_count + read_count + self.conflicts.get_count()) as u64,
             );
         }
         self.replay_log(u64::MAX);
@@ -288,6 +293,19 @@ impl Verifier {
                     format!("position {position} required {condition:?}, but the key was {state:?}")
                 });
             }
+        }
+    }
+
+    /// A request that was sent after a conflict was answered cannot justify it.
+    fn check_conflicts(&mut self, entry: LogEntry) {
+        self.conflicts.activate_conflicts(self.replayed_position);
+        let mut deadline = Deadline {
+            keys: &self.keys,
+            time_us: self.replayed_send_time_us,
+            violations: &mut self.violations,
+        };
+        for write in self.writes.range(..entry.write_count as usize) {
+            self.conflicts.check_key(write.key, &mut deadline);
         }
     }
 
@@ -370,23 +388,11 @@ impl Verifier {
 
     /// Reports the conflicts and reads answered before `time_us` that the replay has not justified.
     fn check_deadlines(&mut self, time_us: u64) {
-        self.conflicts.retain(|conflict| {
-            if conflict.floor > self.replayed_position {
-                return true;
-            }
-            let is_justified = conflict.conditions.iter().any(|condition| {
-                match self.keys[condition.key as usize] {
-                    KeyState::Absent { position, .. } if position > conflict.floor => true,
-                    state => state.get_version() != condition.version,
-                }
-            });
-            let is_overdue = conflict.response_time_us < time_us;
-            if is_overdue && !is_justified {
-                self.violations.add(ViolationKind::FalseConflict, || {
-                    format!("{conflict:?}, but its conditions held")
-                });
-            }
-            !is_overdue && !is_justified
+        self.conflicts.activate_conflicts(self.replayed_position);
+        self.conflicts.check_all(&mut Deadline {
+            keys: &self.keys,
+            time_us,
+            violations: &mut self.violations,
         });
         self.waiting_reads.retain(|(key, version), reads| {
             for read in reads.iter().filter(|read| read.response_time_us < time_us) {

@@ -380,6 +380,18 @@ fn conflict_without_a_false_condition_is_reported() {
         history.add_commit(13, &Commit::new(RESPONSE_TIME_US + 1, &[(1, 4)]));
         history.add_commit(14, &Commit::new(RESPONSE_TIME_US + 2, &[(0, 5)]));
     });
+    for (send_time_us, expected) in [
+        (RESPONSE_TIME_US, &[][..]),
+        (RESPONSE_TIME_US + 1, &[FalseConflict]),
+    ] {
+        assert_violations(expected, |history| {
+            history
+                .answers
+                .add_conflict(commit.as_sent(), RESPONSE_TIME_US);
+            history.add_commit(13, &Commit::new(send_time_us, &[(0, 4)]));
+            history.add_commit(14, &Commit::new(RESPONSE_TIME_US + 2, &[(0, 5)]));
+        });
+    }
 }
 
 #[test]

@@ -38,7 +38,7 @@ fn get_backup_path(cluster: &Cluster, name: &str) -> String {
 }
 
 /// Starts `pavane cluster`, and returns once it has stopped before the call that matches `pattern`.
-fn run_until_call(cluster: &Cluster, arguments: &[&str], pattern: &str) -> Child {
+pub(crate) fn run_until_call(cluster: &Cluster, arguments: &[&str], pattern: &str) -> Child {
     let library_path = cluster.get_directory().join("stopping_call.so");
     let mut compiler = Command::new("cc");
     compiler.args(["-shared", "-fPIC", "tests/cluster/stopping_call.c", "-o"]);
@@ -63,7 +63,7 @@ fn run_until_call(cluster: &Cluster, arguments: &[&str], pattern: &str) -> Child
     child
 }
 
-fn continue_command(child: Child) -> Output {
+pub(crate) fn continue_command(child: Child) -> Output {
     kill_process(Pid::from_child(&child), Signal::CONT).unwrap();
     child.wait_with_output().unwrap()
 }
@@ -226,4 +226,62 @@ fn refused_restore_changes_nothing_even_without_the_manifest() {
     assert_failure(run_with_backup("restore"), "the backup is of cluster 1111");
     fs::remove_dir_all(root.join("nodes")).unwrap();
     assert_failure(run_with_backup("restore"), "the backup is of cluster 1111");
+}
+
+#[test]
+fn backup_without_the_data_of_a_group_is_neither_written_nor_restored() {
+    let cluster = Cluster::start("single");
+    let get_path = |name: &str| cluster.get_directory().join(name);
+    write_value(&cluster, "saved");
+    let path = get_backup_path(&cluster, "backup");
+    cluster.run_pavane(&["backup", &path]);
+    cluster.run_pavane(&["down"]);
+    let names = ["shard-0-0", "shard-0-1", "shard-0-2"];
+    for name in names {
+        fs::remove_dir_all(get_path("nodes").join(name)).unwrap();
+    }
+    let expected = "the stored data of node `shard-0-0` is missing";
+    expect_failure(
+        &cluster,
+        &["backup", &get_backup_path(&cluster, "absent")],
+        expected,
+    );
+    cluster.apply_action("start", &names.map(String::from));
+    expect_failure(
+        &cluster,
+        &["backup", &get_backup_path(&cluster, "empty")],
+        expected,
+    );
+    cluster.run_pavane(&["down"]);
+
+    // Release 0.4.0 could write such a backup.
+    let index_path = get_path("backup/backup.json");
+    let mut index: Value = serde_json::from_slice(&fs::read(&index_path).unwrap()).unwrap();
+    let node_names = index["node_names"].as_array_mut().unwrap();
+    node_names.retain(|name| !names.contains(&name.as_str().unwrap()));
+    index["checksums"] = json!({});
+    fs::write(index_path, index.to_string()).unwrap();
+    expect_failure(&cluster, &["restore", &path], "has no data of `shard-0`");
+}
+
+#[test]
+fn no_command_changes_a_backup() {
+    let cluster = Cluster::start("single");
+    let path = get_backup_path(&cluster, "restoring");
+    cluster.run_pavane(&["backup", &path]);
+    cluster.run_pavane(&["down"]);
+    let expected_files = read_tree(Path::new(&path));
+    expect_failure(&cluster, &["restore", &path], "which the restore changes");
+    for arguments in [&["accept-loss"][..], &["restore", &path], &["up"]] {
+        let mut command = Command::new(cluster.create_pavane_command(&[]).get_program());
+        command
+            .arg("cluster")
+            .args(arguments)
+            .args(["--data-dir", &path]);
+        assert_failure(
+            command.output().unwrap(),
+            "is a backup, not a data directory",
+        );
+    }
+    assert!(read_tree(Path::new(&path)) == expected_files);
 }

@@ -2,6 +2,7 @@
 
 mod backups;
 mod bench;
+mod builds;
 mod certificates;
 mod client_errors;
 mod commands;

@@ -1,9 +1,12 @@
 //! The commands signal only nodes, and take no node for stopped that may run.
 
 use std::fs::{self, File};
+use std::os::unix::fs::{MetadataExt, chown};
 use std::process::{Command, Output};
 
-use crate::placement::{Machines, copy_path};
+use serde_json::{Value, json};
+
+use crate::placement::{Machines, OPERATOR, copy_path};
 use crate::support::{Cluster, expect_success};
 
 #[track_caller]
@@ -64,6 +67,8 @@ fn node_that_cannot_be_signalled_does_not_count_as_stopped() {
     for (locked_path, stopped_count) in [("pids/shard-0-1.pid", 7), ("nodes/shard-0-1", 8)] {
         let file = File::open(get_path(locked_path)).unwrap();
         file.lock().unwrap();
+        // The pid of the stopped node may have been reused.
+        fs::write(get_path("pids/shard-0-1.pid"), i32::MAX.to_string()).unwrap();
         assert_eq!(
             list_nodes_in_state(&cluster, "stopped").len(),
             stopped_count
@@ -105,6 +110,22 @@ fn node_has_a_session_of_its_own_and_no_descriptor_of_the_caller() {
         let target = fs::read_link(entry.unwrap().path());
         assert!(!target.is_ok_and(|path| path.ends_with("inherited")));
     }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn command_that_runs_as_root_leaves_the_manifest_to_its_owner() {
+    const USER_ID: u32 = 65534;
+
+    let machines = Machines::start("");
+    let path = machines.get_path("operator/cluster.json");
+    let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    manifest["bootstrapped_groups"] = json!([]);
+    fs::write(&path, manifest.to_string()).unwrap();
+    chown(&path, Some(USER_ID), Some(USER_ID)).unwrap();
+    machines.run_pavane(OPERATOR, "status");
+    assert_ne!(fs::read_to_string(&path).unwrap(), manifest.to_string());
+    assert_eq!(fs::metadata(&path).unwrap().uid(), USER_ID);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-// Stops the process once, before its first mkdir, rename or unlink whose description, such as
+// Stops the process once, before its first fsync, mkdir, rename or unlink whose description, such as
 // "mkdir /data/nodes/shard-0-0", matches the shell pattern in STOPPING_CALL.
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -7,6 +7,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 static void stop_at_match(const char *function, const char *path) {
@@ -17,6 +18,15 @@ static void stop_at_match(const char *function, const char *path) {
         has_stopped = 1;
         raise(SIGSTOP);
     }
+}
+
+int fsync(int descriptor) {
+    char link[64], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    if (readlink(link, path, sizeof path - 1) > 0) {
+        stop_at_match("fsync", path);
+    }
+    return syscall(SYS_fsync, descriptor);
 }
 
 int mkdir(const char *path, mode_t mode) {

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use pavane_runtime::config::{ClusterDirectory, NodeEntry};
+use pavane_runtime::config::{ClusterDirectory, NodeEntry, StorageMarker};
 use serde::{Deserialize, Serialize};
 
 use super::directory_copy::{Checksums, DirectoryCopy};
@@ -49,27 +49,60 @@ fn find_other_running_node(cluster: &Cluster) -> Result<Option<&NodeEntry>> {
     Ok(index.map(|index| nodes[index]))
 }
 
-/// Fails if every node of a group that has stored data here lacks a segment of its log in `backup`.
-fn verify_stored_data(cluster: &Cluster, backup: &ClusterDirectory) -> Result<()> {
-    for replicas in cluster.manifest.list_groups() {
-        let has_log = |node: &NodeEntry| {
-            let directory = backup.get_node_directory(&node.name);
-            pavane_wal::Directory::has_all_segments(&directory)
-        };
-        if replicas.iter().any(has_log) {
-            continue;
-        }
-        for node in replicas.iter().filter(|node| node.is_local()) {
-            let path = cluster.directory.get_node_directory(&node.name);
-            // A moved node leaves its marker behind.
-            let is_hosted = path.exists() || cluster.find_process(node)?.is_some();
-            ensure!(
-                !is_hosted || cluster.directory.load_storage_marker(&node.name)?.is_none(),
-                "the stored data of node `{}` is missing from {}",
-                node.name,
-                path.display()
+/// Fails if `directory` is a backup. A node that started in it would invalidate its checksums.
+pub fn verify_not_backup(directory: &ClusterDirectory) -> Result<()> {
+    let root = directory.get_root();
+    ensure!(
+        !root.join(INDEX_NAME).exists() || directory.get_manifest_path().exists(),
+        "{0} is a backup, not a data directory; run `pavane cluster restore {0} --data-dir DIR` with another directory",
+        root.display()
+    );
+    Ok(())
+}
+
+/// Lists the replicas of each group that have stored data in the directory of `cluster`, even if it is now
+/// missing, and that have not moved away since.
+pub fn list_stored_groups(cluster: &Cluster) -> Result<Vec<Vec<(&NodeEntry, StorageMarker)>>> {
+    let Cluster {
+        directory,
+        manifest,
+    } = cluster;
+    let nodes = (manifest.nodes.iter())
+        .filter(|node| directory.has_current_directory(node, manifest.cluster_id));
+    let machines = BTreeSet::from_iter(nodes.map(|node| &node.machine));
+    let mut groups = Vec::new();
+    for replicas in manifest.list_groups() {
+        let mut group = Vec::new();
+        // A moved node leaves its marker behind.
+        for node in (replicas.iter())
+            .filter(|node| node.generation == 0 || machines.contains(&node.machine))
+        {
+            group.extend(
+                directory
+                    .load_storage_marker(&node.name)?
+                    .map(|marker| (node, marker)),
             );
         }
+        groups.extend((!group.is_empty()).then_some(group));
+    }
+    Ok(groups)
+}
+
+/// Fails if `backup` has a complete log of no replica of a group that has stored data here.
+fn verify_stored_data(cluster: &Cluster, backup: &ClusterDirectory) -> Result<()> {
+    let has_log = |(node, marker): &(&NodeEntry, StorageMarker)| {
+        let may_be_empty =
+            cluster.manifest.get_settings(&node.kind).allow_lost_disk && !marker.has_voted;
+        pavane_wal::Directory::has_all_segments(&backup.get_node_directory(&node.name))
+            && (may_be_empty || !backup.has_lost_log(&node.name, marker))
+    };
+    for replicas in list_stored_groups(cluster)? {
+        let name = &replicas[0].0.name;
+        ensure!(
+            replicas.iter().any(has_log),
+            "the stored data of node `{name}` is missing from {}",
+            cluster.directory.get_node_directory(name).display()
+        );
     }
     Ok(())
 }

@@ -5,13 +5,15 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use anyhow::{Context, Result, ensure};
-use pavane_runtime::config::Manifest;
+use anyhow::{Context, Result, bail, ensure};
+use pavane_runtime::config::{Manifest, NodeEntry};
 use pavane_runtime::control::{BuildDescription, StorageConflict};
+use rustix::io::Errno;
 
+use super::status::is_started_from_directory;
 use super::survey::Survey;
 use super::{Cluster, summarize_items};
-use crate::files::{copy_executable, lock_directory, read_bytes, update_file};
+use crate::files::{lock_directory, read_bytes, save_file, sync_path};
 use crate::legacy_build::verify_legacy_upgrade;
 use crate::output::print_line;
 
@@ -24,6 +26,8 @@ pub struct Build {
     kinds: BTreeSet<String>,
     /// By kind. An executable for another platform has none.
     pub descriptions: BTreeMap<String, BuildDescription>,
+    /// An executable that could not be started, and the cause.
+    start_error: Option<String>,
 }
 
 /// Returns whether a node of `kind` refuses data with `conflict`, under the parameters of `manifest`.
@@ -36,19 +40,44 @@ pub fn is_refused(conflict: &StorageConflict, manifest: &Manifest, kind: &str) -
 
 impl Build {
     pub fn inspect(directory: &Path, kinds: BTreeSet<String>) -> Self {
-        let describe_kind = |kind: &String| {
+        let (mut descriptions, mut start_error) = (BTreeMap::new(), None);
+        for kind in &kinds {
             let mut command = Command::new(directory.join(kind));
-            let output = command
+            match command
                 .arg("--describe-build")
                 .stdin(Stdio::null())
                 .output()
-                .ok()?;
-            Some((kind.clone(), serde_json::from_slice(&output.stdout).ok()?))
-        };
+            {
+                Ok(output) => {
+                    let description = serde_json::from_slice(&output.stdout).ok();
+                    descriptions.extend(description.map(|description| (kind.clone(), description)));
+                }
+                // These are the errors for another processor, and for another dynamic loader.
+                Err(error)
+                    if matches!(
+                        Errno::from_io_error(&error),
+                        Some(Errno::NOEXEC | Errno::NOENT)
+                    ) => {}
+                Err(error) => {
+                    start_error = Some(format!("{}: {error}", directory.join(kind).display()))
+                }
+            }
+        }
         Self {
             directory: directory.to_owned(),
-            descriptions: kinds.iter().filter_map(describe_kind).collect(),
             kinds,
+            descriptions,
+            start_error,
+        }
+    }
+
+    /// Fails if an executable could not be started, for another reason than its platform.
+    pub fn verify_executables(&self) -> Result<()> {
+        match &self.start_error {
+            Some(error) => bail!(
+                "cannot start {error}, so it cannot be checked and nothing was changed; it needs the execute permission, on a file system without `noexec`"
+            ),
+            None => Ok(()),
         }
     }
 
@@ -59,15 +88,28 @@ impl Build {
             .collect()
     }
 
-    /// Returns whether all local nodes have run this build. Other executables that were copied over
+    /// Returns whether all local nodes have served with this build. Other executables that were copied over
     /// it do not match the marker.
     pub fn is_deployed(&self) -> bool {
         fs::read_to_string(self.directory.join(DEPLOYED_MARKER))
             .is_ok_and(|text| text == self.list_hashes())
     }
 
-    pub fn mark_deployed(&self) -> Result<()> {
-        update_file(&self.directory.join(DEPLOYED_MARKER), self.list_hashes()).map(drop)
+    /// Marks the rollout of this installed build as completed, if each node of the directory has served with it.
+    pub fn mark_if_served(&self, cluster: &Cluster) -> Result<()> {
+        let is_hosted = |node: &&NodeEntry| is_started_from_directory(cluster, node);
+        let mut nodes = cluster.manifest.nodes.iter().filter(is_hosted).peekable();
+        let has_served = |node: &NodeEntry| {
+            (cluster.directory).has_served(&node.name, &self.directory.join(&node.kind))
+        };
+        if self.is_deployed() || nodes.peek().is_none() || !nodes.all(has_served) {
+            return Ok(());
+        }
+        save_file(
+            &self.directory.join(DEPLOYED_MARKER),
+            self.list_hashes().as_bytes(),
+            0o644,
+        )
     }
 
     /// Lists the fields that `running` has stored and this build cannot open.
@@ -86,6 +128,8 @@ impl Build {
     /// Fails unless nodes of this build, with the parameters of `cluster`, can replace the running ones
     /// one at a time.
     pub fn verify_compatibility(&self, cluster: &Cluster, survey: &Survey) -> Result<()> {
+        self.verify_executables()?;
+        survey.verify_descriptions()?;
         let installed = cluster.inspect_build();
         for kind in self.descriptions.keys() {
             let old_path = installed.directory.join(kind);
@@ -140,8 +184,14 @@ impl Build {
             return Ok(false);
         }
         for kind in &self.kinds {
-            copy_executable(&self.directory.join(kind), &staged.join(kind))?;
+            save_file(
+                &staged.join(kind),
+                &read_bytes(&self.directory.join(kind))?,
+                0o755,
+            )?;
         }
+        // On several machines, the nodes may have begun to serve after `up` had returned.
+        cluster.inspect_build().mark_if_served(cluster)?;
         // A build whose rollout never completed does not displace one that has served.
         let has_served = |directory: &Path| directory.join(DEPLOYED_MARKER).exists();
         let keeps_previous = has_served(&previous) && !has_served(&current);
@@ -158,6 +208,7 @@ impl Build {
             fs::rename(&staged, &current)
         };
         replace_directory().with_context(|| format!("cannot replace {}", current.display()))?;
+        sync_path(cluster.directory.get_root())?;
         Ok(true)
     }
 }

@@ -3,7 +3,7 @@
 use anyhow::{Context, Error, Result, ensure};
 use pavane_runtime::config::{Manifest, NodeEntry};
 use pavane_runtime::control::ControlRequest;
-use pavane_runtime::tls::{CertificateHistory, Certificates, Identity};
+use pavane_runtime::tls::{CertificateHistory, Certificates, Identity, generate_certificates};
 
 use super::builds::Build;
 use super::status::{NodeState, StatusClient};
@@ -41,6 +41,15 @@ impl CertificateArguments {
         let mut cluster = self.directory.open_cluster()?;
         ensure!(cluster.manifest.tls, "the cluster does not use TLS");
         let _lock = lock_directory(cluster.directory.get_root())?;
+        if self.action == Action::Renew
+            && self.skip_unreachable
+            && !cluster.directory.get_tls_directory().exists()
+        {
+            generate_certificates(
+                &cluster.directory.get_tls_directory(),
+                &cluster.manifest.list_hosts(),
+            )?;
+        }
         let survey = Survey::run(&mut cluster)?;
         let silent_names: Vec<_> = (survey.reports.iter())
             .filter(|report| matches!(report.state, NodeState::Paused | NodeState::Unreachable))

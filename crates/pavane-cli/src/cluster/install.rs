@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use pavane_runtime::config::{ClusterDirectory, Manifest, Topology};
 
 use super::builds::Build;
+use super::status::is_started_from_directory;
 use super::survey::Survey;
 use super::{Cluster, relocation};
 use crate::files::{create_private_directory, lock_directory};
@@ -108,6 +109,7 @@ impl InstallArguments {
             source_directory.as_ref().unwrap_or(&root.join("bin")),
             kinds,
         );
+        build.verify_executables()?;
 
         create_private_directory(root)?;
         let _lock = lock_directory(root)?;
@@ -183,6 +185,11 @@ fn survey_stored_cluster(cluster: &mut Cluster) -> Result<Survey> {
         ensure!(
             running.is_empty(),
             "tls/ is missing, and the running nodes would refuse new certificates; copy it from another machine, or first run `pavane cluster down`"
+        );
+        ensure!(
+            (cluster.manifest.nodes.iter()).all(|node| is_started_from_directory(cluster, node)),
+            "tls/ is missing, and the other machines would refuse new certificates; copy it from one of them. If none has it, run \
+             `pavane cluster down` on each, then `pavane cluster certificates renew --skip-unreachable` here, and copy tls/ to each"
         );
         cluster.directory.install_manifest(&cluster.manifest)?;
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -18,44 +19,109 @@ const LOCK_TTL: Duration = Duration::from_secs(10);
 const LOCK_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Runs `action` with the maintenance locks of the answering replicas in the groups of `nodes`. Two
-/// majorities intersect, so no other command stops a replica between a check and a stop in `action`.
+/// The maintenance locks of the replicas of some groups. Two majorities intersect, so while this
+/// command has a majority of each group's locks, no other command stops one of its replicas.
+pub struct MaintenanceLocks<'a> {
+    client: StatusClient<'a>,
+    holder_id: u64,
+    /// The answering replicas of each group, and the number of them that must grant their lock.
+    groups: Vec<(Vec<&'a NodeEntry>, usize)>,
+    /// Until then enough locks have been held without a gap.
+    expiry_time: Mutex<Instant>,
+}
+
+impl<'a> MaintenanceLocks<'a> {
+    fn list_replicas(&self) -> Vec<&'a NodeEntry> {
+        let groups = self.groups.iter();
+        groups.flat_map(|(replicas, _)| replicas).copied().collect()
+    }
+
+    /// Returns for each of `nodes` whether it has granted its lock, or `None` if it has not answered.
+    fn request_locks(&self, nodes: &[&NodeEntry], ttl: Duration) -> Result<Vec<Option<bool>>> {
+        let holder_id = self.holder_id;
+        let request = ControlRequest::LockMaintenance { holder_id, ttl };
+        let responses = self.client.send_requests(nodes, &request)?.into_iter();
+        Ok(responses
+            .map(|response| Some(response.ok()?.maintenance_holder_id == Some(holder_id)))
+            .collect())
+    }
+
+    /// Requests all locks at once, and returns a replica of a group in which too few were granted.
+    fn find_unconfirmed_node(&self) -> Result<Option<&'a NodeEntry>> {
+        let mut grants = self
+            .request_locks(&self.list_replicas(), LOCK_TTL)?
+            .into_iter();
+        Ok(self.groups.iter().find_map(|(replicas, required_count)| {
+            let group_grants = grants.by_ref().take(replicas.len());
+            let granted_count = group_grants.filter(|&grant| grant == Some(true)).count();
+            (granted_count < *required_count).then(|| replicas[0])
+        }))
+    }
+
+    /// Returns a replica of a group whose locks could not be taken.
+    fn acquire_locks(&self) -> Result<Option<&'a NodeEntry>> {
+        // In index order, which prevents a deadlock. Each attempt also renews the locks so far.
+        for node in self.list_replicas() {
+            if self.request_locks(&[node], LOCK_TTL)?[0] == Some(false) {
+                return Ok(Some(node));
+            }
+        }
+        *self.lock_expiry_time() = Instant::now() + LOCK_TTL;
+        self.find_unconfirmed_node()
+    }
+
+    fn lock_expiry_time(&self) -> MutexGuard<'_, Instant> {
+        self.expiry_time.lock().expect("no holder panics")
+    }
+
+    /// Renews the locks, and verifies that they have been held since their acquisition. Call it
+    /// between the check of the majorities and the step that stops a replica.
+    pub fn renew_locks(&self) -> Result<()> {
+        let request_time = Instant::now();
+        let is_confirmed = self.find_unconfirmed_node()?.is_none();
+        let mut expiry_time = self.lock_expiry_time();
+        ensure!(
+            is_confirmed && Instant::now() < *expiry_time,
+            "the replicas have not confirmed this command's maintenance lock in time, so another command may be stopping one of them; run it again"
+        );
+        *expiry_time = (*expiry_time).max(request_time + LOCK_TTL);
+        Ok(())
+    }
+}
+
+/// Runs `action` with the maintenance locks of the groups of `nodes`: those of a majority of each, or of
+/// all its answering replicas if they are fewer.
 pub fn run_with_maintenance_locks<T>(
     cluster: &Cluster,
     survey: &Survey,
     nodes: &[&NodeEntry],
     timeout: Duration,
-    action: impl FnOnce() -> Result<T>,
+    action: impl FnOnce(&MaintenanceLocks) -> Result<T>,
 ) -> Result<T> {
-    let groups = BTreeSet::from_iter(nodes.iter().filter_map(|node| node.group.as_ref()));
-    let mut replicas = cluster.list_answering_nodes(survey);
-    replicas.retain(|node| {
-        node.group
-            .as_ref()
-            .is_some_and(|group| groups.contains(group))
-    });
-    let replicas = &replicas[..];
-    let client = &StatusClient::new(cluster)?;
-    let holder_id = RandomState::new().hash_one(std::process::id());
-    let request_locks = move |nodes: &[&NodeEntry], ttl| {
-        client.send_requests(nodes, &ControlRequest::LockMaintenance { holder_id, ttl })
-    };
-    // In index order, which prevents a deadlock. Each attempt also renews the locks so far.
-    let find_locked_node = || -> Result<_> {
-        for node in replicas {
-            let response = request_locks(&[node], LOCK_TTL)?.remove(0);
-            if response.is_ok_and(|response| response.maintenance_holder_id != Some(holder_id)) {
-                return Ok(Some(node));
-            }
+    let names = BTreeSet::from_iter(nodes.iter().filter_map(|node| node.group.as_ref()));
+    let answering_nodes = cluster.list_answering_nodes(survey);
+    let mut groups = Vec::new();
+    for reports in survey.reports.chunk_by(is_same_group) {
+        let group = &reports[0].group;
+        if group.as_ref().is_some_and(|name| names.contains(name)) {
+            let replicas = answering_nodes.iter().filter(|node| node.group == *group);
+            let replicas = Vec::from_iter(replicas.copied());
+            let required_count = replicas.len().min(get_majority(reports));
+            groups.push((replicas, required_count));
         }
-        Ok(None)
+    }
+    let locks = &MaintenanceLocks {
+        client: StatusClient::new(cluster)?,
+        holder_id: RandomState::new().hash_one(std::process::id()),
+        groups,
+        expiry_time: Instant::now().into(),
     };
     let deadline = Instant::now() + timeout;
     let result = std::thread::scope(|scope| {
-        while let Some(node) = find_locked_node()? {
+        while let Some(node) = locks.acquire_locks()? {
             ensure!(
                 Instant::now() < deadline,
-                "after {} s, another command still restarts or moves a replica in the group of `{}`",
+                "after {} s, another command still restarts or moves a replica in the group of `{}`, or too few of its replicas answer",
                 timeout.as_secs(),
                 node.name
             );
@@ -66,12 +132,12 @@ pub fn run_with_maintenance_locks<T>(
             while stop_receiver.recv_timeout(LOCK_RENEWAL_INTERVAL)
                 == Err(RecvTimeoutError::Timeout)
             {
-                _ = request_locks(replicas, LOCK_TTL);
+                _ = locks.renew_locks();
             }
         });
-        action()
+        action(locks)
     });
-    _ = request_locks(replicas, Duration::ZERO);
+    _ = locks.request_locks(&locks.list_replicas(), Duration::ZERO);
     result
 }
 
@@ -91,9 +157,13 @@ pub fn verify_majorities(
     {
         let (stopping, others): (Vec<_>, Vec<_>) =
             replicas.iter().partition(|replica| is_stopping(replica));
+        let leader = replicas
+            .iter()
+            .find(|replica| replica.is_leader == Some(true));
         let voting_count = others
             .iter()
             .filter(|replica| replica.counts_in_quorums())
+            .filter(|replica| leader.is_none_or(|leader| replica.follows(leader)))
             .count();
         ensure!(
             stopping.is_empty() || voting_count >= get_majority(replicas),
@@ -110,4 +180,35 @@ pub fn verify_majorities(
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use pavane_runtime::config::{ClusterDirectory, Manifest, Topology};
+
+    use super::super::status::NodeState;
+    use super::*;
+
+    #[test]
+    fn request_without_a_response_grants_no_lock() {
+        let text = "[[group]]\nkind = 'shard'\nreplicas = 3";
+        let topology = Topology::parse(text, "test.toml".as_ref()).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let mut cluster = Cluster {
+            directory: ClusterDirectory::new(directory.path()),
+            manifest: Manifest::resolve_topology(&topology, None).unwrap(),
+        };
+        let mut survey = Survey::run(&mut cluster).unwrap();
+        let nodes = [&cluster.manifest.nodes[0]];
+        let run_action = |survey: &Survey| {
+            run_with_maintenance_locks(&cluster, survey, &nodes, Duration::ZERO, |locks| {
+                locks.renew_locks()
+            })
+        };
+        run_action(&survey).unwrap();
+        // The replicas have answered the survey, and nothing since.
+        (survey.reports.iter_mut()).for_each(|report| report.state = NodeState::Serving);
+        let error = run_action(&survey).unwrap_err().to_string();
+        assert!(error.contains("too few of its replicas answer"), "{error}");
+    }
 }

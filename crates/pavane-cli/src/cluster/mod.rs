@@ -219,6 +219,7 @@ fn get_executable_path(root: &Path, kind: &str) -> PathBuf {
 impl Cluster {
     /// Returns the cluster that is stored in `directory`.
     fn find(directory: &ClusterDirectory) -> Result<Option<Self>> {
+        backup::verify_not_backup(directory)?;
         let manifest = directory.find_manifest()?;
         Ok(manifest.map(|manifest| Self {
             directory: directory.clone(),
@@ -399,13 +400,8 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
             } else {
                 start::Goal::Answering
             };
-            let was_stopped =
-                signal::list_running_nodes(&cluster, nodes.iter().copied())?.is_empty();
             start::start_nodes(&cluster, &nodes, goal, timeout.get_duration())?;
-            if was_stopped {
-                cluster.inspect_build().mark_deployed()?;
-            }
-            Ok(())
+            cluster.inspect_build().mark_if_served(&cluster)
         }
         ClusterCommand::Init { directory, install } => {
             let Cluster {
@@ -465,6 +461,7 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
         ClusterCommand::Start { nodes, timeout } => nodes.apply_action(|cluster, nodes| {
             // A survey waits for unreachable nodes, so the start of a deployed build goes without.
             let build = cluster.inspect_build();
+            build.mark_if_served(cluster)?;
             if !build.is_deployed() {
                 build.verify_compatibility(cluster, &Survey::run(&mut cluster.clone())?)?;
             }

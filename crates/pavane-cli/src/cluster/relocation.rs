@@ -8,7 +8,9 @@ use pavane_runtime::config::{Manifest, NodeEntry};
 use pavane_runtime::control::{BuildDescription, ControlRequest, Placement};
 
 use super::builds::Build;
-use super::majority::{get_majority, run_with_maintenance_locks, verify_majorities};
+use super::majority::{
+    MaintenanceLocks, get_majority, run_with_maintenance_locks, verify_majorities,
+};
 use super::start::{Goal, start_nodes};
 use super::status::{NodeReport, StatusClient, is_same_group};
 use super::survey::Survey;
@@ -135,7 +137,7 @@ pub fn apply_new_addresses(
         survey,
         &changed_nodes,
         INSTALL_LOCK_TIMEOUT,
-        || {
+        |locks| {
             let nodes = Vec::from_iter(&previous.manifest.nodes);
             let reports = StatusClient::new(previous)?.query_nodes(&nodes)?;
             verify_new_addresses(&previous.manifest, &reports, manifest, build)?;
@@ -149,6 +151,7 @@ pub fn apply_new_addresses(
                 .iter()
                 .all(|(running, _)| accepts_nodes(running))
             {
+                locks.renew_locks()?;
                 return publish_placement(previous, survey, manifest.get_placement());
             }
             ensure!(
@@ -242,7 +245,8 @@ impl MoveArguments {
         if nodes.is_empty() {
             return self.complete_earlier_move(&cluster, &survey);
         }
-        let record_move = || self.record_move(cluster.clone(), &select_nodes);
+        let record_move =
+            |locks: &MaintenanceLocks| self.record_move(cluster.clone(), &select_nodes, locks);
         let (cluster, names, goal) =
             run_with_maintenance_locks(&cluster, &survey, &nodes, timeout, record_move)?;
         self.start_successors(&cluster, &names, goal, timeout)
@@ -265,6 +269,7 @@ impl MoveArguments {
         &self,
         mut cluster: Cluster,
         select_nodes: impl Fn(&Cluster) -> Result<Vec<&NodeEntry>>,
+        locks: &MaintenanceLocks,
     ) -> Result<(Cluster, Vec<String>, Goal)> {
         let _lock = lock_directory(cluster.directory.get_root())?;
         let survey = Survey::run(&mut cluster)?;
@@ -286,6 +291,7 @@ impl MoveArguments {
                 .map_err(anyhow::Error::msg)?;
         }
         super::certificates::cover_new_hosts(&cluster, &manifest, &cluster.inspect_build())?;
+        locks.renew_locks()?;
         publish_placement(&cluster, &survey, manifest.get_placement())?;
         cluster.manifest = manifest;
         cluster.save_placement()?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use pavane_runtime::config::NodeEntry;
 
-use super::majority::{run_with_maintenance_locks, verify_majorities};
+use super::majority::{MaintenanceLocks, run_with_maintenance_locks, verify_majorities};
 use super::start::{Goal, spawn_nodes, wait_for_nodes};
 use super::status::{NodeReport, NodeState, StatusClient, list_problems};
 use super::survey::Survey;
@@ -21,7 +21,7 @@ pub fn restart_running_nodes(cluster: &Cluster, survey: &Survey, timeout: Durati
         "no node runs on this host; start them with `pavane cluster up`"
     );
     restart_nodes(cluster, survey, &nodes, timeout)?;
-    cluster.inspect_build().mark_deployed()
+    cluster.inspect_build().mark_if_served(cluster)
 }
 
 /// Ends at the first node that does not come back, so that a bad executable stops only one node.
@@ -39,7 +39,7 @@ pub fn restart_nodes(
         verify_restart(&survey.reports, node).context("no node was stopped")?;
     }
     for (index, node) in nodes.iter().enumerate() {
-        let action = || restart_node(cluster, node, timeout);
+        let action = |locks: &MaintenanceLocks| restart_node(cluster, node, locks, timeout);
         run_with_maintenance_locks(cluster, survey, &[node], timeout, action).with_context(
             || {
                 let node_count = nodes.len();
@@ -62,10 +62,16 @@ fn verify_restart(reports: &[NodeReport], node: &NodeEntry) -> Result<()> {
     })
 }
 
-fn restart_node(cluster: &Cluster, node: &NodeEntry, timeout: Duration) -> Result<()> {
+fn restart_node(
+    cluster: &Cluster,
+    node: &NodeEntry,
+    locks: &MaintenanceLocks,
+    timeout: Duration,
+) -> Result<()> {
     let group = cluster.list_group_nodes(&[node]);
     let reports = StatusClient::new(cluster)?.query_nodes(&group)?;
     verify_restart(&reports, node)?;
+    locks.renew_locks()?;
     signal::stop_nodes(cluster, [node])?;
     let mut started = spawn_nodes(cluster, &[node])?;
     // The replica must vote again before the next one stops. Only a majority of others can admit it.

@@ -7,7 +7,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use pavane_runtime::config::{ClusterDirectory, ClusterId, Manifest, NodeEntry, RestoreMarker};
 
-use super::backup::{BackupIndex, INSTALLED_DIRECTORIES, get_unix_time_ms, load_index};
+use super::backup::{
+    BackupIndex, INSTALLED_DIRECTORIES, get_unix_time_ms, list_stored_groups, load_index,
+    verify_not_backup,
+};
 use super::directory_copy::{Checksums, DirectoryCopy};
 use super::node_exchange::{NodeExchange, REPLACED_PREFIX, STAGING_NAME};
 use super::status::StatusClient;
@@ -102,6 +105,39 @@ fn find_current_manifest(
         }
     }
     Ok(None)
+}
+
+/// Fails if the restore would change the backup at `backup_path`, or another one.
+fn verify_location(directory: &ClusterDirectory, backup_path: &Path) -> Result<()> {
+    verify_not_backup(directory)?;
+    let backup_path = backup_path.canonicalize()?;
+    for name in ["nodes", STAGING_NAME] {
+        let path = directory.get_root().join(name);
+        ensure!(
+            !path
+                .canonicalize()
+                .is_ok_and(|path| backup_path.starts_with(path)),
+            "the backup is inside {}, which the restore changes; move it elsewhere",
+            path.display()
+        );
+    }
+    Ok(())
+}
+
+/// Fails if the backup, whose manifest has `saved_node_count` nodes, has no replica of a group whose data
+/// it would replace.
+fn verify_groups(cluster: &Cluster, index: &BackupIndex, saved_node_count: usize) -> Result<()> {
+    let saved_nodes = &cluster.manifest.nodes[..saved_node_count];
+    let listed_nodes = (saved_nodes.iter()).filter(|node| index.node_names.contains(&node.name));
+    let saved_groups = BTreeSet::from_iter(listed_nodes.map(NodeEntry::get_group_name));
+    for (node, _) in list_stored_groups(cluster)?.into_iter().flatten() {
+        ensure!(
+            saved_groups.contains(node.get_group_name()) || !saved_nodes.contains(node),
+            "the backup has no data of `{}`, which this directory has stored; use this machine's complete backup, or an empty --data-dir",
+            node.get_group_name()
+        );
+    }
+    Ok(())
 }
 
 /// Copies the nodes' files from the backup into a subdirectory of each node's directory, and verifies them.
@@ -237,6 +273,7 @@ impl OfflineArguments {
             &directory.get_root().to_owned(),
             ClusterDirectory::new(backup_path),
         );
+        verify_location(&directory, backup_path)?;
         create_private_directory(root)?;
         let _lock = lock_directory(root)?;
         // An interrupted restore leaves it behind.
@@ -252,11 +289,13 @@ impl OfflineArguments {
         )?;
         let mut saved_manifest = staging.load_manifest()?;
         backup.merge_recorded_placements(&mut saved_manifest);
+        let saved_node_count = saved_manifest.nodes.len();
         let cluster = Cluster {
             manifest: find_current_manifest(&directory, &saved_manifest)?.unwrap_or(saved_manifest),
             directory,
         };
 
+        verify_groups(&cluster, &index, saved_node_count)?;
         let installed_names = stage_installed_directories(root, backup_path, staging.get_root())?;
         let tls_root = match installed_names.contains(&"tls") {
             true => staging.get_root(),

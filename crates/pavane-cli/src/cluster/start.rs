@@ -196,11 +196,18 @@ impl StartedNode<'_> {
         log_file.seek(SeekFrom::Start(excerpt_offset.max(self.log_offset)))?;
         let mut excerpt = Vec::new();
         log_file.read_to_end(&mut excerpt)?;
+        let text = String::from_utf8_lossy(&excerpt);
+        let (earlier_lines, last_line) =
+            (text.trim_end().rsplit_once('\n')).unwrap_or(("", text.trim_end()));
         bail!(
-            "node `{}` ended with {exit_status}; the other nodes are left running. The end of {}:\n{}",
+            "node `{}` ended with {exit_status}: {last_line}\nThe other nodes are left running. Its log is {}{}{earlier_lines}",
             self.node.name,
             log_path.display(),
-            String::from_utf8_lossy(&excerpt).trim_end()
+            if earlier_lines.is_empty() {
+                ""
+            } else {
+                ", with these lines before:\n"
+            }
         )
     }
 }

@@ -51,6 +51,7 @@ pub struct NodeReport {
     domain: Option<String>,
     log_path: PathBuf,
     pub problem: Option<String>,
+    has_durable_work: Option<bool>,
     stuck_instances: Vec<StuckInstance>,
     pub suspended_instances: Vec<SuspendedInstance>,
     gauges: BTreeMap<String, u64>,
@@ -84,6 +85,7 @@ impl NodeReport {
             domain: node.domain.clone(),
             log_path: cluster.get_log_path(node),
             problem: None,
+            has_durable_work: None,
             stuck_instances: Vec::new(),
             suspended_instances: Vec::new(),
             gauges: BTreeMap::new(),
@@ -111,6 +113,7 @@ impl NodeReport {
         self.deployment_hashes = Some([status.build_hash, status.placement_hash]);
         self.problem = status.problem;
         self.gauges = status.gauges;
+        self.has_durable_work = Some(status.has_durable_work);
         self.stuck_instances = status.stuck_instances;
         self.suspended_instances = status.suspended_instances;
     }
@@ -144,6 +147,13 @@ impl NodeReport {
         self.has_answered() && self.is_voting != Some(false)
     }
 
+    /// Whether this replica is `leader` or hears from it. One that is cut off still votes, but reports a
+    /// problem that is not its leader's, or leads an earlier term.
+    pub fn follows(&self, leader: &Self) -> bool {
+        (self.problem.is_none() || self.problem == leader.problem)
+            && (self.term.is_none() || self.term == leader.term)
+    }
+
     /// Every release words its refusal of another wire version like this.
     pub fn has_other_wire_version(&self) -> bool {
         self.problem
@@ -169,7 +179,7 @@ impl NodeReport {
 
 /// Returns whether `node` was last started from this directory. A move leaves its pid file behind, and a
 /// copy of the directory takes it along.
-fn is_started_from_directory(cluster: &Cluster, node: &NodeEntry) -> bool {
+pub fn is_started_from_directory(cluster: &Cluster, node: &NodeEntry) -> bool {
     let load_generation =
         || (cluster.directory).load_last_generation(&node.name, cluster.manifest.cluster_id);
     node.machine.is_none()
@@ -488,6 +498,23 @@ mod tests {
         assert_eq!(list_stuck_instances(&reports, false).len(), 1);
         reports[1].stuck_instances = vec![create_instance(false)];
         assert_eq!(list_stuck_instances(&reports, true).len(), 2);
+    }
+
+    #[test]
+    fn replica_that_is_cut_off_does_not_count_in_the_majority_of_a_restart() {
+        let verify_restart = |reports: &[NodeReport]| {
+            super::super::majority::verify_majorities(reports, |report| report.name == "shard-0-1")
+        };
+        let mut reports = create_reports();
+        (reports[0].is_leader, reports[0].term) = (Some(true), Some(5));
+        for report in &mut reports[..3] {
+            report.problem = Some("a problem of the role".into());
+        }
+        verify_restart(&reports).unwrap();
+        reports[2].problem = Some("no leader".into());
+        assert!(verify_restart(&reports).is_err());
+        (reports[2].problem, reports[2].term) = (None, Some(4));
+        assert!(verify_restart(&reports).is_err());
     }
 
     #[test]

@@ -1,10 +1,11 @@
 //! Learns the placement and the builds of the running nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 
 use anyhow::{Result, bail, ensure};
 use pavane_runtime::config::NodeEntry;
-use pavane_runtime::control::{BuildDescription, ControlRequest};
+use pavane_runtime::control::{BuildDescription, ControlRequest, NodeDescription};
 
 use super::builds::is_refused;
 use super::status::{NodeReport, StatusClient, list_problems};
@@ -22,6 +23,59 @@ pub struct Survey {
     /// The reasons for which those builds cannot work together.
     pub incompatibilities: BTreeSet<String>,
     conflicts: Vec<String>,
+    /// The reason for which `builds` lacks a build that runs.
+    description_error: Option<String>,
+}
+
+/// Returns a description from one node of each build and placement in `reports`. If all nodes of one
+/// fail, it also returns an error message.
+fn describe_deployments<'a>(
+    client: &StatusClient,
+    nodes: &[&'a NodeEntry],
+    reports: &[NodeReport],
+) -> (Vec<(&'a NodeEntry, NodeDescription)>, Option<String>) {
+    let mut candidates = BTreeMap::<_, Vec<_>>::new();
+    for (report, &node) in reports.iter().zip(nodes) {
+        if let Some(hashes) = &report.deployment_hashes {
+            candidates.entry(hashes).or_default().push(node);
+        }
+    }
+    let describe_error = |node: &NodeEntry, error: &dyn Display| {
+        Some(format!(
+            "node `{}` runs, but did not describe its build: {error}",
+            node.name
+        ))
+    };
+    let (mut descriptions, mut message) = (Vec::new(), None);
+    // The first attempt asks one node of each deployment, and the second all nodes of those that failed.
+    for max_node_count in [1, usize::MAX] {
+        let (mut keys, mut nodes) = (Vec::new(), Vec::new());
+        for (&hashes, candidates) in &candidates {
+            for &node in candidates.iter().rev().take(max_node_count) {
+                keys.push(hashes);
+                nodes.push(node);
+            }
+        }
+        let Some(first_node) = nodes.first() else {
+            break;
+        };
+        let responses = match client.send_requests(&nodes, &ControlRequest::Describe) {
+            Ok(responses) => responses,
+            // A user without the node certificate still gets the reports.
+            Err(error) => return (descriptions, describe_error(first_node, &error)),
+        };
+        let mut errors = BTreeMap::new();
+        for ((hashes, node), response) in keys.into_iter().zip(nodes).zip(responses) {
+            match response {
+                Ok(description) => {
+                    descriptions.extend(candidates.remove(hashes).map(|_| (node, description)))
+                }
+                Err(error) => drop(errors.insert(hashes, describe_error(node, &error))),
+            }
+        }
+        message = candidates.keys().find_map(|hashes| errors.remove(hashes)?);
+    }
+    (descriptions, message)
 }
 
 impl Survey {
@@ -31,18 +85,10 @@ impl Survey {
             let client = StatusClient::new(cluster)?;
             let nodes: Vec<_> = cluster.manifest.nodes.iter().collect();
             let reports = client.query_nodes(&nodes)?;
-            let representatives: BTreeMap<_, _> = (reports.iter().zip(nodes))
-                .filter_map(|(report, node)| Some((report.deployment_hashes.as_ref()?, node)))
-                .collect();
-            let representatives = Vec::from_iter(representatives.into_values());
-            // A user without the node certificate still gets the reports.
-            let responses = client
-                .send_requests(&representatives, &ControlRequest::Describe)
-                .unwrap_or_default();
+            let (descriptions, description_error) = describe_deployments(&client, &nodes, &reports);
             let mut manifest = cluster.manifest.clone();
             let (mut builds, mut conflicts) = (Vec::new(), Vec::new());
-            for (node, response) in representatives.into_iter().zip(responses) {
-                let Ok(description) = response else { continue };
+            for (node, description) in descriptions {
                 if let Err(cause) = manifest.merge_placement(&description.placement) {
                     conflicts.push(format!(
                         "node {} and this directory disagree: {cause}",
@@ -62,6 +108,7 @@ impl Survey {
                     builds,
                     incompatibilities: BTreeSet::new(),
                     conflicts,
+                    description_error,
                 };
                 let builds = survey.builds.iter().map(|(build, _)| build);
                 survey.incompatibilities = survey.list_incompatibilities(cluster, builds)?;
@@ -114,6 +161,14 @@ impl Survey {
             }
         }
         Ok(reasons)
+    }
+
+    /// Fails unless [`Self::builds`] is complete.
+    pub fn verify_descriptions(&self) -> Result<()> {
+        match &self.description_error {
+            Some(message) => bail!("{message}; nothing was changed"),
+            None => Ok(()),
+        }
     }
 
     /// Fails if a running node has a manifest that contradicts this directory's.

@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
@@ -173,6 +173,13 @@ pub(crate) fn write_file_atomically(
             .truncate(true)
             .mode(mode)
             .open(&temporary_path)?;
+        // A command that runs as root must not take a file away from the user of the nodes.
+        if rustix::process::geteuid().is_root() {
+            let metadata =
+                fs::metadata(path).or_else(|_| fs::metadata(path.with_file_name(".")))?;
+            // A file system without owners, or one that maps root to another user, refuses.
+            _ = fchown(&file, Some(metadata.uid()), Some(metadata.gid()));
+        }
         file.write_all(bytes)?;
         file.sync_all()?;
         fs::rename(&temporary_path, path)?;

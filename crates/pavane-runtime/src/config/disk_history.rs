@@ -263,6 +263,20 @@ impl DiskHistory {
     }
 }
 
+impl ClusterDirectory {
+    /// Returns whether the directory of the node called `name` shows that it has lost the log of which
+    /// its storage marker, `marker`, is the record.
+    pub fn has_lost_log(&self, name: &str, marker: &StorageMarker) -> bool {
+        let has_file = |file_name| self.get_node_directory(name).join(file_name).exists();
+        if marker.has_voted {
+            return has_file(INCOMPLETE_FILE);
+        }
+        // An operator may have accepted the empty directory.
+        let is_accepted = matches!(self.load_restore_marker(name), Ok(Some(_)));
+        marker.start_stamp.is_some() && !has_file(START_FILE) && !is_accepted
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

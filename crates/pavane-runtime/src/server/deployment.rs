@@ -18,7 +18,7 @@ use crate::wire::Packet;
 pub(super) struct Deployment {
     system: System,
     kind: NodeKind,
-    directory: ClusterDirectory,
+    pub directory: ClusterDirectory,
     /// The manifest of the start, with all later changes of the placement.
     pub manifest: Manifest,
     pub placement: Placement,

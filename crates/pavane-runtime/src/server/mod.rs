@@ -11,6 +11,7 @@ mod metrics;
 mod pacing;
 mod pressure;
 mod router;
+mod service_record;
 mod startup;
 mod status;
 
@@ -123,8 +124,17 @@ impl Server {
             .set_epoch(unix_time.saturating_sub(self.start_time.elapsed()));
         self.announce_placement();
         let suspension_file = self.suspension_file.clone();
+        let mut needs_service_record = self.control.owns_process;
         loop {
             suspension_file.record_panic(|| self.run_turn())?;
+            if needs_service_record && self.is_serving() {
+                needs_service_record = false;
+                if let Err(error) = self.deployment.directory.record_service(&self.entry.name) {
+                    self.log_warning(format_args!(
+                        "cannot record that this build serves: {error}"
+                    ));
+                }
+            }
             self.record_turn();
             if self.is_drained() || self.deployment.failure.is_some() {
                 break;

@@ -1,0 +1,97 @@
+//! The installation of executables, and the checks before it.
+
+use std::fs::{self, File, Permissions};
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use crate::backups::{continue_command, run_until_call};
+use crate::placement::{Machines, OPERATOR, copy_path, format_topology};
+use crate::processes::expect_failure;
+use crate::support::{Cluster, EXECUTABLE_DIRECTORY, expect_success};
+
+/// Returns the directory of another build with the same behaviour.
+fn create_build(cluster: &Cluster, name: &str) -> String {
+    let directory = cluster.get_directory().join(name);
+    copy_path(Path::new(&*EXECUTABLE_DIRECTORY), &directory);
+    let mut file = File::options()
+        .append(true)
+        .open(directory.join("shard"))
+        .unwrap();
+    file.write_all(name.as_bytes()).unwrap();
+    directory.to_str().unwrap().to_owned()
+}
+
+fn is_installed(cluster: &Cluster, name: &str) -> bool {
+    let bytes = fs::read(cluster.get_directory().join("bin/shard")).unwrap();
+    bytes.ends_with(name.as_bytes())
+}
+
+#[test]
+fn rollback_installs_the_last_build_that_served_on_separately_started_machines() {
+    let cluster = Cluster::create_empty();
+    let topology_path = cluster.get_directory().join("topology.toml");
+    fs::write(&topology_path, format_topology(&[1, 2, 3])).unwrap();
+    let deploy_build = |name, machines: &[&str]| {
+        let (build, topology) = (
+            create_build(&cluster, name),
+            topology_path.to_str().unwrap(),
+        );
+        cluster.run_pavane(&["init", "--executables", &build, "--topology", topology]);
+        for machine in machines {
+            cluster.run_pavane(&["up", "--machine", machine]);
+        }
+        if machines.len() == 3 {
+            cluster.run_pavane(&["status", "--wait"]);
+        }
+        cluster.run_pavane(&["down"]);
+    };
+    deploy_build("older", &["m1", "m2", "m3"]);
+    deploy_build("working", &["m1", "m2", "m3"]);
+    // The nodes of one machine answer, but have no majority.
+    deploy_build("never-served", &["m1"]);
+    deploy_build("latest", &["m1"]);
+    cluster.run_pavane(&["rollback"]);
+    assert!(is_installed(&cluster, "working"));
+}
+
+#[test]
+fn executables_are_checked_and_synced_before_they_replace_the_installed_ones() {
+    let cluster = Cluster::start("single");
+    let build = create_build(&cluster, "second");
+    let arguments = ["init", "--executables", &build];
+    let set_mode =
+        |mode| fs::set_permissions(format!("{build}/shard"), Permissions::from_mode(mode));
+    set_mode(0o644).unwrap();
+    expect_failure(&cluster, &arguments, "it needs the execute permission");
+    set_mode(0o755).unwrap();
+
+    let init = run_until_call(&cluster, &arguments, "fsync */bin.new/*");
+    let was_installed = is_installed(&cluster, "second");
+    expect_success(continue_command(init));
+    assert!(!was_installed && is_installed(&cluster, "second"));
+}
+
+#[test]
+fn build_is_not_installed_if_the_running_ones_cannot_be_described() {
+    let machines = Machines::start("tls = true\n");
+    // The status needs only the client certificate.
+    fs::remove_file(machines.get_path("operator/tls/node.key")).unwrap();
+    machines.run_pavane(OPERATOR, "status --wait");
+    machines.expect_refusal(OPERATOR, "init", "did not describe its build");
+}
+
+#[test]
+fn missing_certificates_are_not_replaced_by_a_second_authority() {
+    let machines = Machines::start("tls = true\n");
+    machines.run_pavane("m3", "down");
+    fs::remove_dir_all(machines.get_path("m3/tls")).unwrap();
+    machines.expect_refusal("m3", "up --machine m3", "tls/ is missing");
+    assert!(!machines.get_path("m3/tls").exists());
+
+    machines.stop_machines(&["m1", "m2"]);
+    fs::remove_dir_all(machines.get_path("operator/tls")).unwrap();
+    machines.run_pavane(OPERATOR, "certificates renew --skip-unreachable");
+    machines.start_machines(&["m1", "m2", "m3"]);
+    machines.verify_keys();
+}

@@ -242,6 +242,10 @@ fn data_move_that_another_machine_has_published_is_trusted() {
         expect_success(machines.run_init_in(name, &topology, &["--data-moved"]));
         machines.start_machine(name);
     }
+    copy_path(
+        &machines.get_path("m4/cluster.json"),
+        &machines.get_path("operator/cluster.json"),
+    );
     machines.run_pavane(OPERATOR, "status --wait --timeout 60");
     machines.verify_keys();
 }

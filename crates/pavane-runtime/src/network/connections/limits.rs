@@ -27,6 +27,8 @@ const MAX_INPUT_BYTES: usize = 128 << 20;
 /// The descriptors that connections leave to the log and other files, or half the limit if less.
 const RESERVED_DESCRIPTOR_COUNT: usize = 128;
 const MIN_CONNECTION_LIMIT: usize = 16;
+/// The least time between two counts of the process's descriptors.
+const DESCRIPTOR_COUNT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_ACCEPTS_PER_TURN: usize = 64;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The clients without a request are evicted first once they exceed the client count divided by this.
@@ -57,6 +59,8 @@ pub(crate) struct Limits {
     pub eviction_count: u64,
     /// A lower bound on the process's descriptors that are no connections of this node.
     other_descriptor_count: usize,
+    /// The time before which the descriptors are not counted again.
+    next_count_time: Duration,
     /// The next connections to evict, last first, unless their `activity_time` has changed.
     eviction_candidates: Vec<(ConnectionId, Duration)>,
     /// The clients that got further output while their sockets were full.
@@ -94,6 +98,22 @@ impl Limits {
         free_count
             .max(MIN_CONNECTION_LIMIT)
             .min(self.max_connections)
+    }
+
+    /// Like [`Self::get_connection_limit`]. If `connection_count` is at a limit that the descriptors
+    /// set, it counts them first, since an embedding application may have closed its files.
+    fn update_connection_limit(&mut self, connection_count: usize, now: Duration) -> usize {
+        let limit = self.get_connection_limit();
+        if connection_count < limit || limit == self.max_connections || now < self.next_count_time {
+            return limit;
+        }
+        self.next_count_time = now + DESCRIPTOR_COUNT_INTERVAL;
+        // Without a free descriptor the directory cannot be opened, and the last count stays.
+        if let Ok(descriptors) = std::fs::read_dir("/dev/fd") {
+            // The directory and an accepted connection are among them, but not among the connections.
+            self.other_descriptor_count = descriptors.count().saturating_sub(connection_count + 2);
+        }
+        self.get_connection_limit()
     }
 }
 
@@ -134,6 +154,9 @@ impl Connections {
                     self.limits.other_descriptor_count = other_count;
                     limit = self.limits.get_connection_limit();
                 }
+                if self.slots.len() >= limit {
+                    limit = (self.limits).update_connection_limit(self.slots.len(), self.now);
+                }
                 self.evict_clients(limit);
                 let session = self.tls.clone().map(rustls::ServerConnection::new);
                 let session = session.transpose().map_err(io::Error::other)?;
@@ -156,7 +179,8 @@ impl Connections {
 
     /// Makes room for a connection to a peer.
     pub fn reserve_descriptor(&mut self) {
-        self.evict_clients(self.limits.get_connection_limit());
+        let limit = (self.limits).update_connection_limit(self.slots.len(), self.now);
+        self.evict_clients(limit);
     }
 
     /// Closes clients until fewer than `limit` connections are open, or only peers.
@@ -371,5 +395,22 @@ impl Connections {
             .iter()
             .filter_map(|(_, slot)| slot.get_deadline());
         self.limits.expiry_time = deadlines.min().map(|time| time.max(now + EXPIRY_INTERVAL));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_limit_recovers_before_an_eviction_once_other_descriptors_are_closed() {
+        let mut limits = Limits {
+            max_connections: 2 * MIN_CONNECTION_LIMIT,
+            other_descriptor_count: usize::MAX / 2,
+            ..Limits::default()
+        };
+        assert_eq!(limits.get_connection_limit(), MIN_CONNECTION_LIMIT);
+        let limit = limits.update_connection_limit(MIN_CONNECTION_LIMIT, Duration::ZERO);
+        assert_eq!(limit, limits.max_connections);
     }
 }

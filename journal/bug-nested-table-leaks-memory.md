@@ -12,6 +12,9 @@ contents. A `Logged` drops changes that exceed its value, and logs the value ins
 Recording only while the value is bound to a field was rejected. A `Durable` type of the user's own may delegate to a `Table`, which then
 has no binding and would silently log nothing. A compile error would break working programs.
 
+The first version measured the value in each record of more than 4 KiB, which a second model timed at 570 ms for 3 million rows. The length is now
+remembered; `a_large_logged_value_is_not_measured_for_each_record` shows it.
+
 **Siblings.** `Cell` and `Sequence` keep only a flag and an index.
 
 **Tests.** `a_table_keeps_only_the_net_change_of_each_key` and `a_logged_value_replaces_changes_that_outgrow_it` in

@@ -63,7 +63,7 @@ pub use message::{Delivery, Event, Header, Iteration, Message, Output, SequenceN
 pub use node::{Node, Write};
 pub use pacing::{BatchCounts, BatchSchedule};
 pub use parameters::{Parameter, ParameterInfo, ParameterValue, Parameters};
-pub use port::Port;
+pub use port::{DroppedEvents, Port};
 pub use prefetch::{prefetch_range, prefetch_value};
 pub use program::{
     Arrival, Frame, FrameDecoder, GatherStatus, HeaderExpression, PartInfo, PointInfo,
@@ -78,8 +78,8 @@ pub use role::{
     RoleState,
 };
 pub use schema::{
-    LegacyDifference, OpaqueType, RoleSchema, Schema, SchemaHash, SchemaHasher, StorageConflict,
-    StorageDescription, TypeProbe, convert_stored,
+    DurableType, LegacyDifference, OpaqueType, RoleSchema, Schema, SchemaHash, SchemaHasher,
+    StorageConflict, StorageDescription, TypeProbe, convert_stored,
 };
 pub use settings::DEFAULT_MAILBOX_LIMIT;
 pub use signal::{Condition, Signal};

@@ -2,7 +2,16 @@
 
 use crate::host::Host;
 use crate::{BatchCounts, Recovery};
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+
+/// The event of a replicated role that stops leading before it knows whether its last steps are
+/// committed. The next leader may commit them, but does not emit their events again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DroppedEvents {
+    /// The number of events of those steps.
+    pub count: u64,
+}
 
 /// The replicated role of a node, as the roles that implement its log see it.
 ///
@@ -158,11 +167,12 @@ impl Port {
 
     /// Whether the role has changes or outputs that no batch covers yet.
     pub fn has_batch(&self) -> bool {
-        self.host.has_changes || self.host.has_unsealed_outputs()
+        self.host.has_changes || self.host.has_unsealed_outputs() || self.host.has_fragments()
     }
 
     /// Returns the changes since the last batch, as the payload of a new entry, and holds the outputs
     /// so far for it. An empty payload needs no entry, but still a majority round that starts now.
+    /// Changes that are too long for one entry take several batches.
     pub fn take_batch(&mut self) -> Bytes {
         assert!(
             self.is_running(),
@@ -170,16 +180,17 @@ impl Port {
         );
         self.host.invalidate_decoded_state();
         self.batch_counts.taken_count += 1;
-        self.batch_counts.output_count += self.host.services.outputs.len() as u64;
-        let mut payload = Vec::new();
-        if self.host.has_changes {
-            payload.reserve(self.last_batch_bytes + self.last_batch_bytes / 2);
-            self.host.write_record(&mut payload, None, 0);
-            self.last_batch_bytes = payload.len();
-        } else {
-            self.host.seal_outputs();
+        if let Some(fragment) = self.host.take_fragment() {
+            return fragment;
         }
-        payload.into()
+        self.batch_counts.output_count += self.host.services.outputs.len() as u64;
+        if !self.host.has_changes {
+            self.host.seal_outputs();
+            return Bytes::new();
+        }
+        let payload = (self.host).write_entry(self.last_batch_bytes + self.last_batch_bytes / 2);
+        self.last_batch_bytes = payload.len();
+        payload
     }
 
     /// Releases the outputs of the oldest unconfirmed batch. A majority has stored it at `index`, or,

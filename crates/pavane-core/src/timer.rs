@@ -4,13 +4,18 @@ use crate::codec::{Data, decode, encode};
 use crate::{Context, RoleState, TimingReads, TimingSample};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{fmt, io, time::Duration};
+use std::{fmt, io, marker::PhantomData, panic::RefUnwindSafe, time::Duration};
+
+/// Keeps a timer from being `UnwindSafe`, which is required of each stored or sent type, since the
+/// encoding omits the deadlines. Rustc's error shows this name.
+trait OnlyInVolatileField: Send + Sync + Unpin + RefUnwindSafe {}
 
 /// One timer for each key. An `on timer` procedure starts, and disarms the key, when it expires.
 #[derive(Clone)]
 pub struct Timers<K> {
     deadlines: BTreeMap<K, Duration>,
     queue: BTreeSet<(Duration, K)>,
+    _marker: PhantomData<dyn OnlyInVolatileField>,
 }
 
 impl<K: Ord + Clone> Timers<K> {
@@ -50,6 +55,7 @@ impl<K> Default for Timers<K> {
         Self {
             deadlines: BTreeMap::new(),
             queue: BTreeSet::new(),
+            _marker: PhantomData,
         }
     }
 }
@@ -112,6 +118,8 @@ pub struct Timer {
     is_set: bool,
     #[borsh(skip)]
     deadline: Duration,
+    #[borsh(skip)]
+    _marker: PhantomData<dyn OnlyInVolatileField>,
 }
 
 impl Timer {
@@ -120,6 +128,7 @@ impl Timer {
         *self = Self {
             is_set: true,
             deadline: context.get_deadline(duration),
+            ..Self::default()
         };
     }
 
@@ -139,6 +148,7 @@ impl Timer {
         durations.map(|duration| Self {
             is_set: true,
             deadline: context.get_deadline(duration),
+            ..Self::default()
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use pavane_core::{Event, NodeKind, System};
+use pavane_core::{DroppedEvents, Event, NodeKind, System};
 use tokio::sync::{broadcast, oneshot};
 
 use crate::NodeError;
@@ -96,13 +96,24 @@ impl EmbeddedNode {
     ///
     /// # Errors
     /// `Lagged(count)` if the application fell 16,384 events behind and lost `count` of them: the
-    /// node never waits for the application. `Closed` if the node has stopped; [`Self::stop`] then
+    /// node never waits for the application. Also if a replicated role stopped leading before it knew
+    /// whether the steps of `count` events are committed. `Closed` if the node has stopped; [`Self::stop`] then
     /// returns the cause.
     pub async fn receive_event(&mut self) -> Result<Event, broadcast::error::RecvError> {
-        self.events.recv().await
+        let event = self.events.recv().await?;
+        match event.decode_as::<DroppedEvents>() {
+            Some(dropped) => Err(broadcast::error::RecvError::Lagged(dropped.count)),
+            None => Ok(event),
+        }
     }
 
-    /// Stops the node gracefully, and returns once its port and data directory are released.
+    /// Begins a graceful stop. [`Self::receive_event`] returns the remaining events, and then `Closed`.
+    pub fn request_stop(&self) {
+        self.control.request_stop();
+    }
+
+    /// Stops the node gracefully, and returns once its port and data directory are released. It
+    /// discards the events that were not received; to get them, call [`Self::request_stop`] first.
     pub async fn stop(mut self) -> Result<(), NodeError> {
         self.control.request_stop();
         self.wait_for_exit().await

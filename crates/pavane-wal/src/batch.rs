@@ -6,8 +6,10 @@ use crate::block::{
     BLOCK_BYTES, BLOCK_SECTOR_COUNT, BODY_BYTES, BatchHeader, Sector, get_body_range, seal_block,
 };
 
-/// The length of the longest record, 256 MiB.
-pub const MAX_RECORD_BYTES: usize = 256 << 20;
+/// The length of the longest record, 2 GiB.
+pub const MAX_RECORD_BYTES: usize = 2 << 30;
+/// The length of the longest batch of several records.
+const MAX_SHARED_BATCH_BYTES: usize = 256 << 20;
 const LENGTH_BYTES: usize = 4;
 /// Bounds the memory of recovery, which holds one batch at a time.
 pub(crate) const MAX_BATCH_BYTES: usize = MAX_RECORD_BYTES + LENGTH_BYTES;
@@ -35,7 +37,9 @@ pub(crate) fn plan_batch(offset: u64, records: &[impl AsRef<[u8]>]) -> BatchHead
     };
     for record in records {
         let length = record.as_ref().len();
-        if header.get_encoded_bytes() + length + LENGTH_BYTES > MAX_BATCH_BYTES {
+        if header.record_count > 0
+            && header.get_encoded_bytes() + length + LENGTH_BYTES > MAX_SHARED_BATCH_BYTES
+        {
             break;
         }
         header.payload_bytes += length as u32;

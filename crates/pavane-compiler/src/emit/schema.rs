@@ -45,7 +45,7 @@ fn list_type_arguments(ty: &Type) -> impl Iterator<Item = &Type> {
 }
 
 /// Returns the name of `ty` without its path and arguments.
-fn get_type_name(ty: &Type) -> String {
+pub(super) fn get_type_name(ty: &Type) -> String {
     match ty {
         Type::Path(path) => format_tokens(&path.path.segments.last().map(|segment| &segment.ident)),
         Type::Group(group) => get_type_name(&group.elem),
@@ -92,6 +92,13 @@ fn reject_interior_mutability(ty: &Type) -> TokenStream {
     code!(@ty => <::pavane::__private::TypeProbe<#ty>>::reject_interior_mutability();)
 }
 
+/// Rejects a timer in `ty`, which is stored or sent. The test does not see through a `BTreeMap`, so it
+/// is repeated for each argument.
+fn reject_timers(ty: &Type) -> TokenStream {
+    let arguments = list_type_arguments(ty).map(reject_timers);
+    code!(@ty => <::pavane::__private::TypeProbe<#ty>>::reject_timers(); #(#arguments)*)
+}
+
 /// Rejects what the encoding of a volatile field, a variable or a message does not preserve.
 fn emit_assertions(ty: &Type) -> TokenStream {
     [reject_interior_mutability(ty), reject_spill_sequences(ty)]
@@ -124,8 +131,11 @@ fn emit_durable_type(ty: &Type) -> TokenStream {
         (emit_decoders(ty), emit_type(ty))
     };
     let (assertion, errors) = (
-        reject_interior_mutability(ty),
-        arguments.iter().map(reject_spill_sequences),
+        code!(@ty => <::pavane::__private::TypeProbe<#ty>>::verify_durable_type();),
+        arguments
+            .iter()
+            .map(reject_spill_sequences)
+            .chain([reject_timers(ty)]),
     );
     emit_closure(code! {
         #assertion #(#errors)* #decoders
@@ -305,7 +315,7 @@ fn emit_closure(statements: TokenStream) -> TokenStream {
     code! {
         |#[allow(unused_variables)] hasher| {
             #[allow(unused_imports)]
-            use ::pavane::__private::OpaqueType as _;
+            use ::pavane::__private::{DurableType as _, OpaqueType as _};
             #statements
         }
     }
@@ -315,7 +325,7 @@ fn emit_closure(statements: TokenStream) -> TokenStream {
 pub(super) fn emit_schema_hash<'a>(types: impl Iterator<Item = &'a Type>) -> TokenStream {
     let closure = emit_closure(
         types
-            .flat_map(|ty| [emit_assertions(ty), emit_stored_type(ty)])
+            .flat_map(|ty| [emit_assertions(ty), reject_timers(ty), emit_stored_type(ty)])
             .collect(),
     );
     code!(::pavane::__private::SchemaHash::new(#closure))

@@ -29,6 +29,9 @@ pub struct Logged<T> {
     /// value that is no durable field, and whose changes nothing takes, would otherwise keep them all.
     #[borsh(skip)]
     is_logged_whole: bool,
+    /// The length of the value's encoding when it was last measured or read, or 0.
+    #[borsh(skip)]
+    known_length: usize,
     #[borsh(skip)]
     binding: Binding,
 }
@@ -36,18 +39,18 @@ pub struct Logged<T> {
 impl<T: Changeable> Logged<T> {
     /// Logs and applies `change`.
     pub fn apply_change(&mut self, change: T::Change) {
-        let previous_length = self.changes.len();
         if !self.is_logged_whole {
             // `true` would precede a whole value. The byte also counts changes with an empty encoding.
             encode_into(&(false, &change), &mut self.changes);
         }
         self.value.apply_change(change);
-        // Measuring the value only when the changes have doubled amortizes its cost.
-        let length = self.changes.len();
-        if length >= MIN_COMPARED_BYTES.max((previous_length + 1).next_power_of_two())
-            && borsh::object_length(&self.value).is_ok_and(|value_length| value_length < length)
-        {
-            (self.changes, self.is_logged_whole) = (Vec::new(), true);
+        // Measuring the value only after changes of twice its length amortizes the cost.
+        if self.changes.len() > MIN_COMPARED_BYTES.max(2 * self.known_length) {
+            self.known_length =
+                borsh::object_length(&self.value).expect("the value has a Borsh encoding");
+            if self.known_length < self.changes.len() {
+                (self.changes, self.is_logged_whole) = (Vec::new(), true);
+            }
         }
     }
 }
@@ -102,7 +105,7 @@ impl<T: Changeable> Durable for Logged<T> {
 
     fn convert_chunk(&mut self, chunk: &[u8], conversion: &Conversion) -> io::Result<()> {
         self.value = conversion.decode_value(chunk)?;
-        self.is_rebuilding = false;
+        (self.is_rebuilding, self.known_length) = (false, chunk.len());
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use crate::timing::Hint;
 use crate::{Context, Data, Disk, Durable, Sequence, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use std::{fmt, io, ops::Range, task::Poll};
+use std::{fmt, io, marker::PhantomData, ops::Range, panic::UnwindSafe, task::Poll};
 
 /// The synced payloads that stay in memory, for the readers that follow the end closely.
 const CACHE_BYTES: usize = 1 << 20;
@@ -22,6 +22,10 @@ struct Element<M> {
     payload: Option<Bytes>,
 }
 
+/// Makes a [`SpillSequence`] fail the test for interior mutability, from which only a durable field of
+/// that very type is exempt. Nothing else retains the payloads. Rustc's error shows this name.
+trait OnlyAsDurableField: Send + Sync + Unpin + UnwindSafe {}
+
 /// A [`Sequence`] of metadata `M`, in memory, and a payload each, on disk.
 ///
 /// A payload is written once: compaction keeps the write-ahead log from the first retained element.
@@ -35,6 +39,8 @@ pub struct SpillSequence<M> {
     /// Whether an element may have an offset. One that was logged with a replaced value has none.
     #[borsh(skip)]
     has_offsets: bool,
+    #[borsh(skip)]
+    _marker: PhantomData<dyn OnlyAsDurableField>,
 }
 
 impl<M> SpillSequence<M> {
@@ -141,6 +147,7 @@ impl<M> Default for SpillSequence<M> {
             elements: Sequence::default(),
             cached_from: 0,
             has_offsets: false,
+            _marker: PhantomData,
         }
     }
 }

@@ -5,7 +5,7 @@ use crate::{Data, Durable, decode, encode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::ops::{Bound, Deref};
-use std::{borrow::Borrow, fmt, io};
+use std::{borrow::Borrow, fmt, io, panic::UnwindSafe};
 
 /// The net change of one key since the last record.
 #[derive(Clone)]
@@ -105,6 +105,9 @@ impl<K: Data + Ord, V: Data> Table<K, V> {
         }
     }
 }
+
+/// `BTreeMap` has another bound, with which a timer among the values would pass as storable.
+impl<K: UnwindSafe, V: UnwindSafe> UnwindSafe for Table<K, V> {}
 
 impl<K, V> Default for Table<K, V> {
     fn default() -> Self {

@@ -2,8 +2,9 @@
 
 use super::Host;
 use crate::storage::{self, DurableFields, Markers};
-use crate::{Output, Refusal, RefusalKind};
+use crate::{DroppedEvents, Event, Output, Refusal, RefusalKind};
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use std::collections::VecDeque;
 
 /// The outputs that wait for one record, or for one majority round.
@@ -25,6 +26,9 @@ pub(super) struct HeldOutputs {
     unsealed_bytes: usize,
     sealed_bytes: usize,
     retained_offset: Option<u64>,
+    /// The entries of a split record that the log has not taken. Each has a sealed batch.
+    #[borsh(skip)]
+    fragments: VecDeque<Bytes>,
 }
 
 impl HeldOutputs {
@@ -51,6 +55,38 @@ impl Host {
         if !self.has_changes && !self.has_unsealed_outputs() {
             self.held.unsealed_bytes = 0;
         }
+    }
+
+    pub fn has_fragments(&self) -> bool {
+        !self.held.fragments.is_empty()
+    }
+
+    /// Returns the next entry of a split record, which must precede any further batch.
+    pub fn take_fragment(&mut self) -> Option<Bytes> {
+        self.held.fragments.pop_front()
+    }
+
+    /// Like [`Self::write_record`], for a replicated role. If the record is too long for one entry,
+    /// it returns the first fragment, and the outputs wait for the last.
+    pub fn write_entry(&mut self, capacity: usize) -> Bytes {
+        let (byte_limit, mut record) =
+            (self.storage.get_entry_limit(), Vec::with_capacity(capacity));
+        self.write_record(&mut record, None, 0);
+        if record.len() <= byte_limit {
+            return record.into();
+        }
+        let held = &mut self.held;
+        held.fragments = storage::split_record(&record);
+        let mut batch = held.sealed.pop_back().expect("the record has a batch");
+        let (mut first_markers, last_markers) = batch.markers.map(Markers::split).unzip();
+        batch.markers = last_markers;
+        held.sealed
+            .extend((1..held.fragments.len()).map(|_| SealedBatch {
+                markers: first_markers.take(),
+                ..Default::default()
+            }));
+        held.sealed.push_back(batch);
+        self.take_fragment().expect("a record is not empty")
     }
 
     /// Whether the fields differ from what the stored records would rebuild.
@@ -180,7 +216,10 @@ impl Host {
 
     /// Notes which part of the write-ahead log the recovered fields read.
     pub fn finish_recovery(&mut self) {
-        self.held.retained_offset = storage::get_retained_offset(&mut self.split_storage().1);
+        // A migration may move a value with spilled payloads into a field.
+        let retired_offset = self.storage.get_retired_offset();
+        let offset = storage::get_retained_offset(&mut self.split_storage().1);
+        self.held.retained_offset = offset.into_iter().chain(retired_offset).min();
     }
 
     /// Returns the least offset in the write-ahead log that a recovery of this role needs.
@@ -196,8 +235,24 @@ impl Host {
         .min()
     }
 
+    /// Tells the application of a role that stops how many events it will not get.
+    fn report_held_events(&mut self) {
+        let outputs = self.held.list_outputs().chain(&self.services.outputs);
+        let count = outputs
+            .filter(|output| matches!(output, Output::Event(_)))
+            .count() as u64;
+        // Only a node has a schema. The checker's monitors see only the events of the protocol.
+        if count > 0 && self.role.state.schema.is_some() {
+            self.released.push_back(Output::Event(Event {
+                type_name: std::any::type_name::<DroppedEvents>().into(),
+                payload: crate::encode(&DroppedEvents { count }).into(),
+            }));
+        }
+    }
+
     /// Tells the clients of a role that stops that their requests have an unknown outcome.
     pub(super) fn refuse_held_requests(&mut self) {
+        self.report_held_events();
         let held_tokens = self
             .held
             .list_outputs()

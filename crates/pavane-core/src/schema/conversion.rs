@@ -2,6 +2,7 @@
 //! and variants. A conversion never drops data and never guesses a value.
 
 use super::graph::{Decoder, Kind, Migrator, TypeGraph, TypeNode};
+use super::unnamed_fields::{are_names_shifted, list_assignments};
 use super::versions::Decisions;
 use crate::codec::create_error;
 use crate::{Data, Schema, SchemaHasher, decode, encode, encode_into};
@@ -38,6 +39,8 @@ enum Step {
     /// The stored tag, the new tag and the contents of each variant.
     Variants(Vec<(u8, u8, Option<usize>)>),
     Migrate(usize, Migrator, Decisions),
+    /// A step in which fields or variants get other names.
+    Rename(usize, Decisions),
 }
 
 /// The conversions of the types that one durable field stores.
@@ -101,7 +104,7 @@ impl Conversion {
                 Step::Variants(variants) => {
                     pending.extend(variants.iter().filter_map(|variant| variant.2))
                 }
-                Step::Migrate(step, _, decisions) => {
+                Step::Migrate(step, _, decisions) | Step::Rename(step, decisions) => {
                     pending.push(*step);
                     all.merge(decisions);
                 }
@@ -187,6 +190,7 @@ impl Conversion {
                 output.push(new_tag);
                 step.map_or(Ok(()), |step| self.run_step(step, input, output))?;
             }
+            &Step::Rename(step, _) => self.run_step(step, input, output)?,
             &Step::Migrate(step, migrate, _) => {
                 let mut previous = Vec::new();
                 self.run_step(step, input, &mut previous)?;
@@ -288,7 +292,7 @@ impl<'a> Planner<'a> {
         let selected = current.select_version(stored, old, &versions)?;
         let (position, mut step) = plans.swap_remove(selected);
         let description = (old, current.encode_own_structure(chain[position]));
-        let mut decisions = Decisions::new(&description, selected > 0);
+        let mut decisions = Decisions::new(&description, true);
         decisions.is_reinterpreted =
             selected > 0 && !current.is_same_type(stored, old, chain[position]);
         for &version in chain[..position].iter().rev() {
@@ -326,9 +330,27 @@ impl<'a> Planner<'a> {
             }
             Kind::Opaque | Kind::Container | Kind::Field => None,
         };
+        let step = step.map(|step| self.add_renamings(old, new_node, step));
         step.ok_or_else(|| {
             format!("{}; declare a migration with `#[pavane(migrate_from = OLD_TYPE)]` on a type around it, or `#[pavane(migrate(...))]` on the role", self.describe_change(old, new))
         })
+    }
+
+    /// Returns `step`, from the stored node `old` to `new`, with a decision for each renamed child.
+    fn add_renamings(&mut self, old: usize, new: &TypeNode, step: Step) -> Step {
+        let (old_node, mut decisions) = (&self.stored.nodes[old], Decisions::default());
+        for child in new.children.iter().map(|&child| &self.current.nodes[child]) {
+            if child.code.previous_name.is_some()
+                && let Some(index) = self.find_source(old_node, child)
+                && self.stored.nodes[old_node.children[index]].name != child.name
+            {
+                decisions.merge(&Decisions::new(&(old, index, &child.name), true));
+            }
+        }
+        match decisions.is_declared {
+            true => Step::Rename(self.add_step(NO_PAIR, step), decisions),
+            false => step,
+        }
     }
 
     fn plan_children(&mut self, old: usize, new: usize) -> Result<Vec<usize>, String> {
@@ -410,11 +432,35 @@ impl<'a> Planner<'a> {
         Ok(matches)
     }
 
+    /// Like [`Self::match_children`], by the order and the types of the fields.
+    fn match_unnamed_fields(
+        &mut self,
+        old: &TypeNode,
+        new: &TypeNode,
+    ) -> Result<Vec<(usize, Option<usize>)>, String> {
+        let assignments = list_assignments((self.stored, old), (self.current, new), |old, new| {
+            self.plan_type(old, new).is_ok()
+        });
+        match &assignments[..] {
+            [sources] => Ok((new.children.iter().copied())
+                .zip(sources.iter().copied())
+                .collect()),
+            _ => Err(format!(
+                "the stored data does not show which of the unnamed fields of `{}` it has; delete `#[pavane(added)]` from those that it has, or declare `#[pavane(migrate_from = OLD_TYPE)]`",
+                new.name
+            )),
+        }
+    }
+
     fn convert_fields(&mut self, old_index: usize, new: &TypeNode) -> Result<Step, String> {
         let (stored, current) = (self.stored, self.current);
         let old = &stored.nodes[old_index];
         let (mut steps, mut sources) = (vec![0; old.children.len()], Vec::new());
-        for (child, source) in self.match_children(old, new, "field")? {
+        let matches = match are_names_shifted((stored, old), (current, new)) {
+            true => self.match_unnamed_fields(old, new)?,
+            false => self.match_children(old, new, "field")?,
+        };
+        for (child, source) in matches {
             let field = &current.nodes[child];
             let location = format!("field `{}` of `{}`", field.name, new.name);
             let is_optional = current.nodes[field.children[0]].name == "Option";
@@ -424,7 +470,7 @@ impl<'a> Planner<'a> {
                     field.code.previous_name.unwrap_or(&field.name),
                     &bytes,
                 );
-                let decisions = Decisions::new(&description, is_optional && bytes != [0]);
+                let decisions = Decisions::new(&description, field.code.encode_default.is_some());
                 Source::Default(bytes, decisions)
             };
             sources.push(match (source, field.code.encode_default) {

@@ -129,7 +129,17 @@ impl NodeKind {
         executable: &[u8],
     ) -> Vec<LegacyDifference> {
         let (text, mut differences) = (String::from_utf8_lossy(executable), Vec::new());
-        for (_, _, schema) in self.list_schemas() {
+        for (program, (_, _, schema)) in self.programs.iter().zip(self.list_schemas()) {
+            // The executable shows no type of a field, and a type of the same size would decode.
+            for role in program.role.info.list_roles() {
+                let names = schema.types.keys();
+                let names = names.filter(|name| name.split('.').next() == Some(role.name));
+                differences.extend(names.map(|name| LegacyDifference {
+                    subject: format!("a type in the stored field `{name}`"),
+                    crate_name: Some(role.declaration.get_crate_name().to_owned()),
+                    is_certain: false,
+                }));
+            }
             let roots = schema.targets.iter().map(|target| target.root).collect();
             differences.extend(schema.hasher.graph.compare_types(roots, &text));
         }

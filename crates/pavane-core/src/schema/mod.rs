@@ -9,6 +9,7 @@ mod graph;
 mod legacy;
 mod role;
 mod samples;
+mod unnamed_fields;
 mod versions;
 
 pub use conversion::{Conversion, convert_stored};
@@ -21,7 +22,8 @@ use crate::{BootNonce, Data, RecoveryId, decode, encode_into};
 use crate::{Joined, Max, Member, MemberMap, MemberSet, Min, Refusal, RefusalKind, Replies};
 use graph::{Code, Kind, TypeGraph, TypeNode};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
-use std::{io, panic::RefUnwindSafe};
+use std::io;
+use std::panic::{RefUnwindSafe, UnwindSafe};
 use std::{marker::PhantomData, ops::Range, rc::Rc, sync::Arc, sync::OnceLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -289,7 +291,35 @@ impl<T: ?Sized> TypeProbe<T> {
         T: RefUnwindSafe,
     {
     }
+
+    /// Compiles only if `T` has no `Timer` or `Timers`, whose encoding omits the deadlines.
+    pub const fn reject_timers()
+    where
+        T: UnwindSafe,
+    {
+    }
 }
+
+impl<M> TypeProbe<crate::SpillSequence<M>> {
+    /// Like [`DurableType::verify_durable_type`], for the one type that only a durable field may have.
+    pub const fn verify_durable_type()
+    where
+        M: RefUnwindSafe,
+    {
+    }
+}
+
+/// The fallback of `TypeProbe::verify_durable_type`.
+pub trait DurableType<T: ?Sized> {
+    /// Like [`TypeProbe::reject_interior_mutability`], for the type of a durable field.
+    fn verify_durable_type()
+    where
+        T: RefUnwindSafe,
+    {
+    }
+}
+
+impl<T: ?Sized> DurableType<T> for TypeProbe<T> {}
 
 macro_rules! implement_containers {
     ($($name:ident<$($parameter:ident $(: $bound:path)?),*> $(, $extra:ty)?;)*) => {$(

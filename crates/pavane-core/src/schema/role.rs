@@ -205,9 +205,8 @@ impl RoleSchema {
         let (mut decisions, target_name) =
             (conversion.collect_decisions(), self.targets[index].name);
         if target_name != name {
-            let is_reused = self.find_field(name).is_some();
-            decisions.merge(&Decisions::new(&target_name, is_reused));
-            decisions.is_reinterpreted |= is_reused;
+            decisions.merge(&Decisions::new(&target_name, true));
+            decisions.is_reinterpreted |= self.find_field(name).is_some();
         }
         decisions
     }

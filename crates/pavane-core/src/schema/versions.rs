@@ -10,24 +10,24 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(crate) struct Decisions {
     /// A hash of each. Two builds with the same hashes read the data as the same values.
     pub hashes: BTreeSet<u64>,
-    /// Whether a build without the attributes would open the data too, with other values.
-    pub has_alternative: bool,
-    /// Whether version 0.4.0 and earlier ones took that alternative despite the attributes.
+    /// Whether one of them follows from an attribute.
+    pub is_declared: bool,
+    /// Whether version 0.4.0 and earlier ones read the data without regard to such an attribute.
     pub is_reinterpreted: bool,
 }
 
 impl Decisions {
-    pub fn new(description: &impl borsh::BorshSerialize, has_alternative: bool) -> Self {
+    pub fn new(description: &impl borsh::BorshSerialize, is_declared: bool) -> Self {
         Self {
             hashes: BTreeSet::from([xxh3_64(&encode(description))]),
-            has_alternative,
+            is_declared,
             is_reinterpreted: false,
         }
     }
 
     pub fn merge(&mut self, other: &Self) {
         self.hashes.extend(&other.hashes);
-        self.has_alternative |= other.has_alternative;
+        self.is_declared |= other.is_declared;
         self.is_reinterpreted |= other.is_reinterpreted;
     }
 }

@@ -3,13 +3,16 @@
 //! A record is a version byte followed by sections. It becomes part of the node's write-ahead log,
 //! or an entry of the group's log if the role is replicated. Its *position* is its offset or index.
 
+mod fragments;
 mod instance;
+mod replay;
 mod retention;
 mod routes;
 #[cfg(test)]
 mod tests;
 mod verification;
 
+pub(crate) use fragments::split_record;
 pub(crate) use instance::RoleInstance;
 
 use crate::codec::{create_error, read_slice, write_slice};
@@ -18,13 +21,19 @@ use crate::settings::Settings;
 use crate::{Durable, PHASE_COUNT, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use fragments::Progress;
 use std::{collections::VecDeque, io, rc::Rc};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Version 2 adds [`Section::PhaseBegin`], and version 3 the sections after it. Version 4 extends
-/// [`Section::Schemas`], the tables of the node and the changes of a [`crate::Logged`].
+/// [`Section::Schemas`], the tables of the node and the changes of a [`crate::Logged`], and adds
+/// [`Section::Fragment`].
 const FORMAT_VERSION: u8 = 4;
 const MAXIMUM_CHUNK_BYTES: usize = 4 << 20;
+/// The longest record that is one entry. With its headers it fits the longest message.
+const MAXIMUM_ENTRY_BYTES: usize = 255 << 20;
+/// The same for a record with a migration, which every leader would repeat until it is committed.
+const MAXIMUM_MIGRATION_ENTRY_BYTES: usize = 16 << 20;
 /// A pass that frees nothing still shortens recovery. It follows changes of this many times its size.
 const PINNED_PASS_FACTOR: u64 = 64;
 
@@ -48,6 +57,9 @@ enum Section {
     Schemas,
     /// Followed by a hash of the order of the fields, and by the [`Pass`] that the next record continues.
     Progress,
+    /// The only section of its record. Followed by an offset in a longer record, the length of that
+    /// record, and its bytes from the offset.
+    Fragment,
 }
 
 /// The durable fields of a role.
@@ -102,6 +114,14 @@ pub(crate) struct Markers {
     is_phased: bool,
 }
 
+impl Markers {
+    /// Returns the markers of the first and of the last fragment of the record.
+    pub fn split(self) -> (Self, Self) {
+        let (has_begin, has_end) = (false, false);
+        (Self { has_end, ..self }, Self { has_begin, ..self })
+    }
+}
+
 /// The progress of the pass that is being written.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 struct Pass {
@@ -133,6 +153,10 @@ pub(crate) struct Storage {
     pub retention: retention::Retention,
     #[borsh(skip)]
     routes: routes::Routes,
+    #[borsh(skip)]
+    partial_record: fragments::PartialRecord,
+    #[borsh(skip)]
+    kept_records: Vec<replay::KeptRecord>,
     /// Why records were last skipped.
     #[borsh(skip)]
     schema_error: Option<String>,
@@ -163,11 +187,27 @@ impl Storage {
     /// Runs the migrations of a role that starts. Returns whether a record must follow, with their
     /// changes, with the first schema of the data, or with values that depend on an attribute.
     pub fn open_fields(&mut self, instance: &mut RoleInstance) -> io::Result<bool> {
+        (self.partial_record, self.kept_records) = Default::default();
         match self.get_schema_error() {
             Some(error) => Err(create_error(error)),
             None => Ok(self.routes.run_migrations(instance)
                 || self.routes.is_assumed()
-                || self.routes.has_alternative()),
+                || self.routes.has_declared_decisions()),
+        }
+    }
+
+    /// Returns the least offset in the write-ahead log that a field of an earlier build may still read.
+    pub fn get_retired_offset(&mut self) -> Option<u64> {
+        let mut offsets = Vec::new();
+        (self.routes).visit_retired_values(|value| offsets.extend(value.get_retained_offset()));
+        offsets.into_iter().min()
+    }
+
+    /// Returns the length above which the next record of a replicated role is split into fragments.
+    pub fn get_entry_limit(&self) -> usize {
+        match self.routes.has_migrated() {
+            true => MAXIMUM_MIGRATION_ENTRY_BYTES,
+            false => MAXIMUM_ENTRY_BYTES,
         }
     }
 
@@ -390,7 +430,21 @@ impl Storage {
                 "stored record has format version {version}, expected 1 to {FORMAT_VERSION}"
             )));
         }
+        let mut partial = std::mem::take(&mut self.partial_record);
+        let mut contents = input;
+        if let Ok(Section::Fragment) = Section::deserialize(&mut contents) {
+            match partial.add_fragment(contents, position)? {
+                Progress::MissingStart if self.is_empty() => self.coverage = Coverage::Skipping,
+                Progress::MissingStart => {}
+                Progress::Incomplete => self.partial_record = partial,
+                Progress::Complete => {
+                    self.apply_record(fields, settings, &partial.bytes, partial.position, None)?
+                }
+            }
+            return Ok(());
+        }
         self.routes.initialize_routes(fields, settings);
+        let mut is_unverified = false;
         self.pass = None;
         if self.coverage == Coverage::Empty {
             self.coverage = Coverage::Skipping;
@@ -426,8 +480,9 @@ impl Storage {
                 }
                 Section::Schemas => {
                     let section = routes::SchemaSection::read(version, &mut input)?;
-                    if let Err(error) = self.routes.apply_section(fields, settings, section) {
-                        self.skip_records(error);
+                    match self.routes.apply_section(fields, settings, section) {
+                        Ok(is_verified) => is_unverified |= !is_verified,
+                        Err(error) => self.skip_records(error),
                     }
                 }
                 Section::PassBegin => {
@@ -469,6 +524,9 @@ impl Storage {
                         && order_hash == hash_field_order(fields);
                     self.pass = is_resumable.then_some(pass);
                 }
+                Section::Fragment => {
+                    return Err(create_error("a fragment follows another section"));
+                }
                 Section::PassEnd if self.coverage == Coverage::Skipping => {}
                 Section::PassEnd => {
                     self.set_phase(fields, self.phase + u8::from(self.is_pass_phased));
@@ -479,6 +537,9 @@ impl Storage {
             }
         }
         self.retention.inspect_fields(fields);
+        if is_unverified || !self.kept_records.is_empty() {
+            self.keep_record(fields, settings, record, position, offset)?;
+        }
         Ok(())
     }
 
@@ -570,6 +631,7 @@ pub(crate) fn list_field_changes(record: &Bytes, name: &str) -> io::Result<Vec<B
                     changes.push(record.slice_ref(bytes));
                 }
             }
+            Section::Fragment => return Err(create_error("the entry is a fragment of a record")),
             // A pass follows all changes.
             _ => break,
         }

@@ -71,6 +71,8 @@ pub(super) struct Routes {
     is_current: bool,
     /// Whether this build cannot open one of `types`.
     has_mismatch: bool,
+    /// Whether the fields hold data of any earlier record, or would but for `drop_unknown_fields`.
+    has_data: bool,
     by_name: BTreeMap<Vec<u8>, Route>,
     migrated_names: Vec<String>,
     consumed_types: ConsumedTypes,
@@ -136,13 +138,18 @@ impl Routes {
         self.is_assumed
     }
 
+    /// Whether migrations have run whose changes no record holds yet.
+    pub fn has_migrated(&self) -> bool {
+        !self.migrated_names.is_empty()
+    }
+
     pub fn has_mismatch(&self) -> bool {
         self.has_mismatch
     }
 
-    /// Whether the values that were read depend on an attribute whose deletion would not be refused.
-    pub fn has_alternative(&self) -> bool {
-        (self.by_name.values()).any(|route| route.is_used && route.decisions.has_alternative)
+    /// Whether the values that were read depend on an attribute.
+    pub fn has_declared_decisions(&self) -> bool {
+        (self.by_name.values()).any(|route| route.is_used && route.decisions.is_declared)
     }
 
     /// Whether the next record must state the types of this build.
@@ -184,7 +191,8 @@ impl Routes {
         .0;
     }
 
-    /// Switches to the types of `section`.
+    /// Switches to the types of `section`. Returns whether its writer is known to have read the
+    /// earlier records as this build has.
     ///
     /// # Errors
     /// Why the fields no longer follow the records.
@@ -193,9 +201,9 @@ impl Routes {
         fields: &mut dyn DurableFields,
         settings: &Settings,
         section: SchemaSection,
-    ) -> Result<(), String> {
+    ) -> Result<bool, String> {
         let Some(schema) = self.schema.clone() else {
-            return Ok(());
+            return Ok(true);
         };
         let (routes, error) = Self::new(
             schema.clone(),
@@ -205,7 +213,27 @@ impl Routes {
         );
         let mut previous = std::mem::replace(self, routes);
         error.map_or(Ok(()), Err)?;
+        self.has_data = previous.has_data;
+        let mut is_verified =
+            !self.has_data || previous.types == self.types || section.decision_hashes.is_some();
         for (name, stored_type) in &previous.types {
+            let create_difference = || {
+                format!(
+                    "another build has converted the oldest records of `{name}` differently; restore the `pavane` attributes of that build until it has completed a checkpoint"
+                )
+            };
+            let written_hashes = (section.decision_hashes.as_ref())
+                .map(|hashes| hashes.get(name).cloned().unwrap_or_default());
+            // This build has dropped the field, but the writer may have renamed it.
+            if self.has_data
+                && !previous.by_name.contains_key(name.as_bytes())
+                && !self.types.contains_key(name)
+                && written_hashes
+                    .as_ref()
+                    .is_some_and(|hashes| !hashes.is_empty())
+            {
+                return Err(create_difference());
+            }
             let Some(route) = previous
                 .by_name
                 .remove(name.as_bytes())
@@ -223,23 +251,18 @@ impl Routes {
             let is_migrated = section.migrated_names.contains(name);
             let target = &schema.targets[route.target];
             let next = (self.by_name.values_mut()).find(|next| next.target == route.target);
-            let is_read_equally = match &section.decision_hashes {
-                // The previous build reads its own records as they are.
-                _ if previous.is_current => true,
+            let is_read_equally = match written_hashes {
                 None => !route.decisions.is_reinterpreted,
+                Some(hashes) if hashes == route.decisions.hashes => true,
+                // A later build adds the decisions with which it reads the next records too.
                 Some(hashes) => {
-                    let hashes = hashes.get(name).cloned().unwrap_or_default();
-                    // A later build adds the decisions with which it reads the next records too.
-                    let is_later =
-                        (next.as_ref()).is_none_or(|next| !next.decisions.hashes.is_empty());
-                    hashes == route.decisions.hashes
-                        || is_later && hashes.is_subset(&route.decisions.hashes)
+                    is_verified = false;
+                    (next.as_ref()).is_none_or(|next| !next.decisions.hashes.is_empty())
+                        && hashes.is_subset(&route.decisions.hashes)
                 }
             };
             if !is_read_equally {
-                return Err(format!(
-                    "another build has converted the oldest records of `{name}` differently; restore the `pavane` attributes of that build until it has completed a checkpoint"
-                ));
+                return Err(create_difference());
             }
             match next {
                 Some(next) if !is_migrated => {
@@ -254,11 +277,12 @@ impl Routes {
                 _ => {}
             }
         }
-        Ok(())
+        Ok(is_verified)
     }
 
     /// Forgets the data so far, because a rebuild begins.
     pub fn reset_values(&mut self) {
+        self.has_data = false;
         for route in self.by_name.values_mut() {
             (route.retired_value, route.is_used) = (None, false);
         }
@@ -280,6 +304,7 @@ impl Routes {
         name: &[u8],
         apply: &dyn Fn(&mut dyn Durable, &Conversion) -> io::Result<()>,
     ) -> io::Result<()> {
+        self.has_data = true;
         let (mut target_name, mut conversion, mut result) = (name, &Conversion::default(), None);
         if let (Some(route), Some(schema)) = (self.by_name.get_mut(name), &self.schema) {
             let target = &schema.targets[route.target];
@@ -324,6 +349,6 @@ impl Routes {
                 self.migrated_names.push(target.name.to_owned());
             }
         }
-        !self.migrated_names.is_empty()
+        self.has_migrated()
     }
 }

@@ -20,6 +20,17 @@ fn log_without_appends_has_no_segment() {
 }
 
 #[test]
+fn record_above_the_limit_of_a_shared_batch_is_recovered() {
+    let directory = tempdir().unwrap();
+    let records = [vec![1], vec![2; 257 << 20], vec![3]];
+    let (mut writer, _) = open_log(directory.path()).unwrap();
+    writer.append(0, &records).unwrap();
+    drop(writer);
+    let recovered = recover_records(directory.path()).unwrap();
+    assert!(recovered.iter().map(|record| &record.1).eq(&records));
+}
+
+#[test]
 fn invalid_append_is_refused_and_leaves_the_log_usable() {
     let directory = tempdir().unwrap();
     let (mut writer, _) = open_log(directory.path()).unwrap();

@@ -102,6 +102,43 @@ fn names_cannot_be_exchanged_by_renaming() {
 }
 
 #[test]
+fn a_type_whose_encoding_is_incomplete_is_refused_behind_an_alias() {
+    let compile_role = |fields: &str, procedure: &str| {
+        compile_source(&format!(
+            "use pavane::prelude::*;
+            type Volume = SpillSequence<u64>;
+            type Deadline = Timer;
+            choreography! {{ protocol Shop; role Peer {{ {fields} }} {procedure} }}"
+        ))
+    };
+    assert_eq!(
+        compile_role("durable open: Volume, expiry: Deadline", ""),
+        ""
+    );
+    let send =
+        "procedure send(timer: Deadline) at a: Peer with b: Peer { a.(timer) -> b._: Deadline; }";
+    for (fields, procedure, expected) in [
+        ("durable sealed: Cell<Volume>", "", "OnlyAsDurableField"),
+        ("open: Vec<Volume>", "", "OnlyAsDurableField"),
+        ("durable expiry: Cell<Timer>", "", "OnlyInVolatileField"),
+        (
+            "durable expiries: Table<u8, Option<Deadline>>",
+            "",
+            "OnlyInVolatileField",
+        ),
+        (
+            "durable expiries: Cell<Timers<u8>>",
+            "",
+            "OnlyInVolatileField",
+        ),
+        ("", send, "OnlyInVolatileField"),
+    ] {
+        let errors = compile_role(fields, procedure);
+        assert!(errors.contains(expected), "{fields}: {errors}");
+    }
+}
+
+#[test]
 fn a_constant_of_a_pattern_must_be_in_scope() {
     let poll =
         "procedure poll() at a: Peer with group: [Peer] { group.(1) -> a._: u32 until any(TERM); }";

@@ -239,3 +239,84 @@ fn deleting_an_attribute_before_the_end_of_the_checkpoint_is_refused() {
     let result = plain_limit::run(log, &[]).map(|_| String::new());
     assert_refused(result, "another build has converted");
 }
+
+/// Defines a build whose only row is the first of the `$variant`s.
+macro_rules! define_plans {
+    ($name:ident [$($attribute:tt)*] $($variant:tt)*) => {
+        define_build!($name {
+            #[pavane::data]
+            pub enum PreviousPlan { Premium, Free }
+
+            #[pavane::data]
+            $($attribute)*
+            pub enum Plan { $($variant)* }
+
+            impl From<PreviousPlan> for Plan {
+                fn from(_: PreviousPlan) -> Self {
+                    Self::Free
+                }
+            }
+        } {
+            role Store { durable plans: Table<u8, Plan> }
+        } |store, key| _ = store.plans.insert(key, pavane::decode(&[0]).unwrap()));
+    };
+}
+
+define_plans!(premium [] Premium, Free);
+define_plans!(legacy [] #[pavane(renamed_from = "Premium")] Legacy, Free);
+define_plans!(new_premium [] Legacy, Free, Premium);
+define_plans!(only_free [#[pavane(migrate_from = PreviousPlan)]] Free);
+
+#[test]
+fn a_later_build_may_reuse_the_name_of_a_renamed_or_removed_variant() {
+    type Run = fn(&mut Log, &[u8]) -> Result<String, String>;
+    let builds: [([Run; 2], _); 2] = [
+        ([legacy::run, new_premium::run], "{1: Legacy}"),
+        ([only_free::run, premium::run], "{1: Free}"),
+    ];
+    for (runs, expected) in builds {
+        let log = &mut Log::new();
+        premium::run(log, &[1]).unwrap();
+        for run in runs {
+            assert_eq!(run(log, &[]).unwrap(), expected);
+        }
+    }
+}
+
+define_build!(renamed_plans {
+    pub use super::premium::Plan;
+} {
+    role Store { #[pavane(renamed_from = "plans")] durable rows: Table<u8, Plan> }
+} |_, _| ());
+
+define_build!(plain_rows {
+    pub use super::premium::Plan;
+} {
+    role Store { durable rows: Table<u8, Plan> }
+} |_, _| ());
+
+#[test]
+fn a_renamed_field_is_not_dropped_as_unknown_once_its_attribute_is_deleted() {
+    use pavane::__private::{ParameterValue, Parameters};
+    let mut log = Log::new();
+    premium::run(&mut log, &[1]).unwrap();
+    renamed_plans::run(&mut log, &[]).unwrap();
+    assert_eq!(plain_rows::run(&mut log, &[]).unwrap(), "{1: Premium}");
+    let values = [("drop_unknown_fields".into(), ParameterValue::Boolean(true))];
+    let (system, kind) = (plain_rows::describe_system(), plain_rows::nodes::store());
+    let cluster =
+        Cluster::recover_with_parameters(system, kind, vec![log], Parameters(values.into()));
+    assert_eq!(
+        cluster.unwrap().nodes[0].describe_state()[0].1,
+        "{1: Premium}"
+    );
+}
+
+/// Version 0.4.0 wrote this log. It ran `without_limit` with a write of 0, and then `added_limit` with
+/// a write that stores an empty string, and with it a whole checkpoint.
+#[test]
+fn a_checkpoint_of_version_0_4_0_overrides_the_records_that_it_has_converted() {
+    let log = &mut pavane::decode(include_bytes!("fixtures/added-limit-0.4.0.bin")).unwrap();
+    let expected = r#"{0: Row { id: 0, limit: Some(500) }}; {1: ""}"#;
+    assert_eq!(plain_limit::run(log, &[]).unwrap(), expected);
+}

@@ -9,6 +9,7 @@ mod migrations;
 
 mod ambiguities;
 mod changes;
+mod large_records;
 mod names;
 mod record_sizes;
 mod types;

@@ -210,3 +210,50 @@ fn data_without_a_schema_precedes_each_declared_change() {
         assert_eq!(run(log, &[]).unwrap(), "{0: 6}; 0");
     }
 }
+
+define_build!(spilled {} {
+    role Store { durable blobs: SpillSequence<u8> }
+} |store, value| _ = store.blobs.push(value, vec![value; 1 << 20].into()));
+
+define_build!(archived {} {
+    #[pavane(migrate(blobs: SpillSequence<u8> => |store, blobs| store.archive = blobs))]
+    role Store { durable archive: SpillSequence<u8> }
+} |_, _| ());
+
+#[test]
+fn the_payloads_of_a_migrated_field_are_retained() {
+    use pavane::__private::{Membership, Mode, Node, NodeConfig};
+    let log = &mut Log::new();
+    spilled::run(log, &[1; 10]).unwrap();
+    let membership = Membership::new(&archived::describe_system(), &[("store", 1)]).unwrap();
+    let config = NodeConfig {
+        membership: membership.into(),
+        node_index: 0,
+        parameters: Default::default(),
+        seed: 0,
+        mode: Mode::Production,
+        volatile_fields: Vec::new(),
+    };
+    let mut node = Node::new(&archived::nodes::store(), config);
+    for (offset, record) in &*log {
+        node.recover(*offset, record).unwrap();
+    }
+    node.start(1).unwrap();
+    // The runtime compacts the log with the first write, before that is synced.
+    node.take_write().unwrap();
+    let second_offset = log[1].0;
+    assert!(node.get_checkpoint_offset() > second_offset);
+    assert!(node.get_retained_offset() < second_offset);
+    archived::run(log, &[]).unwrap();
+}
+
+#[test]
+fn an_executable_without_schemas_cannot_confirm_the_type_of_a_field() {
+    let differences = list::nodes::store().list_legacy_differences(&list::describe_system(), b"");
+    let is_reported = differences.iter().any(|difference| {
+        difference.subject.contains("`Store.total`")
+            && difference.crate_name.as_deref() == Some("storage")
+            && !difference.is_certain
+    });
+    assert!(is_reported, "{differences:?}");
+}

@@ -153,3 +153,35 @@ fn a_logged_value_replaces_changes_that_outgrow_it() {
         assert!(transfer_changes(sum, copy) <= 32);
     }
 }
+
+#[test]
+fn a_large_logged_value_is_not_measured_for_each_record() {
+    use pavane::borsh::{BorshDeserialize, BorshSerialize};
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    static ENCODING_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+    #[derive(Debug, Default, BorshDeserialize)]
+    #[borsh(crate = "pavane::borsh")]
+    struct Large;
+
+    impl BorshSerialize for Large {
+        fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+            ENCODING_COUNT.fetch_add(1, Ordering::Relaxed);
+            writer.write_all(&vec![0; 1 << 20])
+        }
+    }
+
+    impl Changeable for Large {
+        type Change = String;
+
+        fn apply_change(&mut self, _: String) {}
+    }
+
+    let mut logged = Logged::<Large>::default();
+    for _ in 0..10 {
+        (0..100).for_each(|_| logged.apply_change("a".repeat(ROW_BYTES)));
+        logged.take_changes(&mut Vec::new(), None);
+    }
+    assert_eq!(ENCODING_COUNT.load(Ordering::Relaxed), 1);
+}

@@ -227,3 +227,21 @@ fn a_change_deep_in_a_type_without_a_schema_is_refused_in_fields_and_messages() 
         [true, false, false]
     );
 }
+
+#[test]
+fn added_unnamed_fields_are_matched_only_if_one_assignment_fits() {
+    define_versions! {
+        old { pub struct Account(pub u64, #[pavane(added)] pub u64); }
+        new {
+            pub struct Ambiguous(pub u64, #[pavane(added = 5)] pub u64, #[pavane(added)] pub u64);
+            pub struct Typed(pub u64, #[pavane(added)] pub bool, #[pavane(added)] pub u64);
+            pub struct Plain(pub u64, pub u64);
+            pub struct Inserted(pub u64, #[pavane(added = 5)] pub u64, pub u64);
+        }
+    }
+    let old = || old::Account(100, 70);
+    assert_refused::<new::Ambiguous>(old(), "which of the unnamed fields");
+    assert_converts(old(), new::Typed(100, false, 70));
+    assert_converts(old(), new::Plain(100, 70));
+    assert_converts(old(), new::Inserted(100, 5, 70));
+}

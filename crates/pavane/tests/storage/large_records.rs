@@ -1,0 +1,148 @@
+//! The entries of a replicated role, with a log that the test controls.
+
+use crate::cluster::Cluster;
+use pavane::bytes::Bytes;
+use pavane::{Call, decode};
+
+/// Defines a build whose log commits only on request, and whose replicated role is `Store`.
+macro_rules! define_replica {
+    ($name:ident { $($role:tt)* } $write:expr, $count:expr) => {
+        mod $name {
+            use pavane::bytes::Bytes;
+            use pavane::prelude::*;
+
+            const WRITE: fn(&mut Store, String) = $write;
+            pub const COUNT: fn(&Store) -> usize = $count;
+
+            choreography! {
+                protocol Build;
+                role Log { last_index: u64 }
+                $($role)*
+                node replica { Log, replicated Store }
+
+                on request write(length: usize) at store: Store {
+                    emit store.(length);
+                    store.{ WRITE(self, "a".repeat(length)); }
+                }
+
+                /// Applies `entries`, and then starts the role.
+                on request lead(entries: Vec<Vec<u8>>) at log: Log {
+                    log.{
+                        let port = context.get_port_mut();
+                        for entry in entries {
+                            self.last_index += 1;
+                            port.apply_entry(self.last_index, &entry);
+                        }
+                        port.start_role(1);
+                    }
+                }
+
+                on request step_down() at log: Log {
+                    log.{ context.get_port_mut().stop_role(); }
+                }
+
+                /// Commits one entry, and returns it with the index of the checkpoint.
+                on request commit() -> (Vec<u8>, u64) at log: Log {
+                    return log.({
+                        let port = context.get_port_mut();
+                        let entry: Bytes = port.take_batch();
+                        self.last_index += u64::from(!entry.is_empty());
+                        port.commit_batch(self.last_index);
+                        (entry.into(), port.get_checkpoint_index())
+                    });
+                }
+            }
+
+            /// Starts a leader on `entries`.
+            pub fn start_leader(entries: &[Vec<u8>]) -> super::Cluster {
+                let mut cluster = super::Cluster::start(describe_system(), nodes::replica(), 1);
+                cluster.send_request(0, lead::Request { entries: entries.to_vec() });
+                cluster
+            }
+        }
+    };
+}
+
+define_replica!(table {
+    role Store { durable rows: Table<usize, String> }
+} |store, row| _ = store.rows.insert(store.rows.len(), row), |store| store.rows.len());
+
+define_replica!(sequence {
+    #[pavane(migrate(rows: Table<usize, String> => |store, rows| {
+        rows.values().for_each(|row| _ = store.rows.push(row.clone()))
+    }))]
+    role Store { durable rows: Sequence<String> }
+} |store, row| _ = store.rows.push(row), |store| store.rows.len());
+
+fn call_node<C: Call>(cluster: &mut Cluster, request: C) -> Bytes {
+    cluster.responses.clear();
+    cluster.send_request(0, request);
+    cluster.responses.remove(0).unwrap()
+}
+
+/// Commits all batches. Returns their entries, and the index of the checkpoint.
+fn commit_entries(cluster: &mut Cluster) -> (Vec<Vec<u8>>, u64) {
+    let mut entries = Vec::new();
+    loop {
+        let response = call_node(cluster, table::commit::Request {});
+        match decode::<(Vec<u8>, u64)>(&response).unwrap() {
+            (entry, checkpoint_index) if entry.is_empty() => return (entries, checkpoint_index),
+            (entry, _) => entries.push(entry),
+        }
+    }
+}
+
+#[test]
+fn a_large_migration_is_split_into_entries_and_takes_effect_once() {
+    let mut cluster = table::start_leader(&[]);
+    for _ in 0..10 {
+        cluster.send_request(0, table::write::Request { length: 4 << 20 });
+    }
+    let mut log = commit_entries(&mut cluster).0;
+    assert_eq!((table::COUNT)(cluster.nodes[0].get_role().unwrap()), 10);
+    let count_rows = |log: &[Vec<u8>]| {
+        (sequence::COUNT)(sequence::start_leader(log).nodes[0].get_role().unwrap())
+    };
+
+    // The first leader fails after two entries of its migration.
+    let entries = commit_entries(&mut sequence::start_leader(&log)).0;
+    assert!(entries.iter().all(|entry| entry.len() < 5 << 20));
+    log.extend_from_slice(&entries[..2]);
+    let mut cluster = sequence::start_leader(&log);
+    let first_index = log.len() as u64 + 1;
+    log.extend(commit_entries(&mut cluster).0);
+    assert_eq!(count_rows(&log), 10);
+
+    let mut checkpoint_index = 1;
+    while checkpoint_index == 1 {
+        cluster.send_request(0, sequence::write::Request { length: 1 << 20 });
+        let entries;
+        (entries, checkpoint_index) = commit_entries(&mut cluster);
+        log.extend(entries);
+    }
+    assert_eq!(checkpoint_index, first_index);
+    // A compacted log may begin inside the failed attempt.
+    let expected = (sequence::COUNT)(cluster.nodes[0].get_role().unwrap());
+    assert_eq!(count_rows(&log[first_index as usize - 2..]), expected);
+}
+
+#[test]
+fn a_leader_that_steps_down_reports_its_uncommitted_events() {
+    let mut cluster = table::start_leader(&[]);
+    for _ in 0..2 {
+        cluster.send_request(0, table::write::Request { length: 1 });
+    }
+    let node = &mut cluster.nodes[0];
+    let mut requests = node.list_requests().iter();
+    let index = requests.position(|info| info.name == table::step_down::Request::NAME);
+    node.handle_request(0, index.unwrap(), &[]);
+    let events = std::iter::from_fn(|| node.poll_output()).filter_map(|output| match output {
+        pavane::__private::Output::Event(event) => Some(format!("{event:?}")),
+        _ => None,
+    });
+    let events = Vec::from_iter(events);
+    assert!(
+        events.len() == 1 && events[0].contains("DroppedEvents"),
+        "{events:?}"
+    );
+}

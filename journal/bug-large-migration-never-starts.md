@@ -1,0 +1,24 @@
+# A migration of more than 256 MiB never completed
+
+**Found by** three models that wrote none of the code, testing upgrades, the projection and the runtime.
+
+**How it showed.** Each leader ran a migration of 280 MB, dropped the message with its entry and stepped down, without end. An unreplicated node
+exited at each start. A durable loop with a frame of 2 MB exceeded the same limit, by logging the frame at each step.
+
+**Cause.** A migration must be atomic, so it was one record, and both a record of the write-ahead log and a message had at most 256 MiB.
+
+**Fix.** A replicated role's long record becomes entries of 4 MiB. A follower applies it with the last one, and discards the earlier ones at any other
+entry. The write-ahead log takes a single record of up to 2 GiB. A record [holds each frame once](bug-deduplication-row-logged-quadratically.md).
+
+| Option | Result |
+|---|---|
+| Store the migration as a checkpoint pass | Rejected: a follower would need both states, and a replaced field has the same problem |
+| Fragments in the write-ahead log too | Rejected: spilled payloads are addressed by their offset inside a record |
+| Split every record above 16 MiB | Rejected: a role that reads its old entries takes each as one record. Only migrations are split that early |
+
+**Siblings.** Assigning or swapping a large field takes the same path, from 255 MiB.
+
+**Tests.** `a_large_migration_is_split_into_entries_and_takes_effect_once` in `crates/pavane/tests/storage/large_records.rs`, which failed before the
+fix, interrupts the fragments and compacts the log inside them. `record_above_the_limit_of_a_shared_batch_is_recovered` covers the write-ahead log.
+
+**Cost.** A record is held in memory twice. Above 2 GiB an unreplicated node still exits at its start, with its data unchanged.

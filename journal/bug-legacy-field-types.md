@@ -1,0 +1,17 @@
+# A field of 0.1.0 or 0.2.0 could change its type unnoticed
+
+**Found by** the model that wrote [the comparison with such builds](legacy-builds.md), which recorded it as a limit.
+
+**How it showed.** By reading: data of those releases has no schema. A field that kept its name and size, such as a `u32` that became an `f32`,
+passed the comparison and was misread.
+
+**Cause.** The comparison took equal names in the old executable as proof that a type is unchanged. The executable shows no type.
+
+**Fix.** No durable field counts as confirmed. If a source file of a local crate is newer than the old executable, the deployment is refused until
+the crate declares `opens-legacy-data`. No other evidence exists: both readings decode, and the projection in the executable has no fields.
+
+**Siblings.** A field of a plain type, such as `Cell<u32>`, was not compared at all, and now counts too. Without `bin/` nothing is compared.
+
+**Test.** `an_executable_without_schemas_cannot_confirm_the_type_of_a_field` in `crates/pavane/tests/storage/migrations.rs`, which failed before the fix.
+
+**Cost.** An upgrade from those releases with edited or freshly checked out sources needs that line in `Cargo.toml`.

@@ -23,7 +23,7 @@ mod program;
 mod project;
 mod source_text;
 
-pub use emit::derive_schema;
+pub use emit::{deny_unknown_fields, derive_schema};
 pub use program::MAX_PART_COUNT;
 pub use project::MAX_PROJECTION_STEP_COUNT;
 

@@ -1,6 +1,6 @@
 //! Client requests: their types, their JSON form and their refusals.
 
-use crate::codec::{Codec, Data, decode, encode};
+use crate::codec::{Codec, Data, create_error, decode, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::de::{self, DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -13,7 +13,7 @@ pub trait Call: Data + Serialize + DeserializeOwned {
     /// The name of the procedure, without its protocol.
     const NAME: &'static str;
 
-    /// Returns a hash of the parameter and result types. A client and a node must agree on it.
+    /// Returns a hash of the protocol's name, the parameters and the result type. A client and a node must agree on it.
     fn get_fingerprint() -> u64;
 }
 
@@ -61,6 +61,67 @@ fn parse_json<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
         Some(path) => Err(serde_json::Error::custom(format!("unknown field `{path}`"))),
         None => Ok(value),
     }
+}
+
+/// Deserializes the fields beside the tag of a unit variant, of which there must be none.
+#[doc(hidden)]
+pub fn deserialize_no_fields<'de, D: Deserializer<'de>>(deserializer: D) -> Result<(), D::Error> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct NoFields {}
+
+    NoFields::deserialize(deserializer).map(drop)
+}
+
+/// The stack that decoding the parameters of a request may use. A node has up to 32 times as much,
+/// for the code that later encodes, formats or drops the value.
+const MAX_DECODING_STACK_BYTES: usize = 32 << 20;
+
+/// An input that fails once its reader's stack is too deep. Each level of a recursive type reads a byte.
+struct StackLimitedInput<'a> {
+    bytes: &'a [u8],
+    start_address: usize,
+}
+
+#[inline(always)]
+fn get_stack_address() -> usize {
+    let local = 0_u8;
+    std::ptr::from_ref(std::hint::black_box(&local)).addr()
+}
+
+impl io::Read for StackLimitedInput<'_> {
+    #[inline]
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.verify_depth()?;
+        self.bytes.read(buffer)
+    }
+
+    #[inline]
+    fn read_exact(&mut self, buffer: &mut [u8]) -> io::Result<()> {
+        self.verify_depth()?;
+        self.bytes.read_exact(buffer)
+    }
+}
+
+impl StackLimitedInput<'_> {
+    #[inline]
+    fn verify_depth(&self) -> io::Result<()> {
+        match self.start_address.abs_diff(get_stack_address()) <= MAX_DECODING_STACK_BYTES {
+            true => Ok(()),
+            false => Err(create_error("a value is nested too deeply")),
+        }
+    }
+}
+
+/// Like [`decode`], for the parameters that a client has sent, which may be nested to any depth.
+#[doc(hidden)]
+pub fn decode_request<C: Call>(bytes: &[u8]) -> io::Result<C> {
+    let mut input = StackLimitedInput {
+        bytes,
+        start_address: get_stack_address(),
+    };
+    let request = C::deserialize_reader(&mut input)?;
+    decode::<()>(input.bytes).map(|()| request)
 }
 
 /// Any JSON value in which no object repeats a key.

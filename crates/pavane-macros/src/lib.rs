@@ -18,16 +18,18 @@ pub fn choreography(input: TokenStream) -> TokenStream {
 }
 
 /// Derives what a field, variable or message needs: `Clone`, `Debug`, `PartialEq`, `Eq`, `Schema` and
-/// the traits of Borsh. `#[pavane::data(json)]` adds those of serde, for requests and their results.
+/// the traits of Borsh. `#[pavane::data(json)]` adds those of serde, for requests and their results,
+/// with which the type refuses unknown fields.
 ///
 /// The attributes `#[pavane(added)]`, `#[pavane(renamed_from = "NAME")]` and
 /// `#[pavane(migrate_from = OLD_TYPE)]` open stored data of an earlier definition. See `docs/library.md`.
 #[proc_macro_attribute]
 pub fn data(arguments: TokenStream, item: TokenStream) -> TokenStream {
     let arguments = proc_macro2::TokenStream::from(arguments);
-    let item = proc_macro2::TokenStream::from(item);
+    let mut item = proc_macro2::TokenStream::from(item);
     let (mut error, mut serde) = (None, None);
     if arguments.to_string() == "json" {
+        item = pavane_compiler::deny_unknown_fields(item);
         serde = Some(quote! {
             #[derive(::pavane::serde::Serialize, ::pavane::serde::Deserialize)]
             #[serde(crate = "::pavane::serde")]

@@ -19,6 +19,7 @@ mod call;
 mod classify;
 mod expression;
 mod frame;
+mod json;
 mod naming;
 mod procedure;
 mod role;
@@ -26,6 +27,7 @@ mod schema;
 mod step;
 mod type_check;
 
+pub use json::deny_unknown_fields;
 pub use schema::derive_schema;
 
 use crate::ast::Choreography;
@@ -60,7 +62,7 @@ pub(crate) fn emit_choreography(
     let interfaces = choreography
         .procedures
         .iter()
-        .map(|source| procedure::emit_interface(source, &type_checks));
+        .map(|source| procedure::emit_interface(name, source, &type_checks));
     let nodes = role::emit_nodes(choreography, roles);
     let imports = choreography
         .used_roles

@@ -28,7 +28,11 @@ fn emit_result_type(header: &ast::Procedure) -> TokenStream {
 }
 
 /// Returns the public item that stands for a request or a callable procedure.
-pub(super) fn emit_interface(source: &ast::Procedure, type_checks: &TypeChecks) -> TokenStream {
+pub(super) fn emit_interface(
+    protocol: &Ident,
+    source: &ast::Procedure,
+    type_checks: &TypeChecks,
+) -> TokenStream {
     let name = &source.name;
     let list_attributes = |names: &[&str]| {
         let attributes = source.attributes.iter();
@@ -50,6 +54,7 @@ pub(super) fn emit_interface(source: &ast::Procedure, type_checks: &TypeChecks) 
             pub enum #name {}
         },
         Trigger::Request => emit_request_module(
+            protocol,
             source,
             type_checks,
             &documentation,
@@ -60,6 +65,7 @@ pub(super) fn emit_interface(source: &ast::Procedure, type_checks: &TypeChecks) 
 }
 
 fn emit_request_module(
+    protocol: &Ident,
     source: &ast::Procedure,
     type_checks: &TypeChecks,
     documentation: &TokenStream,
@@ -85,7 +91,16 @@ fn emit_request_module(
         .iter()
         .flat_map(|parameter| &parameter.variable.ty);
     let spellings = Vec::from_iter(types.clone().map(format_tokens));
-    let signature = format!("{spellings:?} {}", format_tokens(&result));
+    // A request is encoded by position, and another protocol may have a request of this name.
+    let names = Vec::from_iter(
+        parameters
+            .iter()
+            .map(|parameter| format_tokens(&parameter.variable.name)),
+    );
+    let signature = format!(
+        "{protocol} {names:?} {spellings:?} {}",
+        format_tokens(&result)
+    );
     let fingerprint = xxhash_rust::xxh3::xxh3_64(signature.as_bytes());
     let schema = emit_schema_hash(types.chain(&source.result));
     let result =
@@ -421,8 +436,7 @@ impl PartEmitter<'_> {
                     parameters.iter().map(|parameter| &parameter.ident),
                 );
                 default_limit = code!(#DEFAULT_REQUEST_LIMIT);
-                decoding =
-                    code!(let #name::Request { #(#idents),* } = pavane_core::decode(input)?;);
+                decoding = code!(let #name::Request { #(#idents),* } = pavane_core::decode_request(input)?;);
                 code!(Request(pavane_core::RequestInfo::of::<#name::Request>()))
             }
             Trigger::Timer { .. } => {

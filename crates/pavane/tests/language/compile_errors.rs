@@ -139,6 +139,20 @@ fn a_type_whose_encoding_is_incomplete_is_refused_behind_an_alias() {
 }
 
 #[test]
+fn a_flattened_struct_must_deny_unknown_fields() {
+    let errors = compile_source(
+        "#[pavane::data(json)] struct Inner { limit: u8 }
+        #[pavane::data(json)] struct Outer { #[serde(flatten)] inner: Inner }
+        #[pavane::data(json)] struct Open { #[serde(flatten)] rest: std::collections::BTreeMap<String, u8> }",
+    );
+    assert_eq!(
+        errors.matches("serde ignores unknown").count(),
+        1,
+        "{errors}"
+    );
+}
+
+#[test]
 fn a_constant_of_a_pattern_must_be_in_scope() {
     let poll =
         "procedure poll() at a: Peer with group: [Peer] { group.(1) -> a._: u32 until any(TERM); }";

@@ -11,6 +11,7 @@ mod ambiguities;
 mod changes;
 mod large_records;
 mod names;
+mod parameters;
 mod record_sizes;
 mod types;
 mod verification;

@@ -68,6 +68,8 @@ impl Converter {
         };
         let thread = std::thread::Builder::new()
             .name("json".to_owned())
+            // A result is nested as deeply as the event loop has made it.
+            .stack_size(crate::memory::compute_stack_bytes())
             .spawn(run_jobs);
         self.channels = thread.ok().map(|_| (job_sender, results));
     }

@@ -70,9 +70,9 @@ class HistoryLostError(Exception):
 
 
 class LogDiscardedError(Exception):
-    """An operator has discarded a part of the history since this client last called `read_log`.
+    """An operator has discarded a part of the history since this client first called `read_log`.
 
-    The positions that it has read may now belong to other entries. The next call reads the new log.
+    The positions that it has read may now belong to other entries. Only a new client reads the new log.
     """
 
 
@@ -240,7 +240,10 @@ class _Balancer:
             return one.is_down, one is last, is_avoided, is_first, self._random.random()
 
         gateway = min(self.gateways, key=get_rank)
-        if not self._spend_tokens(RETRY_COST if is_retry and now >= gateway.refusal_end else 1):
+        # The other gateways may refuse only the calls for a stopped shard, and have not seen this one.
+        is_stranded = not call.repeat_count and last.failure_time > call.first_time
+        is_cheap = is_retry and (is_stranded or now >= gateway.refusal_end)
+        if not self._spend_tokens(RETRY_COST if is_cheap else 1):
             return POLL_SECONDS
         if gateway is last and call.repeat_count % 2:
             # The gateways that are down may have recovered.
@@ -480,7 +483,7 @@ class MetastoreClient:
         self._watermark = ""
         self._has_found_loss = False
         self._has_read_log = False
-        # Whether a part of the history was discarded since the last page of the log.
+        # Whether a part of the history was discarded since the first page of the log.
         self._has_found_discard = False
 
     def __getstate__(self) -> dict[str, Any]:
@@ -569,12 +572,13 @@ class MetastoreClient:
             request = {**request, "generation": generation}
         response = self._wait_for_call(name, request, deadline)
         if name == "read_log" and request["limit"]:
-            is_discarded, self._has_found_discard = self._has_found_discard, False
-            has_read_log, self._has_read_log = self._has_read_log, True
-            if is_discarded and has_read_log:
+            if not self._has_read_log:
+                self._has_read_log, self._has_found_discard = True, False
+            # It stays set, because any number of readers may share the client.
+            if self._has_found_discard:
                 raise LogDiscardedError(
                     "the store was restored, or a loss was accepted, after this client had read "
-                    "the log; positions repeat, so read the log again from its start"
+                    "the log; positions repeat, so read the log from its start with a new client"
                 )
         return response
 

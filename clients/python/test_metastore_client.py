@@ -189,8 +189,8 @@ class ClientTest(unittest.TestCase):
         for command in ("down", "accept-loss", "up"):
             self.run_cluster_command(command)
         self.assertEqual(self.client.read_keys(["rollback"])[0].value, "old")
-        self.assertRaises(LogDiscardedError, self.client.call_procedure, "read_log", page)
-        self.client.call_procedure("read_log", page)
+        for _ in range(2):
+            self.assertRaises(LogDiscardedError, self.client.call_procedure, "read_log", page)
 
     def test_all_attempts_of_an_assignment_have_one_generation(self) -> None:
         with mock.patch.object(self.client, "_run_call", side_effect=["7", "{}"]) as run_call:

@@ -98,11 +98,11 @@ pub enum StoreError {
          or run `pavane cluster accept-loss`"
     )]
     HistoryLost(Watermark),
-    /// A `read_log` found that an operator has discarded a part of the history since this client's last
-    /// one, so that its positions may now belong to other entries. The next call reads the new log.
+    /// A `read_log` found that an operator has discarded a part of the history since this client's first
+    /// one, so that its positions may now belong to other entries. Only a new client reads the new log.
     #[error(
         "the store was restored, or a loss was accepted, after this client had read the log; positions \
-         repeat, so read the log again from its start"
+         repeat, so read the log from its start with a new client"
     )]
     LogDiscarded,
     /// No gateway answered in time. A commit may or may not take effect.

@@ -15,7 +15,8 @@ pub(crate) struct Witness {
     watermark: Mutex<Watermark>,
     has_found_loss: AtomicBool,
     has_read_log: AtomicBool,
-    /// Whether a part of the history was discarded since the last [`Self::continue_log`].
+    /// Whether a part of the history was discarded since the first page of the log. It stays set, because
+    /// any number of readers may share the client.
     has_found_discard: AtomicBool,
 }
 
@@ -24,10 +25,13 @@ impl Witness {
         *lock_mutex(&self.watermark)
     }
 
-    /// Notes a page of the log. Returns false if the previous page may belong to another history.
+    /// Notes a page of the log. Returns false if an earlier page may belong to another history.
     pub fn continue_log(&self) -> bool {
         let has_read_log = self.has_read_log.swap(true, Ordering::Relaxed);
-        !(self.has_found_discard.swap(false, Ordering::Relaxed) && has_read_log)
+        if !has_read_log {
+            self.has_found_discard.store(false, Ordering::Relaxed);
+        }
+        !self.has_found_discard.load(Ordering::Relaxed)
     }
 
     /// Sends the encoded `request` to `client`. Returns `None` if the history there lacks the watermark.

@@ -280,7 +280,10 @@ impl Balancer {
             let is_avoided = health.is_refusing(now_us) || health.is_degraded();
             (health.is_down(), index == last, is_avoided, index == first)
         });
-        let is_cheap = is_retry && !self.gateways[gateway].is_refusing(now_us);
+        // The other gateways may refuse only the requests for a stopped shard, and have not seen this one.
+        let is_stranded = attempts.repeat_count == 0
+            && self.gateways[first].has_failed_since(attempts.first_time_us);
+        let is_cheap = is_retry && (is_stranded || !self.gateways[gateway].is_refusing(now_us));
         if !self.spend_tokens(if is_cheap { RETRY_COST } else { 1.0 }) {
             if is_retry && !is_cheap {
                 self.overload_poll_time_us = (self.overload_poll_time_us + OVERLOAD_POLL_GAP_US)

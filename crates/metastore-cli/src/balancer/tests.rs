@@ -303,3 +303,14 @@ fn harmful_request_is_not_duplicated_before_the_longest_hedge_delay() {
         Decision::Hedge(1)
     );
 }
+
+#[test]
+fn the_first_retry_after_a_failure_needs_no_whole_token_at_a_refusing_gateway() {
+    let mut balancer = Balancer::new(2, &[], 0);
+    let mut attempts = balancer.start_request(0, Duplication::Cheap, SECOND_US);
+    balancer.tokens = 0.0;
+    balancer.record_failure(0, SECOND_US + 1);
+    balancer.record_refusal(1, 1, SECOND_US + 1);
+    let decision = balancer.decide_attempt(&mut attempts, SECOND_US + 10_000);
+    assert_eq!(decision, Decision::Retry(1));
+}

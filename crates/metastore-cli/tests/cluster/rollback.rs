@@ -138,12 +138,13 @@ async fn clients_refuse_an_older_state_unless_an_operator_chose_it() {
             cluster.run_pavane(arguments);
         }
         send_requests().await;
-        let result = read_log().await;
-        assert!(
-            matches!(result, Err(StoreError::LogDiscarded)),
-            "{result:?}"
-        );
-        read_log().await.unwrap();
+        for _ in 0..2 {
+            let result = read_log().await;
+            assert!(
+                matches!(result, Err(StoreError::LogDiscarded)),
+                "{result:?}"
+            );
+        }
     }
     // Neither covers a later rollback.
     roll_back_replicas(&cluster, &replicas);

@@ -59,7 +59,8 @@ pub struct Attempt {
     pub commit: Commit,
     /// What to do with it.
     pub action: Action,
-    /// The coordinator may have missed the cut, so the participant must find the position itself.
+    /// The coordinator may have missed the cut, so the participant must find the position itself. For a part,
+    /// an earlier attempt was prepared and expired, so this one may wait longer for its decision.
     pub is_retry: bool,
 }
 

@@ -29,7 +29,7 @@ mod retries;
 mod tests;
 mod types;
 
-pub use archive::{Archive, ArchiveLimits, ArchiveReader, ArchiveWriter, LogState};
+pub use archive::{Archive, ArchiveLimits, ArchiveReader, ArchiveWriter, EarlyBlock, LogState};
 pub use attempt::{Action, Attempt, Header, Part};
 pub use byte_string::ByteString;
 pub use content_hash::combine_hashes;

@@ -3,6 +3,7 @@
 //! The requests that reach a gateway together share one message to each shard, one frame at each
 //! end, and their timeouts. A request to which its batch gives no result runs again by itself.
 
+use crate::backlog::count_request_bytes;
 use crate::responses::{convert_outcome, refuse_as_unavailable};
 use crate::{CommitResponse, Gateway, ReadResponse};
 use pavane::prelude::*;
@@ -150,7 +151,7 @@ impl Gateway {
                     let value =
                         range.map(|range| &reply.values[range.start as usize..range.end as usize]);
                     let items = [(key, value, reading.version)];
-                    self.read_backlog.remove_request(&[shard_index]);
+                    self.read_backlog.remove_request(&[shard_index], 0);
                     responder.respond_with_view(&items[..], context);
                 }
                 _ => requests.retries.push(Retry::Read(key.clone(), responder)),
@@ -177,7 +178,8 @@ impl Gateway {
                     if let Some(outcome) =
                         self.coordinator.find_outcome(shard, reply.session, receipt) =>
                 {
-                    self.answer_commit(&[shard_index], outcome, responder, context);
+                    let byte_count = count_request_bytes(&requests.batch.commits[index]);
+                    self.answer_commit(&[shard_index], byte_count, outcome, responder, context);
                     continue;
                 }
                 // It met a lock, which is no failure.
@@ -200,22 +202,24 @@ impl Gateway {
         responder: Responder<ReadResponse>,
         context: &mut Context,
     ) {
-        self.read_backlog.remove_request(&[shard_index]);
+        self.read_backlog.remove_request(&[shard_index], 0);
         match item {
             Some(item) => responder.respond(&ReadResponse { items: vec![item] }, context),
             None => responder.refuse(refuse_as_unavailable(), context),
         }
     }
 
-    /// Ends a commit on the shards at `shard_indices`.
+    /// Ends a commit on the shards at `shard_indices`, which was admitted with `byte_count`.
     pub(crate) fn answer_commit(
         &mut self,
         shard_indices: &[usize],
+        byte_count: usize,
         outcome: Outcome,
         responder: Responder<CommitResponse>,
         context: &mut Context,
     ) {
-        self.commit_backlog.remove_request(shard_indices);
+        self.commit_backlog
+            .remove_request(shard_indices, byte_count);
         match convert_outcome(outcome) {
             Ok(response) => responder.respond(&response, context),
             Err(refusal) => responder.refuse(refusal, context),

@@ -1,6 +1,7 @@
 //! The requests of a batch whose keys undecided transactions write. They continue as two groups, so
 //! that a hot key costs no frame or message for each request.
 
+use crate::backlog::count_request_bytes;
 use crate::batch::{Requests, Retry};
 use crate::{CommitResponse, Gateway, ReadResponse};
 use pavane::prelude::*;
@@ -60,7 +61,13 @@ impl Gateway {
         let mut retries = Vec::new();
         for ((commit, responder), verdict) in commits.into_iter().zip(verdicts) {
             match convert_verdict(verdict) {
-                Some(outcome) => self.answer_commit(&[shard_index], outcome, responder, context),
+                Some(outcome) => self.answer_commit(
+                    &[shard_index],
+                    count_request_bytes(&commit),
+                    outcome,
+                    responder,
+                    context,
+                ),
                 None => retries.push(Retry::Commit(
                     Box::new(Attempt::create_retry(commit)),
                     responder,

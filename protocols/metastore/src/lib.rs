@@ -30,7 +30,7 @@ pub use scenarios::list_scenarios;
 pub use sequencer::{HistoryResponse, HistoryStatus};
 pub use two_phase_commit::{ByteString, ClientId, Condition, Item, Key, LogEntry, Value, Write};
 
-use backlog::Backlog;
+use backlog::{Backlog, count_request_bytes};
 use batch::{Batches, Requests, Retry};
 use contended::{DelayedReads, PreparedCommits, create_query};
 use lease::{Terms, Transfer};
@@ -80,6 +80,8 @@ choreography! {
         commit_backlog: Backlog,
         /// The same for reads.
         read_backlog: Backlog,
+        /// The scans and log reads that wait for a stalled shard.
+        stalled_page_count: usize,
         /// The expensive queries that wait for their turn.
         query_pacer: QueryPacer,
         /// The queries' fetches of the newest cut.
@@ -109,7 +111,7 @@ choreography! {
         rotation_timers: Timers<Key>,
         /// The leases with a running `rotate_lease`, and whether their timers have expired again since.
         rotations: BTreeMap<Key, bool>,
-        /// The highest generation of its instructions.
+        /// The highest generation of its instructions and policies.
         generation: u64,
         /// That of the last release. Every policy has a higher one.
         release_generation: u64,
@@ -143,21 +145,23 @@ choreography! {
             }
             Ok(Route::SeveralShards(indices, commit)) => {
                 let shard_indices: Vec<usize> = gateway.(indices);
+                let byte_count: usize = gateway.(count_request_bytes(&commit));
                 let mut plan: Plan = gateway.(plan_commit(commit, context));
                 let ids: RequestIds = gateway.(plan.identify_request());
                 if gateway.(!self.transactions.begin_transaction(&ids)) {
                     // A retry shares the outcome of the running request with its ids and content.
-                    defer gateway.(|responder| self.transactions.join_transaction(&ids, (shard_indices, responder)));
+                    defer gateway.(|responder| self.transactions.join_transaction(&ids, (shard_indices, byte_count, responder)));
                 }
-                gateway.{ self.coordinator.begin_direct_attempt(&mut plan, context); }
-                let mut offsets = gateway.(0..shard_indices.len());
+                let is_direct: bool = gateway.(!self.has_stalled_shard(&shard_indices, context));
+                gateway.{ if is_direct { self.coordinator.begin_direct_attempt(&mut plan, context); } }
+                let mut offsets = gateway.(0..if is_direct { shard_indices.len() } else { 0 });
                 while let Some(shard_index) = gateway.(offsets.next().map(|offset| shard_indices[offset])) {
                     if gateway.(self.batches.open_batch(shard_index)) { spawn run_part_batch(shard_index) at gateway; }
                     let part: DirectPart = gateway.(plan.create_direct_part(context.get_member_at::<Shard>(shard_index)));
                     gateway.{ self.batches.queue_part(shard_index, part); }
                 }
                 let outcome: Outcome = call two_phase_commit::commit_across_shards(plan) at gateway;
-                defer gateway.(|responder| self.end_transaction(&ids, (shard_indices, responder), outcome, context));
+                defer gateway.(|responder| self.end_transaction(&ids, (shard_indices, byte_count, responder), outcome, context));
             }
         }
     }
@@ -174,7 +178,7 @@ choreography! {
                 let shard_indices: Vec<usize> = gateway.(indices);
                 let keys: Vec<Key> = gateway.(routed_keys);
                 let result: Result<(), Refusal> = call query_snapshot(Query::Keys(keys.clone())) at gateway;
-                gateway.{ self.read_backlog.remove_request(&shard_indices); }
+                gateway.{ self.read_backlog.remove_request(&shard_indices, 0); }
                 match gateway.(self.take_answers(result, context).and_then(|answers| answers.merge_keys(&keys, context))) {
                     Ok(response) => { return gateway.(response); }
                     Err(refusal) => { refuse gateway.(refusal); }
@@ -268,9 +272,10 @@ choreography! {
     procedure retry_commit(shard_index: usize, attempt: Attempt, responder: Responder<CommitResponse>)
         at gateway: Gateway
     {
+        let byte_count: usize = gateway.(count_request_bytes(&attempt.commit));
         let outcome: Outcome =
             call two_phase_commit::commit_on_shard(context.get_member_at::<Shard>(shard_index), attempt) at gateway;
-        gateway.{ self.answer_commit(&[shard_index], outcome, responder, context); }
+        gateway.{ self.answer_commit(&[shard_index], byte_count, outcome, responder, context); }
     }
 
     // Reads at a cut, which may involve every shard.
@@ -316,12 +321,15 @@ choreography! {
         let mut extension: Option<Extension> = gateway.(None);
         let mut has_had_turn: bool = gateway.(false);
         while gateway.(self.coordinator.can_attempt(failures)) {
+            if gateway.(!self.coordinator.get_failover_pause(failures).is_zero()) {
+                sleep gateway.(self.coordinator.get_failover_pause(failures));
+            }
             if let Err(refusal) = gateway.(self.coordinator.subscriber.verify_health(|_| false, context)) {
                 return gateway.(Err(refusal));
             }
-            let fetched: Option<Snapshot> = call share_snapshot() at gateway;
+            let fetched: Option<Snapshot> = call share_snapshot(failures.is_retry()) at gateway;
             if gateway.(fetched.is_none()) {
-                gateway.{ failures.count_failure(); }
+                gateway.{ failures.count_missing_reply(); }
                 continue;
             }
             let snapshot: Snapshot = gateway.(fetched.expect("the sequencer answered"));
@@ -342,6 +350,10 @@ choreography! {
                     }
                 }
             }
+            let is_stalled: bool = gateway.(self.is_stalled_page(&query, &parts));
+            if let Err(refusal) = gateway.(self.admit_page(is_stalled)) {
+                return gateway.(Err(refusal));
+            }
             let shards: [Shard] = gateway.(parts.list_members());
             gateway.(|shard| parts[shard]) -> shards.part: ShardQuery;
 
@@ -349,12 +361,15 @@ choreography! {
                 wait shards.(self.has_reached(&part))
                     timeout (self.grantor.participant.wait_timeout) else { break; }
             }
+            wait shards.(self.can_load(&part)) timeout (self.grantor.participant.wait_timeout) else {}
             if shards.(self.begin_loading(&part, context)) {
                 wait shards.(self.has_loaded(&part)) timeout (self.grantor.participant.wait_timeout) else {}
             }
+            wait shards.(self.can_answer(&part)) timeout (self.grantor.participant.wait_timeout) else {}
             shards.(self.answer_query(&part)) -> gateway.replies: Option<Answer>
-                until all or timeout (self.coordinator.get_reply_timeout(failures));
+                until all or timeout (self.coordinator.get_remaining_timeout(failures));
             gateway.{
+                self.stalled_page_count -= usize::from(is_stalled);
                 if replies.is_complete() { failures.count_failure() } else { failures.count_missing_reply() }
             }
             if let Some(answers) = gateway.(Answers::collect_replies(&snapshot, &parts, replies)) {
@@ -380,7 +395,7 @@ choreography! {
     }
 
     /// Returns the end of the global log at some time after the call, or `None` after a timeout.
-    procedure share_snapshot() -> Option<Snapshot> at gateway: Gateway {
+    procedure share_snapshot(is_retry: bool) -> Option<Snapshot> at gateway: Gateway {
         let mut fetch_id: Option<u64> = gateway.(None);
         match gateway.(self.snapshots.join_fetch(self.fetch_limit)) {
             None => {}
@@ -395,7 +410,8 @@ choreography! {
             }
         }
         gateway.{ self.snapshots.begin_fetch(); }
-        let snapshot: Option<Snapshot> = call sequencer::fetch_snapshot() at gateway;
+        // A query that shares the fetch may be a retry.
+        let snapshot: Option<Snapshot> = call sequencer::fetch_snapshot(is_retry || fetch_id.is_some()) at gateway;
         gateway.{ self.snapshots.end_fetch(fetch_id, &snapshot, context); }
         return gateway.(snapshot);
     }
@@ -428,11 +444,15 @@ choreography! {
         if let Err(refusal) = gateway.(limits::validate_watermark_count(watermarks.len())) {
             refuse gateway.(refusal);
         }
-        let response: Option<HistoryResponse> = call sequencer::verify_watermarks(watermarks) at gateway;
-        match gateway.(response) {
-            Some(response) => { return gateway.(response); }
-            None => { refuse gateway.(refuse_as_unavailable()); }
+        let mut failures: Failures = gateway.(Failures::default());
+        while gateway.(self.coordinator.can_attempt(failures)) {
+            let response: Option<HistoryResponse> = call sequencer::verify_watermarks(watermarks.clone()) at gateway;
+            if let Some(response) = gateway.(response) {
+                return gateway.(response);
+            }
+            gateway.{ failures.count_missing_reply(); }
         }
+        refuse gateway.(refuse_as_unavailable());
     }
 
     /// Returns the numbers of shards and nodes.

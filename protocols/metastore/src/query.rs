@@ -82,6 +82,8 @@ pub enum Answer {
     Fragments(LogPage),
     /// To `Log`: the first fragment exceeds the byte limit, and has this position and size.
     LargeFragment(u64, usize),
+    /// To any: other readers have kept it waiting for the disk or for `reply_bytes_per_second`.
+    Congested,
 }
 
 /// The answers of all shards at one cut.
@@ -286,6 +288,22 @@ impl Shard {
         }
     }
 
+    /// Holds unless other readers of the log have filled the queue of the disk.
+    pub(crate) fn can_load(&self, part: &ShardQuery) -> Condition {
+        let Query::Log { from, length } = part.query else {
+            return Condition::Ready;
+        };
+        (self.grantor.participant).can_request_log(from..from + length as u64)
+    }
+
+    /// Holds unless the answer may be large, and must wait for `reply_bytes_per_second`.
+    pub(crate) fn can_answer(&self, part: &ShardQuery) -> Condition {
+        if part.byte_limit <= MIN_SHARD_BYTES && part.extension.is_none() {
+            return Condition::Ready;
+        }
+        self.grantor.participant.can_reply()
+    }
+
     /// Returns whether the query is for a part of the log that must first be loaded from the disk.
     pub(crate) fn begin_loading(&mut self, part: &ShardQuery, context: &mut Context) -> bool {
         if let Query::Log { from, length } = part.query
@@ -308,7 +326,18 @@ impl Shard {
     }
 
     /// Returns `None` if this shard cannot serve the query's cut. A newer cut will do.
-    pub(crate) fn answer_query(&self, part: &ShardQuery) -> Option<Answer> {
+    pub(crate) fn answer_query(&mut self, part: &ShardQuery) -> Option<Answer> {
+        if !self.can_answer(part).is_ready() || !self.can_load(part).is_ready() {
+            return Some(Answer::Congested);
+        }
+        let answer = self.read_answer(part)?;
+        if !matches!(answer, Answer::LargeItems(_)) {
+            self.grantor.participant.count_reply(answer.count_bytes());
+        }
+        Some(answer)
+    }
+
+    fn read_answer(&self, part: &ShardQuery) -> Option<Answer> {
         if !self.has_reached(part).is_ready() {
             return None;
         }
@@ -381,6 +410,7 @@ impl Answer {
             Self::Range(page) => page.count_bytes(),
             Self::Fragments(page) => page.count_bytes(),
             Self::LargeItems(byte_count) | Self::LargeFragment(_, byte_count) => *byte_count,
+            Self::Congested => 0,
         }
     }
 }
@@ -438,6 +468,13 @@ impl Answers {
         query: &Query,
         is_extended: bool,
     ) -> Result<Option<Extension>, Refusal> {
+        if self
+            .iter_answers()
+            .any(|answer| *answer == Answer::Congested)
+        {
+            let message = "too many large reads wait at a shard";
+            return Err(Refusal::new(RefusalKind::Overloaded, message));
+        }
         let mut extension = Extension {
             byte_count: self.count_bytes(),
             ..Extension::default()

@@ -1,5 +1,6 @@
 //! Which shard holds a key.
 
+use crate::backlog::{Kind, count_request_bytes};
 use crate::limits::{validate_commit, validate_keys};
 use crate::{Gateway, Shard};
 use memchr::memchr;
@@ -91,17 +92,15 @@ impl Gateway {
         validate_commit(&commit)?;
         self.verify_shards(commit.iter_keys(), context)?;
         let first_key = commit.iter_keys().next().map_or(&[][..], |key| key);
-        let (backlog, home_index) = (
-            &mut self.commit_backlog,
-            find_shard_index(first_key, context),
-        );
+        let home_index = find_shard_index(first_key, context);
+        let kind = Kind::Commit(count_request_bytes(&commit));
         let is_at_home = |key: &Key| find_shard_index(key, context) == home_index;
         if commit.iter_keys().skip(1).all(is_at_home) {
-            backlog.add_request(&[home_index], self.request_limit)?;
+            self.admit_request(kind, &[home_index], context)?;
             return Ok(Route::OneShard(home_index, commit));
         }
         let indices = list_shard_indices(commit.iter_keys(), context);
-        backlog.add_request(&indices, self.request_limit)?;
+        self.admit_request(kind, &indices, context)?;
         Ok(Route::SeveralShards(indices, commit))
     }
 
@@ -113,14 +112,13 @@ impl Gateway {
     ) -> Result<ReadRoute, Refusal> {
         validate_keys(&keys)?;
         self.verify_shards(&keys, context)?;
-        let backlog = &mut self.read_backlog;
         if let [key] = &keys[..] {
             let index = find_shard_index(key, context);
-            backlog.add_request(&[index], self.request_limit)?;
+            self.admit_request(Kind::KeyRead, &[index], context)?;
             return Ok(ReadRoute::OneKey(index, keys.swap_remove(0)));
         }
         let indices = list_shard_indices(keys.iter(), context);
-        backlog.add_request(&indices, self.request_limit)?;
+        self.admit_request(Kind::SnapshotRead, &indices, context)?;
         Ok(ReadRoute::SeveralKeys(indices, keys))
     }
 }

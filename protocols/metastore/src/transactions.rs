@@ -11,8 +11,8 @@ use two_phase_commit::{ClientId, Outcome};
 /// A content hash, a request id and a client id. Most comparisons end at the first.
 pub type RequestIds = (u64, u64, ClientId);
 
-/// The indices of a request's shards, and its responder.
-type Request = (Vec<usize>, Responder<CommitResponse>);
+/// The indices of a request's shards, its size, and its responder.
+type Request = (Vec<usize>, usize, Responder<CommitResponse>);
 
 /// The commits on several shards that one gateway runs.
 #[pavane::data]
@@ -46,11 +46,11 @@ impl Gateway {
         context: &mut Context,
     ) {
         let joined_requests = self.transactions.joined_requests.remove(ids);
-        for (shard_indices, responder) in [request]
+        for (shard_indices, byte_count, responder) in [request]
             .into_iter()
             .chain(joined_requests.expect("the transaction runs"))
         {
-            self.answer_commit(&shard_indices, outcome, responder, context);
+            self.answer_commit(&shard_indices, byte_count, outcome, responder, context);
         }
     }
 }

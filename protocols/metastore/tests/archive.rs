@@ -234,3 +234,56 @@ fn a_full_disk_shortens_the_log_and_its_published_start() {
     assert!(cluster.count_disk_bytes() < disk_bytes / 2);
     assert!((2000..3980).contains(&cluster.verify_log()));
 }
+
+#[test]
+fn more_readers_than_the_queue_of_spans_takes_are_served() {
+    let mut cluster = Cluster::start(&[]);
+    // Each commit fills a span of the same shard.
+    let value = "x".repeat(256 << 10);
+    for request_id in 1..=300 {
+        let request = commit::Request {
+            client_id: "client".into(),
+            request_id,
+            conditions: Vec::new(),
+            writes: vec![Write {
+                key: "key".into(),
+                value: Some(value.as_str().into()),
+            }],
+        };
+        let token = cluster.simulation.send_request(GATEWAY, &request);
+        cluster.wait_for_response::<commit::Request>(token).unwrap();
+    }
+    let tokens = Vec::from_iter((1..=300).map(|from| {
+        let request = read_log::Request { from, limit: 1 };
+        (from, cluster.simulation.send_request(GATEWAY, &request))
+    }));
+    for (from, token) in tokens {
+        let page = cluster
+            .wait_for_response::<read_log::Request>(token)
+            .unwrap();
+        assert_eq!(page.entries[0].request_id, from);
+    }
+}
+
+/// A release before 0.3.0 had no archive either.
+#[test]
+fn the_commits_before_the_start_of_the_archive_are_retained_as_long_as_its_first() {
+    let mut previous = Cluster::start(&[("retained_bytes", ParameterValue::Integer(20_000))]);
+    previous.run_commits(20, |_| ());
+    let mut cluster = Cluster::start(&[("log_retention", ParameterValue::Duration(10 * SECOND))]);
+    cluster.expected = previous.expected;
+    for (index, machine) in previous.simulation.machines.iter().enumerate() {
+        cluster.simulation.kill_node(index);
+        cluster.simulation.machines[index].replace_disk(machine.copy_disk());
+    }
+    // The client ids must differ from those of the previous cluster.
+    let last_number = previous.simulation.allocate_number();
+    while cluster.simulation.allocate_number() < last_number {}
+    (0..=GATEWAY).for_each(|node_index| cluster.simulation.start_node(node_index));
+    cluster.run_for(3 * SECOND);
+    cluster.run_commits(300, |cluster| cluster.restart_replica(0, true));
+    assert_eq!(cluster.verify_log(), 1);
+
+    cluster.run_for(15 * SECOND);
+    assert!(cluster.verify_log() > 250);
+}

@@ -23,6 +23,10 @@ pub struct Contact {
     /// Whether a probe had no answer at all.
     pub(crate) is_due: bool,
     pub(crate) is_lost: bool,
+    /// The sources, and the sequencer, that did not answer the last probe or were waiting for others.
+    pub(crate) absent_members: MemberSet,
+    /// Those of which that also held at the probe before. A failover loses only one.
+    pub stalled_members: MemberSet,
 }
 
 impl Contact {

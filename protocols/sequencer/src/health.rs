@@ -9,6 +9,7 @@ const RETRY_FACTOR: u32 = 10;
 const SOURCES_PER_INTERVAL: u32 = 8;
 pub(crate) const CONTACT_PROBLEM: &str = "this node cannot reach the cluster";
 const MAX_LISTED_COUNT: usize = 8;
+const PROBED: Signal = Signal::new("subscriber.probed");
 
 /// Whether a source or the sequencer serves, and why not.
 #[pavane::data]
@@ -48,6 +49,15 @@ impl Subscriber {
     #[inline]
     pub fn may_refuse(&self) -> bool {
         self.contact.is_lost || !self.mismatches.is_empty()
+    }
+
+    /// Holds while none of `members` is among [`Contact::stalled_members`](crate::Contact::stalled_members).
+    pub fn are_responsive(&self, members: &MemberSet) -> Condition {
+        let stalled = &self.contact.stalled_members;
+        PROBED.until(
+            stalled.is_empty()
+                || (stalled.select_members(|member| members.contains(member))).is_empty(),
+        )
     }
 
     pub(crate) fn report_problem(&self, context: &mut Context) {
@@ -91,6 +101,12 @@ impl Subscriber {
         members.insert(sequencer);
         let silent = members.select_members(|member| replies.get(member).is_none());
         let waiting = replies.select_members(|_, health| matches!(health, Health::Waiting(_)));
+        let absent =
+            members.select_members(|member| silent.contains(member) || waiting.contains(member));
+        self.contact.stalled_members =
+            absent.select_members(|member| self.contact.absent_members.contains(member));
+        self.contact.absent_members = absent;
+        context.notify(PROBED);
         replies.retain(|_, health| matches!(health, Health::Refusing(_)));
         self.mismatches =
             replies.map_values(|_, health| health.clone().into_problem().unwrap_or_default());

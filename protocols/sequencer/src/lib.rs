@@ -250,12 +250,13 @@ choreography! {
         }
     }
 
-    /// Returns the end of the global log at some time after the call, or `None` after a timeout.
-    procedure fetch_snapshot() -> Option<Snapshot> at subscriber: Subscriber {
+    /// Returns the end of the global log at some time after the call, or `None` after a timeout, which is
+    /// three times as long if the fetch `is_slow`. A sequencer's rounds can exceed `cut_timeout`.
+    procedure fetch_snapshot(is_slow: bool) -> Option<Snapshot> at subscriber: Subscriber {
         let sequencer: Sequencer = subscriber.(context.get_single_member::<Sequencer>());
         subscriber.(()) -> sequencer._: () when (self.is_serving());
         sequencer.(Snapshot { watermark: self.get_watermark(), ..self.get_snapshot() }) -> subscriber.snapshot: Snapshot
-            timeout (self.cut_timeout) else
+            timeout (self.cut_timeout * if is_slow { 3 } else { 1 }) else
         {
             return subscriber.(None);
         }

@@ -13,6 +13,8 @@ const MAX_WIDTH: usize = 64;
 const QUICK_RETRY_COUNT: u32 = 2;
 /// With this the widest transaction is older than a narrow one that has been retrying for a second.
 const CUTS_PER_SHARD: u64 = 8;
+/// Each unit of [`Failures`] adds this fraction of `reply_timeout` to the pause after a missing reply.
+const PAUSE_DIVISOR: u32 = 10;
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 /// The failed attempts of one operation.
@@ -20,6 +22,8 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 #[derive(Copy, Default)]
 pub struct Failures {
     weight: u32,
+    /// Whether the last attempt had no answer, and was not the first to fail.
+    needs_pause: bool,
 }
 
 impl Failures {
@@ -27,6 +31,7 @@ impl Failures {
     pub(crate) fn count_before(is_retry: bool) -> Self {
         Self {
             weight: is_retry.into(),
+            needs_pause: false,
         }
     }
 
@@ -37,12 +42,14 @@ impl Failures {
 
     /// Counts an attempt that was answered without a result, or whose cut did not arrive.
     pub fn count_failure(&mut self) {
+        self.needs_pause = false;
         self.weight = self.weight.saturating_add(1);
     }
 
     /// Counts an attempt that a shard did not answer. The shard may be overloaded, and repeating
     /// the request adds to its load, so the weight doubles.
     pub fn count_missing_reply(&mut self) {
+        self.needs_pause = self.is_retry();
         self.weight = self.weight.saturating_mul(2).saturating_add(1);
     }
 }
@@ -56,6 +63,19 @@ impl Coordinator {
     /// Returns how long the attempt after `failures` waits for a shard.
     pub fn get_reply_timeout(&self, failures: Failures) -> Duration {
         self.reply_timeout * (1 + u32::from(failures.is_retry()))
+    }
+
+    /// Returns the pause before the attempt after `failures`, of an operation on several shards. Each new
+    /// leader of one of them ends an attempt at once, so the elections after the loss of a machine would
+    /// otherwise use up the attempts.
+    pub fn get_failover_pause(&self, failures: Failures) -> Duration {
+        let weight = failures.weight.min(PAUSE_DIVISOR) * u32::from(failures.needs_pause);
+        self.reply_timeout / PAUSE_DIVISOR * weight
+    }
+
+    /// Returns what the pause leaves of [`Self::get_reply_timeout`].
+    pub fn get_remaining_timeout(&self, failures: Failures) -> Duration {
+        self.get_reply_timeout(failures) - self.get_failover_pause(failures)
     }
 }
 

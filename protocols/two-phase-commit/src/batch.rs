@@ -136,6 +136,9 @@ impl Participant {
         prepared: &mut Vec<Transaction>,
         context: &mut Context,
     ) -> Option<Receipt> {
+        if !self.can_check(&commit).is_ready() {
+            return None;
+        }
         let attempt = Attempt::new(commit, Action::Apply);
         let content_hash = attempt.get_content_hash();
         match self.check_attempt(&attempt, content_hash, Waiter::default(), context) {

@@ -1,14 +1,44 @@
-//! The attempts that wait until a [`Participant`] has fewer undecided parts.
-//!
-//! Each wakes the next. Waking all of them for each part that ends would take quadratic time.
+//! The attempts that wait until a [`Participant`] has fewer undecided parts, or has time for a large one.
 
-use crate::Participant;
+use crate::locks::compute_weight;
+use crate::{Commit, Participant};
 use pavane::prelude::*;
+use sequencer::TransactionId;
 
 /// For a ticket.
 const CAPACITY_FREED: Signal = Signal::new("participant.capacity_freed");
+const TURN_ENDED: Signal = Signal::new("participant.turn_ended");
+/// The node's limit on the bytes of a turn's messages suffices for lighter attempts.
+const MIN_HEAVY_WEIGHT: usize = 256;
 
 impl Participant {
+    /// Holds unless `commit` is heavy, and others have taken `step_weight_limit` in this turn of the event loop.
+    pub(crate) fn can_check(&self, commit: &Commit) -> Condition {
+        TURN_ENDED.until(
+            self.heavy_weight < self.step_weight_limit.max(1)
+                || (commit.conditions.len() + commit.writes.len() < MIN_HEAVY_WEIGHT
+                    && compute_weight(commit) < MIN_HEAVY_WEIGHT),
+        )
+    }
+
+    /// The same for the abort of the part `id`.
+    pub(crate) fn can_abort(&self, id: TransactionId) -> Condition {
+        let part = self.store.get_parts().get(&id);
+        part.map_or(Condition::Ready, |attempt| self.can_check(&attempt.commit))
+    }
+
+    /// Counts the check or the abort of an attempt with `weight`.
+    pub(crate) fn count_weight(&mut self, weight: usize) {
+        if weight >= MIN_HEAVY_WEIGHT {
+            self.heavy_weight += weight;
+        }
+    }
+
+    pub(crate) fn end_turn(&mut self, context: &mut Context) {
+        self.heavy_weight = 0;
+        context.notify(TURN_ENDED);
+    }
+
     /// Whether a further part may be prepared.
     pub(crate) fn has_capacity(&self) -> bool {
         self.locks.get_weight() < self.prepared_weight_limit.max(1)
@@ -31,6 +61,7 @@ impl Participant {
         self.notify_capacity(context);
     }
 
+    /// Each attempt wakes the next. Waking all of them for each part that ends would take quadratic time.
     pub(crate) fn notify_capacity(&self, context: &mut Context) {
         if let Some(ticket) = self.capacity_queue.first().filter(|_| self.has_capacity()) {
             context.notify(CAPACITY_FREED.with(ticket));

@@ -151,6 +151,10 @@ impl Participant {
         waiting_parts: &mut Vec<DirectPart>,
         context: &mut Context,
     ) -> PartReply {
+        if !self.can_check(&part.attempt.commit).is_ready() {
+            waiting_parts.push(part);
+            return PartReply::Waiting;
+        }
         let content_hash = part.attempt.get_content_hash();
         let obstacle = self.check_attempt(&part.attempt, content_hash, Waiter::default(), context);
         let rejection = match obstacle {

@@ -3,7 +3,7 @@
 
 use crate::{LogFragment, Page, PageLimit, Participant};
 use pavane::prelude::*;
-use shard_store::{ArchiveLimits, ArchiveWriter, LogState, Payload};
+use shard_store::{ArchiveLimits, ArchiveWriter, EarlyBlock, LogState, Payload};
 use std::ops::Range;
 
 const ENTRIES_LOADED: Signal = Signal::new("participant.entries_loaded");
@@ -29,6 +29,7 @@ impl Participant {
             self.archive_writer = Some(writer);
         } else {
             self.archive.clear_spans();
+            self.early_blocks.drop_prefix(u64::MAX);
         }
         self.update_archive(context);
     }
@@ -45,6 +46,18 @@ impl Participant {
         self.source.set_log_start(self.get_log_start());
     }
 
+    /// Precedes the trimming of the log in memory, which has the positions from `start` on.
+    pub(crate) fn copy_early_commits(&mut self, start: u64) {
+        let end = self.get_archive_start();
+        if start < end && self.archive_writer.is_some() && !self.archive.is_trimmed() {
+            let commits = (self.store).iter_commits(self.source.iter_runs_from(start), start..end);
+            for block in EarlyBlock::split_commits(start..end, commits) {
+                self.early_blocks.push(block);
+            }
+            self.source.set_log_start(self.get_log_start());
+        }
+    }
+
     pub(crate) fn age_archive(&mut self, context: &mut Context) {
         let limits = ArchiveLimits {
             retention: self.log_retention,
@@ -56,6 +69,9 @@ impl Participant {
         {
             writer.advance_time(&mut self.archive, &mut self.store, limits, &state);
         }
+        if self.archive.is_trimmed() {
+            self.early_blocks.drop_prefix(u64::MAX);
+        }
         self.archive_reader.expire_spans();
         // A reader no longer waits for a span that was dropped.
         context.notify(ENTRIES_LOADED);
@@ -64,14 +80,23 @@ impl Participant {
 
     /// Returns the position from which this shard can serve the log.
     fn get_log_start(&self) -> u64 {
+        let first_block = self.early_blocks.get_first();
+        (first_block.filter(|_| !self.archive.is_trimmed()))
+            .map_or(self.get_archive_start(), |block| block.start)
+    }
+
+    /// Returns the position from which the archive and the store have the log.
+    fn get_archive_start(&self) -> u64 {
         (self.archive.get_first_position().unwrap_or(u64::MAX))
             .min(self.source.applied.first_position)
     }
 
-    /// Returns those of `positions` that are no longer in memory, if there are any.
+    /// Returns those of `positions` that must be read from the archive, if there are any.
     fn find_archived_positions(&self, positions: &Range<u64>) -> Option<Range<u64>> {
         let end = positions.end.min(self.source.applied.first_position);
-        (positions.start < end).then_some(positions.start..end)
+        let early_end = self.early_blocks.get_last().map_or(0, |block| block.end);
+        let start = positions.start.max(early_end);
+        (start < end).then_some(start..end)
     }
 
     /// Applies the slices that have arrived, and starts to load what [`Self::read_log`] needs from the
@@ -87,6 +112,14 @@ impl Participant {
                 self.request_entries(context);
             }
         }
+    }
+
+    /// Holds while [`Self::request_log`] can at least start to load the first of `positions`.
+    pub fn can_request_log(&self, positions: Range<u64>) -> Condition {
+        ENTRIES_LOADED.until(
+            self.find_archived_positions(&positions).is_none()
+                || (self.archive_reader).can_request(&self.archive, positions.start),
+        )
     }
 
     /// Holds once what [`Self::request_log`] has started is finished.
@@ -143,12 +176,19 @@ impl Participant {
         };
         let start = positions.start.max(self.source.applied.first_position);
         let runs = self.source.iter_runs_from(start);
-        let is_complete = self
-            .find_archived_positions(&positions)
-            .is_none_or(|archived| {
-                self.archive_reader
-                    .visit_commits(&self.archive, archived, &mut add_commit)
-            })
+        let first_block =
+            (self.early_blocks).find_partition_point(|block| block.end <= positions.start);
+        let is_complete = (self.early_blocks.iter_from(first_block))
+            .flat_map(EarlyBlock::iter_commits)
+            .skip_while(|commit| commit.0 < positions.start)
+            .take_while(|commit| commit.0 < positions.end)
+            .all(|(position, payload)| add_commit(position, payload))
+            && self
+                .find_archived_positions(&positions)
+                .is_none_or(|archived| {
+                    self.archive_reader
+                        .visit_commits(&self.archive, archived, &mut add_commit)
+                })
             && (self.store.iter_commits(runs, start..positions.end))
                 .all(|(position, payload)| add_commit(position, payload));
         page.is_truncated = !is_complete;

@@ -19,6 +19,7 @@ mod locks;
 mod participant;
 mod reads;
 mod reply;
+mod reply_limit;
 pub mod scenarios;
 mod slices;
 mod transaction;
@@ -44,8 +45,9 @@ use direct::PartReply;
 use participant::{OUTCOME_MARK_COUNT, Obstacle};
 use pavane::{Watermark, prelude::*};
 use reads::get_required_count;
+use reply_limit::REPLY_INTERVAL;
 use sequencer::{Decision, DirectVote, SessionId, Transaction, TransactionId, Verdict};
-use shard_store::{Archive, ArchiveReader, ArchiveWriter};
+use shard_store::{Archive, ArchiveReader, ArchiveWriter, EarlyBlock};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use transaction::{Retries, Tally, Vote};
 
@@ -83,6 +85,8 @@ choreography! {
         passes: Passes,
         /// The index of the older commits of the global log, which are in the group's own log.
         durable archive: Archive,
+        /// The commits before the start of `archive` that `store` has trimmed.
+        durable early_blocks: Sequence<EarlyBlock>,
         /// Present if this shard adds to `archive`.
         archive_writer: Option<ArchiveWriter>,
         /// The parts of `archive` that readers have asked for.
@@ -91,6 +95,8 @@ choreography! {
         locks: Locks,
         /// The tickets of the attempts that wait because of `prepared_weight_limit`, in their order.
         capacity_queue: BTreeSet<u64>,
+        /// The weight of the heavy attempts that this turn of the event loop has checked or aborted.
+        heavy_weight: usize,
         /// The commits on this shard alone that were prepared since the start.
         own_part_count: u64,
         /// One timer for each undecided part.
@@ -99,6 +105,8 @@ choreography! {
         undo_queue: UndoQueue,
         /// The versions of the log's last entries, which may have no position yet.
         uncovered_versions: VecDeque<u64>,
+        /// The bytes of large replies in the current `REPLY_INTERVAL`.
+        reply_bytes: usize,
         /// The version of the last deletion on this shard alone, since the start.
         deletion_version: u64,
         /// Set by an including role that wants to know of writes to keys with this prefix.
@@ -116,7 +124,10 @@ choreography! {
         /// for each condition, each write and each KiB.
         parameter prepared_weight_limit: usize = 1 << 18,
         /// The weight of the parts after which a step that ends or restores them is continued in another.
+        /// It also limits the heavy attempts in one turn of the event loop.
         parameter step_weight_limit: usize = 1 << 13,
+        /// The rate of large values and pages beyond which their readers wait.
+        parameter reply_bytes_per_second: usize = 192 << 20,
         /// While this many commits wait for a cut, the batches of one turn share a report.
         parameter busy_commit_count: u64 = 3,
         /// The longest wait for one lock or one cut.
@@ -155,6 +166,10 @@ choreography! {
         let mut waiter: Waiter = participant.(Waiter::default());
         let mut rejection: Option<Receipt> = participant.(None);
         while participant.(rejection.is_none()) {
+            wait participant.(self.can_check(&attempt.commit)) timeout (self.wait_timeout) else {
+                participant.{ rejection = Some(Reply::TimedOut.into()); }
+                break;
+            }
             match participant.(self.check_attempt(&attempt, attempt.get_content_hash(), waiter, context)) {
                 None => { break; }
                 // A condition has failed, or the request already has an outcome.
@@ -258,8 +273,13 @@ choreography! {
     procedure commit_across_shards(plan: Plan) -> Outcome at coordinator: Coordinator {
         let mut retries: Retries = coordinator.(Retries::default());
         while coordinator.(self.can_retry(&plan, &retries)) {
-            if coordinator.(retries.busy_count > 0) {
-                sleep coordinator.(plan.draw_backoff(retries.busy_count, context));
+            if coordinator.(retries.busy_count > 0 || !self.get_failover_pause(retries.failures).is_zero()) {
+                sleep coordinator.(self.draw_backoff(&plan, &retries, context));
+            }
+            // An attempt that a shard does not answer would only lock the keys of the others.
+            wait coordinator.(self.can_prepare(&plan, &retries)) timeout (self.get_remaining_timeout(retries.failures)) else {
+                coordinator.{ retries.failures.count_missing_reply(); }
+                continue;
             }
 
             // Phase 1: every shard checks its conditions, takes its locks and votes.
@@ -280,7 +300,7 @@ choreography! {
 
                 let admission: (Attempt, Option<Reply>) = call admit_attempt(attempt) at participants;
                 participants.(self.prepare_part(admission.0, admission.1, context)) -> coordinator.votes: join Vote
-                    until all or timeout (self.get_reply_timeout(retries.failures));
+                    until all or timeout (self.get_remaining_timeout(retries.failures));
                 coordinator.{ vote = votes.into_value(); }
                 if let Some(transaction) = coordinator.(plan.create_transaction(header, &mut vote)) {
                     let verdicts: Vec<Verdict> = call sequencer::decide(vec![transaction]) at coordinator;
@@ -306,6 +326,7 @@ choreography! {
             // This attempt can no longer commit. A lost abort is repaired by `expire_part`.
             let voters: [Participant] = coordinator.(plan.list_shards());
             coordinator.(header.id) -> voters.id: TransactionId;
+            wait voters.(self.can_abort(id));
             voters.{ self.abort_part(id, coordinator, context); }
 
             if let Some(outcome) = coordinator.(tally.get_outcome()) {
@@ -323,7 +344,7 @@ choreography! {
                     Tally::TimedOut if is_answered => retries.failures.count_failure(),
                     Tally::TimedOut => retries.failures.count_missing_reply(),
                     Tally::LegacyCommit { position, version } => retries.legacy_commit = Some((position, version)),
-                    _ => retries.busy_count += 1,
+                    _ => self.count_busy_attempt(&mut retries, tally),
                 }
             }
         }
@@ -360,6 +381,10 @@ choreography! {
         participant.{ self.run_bounded_step(context); }
     }
 
+    on condition end_turn at participant: Participant when (self.heavy_weight > 0) interval (Duration::from_micros(1)) {
+        participant.{ self.end_turn(context); }
+    }
+
     /// Asks the sequencer to abort a transaction whose coordinator may be lost.
     on timer expire_part(id: TransactionId) at participant: Participant from self.prepare_timers {
         participant.{ self.request_abort(id); }
@@ -384,6 +409,10 @@ choreography! {
         participant.{ self.load_entries(context); }
     }
 
+    on timer renew_reply_limit at participant: Participant every (REPLY_INTERVAL) when (self.reply_bytes > 0) {
+        participant.{ self.renew_reply_limit(context); }
+    }
+
     /// Frees the entries that reads at a cut no longer need.
     on timer expire_versions at participant: Participant every (self.version_retention)
         when (!self.undo_queue.is_empty())
@@ -396,6 +425,7 @@ choreography! {
         let participant: Participant = coordinator.(shard);
         coordinator.(query) -> participant.query: KeyQuery;
         wait participant.(self.source.can_serve()) timeout (self.wait_timeout) else {}
+        wait participant.(self.can_read_values(&query.keys)) timeout (self.wait_timeout) else {}
 
         // A prepared write may already be acknowledged. Those after the mark can follow the reads.
         let mark: Mark = participant.(self.locks.mark_read(&query.keys, query.mark));

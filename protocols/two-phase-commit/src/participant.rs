@@ -1,5 +1,6 @@
 //! The local code of a [`Participant`] for commits.
 
+use crate::locks::compute_weight;
 use crate::transaction::{Tally, Vote};
 use crate::{
     Action, Attempt, Blocker, Commit, Header, Outcome, Part, Participant, Receipt, Reply,
@@ -96,6 +97,7 @@ impl Participant {
         if !self.source.is_serving() {
             return Some(Obstacle::Answered(Reply::TimedOut.into()));
         }
+        self.count_weight(compute_weight(&attempt.commit));
         self.apply_slices(context);
         if let Some(blocker) = self.locks.find_earlier_attempt(attempt) {
             // A client's retry can overlap its first request, so that coordinator may still be
@@ -306,11 +308,14 @@ impl Participant {
             .header
             .id;
         self.locks.acquire_locks(id, &attempt);
+        let max_timeout = self.prepare_timeout * MAX_PREPARE_TIMEOUT_FACTOR;
+        let timeout = match attempt.is_retry {
+            // An earlier attempt has expired, maybe because another shard is slow.
+            true => max_timeout,
+            false => (context.get_sync_delay() * PREPARE_SYNC_COUNT)
+                .clamp(self.prepare_timeout, max_timeout),
+        };
         self.store.prepare_part(attempt);
-        let timeout = (context.get_sync_delay() * PREPARE_SYNC_COUNT).clamp(
-            self.prepare_timeout,
-            self.prepare_timeout * MAX_PREPARE_TIMEOUT_FACTOR,
-        );
         self.prepare_timers.set(id, timeout, context);
         self.source.has_prepared = true;
     }
@@ -403,7 +408,8 @@ impl Participant {
             .is_some_and(|header| header.coordinator == coordinator)
             && self.locks.is_holder(id)
         {
-            self.end_part(id, None, context);
+            let weight = self.end_part(id, None, context);
+            self.count_weight(weight);
         }
     }
 

@@ -180,14 +180,15 @@ impl Participant {
     }
 
     /// Reads the newest value of each key without waiting. A key has no reading if a write that had
-    /// committed at `mark` may be missing, or if the values before it exceed 1 MiB.
-    pub(crate) fn read_current_keys(&self, keys: &[Key], mark: Mark) -> Vec<Option<Reading>> {
+    /// committed at `mark` may be missing, if the values before it exceed 1 MiB, or if its value must
+    /// wait for `reply_bytes_per_second`.
+    pub(crate) fn read_current_keys(&mut self, keys: &[Key], mark: Mark) -> Vec<Option<Reading>> {
         self.read_current_keys_with(keys, mark, |value| value.into())
     }
 
     /// Like [`Self::read_current_keys`], with `copy_value` to store each value.
     pub(crate) fn read_current_keys_with<V>(
-        &self,
+        &mut self,
         keys: &[Key],
         mark: Mark,
         mut copy_value: impl FnMut(&[u8]) -> V,
@@ -196,12 +197,17 @@ impl Participant {
         let read_key = |key: &Key| {
             let is_readable =
                 is_serving && byte_count <= BATCH_BYTES && self.locks.is_current(key, mark);
-            is_readable.then(|| {
-                self.create_reading(key, |value| {
-                    byte_count += value.len();
-                    copy_value(value)
-                })
-            })
+            if !is_readable || (!self.can_reply().is_ready() && self.has_large_value(key)) {
+                return None;
+            }
+            let mut value_bytes = 0;
+            let reading = self.create_reading(key, |value| {
+                value_bytes = value.len();
+                copy_value(value)
+            });
+            byte_count += value_bytes;
+            self.count_reply(value_bytes);
+            Some(reading)
         };
         keys.iter().map(read_key).collect()
     }

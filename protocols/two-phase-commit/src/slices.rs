@@ -115,6 +115,7 @@ impl Participant {
         // The `first_position` of a slice precedes its own decisions, so none that is deferred is trimmed.
         self.update_archive(context);
         if self.source.applied.first_position > first_position {
+            self.copy_early_commits(first_position);
             let first_index = self.source.get_first_retained_index();
             self.store
                 .trim_history(first_index, self.source.applied.first_position);

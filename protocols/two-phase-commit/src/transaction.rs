@@ -6,6 +6,9 @@ use pavane::{Watermark, prelude::*};
 use sequencer::{Progress, SessionId, Transaction};
 use shard_store::combine_hashes;
 
+/// A transaction has this many excused attempts for each four of `busy_limit`.
+const EXCUSED_COUNT_FACTOR: u32 = 12;
+
 /// The verdict of some votes. A later variant overrides an earlier one.
 ///
 /// An earlier attempt that committed looks like a conflict to the shards without its outcome, and
@@ -164,12 +167,6 @@ impl Plan {
         }
     }
 
-    /// Returns a random delay for the retry after `busy_count` attempts with a busy lock.
-    pub(crate) fn draw_backoff(&self, busy_count: u32, context: &Context) -> Duration {
-        let maximum = compute_max_backoff(busy_count, self.parts.len());
-        context.draw_duration(maximum / 4, maximum)
-    }
-
     /// Returns the content hash, the request id and the client id.
     pub fn identify_request(&self) -> (u64, u64, ClientId) {
         let commit = &self.parts[self.home].0;
@@ -195,15 +192,16 @@ impl Plan {
         if let Some((position, version)) = retries.legacy_commit {
             return Attempt::new(commit, Action::CompareWrites { position, version });
         }
-        Attempt::new(
+        Attempt {
             commit,
-            Action::Prepare(Part {
+            action: Action::Prepare(Part {
                 write_indices,
                 is_home: shard == self.home,
                 header,
                 content_hash: self.content_hash,
             }),
-        )
+            is_retry: retries.has_expired,
+        }
     }
 
     pub(crate) fn create_conflict_attempt(&self) -> Attempt {
@@ -240,6 +238,10 @@ impl Plan {
 pub(crate) struct Retries {
     pub failures: Failures,
     pub busy_count: u32,
+    /// The part of `busy_count` that does not count toward `busy_limit`.
+    excused_count: u32,
+    /// Whether the sequencer has refused an attempt that every shard had prepared.
+    has_expired: bool,
     pub min_base_cut: u64,
     /// The position and version of a [`Tally::LegacyCommit`].
     pub legacy_commit: Option<(u64, u64)>,
@@ -261,7 +263,42 @@ impl Retries {
 impl Coordinator {
     pub(crate) fn can_retry(&self, plan: &Plan, retries: &Retries) -> bool {
         self.can_attempt(retries.failures)
-            && retries.busy_count < scale_busy_limit(self.busy_limit, plan.parts.len())
+            && retries.busy_count - retries.excused_count
+                < scale_busy_limit(self.busy_limit, plan.parts.len())
+    }
+
+    /// Holds unless the next attempt is yet to be sent, and one of its shards is stalled.
+    pub(crate) fn can_prepare(&self, plan: &Plan, retries: &Retries) -> Condition {
+        let is_sent = plan.direct_header.is_some() && retries.is_first_attempt();
+        if is_sent || self.subscriber.contact.stalled_members.is_empty() {
+            return Condition::Ready;
+        }
+        self.subscriber.are_responsive(&plan.list_shards())
+    }
+
+    /// Returns a random delay for the next attempt.
+    pub(crate) fn draw_backoff(
+        &self,
+        plan: &Plan,
+        retries: &Retries,
+        context: &Context,
+    ) -> Duration {
+        let busy_count = retries.busy_count.min(self.busy_limit);
+        let maximum = compute_max_backoff(busy_count, plan.parts.len());
+        self.get_failover_pause(retries.failures) + context.draw_duration(maximum / 4, maximum)
+    }
+
+    /// Counts an attempt that met a lock, or that was prepared and then refused.
+    ///
+    /// Until the cuts have reached its `start_cut`, a wider transaction that starts later is older. It
+    /// is not given up for those, within a bound, because the cuts may stop.
+    pub(crate) fn count_busy_attempt(&self, retries: &mut Retries, tally: Tally) {
+        let is_excused = tally == Tally::Busy
+            && retries.start_cut > Some(self.subscriber.cut_number)
+            && retries.excused_count < self.busy_limit / 4 * EXCUSED_COUNT_FACTOR;
+        retries.busy_count += 1;
+        retries.excused_count += u32::from(is_excused);
+        retries.has_expired |= tally == Tally::Prepared;
     }
 
     pub(crate) fn create_header(

@@ -4,9 +4,11 @@
 //! of its commits. A span ends with a record of its runs, so it can be read from the entries alone.
 //! See journal/log-from-disk.md.
 
+mod early;
 mod reader;
 mod writer;
 
+pub use early::EarlyBlock;
 pub use reader::ArchiveReader;
 pub use writer::{ArchiveLimits, ArchiveWriter, LogState};
 
@@ -48,6 +50,11 @@ impl Archive {
     /// Returns the position from which the archive has this shard's commits.
     pub fn get_first_position(&self) -> Option<u64> {
         Some(self.boundaries.get_first()?.position)
+    }
+
+    /// Whether it has dropped the position at which it began.
+    pub fn is_trimmed(&self) -> bool {
+        self.boundaries.get_range().start > 0
     }
 
     /// Drops everything.

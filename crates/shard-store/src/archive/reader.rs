@@ -71,6 +71,14 @@ impl ArchiveReader {
         }
     }
 
+    /// Whether the span of `position` is loaded or queued, or the queue takes another.
+    pub fn can_request(&self, archive: &Archive, position: u64) -> bool {
+        self.queue.len() < MAX_QUEUE_LENGTH
+            || archive.iter_spans(position).next().is_none_or(|span| {
+                self.queue.contains(&span) || self.cache.iter().any(|loaded| loaded.span == span)
+            })
+    }
+
     /// Whether a span of that page is still in the queue.
     pub fn is_loading(&self, archive: &Archive, positions: Range<u64>, byte_count: usize) -> bool {
         select_spans(archive, positions, byte_count).any(|span| self.queue.contains(&span))

@@ -140,3 +140,74 @@ fn a_restarted_shard_starts_the_timers_of_its_leases_in_bounded_steps() {
     cluster.run_for(Duration::from_millis(1100));
     assert_eq!(get_gauge(&mut cluster, "keys"), 0);
 }
+
+#[test]
+fn large_values_and_pages_leave_a_shard_at_a_bounded_rate() {
+    const VALUE_BYTES: usize = 100 << 10;
+    const READER_COUNT: usize = 100;
+    // Each interval of 50 ms allows ten replies.
+    let mut cluster = Cluster::start(0, &[("reply_bytes_per_second", 200 * VALUE_BYTES as u64)]);
+    let (large_key, small_key) = (find_key("large", 0), find_key("small", 0));
+    let put = create_put(1, &[(&large_key, &"x".repeat(VALUE_BYTES))]);
+    cluster.call(&put).unwrap();
+    let create_read = |key: &str| read::Request {
+        keys: vec![key.into()],
+    };
+    for reads_log in [false, true] {
+        let tokens = [(); READER_COUNT].map(|()| match reads_log {
+            false => cluster.send_request(&create_read(&large_key)),
+            true => cluster.send_request(&read_log::Request { from: 1, limit: 1 }),
+        });
+        cluster.run_for(Duration::from_millis(100));
+        cluster.call(&create_read(&small_key)).unwrap();
+        let early_count = tokens
+            .iter()
+            .filter(|token| cluster.responses.contains_key(token))
+            .count();
+        assert!(
+            early_count <= 40,
+            "{early_count} readers were answered at once"
+        );
+        cluster.run_for(Duration::from_secs(2));
+        assert!(tokens.iter().all(|token| cluster.responses[token].is_ok()));
+    }
+}
+
+#[test]
+fn a_page_of_the_log_has_the_entries_of_slices_that_were_not_yet_applied() {
+    const ENTRY_COUNT: usize = 10;
+    let mut cluster = Cluster::start(0, &[("step_weight_limit", 1)]);
+    cluster.broken_links = vec![(SEQUENCER, 0)];
+    for request_id in 0..ENTRY_COUNT as u64 {
+        let put = create_put(request_id, &[(&find_key("key", 0), "1")]);
+        cluster.call(&put).unwrap();
+    }
+    let token = cluster.send_request(&read_log::Request {
+        from: 1,
+        limit: 100,
+    });
+    cluster.run_for(Duration::from_millis(100));
+    cluster.broken_links.clear();
+    let page = cluster.wait_for_response::<read_log::Request>(token);
+    assert_eq!(page.unwrap().entries.len(), ENTRY_COUNT);
+}
+
+#[test]
+fn a_turn_takes_few_commits_with_many_keys() {
+    const KEY_COUNT: u64 = 300;
+    let mut cluster = Cluster::start(0, &[("step_weight_limit", KEY_COUNT)]);
+    let tag = format!("{{{}}}", find_key("tag", 0));
+    let tokens = Vec::from_iter((0..20).map(|request_id| {
+        let keys = Vec::from_iter((0..KEY_COUNT).map(|index| format!("{tag}{request_id}/{index}")));
+        let pairs = Vec::from_iter(keys.iter().map(|key| (key.as_str(), "1")));
+        cluster.send_request(&create_put(request_id, &pairs))
+    }));
+    let mut key_count = 0;
+    for _ in 0..100 {
+        cluster.run_tick();
+        let previous_count = key_count;
+        key_count = cluster.get_node(0).list_gauges()["keys"];
+        assert!(key_count <= previous_count + 2 * KEY_COUNT);
+    }
+    assert_all_commit(&mut cluster, tokens);
+}

@@ -11,6 +11,7 @@ mod hot_keys;
 mod leases;
 mod requests;
 mod retries;
+mod stalled_shards;
 mod transactions;
 mod watermarks;
 

@@ -1,0 +1,53 @@
+//! Limits the rate of a shard's large replies.
+//!
+//! A request of a few bytes can ask for megabytes, which the leader copies and holds until its round
+//! commits. A reader that waits here holds only its request.
+
+use crate::{Key, Participant};
+use pavane::prelude::*;
+
+const RENEWED: Signal = Signal::new("participant.reply_limit_renewed");
+const INTERVALS_PER_SECOND: u32 = 20;
+pub(crate) const REPLY_INTERVAL: Duration =
+    Duration::from_millis(1000 / INTERVALS_PER_SECOND as u64);
+/// A shorter value or page is neither counted nor delayed.
+const MIN_LARGE_BYTES: usize = 4 << 10;
+
+impl Participant {
+    fn get_reply_limit(&self) -> usize {
+        (self.reply_bytes_per_second / INTERVALS_PER_SECOND as usize).max(1)
+    }
+
+    /// Holds while the shard may make another large reply.
+    pub fn can_reply(&self) -> Condition {
+        RENEWED.until(self.reply_bytes < self.get_reply_limit())
+    }
+
+    /// Counts a value or a page of `byte_count` bytes.
+    pub fn count_reply(&mut self, byte_count: usize) {
+        if byte_count >= MIN_LARGE_BYTES {
+            self.reply_bytes += byte_count;
+        }
+    }
+
+    pub(crate) fn has_large_value(&self, key: &[u8]) -> bool {
+        self.store.get_entry(key).value.len() >= MIN_LARGE_BYTES
+    }
+
+    /// Holds unless the limit keeps the shard from reading all of `keys`.
+    pub(crate) fn can_read_values(&self, keys: &[Key]) -> Condition {
+        match self.can_reply() {
+            condition
+                if !condition.is_ready() && keys.iter().all(|key| self.has_large_value(key)) =>
+            {
+                condition
+            }
+            _ => Condition::Ready,
+        }
+    }
+
+    pub(crate) fn renew_reply_limit(&mut self, context: &mut Context) {
+        self.reply_bytes = 0;
+        context.notify(RENEWED);
+    }
+}

@@ -388,12 +388,18 @@ class _Workers:
         self._idle_queues: list[queue.SimpleQueue[Callable[[], None]]] = []
 
     def start_task(self, task: Callable[[], None]) -> None:
+        """Run `task` on a worker, or at once if the interpreter exits and runs no further thread."""
+        if sys.is_finalizing():
+            return task()
         try:
             tasks = self._idle_queues.pop()
         except IndexError:
             tasks = queue.SimpleQueue()
             # Unlike `threading.Thread`, this takes no lock.
-            _thread.start_new_thread(self._run_tasks, (tasks,))
+            try:
+                _thread.start_new_thread(self._run_tasks, (tasks,))
+            except RuntimeError:
+                return task()
         tasks.put(task)
 
     def _run_tasks(self, tasks: queue.SimpleQueue[Callable[[], None]]) -> None:
@@ -403,14 +409,15 @@ class _Workers:
 
 
 # By process id, for a fork in C code, which runs no hook. A descendant may get the same id again.
-_WORKERS: dict[int, _Workers] = {}
+_WORKERS: dict[tuple[int, bool], _Workers] = {}
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_WORKERS.clear)
 
 
 def _get_workers() -> _Workers:
-    """The result also identifies the current process."""
-    return _WORKERS.get(os.getpid()) or _WORKERS.setdefault(os.getpid(), _Workers())
+    """The result also identifies the current process. At its exit, a stopped worker may hold a lock."""
+    key = os.getpid(), sys.is_finalizing()
+    return _WORKERS.get(key) or _WORKERS.setdefault(key, _Workers())
 
 
 class _ForkGuard:
@@ -634,15 +641,18 @@ class MetastoreClient:
         while is_waiting():
             while targets:
                 _get_workers().start_task(partial(run_attempt, targets.pop()))
-            if (remaining := deadline - time.monotonic()) <= 0:
-                break
-            with process.lock:
-                decision = balancer.decide_attempt(call, time.monotonic())
-            if isinstance(decision, _Gateway):
-                targets.append(decision)
-                continue
+            timeout_seconds = 0.0
+            if results.empty():
+                if (remaining := deadline - time.monotonic()) <= 0:
+                    break
+                with process.lock:
+                    decision = balancer.decide_attempt(call, time.monotonic())
+                if isinstance(decision, _Gateway):
+                    targets.append(decision)
+                    continue
+                timeout_seconds = min(decision, remaining)
             try:
-                gateway, response = results.get(timeout=min(decision, remaining))
+                gateway, response = results.get(timeout=timeout_seconds)
             except queue.Empty:
                 continue
             status, text = response.status, response.text
@@ -673,7 +683,7 @@ class MetastoreClient:
         return process or self._processes.setdefault(workers, _Process(self._addresses))
 
     def _get_fork_guard(self) -> AbstractContextManager[None]:
-        return _FORK_GUARD if self._tls_context else nullcontext()
+        return _FORK_GUARD if self._tls_context and not sys.is_finalizing() else nullcontext()
 
     def _create_connection(self, address: str) -> HTTPConnection:
         timeout = self._attempt_timeout_seconds

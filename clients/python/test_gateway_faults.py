@@ -4,12 +4,15 @@ import multiprocessing
 import os
 import signal
 import ssl
+import subprocess
+import sys
 import threading
 import unittest
 from collections.abc import Callable
 from contextlib import closing, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from io import BufferedIOBase
+from pathlib import Path
 from typing import Any
 from unittest import mock
 
@@ -18,6 +21,20 @@ from metastore_client import MetastoreClient, RequestRefusedError
 
 # Generous, since it only bounds a failing test.
 TIMEOUT_SECONDS = 120
+FINALIZER_PROGRAM = """
+import atexit, sys
+from metastore_client import MetastoreClient
+
+class Registration:
+    def __init__(self):
+        self.client = MetastoreClient(sys.argv[1:])
+
+    def __del__(self):
+        print(self.client.commit_writes({"key": None}))
+
+registration = Registration()
+atexit.register(registration.client.commit_writes, {"key": "value"})
+"""
 
 
 def format_response(status: int) -> bytes:
@@ -109,6 +126,12 @@ class GatewayFaultTest(unittest.TestCase):
         parent_ports = set(self.client_ports)
         self.run_in_child(commit_as_ancestor)
         self.assertNotIn(self.client_ports[-1], parent_ports)
+
+    def test_call_at_the_exit_of_the_interpreter_returns(self) -> None:
+        command = [sys.executable, "-c", FINALIZER_PROGRAM, self.start_constant_gateway(200)]
+        directory, timeout = Path(__file__).parent, TIMEOUT_SECONDS / 4
+        process = subprocess.run(command, cwd=directory, capture_output=True, timeout=timeout)
+        self.assertEqual((process.stdout, process.stderr), (b"7\n", b""))
 
     def run_in_child(self, function: Callable[[], None]) -> None:
         child = multiprocessing.get_context("fork").Process(target=function)

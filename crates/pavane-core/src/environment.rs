@@ -81,8 +81,10 @@ pub(crate) struct Environment {
     pub config: NodeConfig,
     pub settings: Settings,
     pub group_index: usize,
+    /// The start of the turn.
     pub now: Duration,
-    pub input_time: Duration,
+    /// See [`crate::Node::set_clock`].
+    pub clock: Option<Box<dyn Fn() -> Duration>>,
     pub pacing: Pacing,
     pub hints: Hints,
     pub sync_delay: Duration,
@@ -128,9 +130,9 @@ impl Environment {
             settings: Settings::new(&config.parameters, config.mode),
             group_index: config.membership.get_group_index(config.node_index),
             now: Duration::ZERO,
+            clock: None,
             pacing: Pacing::default(),
             hints: Hints::default(),
-            input_time: Duration::ZERO,
             sync_delay: Duration::ZERO,
             disk: None,
             entry_reads: EntryReads::default(),
@@ -147,6 +149,20 @@ impl Environment {
             arena: BytesMut::new(),
             scratch: Vec::new(),
             config,
+        }
+    }
+
+    /// Returns the current time. A pause of the process or slow code can put it far past [`Self::now`].
+    pub fn read_clock(&self) -> Duration {
+        (self.clock.as_ref()).map_or(self.now, |clock| clock().max(self.now))
+    }
+
+    /// Returns the time at which `duration` from the current time has passed. A zero `duration` is
+    /// due in this turn.
+    pub fn get_deadline(&self, duration: Duration) -> Duration {
+        match duration.is_zero() {
+            true => self.now,
+            false => self.read_clock().saturating_add(duration),
         }
     }
 

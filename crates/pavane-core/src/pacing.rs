@@ -90,7 +90,7 @@ impl Context<'_> {
         if let Some(sample) = environment.read_timing_sample(Hint::Alignment(interval)) {
             return sample.select_duration(interval / 4, interval.saturating_add(interval / 4));
         }
-        let time = environment.pacing.epoch + environment.now;
+        let time = environment.pacing.epoch + environment.read_clock();
         compute_aligned_delay(time, interval, environment.group_index)
     }
 
@@ -98,10 +98,11 @@ impl Context<'_> {
     /// one after `align_interval(interval)` at the earliest. Until then, loaded peers hold their messages to the role.
     pub fn announce_batch_interval(&mut self, interval: Duration) {
         let (now, delay) = (self.environment.now, self.align_interval(interval));
+        let next_time = self.get_deadline(delay);
         let schedule = &mut self.environment.pacing.schedule;
         let was_idle = now > schedule.next_time.saturating_add(interval / 2);
         *schedule = BatchSchedule {
-            next_time: now.saturating_add(delay),
+            next_time,
             period: if was_idle { Duration::ZERO } else { interval },
         };
     }

@@ -19,11 +19,9 @@ pub struct Timers<K> {
 }
 
 impl<K: Ord + Clone> Timers<K> {
-    /// Arms `key` to expire after `duration`, replacing an earlier deadline. It expires no earlier
-    /// than `duration` after any message that the node has received was sent.
+    /// Arms `key` to expire after `duration`, replacing an earlier deadline.
     pub fn set(&mut self, key: K, duration: Duration, context: &Context) {
-        let min_deadline = context.environment.input_time.saturating_add(duration);
-        self.set_deadline(key, context.get_deadline(duration).max(min_deadline));
+        self.set_deadline(key, context.get_deadline(duration));
     }
 
     /// Disarms `key`.

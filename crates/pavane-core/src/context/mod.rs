@@ -247,6 +247,6 @@ impl Context<'_> {
     }
 
     pub(crate) fn get_deadline(&self, duration: Duration) -> Duration {
-        self.environment.now.saturating_add(duration)
+        self.environment.get_deadline(duration)
     }
 }

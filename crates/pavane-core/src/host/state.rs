@@ -214,7 +214,7 @@ impl Host {
             entry.timeouts.push(Timeout {
                 slot,
                 duration,
-                deadline: surroundings.environment.now.saturating_add(duration),
+                deadline: surroundings.environment.get_deadline(duration),
             });
         }
         entry.token = saved.token;

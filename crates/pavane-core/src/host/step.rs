@@ -307,7 +307,7 @@ impl Host {
         match effect {
             Effect::StartTimeout(slot, duration) => {
                 entry.timeouts.retain(|timeout| timeout.slot != slot);
-                let deadline = surroundings.environment.now.saturating_add(duration);
+                let deadline = surroundings.environment.get_deadline(duration);
                 entry.timeouts.push(Timeout {
                     slot,
                     duration,

@@ -146,7 +146,7 @@ impl Host {
         delay: HeaderExpression<Duration>,
     ) {
         let delay = self.evaluate_header(surroundings, index, delay);
-        self.triggers[index].next_start = surroundings.environment.now.saturating_add(delay);
+        self.triggers[index].next_start = surroundings.environment.get_deadline(delay);
     }
 
     /// Starts an instance with a key that `list_trigger_keys` returned.

@@ -68,10 +68,10 @@ impl Node {
         self.environment.now = self.environment.now.max(now);
     }
 
-    /// States that all messages so far were sent by `time`, which exceeds the node's time if they were
-    /// read after [`Node::set_time`]. Keyed timers count from it; no timer expires because of it.
-    pub fn set_input_time(&mut self, time: Duration) {
-        self.environment.input_time = time;
+    /// Gives the clock of [`Node::set_time`]. Every timeout and timer counts from its value when it is
+    /// armed, and none expires before the next [`Node::set_time`]. Without one, time stands still in a turn.
+    pub fn set_clock(&mut self, clock: impl Fn() -> Duration + 'static) {
+        self.environment.clock = Some(Box::new(clock));
     }
 
     /// Gives the wall-clock time at which the node's time was zero, which `Context::align_interval`

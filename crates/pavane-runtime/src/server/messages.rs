@@ -237,7 +237,6 @@ impl Server {
             // The source holds it for the next leader, so a transfer of leadership loses no message.
             return self.send_packet(source, Packet::Returned(message.header), message.payload);
         }
-        self.node.set_input_time(self.start_time.elapsed());
         match self.node.handle_message(message) {
             Ok(()) | Err(Rejection::NotLeader) => {}
             Err(rejection) => {

@@ -122,6 +122,8 @@ impl Server {
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         self.node
             .set_epoch(unix_time.saturating_sub(self.start_time.elapsed()));
+        let start_time = self.start_time;
+        self.node.set_clock(move || start_time.elapsed());
         self.announce_placement();
         let suspension_file = self.suspension_file.clone();
         let mut needs_service_record = self.control.owns_process;

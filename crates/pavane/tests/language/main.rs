@@ -16,6 +16,7 @@ mod gathers;
 mod interruptions;
 mod items;
 mod keys;
+mod known_issues;
 mod labels;
 mod redeployment;
 mod responders;

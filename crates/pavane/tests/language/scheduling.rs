@@ -3,10 +3,14 @@
 use crate::case::*;
 use crate::cluster::Cluster;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 const TURN: Signal = Signal::new("turn");
 /// It ends the exchange of a node that never leaves its turn.
 const EXCHANGE_LIMIT: u32 = 1_000_000;
+
+/// The clock of one test, which local code advances as if it were slow or paused.
+static CLOCK_SECONDS: AtomicU64 = AtomicU64::new(0);
 
 choreography! {
     protocol Scheduling;
@@ -16,6 +20,7 @@ choreography! {
         expiry_count: u32,
         durable job_ids: Table<u32, ()>,
         readiness_by_id: BTreeMap<u32, bool>,
+        timer: Timer,
     }
     node server { Server }
 
@@ -36,6 +41,14 @@ choreography! {
         sleep server.(DELAY);
         server.{ self.expiry_count += 1; }
     }
+
+    on request pause_after_work() at server: Server {
+        server.{ CLOCK_SECONDS.store(5, Ordering::Relaxed); self.timer.set(DELAY, context); }
+        sleep server.(DELAY);
+        server.{ self.expiry_count += 1; }
+    }
+
+    on timer expire at server: Server from self.timer { server.{ self.expiry_count += 1; } }
 
     durable on request run_job(id: u32) at server: Server {
         server.{ self.job_ids.insert(id, ()); self.readiness_by_id.insert(id, false); }
@@ -77,6 +90,18 @@ fn many_expired_timeouts_fire_over_several_turns() {
     assert!(get_server(&mut cluster).expiry_count < 5_000);
     cluster.advance_time(Duration::ZERO);
     assert_eq!(get_server(&mut cluster).expiry_count, 5_000);
+}
+
+#[test]
+fn a_sleep_and_a_timer_count_from_the_clock_and_not_from_the_start_of_the_turn() {
+    let mut cluster = start_cluster();
+    cluster.nodes[0].set_clock(|| Duration::from_secs(CLOCK_SECONDS.load(Ordering::Relaxed)));
+    cluster.send_request(0, pause_after_work::Request {});
+    let expiry_counts = [5, 1].map(|seconds| {
+        cluster.advance_time(Duration::from_secs(seconds));
+        get_server(&mut cluster).expiry_count
+    });
+    assert_eq!(expiry_counts, [0, 2]);
 }
 
 #[test]

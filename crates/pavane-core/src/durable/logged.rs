@@ -1,19 +1,33 @@
 //! A durable value of the user's own type, changed by logical operations.
 
 use super::{Binding, Conversion};
-use crate::{Data, Durable, encode_into};
+use crate::codec::create_error;
+use crate::{Data, Durable, encode, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{fmt, io, ops::Deref};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The bytes of pending changes above which they are compared with the size of the value.
 const MIN_COMPARED_BYTES: usize = 4 << 10;
+
+/// A value up to this size is logged whole, so that no other build ever applies its changes.
+const MAX_WHOLE_BYTES: usize = 4 << 10;
+
+/// The changes of a value up to this size end with its checksum in every record. Encoding a larger one
+/// that often could stall the node, so it gets a checksum only after changes of twice its size.
+const MAX_CHECKED_BYTES: usize = 256 << 10;
+
+/// The byte before each item of a record.
+const CHANGE_TAG: u8 = 0;
+const VALUE_TAG: u8 = 1;
+const CHECKSUM_TAG: u8 = 2;
 
 /// A value with deterministic changes.
 pub trait Changeable: Data {
     /// One change.
     type Change: Data;
 
-    /// Applies `change`.
+    /// Applies `change`. A restart applies stored changes again, so new behaviour needs a new variant.
     fn apply_change(&mut self, change: Self::Change);
 }
 
@@ -32,6 +46,12 @@ pub struct Logged<T> {
     /// The length of the value's encoding when it was last measured or read, or 0.
     #[borsh(skip)]
     known_length: usize,
+    /// The bytes of the changes that were taken since the last checksum or whole value.
+    #[borsh(skip)]
+    unchecked_length: usize,
+    /// Whether the value was rebuilt from other types, so that it need not match a checksum.
+    #[borsh(skip)]
+    is_converted: bool,
     #[borsh(skip)]
     binding: Binding,
 }
@@ -40,8 +60,7 @@ impl<T: Changeable> Logged<T> {
     /// Logs and applies `change`.
     pub fn apply_change(&mut self, change: T::Change) {
         if !self.is_logged_whole {
-            // `true` would precede a whole value. The byte also counts changes with an empty encoding.
-            encode_into(&(false, &change), &mut self.changes);
+            encode_into(&(CHANGE_TAG, &change), &mut self.changes);
         }
         self.value.apply_change(change);
         // Measuring the value only after changes of twice its length amortizes the cost.
@@ -77,10 +96,26 @@ impl<T: Changeable> Durable for Logged<T> {
     }
 
     fn take_changes(&mut self, output: &mut Vec<u8>, _: Option<u64>) {
-        if std::mem::take(&mut self.is_logged_whole) {
-            encode_into(&(true, &self.value), output);
+        let (is_logged_whole, has_changes) = (
+            std::mem::take(&mut self.is_logged_whole),
+            !self.changes.is_empty(),
+        );
+        self.unchecked_length += self.changes.len();
+        let is_check_due =
+            self.known_length <= MAX_CHECKED_BYTES || self.unchecked_length > 2 * self.known_length;
+        if !(is_logged_whole || has_changes && is_check_due) {
+            return output.append(&mut self.changes);
         }
-        output.append(&mut self.changes);
+        let mut encoding = encode(&self.value);
+        (self.known_length, self.unchecked_length) = (encoding.len(), 0);
+        if is_logged_whole || encoding.len() <= MAX_WHOLE_BYTES {
+            self.changes.clear();
+            output.push(VALUE_TAG);
+            output.append(&mut encoding);
+        } else {
+            output.append(&mut self.changes);
+            encode_into(&(CHECKSUM_TAG, xxh3_64(&encoding)), output);
+        }
     }
 
     fn convert_changes(
@@ -90,9 +125,28 @@ impl<T: Changeable> Durable for Logged<T> {
         conversion: &Conversion,
     ) -> io::Result<()> {
         while !self.is_rebuilding && !changes.is_empty() {
-            match bool::deserialize(&mut changes)? {
-                true => self.value = conversion.read_value(0, &mut changes)?,
-                false => (self.value).apply_change(conversion.read_value(1, &mut changes)?),
+            self.is_converted |= !conversion.is_identity();
+            match u8::deserialize(&mut changes)? {
+                CHANGE_TAG => (self.value).apply_change(conversion.read_value(1, &mut changes)?),
+                VALUE_TAG => {
+                    self.value = conversion.read_value(0, &mut changes)?;
+                    self.is_converted = !conversion.is_identity();
+                }
+                CHECKSUM_TAG => {
+                    let checksum = u64::deserialize(&mut changes)?;
+                    if !self.is_converted && checksum != xxh3_64(&encode(&self.value)) {
+                        return Err(create_error(format!(
+                            "`apply_change` of `{}` gives another value than in the build that logged the changes; \
+                             restore its behaviour, and give the new behaviour a new variant of `Change`",
+                            std::any::type_name::<T>()
+                        )));
+                    }
+                }
+                tag => {
+                    return Err(create_error(format!(
+                        "a logged change has the unknown tag {tag}"
+                    )));
+                }
             }
         }
         Ok(())
@@ -106,6 +160,7 @@ impl<T: Changeable> Durable for Logged<T> {
     fn convert_chunk(&mut self, chunk: &[u8], conversion: &Conversion) -> io::Result<()> {
         self.value = conversion.decode_value(chunk)?;
         (self.is_rebuilding, self.known_length) = (false, chunk.len());
+        self.is_converted = !conversion.is_identity();
         Ok(())
     }
 

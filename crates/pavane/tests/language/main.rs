@@ -18,6 +18,7 @@ mod items;
 mod keys;
 mod known_issues;
 mod labels;
+mod logged_values;
 mod redeployment;
 mod responders;
 mod results;

@@ -129,7 +129,12 @@ impl Server {
         let mut needs_service_record = self.control.owns_process;
         loop {
             suspension_file.record_panic(|| self.run_turn())?;
-            if needs_service_record && self.is_serving() {
+            // A follower serves from its leader's first message, before it has read any entry.
+            let is_proven = |port: &pavane_core::Port| port.get_applied_index() > 0;
+            if needs_service_record
+                && self.is_serving()
+                && self.node.get_port().is_none_or(is_proven)
+            {
                 needs_service_record = false;
                 if let Err(error) = self.deployment.directory.record_service(&self.entry.name) {
                     self.log_warning(format_args!(

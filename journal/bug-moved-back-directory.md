@@ -15,11 +15,11 @@ any existing directory for the node's data.
 | Field | Set by | Effect |
 |---|---|---|
 | `min_data_generation` | `move`, `replace`, a new host without the data | A directory of a lower generation is a lost disk |
-| `data_move_generation` | `init --data-moved` | Only that generation's first start trusts a copy. A return to a former host also raises the minimum |
+| `data_move_generation` | `init --data-moved` | Only that generation's first start trusts a copy. A [second one](bug-return-under-other-address.md) also raises the minimum |
 | `former_addresses` | The same | The addresses that are told of the move |
 
-`init` counts a local directory only if the previous generation has used it. A move advances the generation's counter by 1,000 and an edit
-by 1, so that a concurrent edit of a port, which keeps the old directory valid, cannot win against the move. An outdated directory gets
+`init` counts a local directory only if the previous generation has used it. A move advances the generation's counter by [more than an edit](bug-stale-edit-outranks-host-change.md)
+does, so that a concurrent edit of a port, which keeps the old directory valid, cannot win against the move. An outdated directory gets
 a lineage id that no record has, so a second start cannot take it for current.
 
 | Option | Result |

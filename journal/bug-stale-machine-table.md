@@ -8,7 +8,8 @@ host, and a second replica of one group on d.
 **Cause.** The entries of nodes travel between copies of the manifest, but the table of machines does not, and `move` never compared the two.
 
 **Fix.** A move takes each machine's host from the nodes that are on it. If a node contradicts the table in another way (another name for a
-listed host, another domain, two hosts for one machine), the move is refused until `init` has run there with the current topology. That
+listed host, another domain, two hosts for one machine), that machine gets no node, and a move to it or within that node's
+group is refused, until `init` has run there with the current topology. That
 `init` now identifies a machine by its host if the stored table lacks its name.
 
 Sending the table with a revision was rejected: an `init` with an old topology file on one machine would then remove a spare machine

@@ -89,6 +89,23 @@ impl NodeKind {
         is_found
     }
 
+    /// Returns whether an unreplicated role has a durable field or a part of a durable procedure. Beside
+    /// a replicated role, the fields of one role are those of its log, which the other replicas can supply.
+    pub fn has_unreplicated_data(&self) -> bool {
+        let (replicated, others): (Vec<_>, Vec<_>) =
+            (self.programs.iter()).partition(|program| program.role.is_replicated);
+        let mut role_names = std::collections::BTreeSet::new();
+        for program in &others {
+            (program.create)(&Parameters::default()).visit_fields(&mut |name, field| {
+                if matches!(field, crate::Field::Durable(..)) {
+                    role_names.insert(name.rsplit_once('.').map(|(role_name, _)| role_name));
+                }
+            });
+        }
+        let mut parts = others.iter().flat_map(|program| &program.parts);
+        role_names.len() > replicated.len() || parts.any(|part| part.procedure.is_durable)
+    }
+
     /// Lists the parts of all roles.
     pub fn list_parts(&self) -> impl Iterator<Item = &'static PartInfo> {
         self.programs

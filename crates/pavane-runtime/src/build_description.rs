@@ -16,6 +16,9 @@ pub struct BuildDescription {
     pub is_replicated: bool,
     /// Whether it has a durable field, or a part of a procedure that can be durable.
     pub has_durable_state: bool,
+    /// Whether it stores data that no other replica can supply. See [`NodeKind::has_unreplicated_data`].
+    #[serde(default)]
+    pub has_unreplicated_data: bool,
     /// Whether it has an `on request` procedure.
     pub has_requests: bool,
     /// The types of its durable fields.
@@ -83,6 +86,7 @@ impl BuildDescription {
                 .iter()
                 .any(|program| program.role.is_replicated),
             has_durable_state: kind.has_durable_fields() || !durable_procedures.is_empty(),
+            has_unreplicated_data: kind.has_unreplicated_data(),
             has_requests: triggers
                 .any(|trigger| matches!(trigger.kind, pavane_core::TriggerKind::Request(_))),
             storage: kind.describe_storage(),

@@ -27,6 +27,7 @@ mod memory;
 mod network;
 mod placement;
 mod process;
+mod repair;
 mod server;
 mod storage;
 mod suspensions;

@@ -1,25 +1,23 @@
 //! The node's reads of its write-ahead log, and the free space beside it.
 
 use std::cell::{Cell, RefCell};
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::Command;
 use std::task::Poll;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
-use std::{env, io, thread};
+use std::{io, thread};
 
 use bytes::Bytes;
 use pavane_core::Disk;
 use pavane_wal::{Error, Reader};
+
+use crate::repair::restart_process;
 
 /// The least size of a background read.
 const READ_AHEAD_BYTES: usize = 512 << 10;
 /// The free space that counts for no node. It covers the writes between two measurements.
 const RESERVED_BYTES: u64 = 1 << 30;
 const FREE_SPACE_INTERVAL: Duration = Duration::from_millis(250);
-/// With this environment variable, a replica verifies its whole log before it starts.
-pub(crate) const VERIFY_LOG_VARIABLE: &str = "PAVANE_VERIFY_LOG";
 
 /// Bytes of the log, after their offset.
 type Extent = (u64, Bytes);
@@ -29,7 +27,8 @@ pub(crate) struct LogDisk {
     path: PathBuf,
     /// The nodes with a log on this host, which are presumed to share the file system.
     sharing_count: u64,
-    restarts_on_corruption: bool,
+    /// The argument of [`restart_process`], if damage restarts the process.
+    next_restart_count: Option<u32>,
     free_space: Cell<Option<(Instant, Option<u64>)>>,
     /// The result of the last background read.
     extent: RefCell<Extent>,
@@ -41,13 +40,13 @@ impl LogDisk {
         reader: Reader,
         path: PathBuf,
         sharing_count: usize,
-        restarts_on_corruption: bool,
+        next_restart_count: Option<u32>,
     ) -> Self {
         Self {
             reader,
             path,
             sharing_count: sharing_count.max(1) as u64,
-            restarts_on_corruption,
+            next_restart_count,
             free_space: Cell::default(),
             extent: RefCell::default(),
             background_read: RefCell::default(),
@@ -66,22 +65,13 @@ fn read_extent(reader: &Reader, offset: u64, length: usize) -> Result<Extent, Er
     Ok((offset, bytes?))
 }
 
-/// Replaces the process with one that verifies the whole log. To the node, that is a crash and a start.
-fn restart_process() -> io::Result<()> {
-    let mut arguments = env::args_os();
-    let mut command = Command::new(env::current_exe()?);
-    command.arg0(arguments.next().unwrap_or_default());
-    Err(command.args(arguments).env(VERIFY_LOG_VARIABLE, "1").exec())
-}
-
 impl Disk for LogDisk {
     fn read(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let result = self.reader.read_range(offset, length);
-        if self.restarts_on_corruption
-            && result.as_ref().is_err_and(Error::is_corruption)
-            && let Err(error) = restart_process()
+        if let (Err(error), Some(restart_count)) = (&result, self.next_restart_count)
+            && (error.is_corruption() || error.is_unreadable())
         {
-            tracing::error!(%error, "cannot restart; start the node with {VERIFY_LOG_VARIABLE}=1 to replace its corrupt files");
+            restart_process(restart_count);
         }
         result.map_err(io::Error::other)
     }

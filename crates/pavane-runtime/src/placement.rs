@@ -27,7 +27,12 @@ pub struct Placement {
 }
 
 impl Placement {
-    pub(crate) fn get_generation(&self, node_index: usize) -> u64 {
+    pub(crate) fn get_node_count(&self) -> usize {
+        self.node_count
+    }
+
+    /// Returns the generation of the node at `node_index`.
+    pub fn get_generation(&self, node_index: usize) -> u64 {
         self.changed_nodes
             .get(&node_index)
             .map_or(0, |node| node.generation)

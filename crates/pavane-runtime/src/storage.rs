@@ -11,43 +11,20 @@ use pavane_wal::{Directory, Identity, Options, Writer};
 
 use crate::NodeError;
 use crate::config::DiskHistory;
-use crate::log_disk::{LogDisk, VERIFY_LOG_VARIABLE};
+use crate::log_disk::LogDisk;
 use crate::network::Waker;
+use crate::repair::Repair;
 
 /// After a longer sync the next one is never inline, so that a slow disk does not block the node.
 const SLOW_SYNC_DURATION: Duration = Duration::from_millis(20);
 
-/// What a node does when its stored data is corrupt.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum OnCorruption {
-    /// No other node has the data.
-    Stop,
-    /// Recovery sets the files aside, and the node starts empty.
-    SetAside,
-    /// Recovery may also skip old records. If a later read finds them corrupt, the process executes
-    /// its program again, with `SetAside`.
-    Restart,
-}
-
-impl OnCorruption {
-    pub fn select_policy(is_replica: bool, owns_process: bool) -> Self {
-        match is_replica {
-            false => Self::Stop,
-            true if owns_process && std::env::var_os(VERIFY_LOG_VARIABLE).is_none() => {
-                Self::Restart
-            }
-            true => Self::SetAside,
-        }
-    }
-}
-
 /// Locks the data directory at `path`, replays it into a node from `create_node`, and starts that
-/// node.
-/// A node without a replicated role is not started if its data is lost, unless `allow_lost_disk`.
+/// node. `repair` is given if its group can supply all its data. Otherwise corruption is an error.
+/// A node with the only copy of some data is not started if that is lost, unless `allow_lost_disk`.
 pub(crate) fn recover_node(
     path: &Path,
     identity: Identity,
-    on_corruption: OnCorruption,
+    repair: Option<Repair>,
     allow_lost_disk: bool,
     sharing_count: usize,
     history: &mut DiskHistory,
@@ -58,8 +35,11 @@ pub(crate) fn recover_node(
         path: path.to_owned(),
         error,
     };
-    let mut replay_log = |starts_at_checkpoint| -> Result<_, NodeError> {
+    let mut replay_log = |starts_at_checkpoint, repair: Option<&Repair>| -> Result<_, NodeError> {
         let mut node = create_node();
+        if let Some(rank) = repair.and_then(Repair::get_rank) {
+            node.set_rank(rank);
+        }
         let mut recovery = directory.recover(Options {
             starts_at_checkpoint,
             ..Options::default()
@@ -72,7 +52,7 @@ pub(crate) fn recover_node(
             writer.create_reader(),
             path.to_owned(),
             sharing_count,
-            starts_at_checkpoint,
+            repair.and_then(Repair::get_next_restart_count),
         );
         node.set_disk(Box::new(disk));
         let recovery = history.record_start(writer.get_end_offset())?;
@@ -80,30 +60,46 @@ pub(crate) fn recover_node(
         let has_lost_data = recovery.has_lost_disk
             && !recovery.accepts_loss
             && !allow_lost_disk
-            && node.get_port().is_none();
+            && (node.get_port().is_none() || history.has_unreplicated_data());
         if !has_lost_data {
             node.start_after_recovery(rand::random(), recovery)
                 .map_err(create_error)?;
         }
         Ok((node, writer))
     };
+    let Some(mut repair) = repair else {
+        return replay_log(false, None).map_err(|error| match error {
+            NodeError::Storage(error) if error.is_corruption() => NodeError::Corrupt(error),
+            error => error,
+        });
+    };
     // After any failure, the replay of the whole log decides.
-    if on_corruption == OnCorruption::Restart
-        && let Ok(recovered) = replay_log(true)
+    if !repair.verifies_log
+        && let Ok(recovered) = replay_log(true, Some(&repair))
     {
+        repair.schedule_restart()?;
         return Ok(recovered);
     }
-    match replay_log(false) {
-        Err(NodeError::Storage(error)) if error.is_corruption() => {
-            if on_corruption == OnCorruption::Stop {
-                return Err(NodeError::Corrupt(error));
+    repair.record_verification();
+    let error = match replay_log(false, Some(&repair)) {
+        Err(NodeError::Storage(error)) if error.is_corruption() => error,
+        // A transient failure, which several machines may share, must not cost their logs.
+        Err(NodeError::Storage(first)) if first.is_unreadable() => {
+            match replay_log(false, Some(&repair)) {
+                Err(NodeError::Storage(error)) if error.to_string() == first.to_string() => {
+                    if !repair.wait_for_complete_majority() {
+                        return Err(NodeError::Unreadable(error));
+                    }
+                    error
+                }
+                result => return result,
             }
-            let destination = directory.set_aside_files()?;
-            tracing::error!(%error, destination = %destination.display(), "set corrupt files aside; rejoining with an empty disk");
-            replay_log(false)
         }
-        result => result,
-    }
+        result => return result,
+    };
+    let destination = directory.set_aside_files()?;
+    tracing::error!(%error, destination = %destination.display(), "set corrupt files aside; rejoining with an empty disk");
+    replay_log(false, Some(&repair))
 }
 
 struct Append {
@@ -147,7 +143,7 @@ pub(crate) struct Storage {
     is_writing: bool,
     /// Whether the node was a voting replica when its changes were last taken.
     was_voting: bool,
-    /// Whether it was then a replica that does not vote.
+    /// Whether it was then a replica that does not vote, and whose other roles store nothing.
     was_joining: bool,
     /// The start of the latest record.
     write_start: Instant,
@@ -229,7 +225,8 @@ impl Storage {
             return;
         }
         self.was_voting = node.get_voting() == Some(true) && node.get_port().is_some();
-        self.was_joining = node.get_voting() == Some(false);
+        self.was_joining =
+            node.get_voting() == Some(false) && !self.history.has_unreplicated_data();
         // Read before `take_write`, so that they depend on synced records only.
         let retained_offset = node.get_retained_offset();
         let checkpoint_offset = node.get_checkpoint_offset();

@@ -99,6 +99,11 @@ fn move_is_refused_until_the_machines_agree_with_the_nodes() {
             let message = other.move_node(1, None).unwrap_err();
             assert!(message.contains("with the current topology"), "{message}");
 
+            // A replica of another group avoids the machine.
+            move_node(&mut other.clone(), "log-0-0", "a").unwrap();
+            let message = other.move_node(3, None).unwrap_err();
+            assert!(message.contains("needs a machine"), "{message}");
+
             let mut updated = resolve_machines(&machines, Some(&other)).unwrap();
             let message = move_node(&mut updated, "shard-0-1", name).unwrap_err();
             assert!(message.contains("holds no other replica"), "{message}");
@@ -150,4 +155,22 @@ fn data_moves_of_version_2_are_kept_and_only_a_history_needs_version_3() {
     assert_eq!(node["data_move_generation"], edited.nodes[0].generation);
     assert_eq!(node["former_addresses"], json!([former_address]));
     assert_eq!(node["min_data_generation"], Value::Null);
+}
+
+#[test]
+fn new_host_outranks_the_changes_that_would_keep_its_former_directory_valid() {
+    let original = create_with_spare_machine();
+    let edit_machine =
+        |machine: &str| resolve_machines(&[machine, B, C, D], Some(&original)).unwrap();
+    // The hash of the address must decide nothing.
+    for number in 0..20 {
+        let edited = edit_machine(&format!("name = 'a', first_port = {}", 8000 + number));
+        let mut with_data = edit_machine(&format!("name = 'a', host = 'y{number}'"));
+        with_data.nodes[0].record_data_move(&original.nodes[0], false);
+        let mut without_data = edit_machine(&format!("name = 'a', host = 'z{number}'"));
+        without_data.nodes[0].record_empty_start(&original.nodes[0]);
+        for (loser, winner) in [(edited, &with_data), (with_data.clone(), &without_data)] {
+            assert_eq!(merge_placements(loser, winner).nodes[0], winner.nodes[0]);
+        }
+    }
 }

@@ -3,6 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use rustix::io::Errno;
+
 use crate::{FORMAT_VERSION, Identity, MAX_RECORD_BYTES};
 
 /// The result of a log operation.
@@ -35,6 +37,14 @@ pub enum Error {
     /// Synced data is damaged or missing. See [`Directory::set_aside_files`](crate::Directory).
     #[error("{} is corrupt: {cause}", path.display())]
     Corrupt { path: PathBuf, cause: String },
+    /// The disk or the file system returned no data, as it does for a bad sector or a wrong checksum of
+    /// its own. The cause may also be transient.
+    #[error("cannot read {} at byte {position}: {cause}", path.display())]
+    Unreadable {
+        path: PathBuf,
+        position: u64,
+        cause: io::Error,
+    },
     /// An earlier write or sync failed, so the contents of the disk are unknown.
     #[error("the log accepts no writes after an earlier failure: {cause}")]
     Poisoned { cause: String },
@@ -60,6 +70,33 @@ impl Error {
     /// Returns whether synced data is damaged or missing.
     pub fn is_corruption(&self) -> bool {
         matches!(self, Self::Corrupt { .. })
+    }
+
+    /// Returns whether this is [`Self::Unreadable`].
+    pub fn is_unreadable(&self) -> bool {
+        matches!(self, Self::Unreadable { .. })
+    }
+
+    pub(crate) fn from_failed_read(path: &Path, position: u64, cause: io::Error) -> Self {
+        let path = path.to_owned();
+        match Errno::from_io_error(&cause) {
+            Some(Errno::IO | Errno::BADMSG | Errno::ILSEQ | Errno::NODATA) => Self::Unreadable {
+                path,
+                position,
+                cause,
+            },
+            #[cfg(target_os = "linux")]
+            Some(Errno::UCLEAN) => Self::Unreadable {
+                path,
+                position,
+                cause,
+            },
+            _ => Self::Io {
+                operation: "read",
+                path,
+                cause,
+            },
+        }
     }
 
     pub(crate) fn new_deletion(path: &Path) -> Self {

@@ -83,7 +83,7 @@ impl Manifest {
         let mut bytes = Vec::new();
         file.take(MAX_MANIFEST_BYTES)
             .read_to_end(&mut bytes)
-            .add_context("read", &path)?;
+            .map_err(|error| Error::from_failed_read(&path, 0, error))?;
         let create_error =
             || Error::new_corruption(&path, "the manifest is malformed or fails its checksum");
         let (contents, checksum) = bytes.split_last_chunk().ok_or_else(create_error)?;

@@ -196,7 +196,8 @@ impl Segment {
             match self.file.read_at(&mut bytes[filled_bytes..], position) {
                 Ok(0) => break,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                result => filled_bytes += result.add_context("read", &self.path)?,
+                Err(error) => return Err(Error::from_failed_read(&self.path, position, error)),
+                Ok(byte_count) => filled_bytes += byte_count,
             }
         }
         bytes[filled_bytes..].fill(0);

@@ -7,6 +7,7 @@ mod certificates;
 mod client_errors;
 mod commands;
 mod contact;
+mod damaged_logs;
 mod disk_evidence;
 mod durability;
 #[path = "../executables/mod.rs"]

@@ -159,7 +159,13 @@ fn hosts_that_return_do_not_serve_the_directories_that_were_left_there() {
         machines.run_init_in("m1", &first_host_only, &[]),
         "pass --data-moved",
     );
-    expect_success(machines.run_init_in(OPERATOR, &topology, &["--data-moved"]));
+    // The hosts return under other addresses.
+    let topology = topology.replace("127.0.0.", "127.0.2.");
+    expect_success(machines.run_init_in("m1", &topology, &["--data-moved"]));
+    copy_path(
+        &machines.get_path("m1/cluster.json"),
+        &machines.get_path("operator/cluster.json"),
+    );
     machines.expect_lost_data(NAMES);
 
     for (old, new) in NAMES.iter().zip(new_directories) {
@@ -274,4 +280,67 @@ fn moved_replica_proves_the_bootstrap_to_machines_with_the_initial_manifest() {
         "0 of 3 replicas vote",
     );
     machines.wait_for_lost_data("shard-0-2");
+}
+
+#[test]
+fn manifest_of_the_majority_repairs_nodes_that_were_added_in_another_order() {
+    let machines = Machines::start("");
+    machines.stop_machines(&NAMES);
+    let format_with_storage = |gateway_count: u8| {
+        let groups = format!("count = {gateway_count} }}, {{ kind = 'storage', count = 3 }}]");
+        format_topology(&[1, 2, 3]).replace("count = 1 }]", &groups)
+    };
+    for gateway_count in [1, 2] {
+        expect_success(machines.run_init_in("m1", &format_with_storage(gateway_count), &[]));
+    }
+    expect_success(machines.run_init(&format_with_storage(2)));
+    machines.start_machine("m1");
+    machines.stop_machines(&["m1"]);
+    machines.start_machines(&NAMES);
+    machines.verify_keys();
+
+    // Now the replicas may have stored the indices of the added nodes.
+    machines.stop_machines(&NAMES);
+    let path = machines.get_path("m1/cluster.json");
+    let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    manifest["nodes"].as_array_mut().unwrap()[10..].reverse();
+    fs::write(path, manifest.to_string()).unwrap();
+    machines.expect_refusal("m1", "start shard-0-0", "does not fit the stored data");
+}
+
+#[test]
+fn edit_that_was_undone_during_a_stop_ends_no_running_node() {
+    let machines = Machines::start("");
+    machines.stop_machines(&NAMES);
+    let topology = format_topology(&[1, 2, 3]);
+    for topology in [&topology.replace("127.0.0.3", "127.0.0.6"), &topology] {
+        expect_success(machines.run_init_in("m1", topology, &["--data-moved"]));
+    }
+    machines.start_machine("m3");
+    machines.expect_refusal(
+        "m1",
+        "up --machine m1",
+        "node shard-0-2 has had a new address",
+    );
+}
+
+#[test]
+fn mistyped_host_of_a_data_move_can_be_corrected_beside_the_moved_directory() {
+    let machines = Machines::start("");
+    machines.stop_machines(&NAMES);
+    for name in NAMES {
+        // Without its markers, the directory is like a copy on a new host.
+        fs::remove_dir_all(machines.get_path(name).join("markers")).unwrap();
+        for prefix in ["127.0.1.", "127.0.2."] {
+            let topology = format_topology(&[1, 2, 3]).replace("127.0.0.", prefix);
+            expect_success(machines.run_init_in(name, &topology, &["--data-moved"]));
+        }
+    }
+    NAMES.iter().for_each(|name| machines.start_machine(name));
+    copy_path(
+        &machines.get_path("m1/cluster.json"),
+        &machines.get_path("operator/cluster.json"),
+    );
+    machines.run_pavane(OPERATOR, "status --wait --timeout 60");
+    machines.verify_keys();
 }

@@ -48,7 +48,19 @@ fn has_stored_data(build: &Build, kind: &str) -> bool {
 /// Returns whether a node of `replicas` that starts empty gets its data from the others.
 fn can_copy_data(build: &Build, replicas: &[NodeReport]) -> bool {
     let description = build.descriptions.get(&replicas[0].kind);
-    replicas.len() > 1 && description.is_none_or(|description| description.is_replicated)
+    replicas.len() > 1
+        && description.is_none_or(|description| {
+            description.is_replicated && !description.has_unreplicated_data
+        })
+}
+
+/// Returns whether the directory here has not started since the last move of the data of `old`, and is on its
+/// way to the host of `new`. On that host, a directory with a marker is one that the node has left behind.
+fn is_corrected_data_move(cluster: &Cluster, old: &NodeEntry, new: &NodeEntry) -> bool {
+    let directory = &cluster.directory;
+    let generation = directory.load_last_generation(&old.name, cluster.manifest.cluster_id);
+    generation.is_some_and(|generation| generation < old.data_move_generation)
+        && (!new.is_local() || matches!(directory.load_storage_marker(&old.name), Ok(None)))
 }
 
 /// Records in `manifest` whether each node with another host than in `previous` has its data there.
@@ -68,7 +80,7 @@ pub fn record_new_hosts(
         if is_data_moved {
             // A node of an unknown build may store nothing, and would then refuse to serve.
             if new.group.is_some() || build.descriptions.contains_key(&new.kind) {
-                new.record_data_move(old);
+                new.record_data_move(old, is_corrected_data_move(previous, old, new));
             }
         } else if !previous.directory.has_current_directory(old, cluster_id) || !new.is_local() {
             new.record_empty_start(old);

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use anyhow::{Result, bail, ensure};
-use pavane_runtime::config::NodeEntry;
-use pavane_runtime::control::{BuildDescription, ControlRequest, NodeDescription};
+use pavane_runtime::config::{Manifest, NodeEntry};
+use pavane_runtime::control::{BuildDescription, ControlRequest, NodeDescription, Placement};
 
 use super::builds::is_refused;
 use super::status::{NodeReport, StatusClient, list_problems};
@@ -78,6 +78,26 @@ fn describe_deployments<'a>(
     (descriptions, message)
 }
 
+/// Describes a process that has the `placement` of `representative`, and a lower generation than in
+/// `manifest`. It counts as a voter, but would exit as soon as a node starts from `manifest`.
+fn find_replaced_process(
+    manifest: &Manifest,
+    reports: &[NodeReport],
+    representative: &NodeEntry,
+    placement: &Placement,
+) -> Option<String> {
+    let hashes = &reports[manifest.find_node(&representative.name)?].deployment_hashes;
+    let (_, node) = manifest.nodes.iter().enumerate().find(|&(index, node)| {
+        reports[index].deployment_hashes == *hashes
+            && placement.get_generation(index) < node.generation
+    })?;
+    Some(format!(
+        "node {} has had a new address in this directory, of which its process does not know; run `pavane cluster down` on its \
+         machine, copy this cluster.json there, and run `pavane cluster up`",
+        node.name
+    ))
+}
+
 impl Survey {
     /// Queries all nodes, and adds the changes of the placement that they know to `cluster.manifest`.
     pub fn run(cluster: &mut Cluster) -> Result<Self> {
@@ -95,6 +115,12 @@ impl Survey {
                         node.name
                     ));
                 }
+                conflicts.extend(find_replaced_process(
+                    &cluster.manifest,
+                    &reports,
+                    node,
+                    &description.placement,
+                ));
                 builds.push((description.build, node.clone()));
             }
             if manifest == cluster.manifest {

@@ -32,6 +32,7 @@ pub(crate) struct DiskHistory {
     is_copy: bool,
     is_incomplete: bool,
     is_replicated: bool,
+    has_unreplicated_data: bool,
     progress: Progress,
     restore_times: RestoreTimes,
     /// Whether this is the first start after `restore` or `accept-loss`.
@@ -75,6 +76,7 @@ impl DiskHistory {
         node: &NodeEntry,
         manifest: &Manifest,
         is_replicated: bool,
+        has_unreplicated_data: bool,
     ) -> Result<Self, ConfigError> {
         let cluster_id = manifest.cluster_id;
         directory.verify_owner(&node.name, cluster_id)?;
@@ -128,6 +130,7 @@ impl DiskHistory {
             is_copy: start_stamp != saved_marker.and_then(|marker| marker.start_stamp),
             is_incomplete: node_directory.join(INCOMPLETE_FILE).exists(),
             is_replicated,
+            has_unreplicated_data,
             progress,
             restore_times,
             is_restored,
@@ -164,7 +167,7 @@ impl DiskHistory {
         // record of this start, and that of a replica by the entries that it copies without voting.
         let needs_mark = match self.progress.lacks_lineage() {
             true => !is_log_empty,
-            false => self.is_replicated,
+            false => self.is_replicated && !self.has_unreplicated_data,
         };
         if has_lost_disk && needs_mark {
             self.progress.mark_outdated()?;
@@ -185,6 +188,11 @@ impl DiskHistory {
             restore_time_ms: self.marker.restore_time_ms,
             accepts_loss: self.accepts_loss,
         })
+    }
+
+    /// See [`pavane_core::NodeKind::has_unreplicated_data`].
+    pub fn has_unreplicated_data(&self) -> bool {
+        self.has_unreplicated_data
     }
 
     /// Returns whether this replica has not voted since a start with an empty or outdated log.
@@ -293,7 +301,7 @@ mod tests {
         let [copy_path, current_path] = ["copy", "current"].map(|name| temporary.path().join(name));
         // Returns whether the disk is lost. Such a replica appends without voting.
         let run_node = |start_offset, end_offset| {
-            let mut history = DiskHistory::load(&directory, node, &manifest, true).unwrap();
+            let mut history = DiskHistory::load(&directory, node, &manifest, true, false).unwrap();
             let has_lost_disk = history.record_start(start_offset).unwrap().has_lost_disk;
             history.record_sync(end_offset, has_lost_disk).unwrap();
             has_lost_disk

@@ -22,6 +22,8 @@ pub(super) struct Deployment {
     /// The manifest of the start, with all later changes of the placement.
     pub manifest: Manifest,
     pub placement: Placement,
+    /// Whether the placement record lacks the last nodes of `manifest`.
+    has_unrecorded_nodes: bool,
     pub build: BuildDescription,
     pub certificates: Option<Certificates>,
     /// The reason for which the node must exit.
@@ -62,14 +64,15 @@ impl Deployment {
         let create_error =
             |message| ConfigError::from_message(&directory.get_manifest_path(), message);
         let record = PlacementRecord::load(directory, name, manifest.cluster_id);
-        if let Some(record) = &record {
-            manifest
-                .merge_placement(&record.placement)
-                .map_err(|cause| {
-                    create_error(format!(
-                        "it does not fit the stored data of node `{name}`: {cause}"
-                    ))
-                })?;
+        let build = BuildDescription::new(system, kind);
+        // Stored data refers to nodes by index.
+        if let Some(record) = &record
+            && let Err(cause) = manifest.merge_placement(&record.placement)
+            && build.has_durable_state
+        {
+            return Err(create_error(format!(
+                "it does not fit the stored data of node `{name}`: {cause}"
+            )));
         }
         // A node whose host is a name listens on all interfaces, which would also succeed on its old machine.
         if let Some(node) = manifest.nodes.iter().find(|node| node.name == name)
@@ -88,7 +91,8 @@ impl Deployment {
             kind: kind.clone(),
             directory: directory.clone(),
             placement: manifest.get_placement(),
-            build: BuildDescription::new(system, kind),
+            build,
+            has_unrecorded_nodes: false,
             certificates: manifest.tls.then(load_certificates).transpose()?,
             manifest,
             failure: None,
@@ -102,7 +106,23 @@ impl Deployment {
             self.directory
                 .save_manifest_copy(&node.name, &self.manifest)?;
         }
-        PlacementRecord::save(&self.directory, node, &self.manifest)
+        // Another machine may have added other nodes. A replica stores nothing about them before it hears
+        // from its group, so until then its `cluster.json` can still be replaced.
+        let mut manifest = self.manifest.clone();
+        let replica_count = manifest
+            .nodes
+            .iter()
+            .filter(|other| other.is_same_group(node))
+            .count();
+        if replica_count > 1
+            && !self.build.has_unreplicated_data
+            && let Some(record) =
+                PlacementRecord::load(&self.directory, &node.name, manifest.cluster_id)
+        {
+            manifest.nodes.truncate(record.placement.get_node_count());
+        }
+        self.has_unrecorded_nodes = manifest.nodes.len() < self.manifest.nodes.len();
+        PlacementRecord::save(&self.directory, node, &manifest)
     }
 }
 
@@ -125,6 +145,23 @@ impl Server {
             self.peers
                 .send_packet(&mut self.connections, index, &Packet::Probe, &[]);
         }
+    }
+
+    /// Records all nodes before the first message from another replica, whose sender `source` has accepted
+    /// the placement. Returns false if the node must exit instead.
+    pub(super) fn record_added_nodes(&mut self, source: usize) -> bool {
+        let deployment = &mut self.deployment;
+        if !deployment.has_unrecorded_nodes
+            || source == self.node_index
+            || self.membership.get_group_index(source) != self.group_index
+        {
+            return true;
+        }
+        let result =
+            PlacementRecord::save(&deployment.directory, &self.entry, &deployment.manifest);
+        deployment.has_unrecorded_nodes = result.is_err();
+        deployment.failure = deployment.failure.take().or(result.err());
+        !deployment.has_unrecorded_nodes
     }
 
     /// Merges the encoded placement of a peer, and returns it.

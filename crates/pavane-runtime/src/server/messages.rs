@@ -164,6 +164,7 @@ impl Server {
         payload: Bytes,
     ) -> Result<(), WireError> {
         match packet {
+            Packet::Message(_) if !self.record_added_nodes(source) => {}
             Packet::Message(header) => self.deliver_message(source, Message { header, payload }),
             Packet::Probe => {
                 self.announce_leadership(source);

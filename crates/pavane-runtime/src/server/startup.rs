@@ -12,7 +12,8 @@ use super::{Clients, Control, Router, Server};
 use crate::NodeError;
 use crate::config::{ClusterDirectory, ConfigError, DiskHistory, Manifest, is_loopback_host};
 use crate::network::{Connections, Peers, Share, resolve_addresses};
-use crate::storage::{OnCorruption, Storage, recover_node};
+use crate::repair::Repair;
+use crate::storage::{Storage, recover_node};
 use crate::suspensions::SuspensionFile;
 use crate::tls;
 
@@ -45,14 +46,21 @@ impl Server {
         let group_index = membership.get_group_index(node_index);
         let group = &membership.list_groups()[group_index];
         // In a group of one, "rejoining" with an empty disk would silently lose all data.
-        let is_replica = group.kind.is_replicated() && group.nodes.len() > 1;
+        let is_replica = group.kind.is_replicated()
+            && group.nodes.len() > 1
+            && !deployment.build.has_unreplicated_data;
         let identity = Identity {
             cluster: manifest.cluster_id.to_string(),
             node: entry.name.clone(),
         };
         let path = directory.get_node_directory(name);
-        let mut history =
-            DiskHistory::load(directory, &entry, &manifest, group.kind.is_replicated())?;
+        let mut history = DiskHistory::load(
+            directory,
+            &entry,
+            &manifest,
+            group.kind.is_replicated(),
+            deployment.build.has_unreplicated_data,
+        )?;
         let suspension_file = SuspensionFile::load(&path)?;
         let sharing_count = (manifest.nodes.iter())
             .filter(|other| other.group.is_some() && other.get_host() == entry.get_host())
@@ -68,7 +76,8 @@ impl Server {
             recover_node(
                 &path,
                 identity,
-                OnCorruption::select_policy(is_replica, control.owns_process),
+                is_replica
+                    .then(|| Repair::plan(directory, &manifest, &entry, control.owns_process)),
                 settings.allow_lost_disk,
                 sharing_count,
                 &mut history,

@@ -56,7 +56,10 @@ impl Server {
                 .get_port()
                 .map(|_| self.node.get_leadership().is_some()),
             term: self.node.get_leadership(),
-            is_voting: self.node.get_voting(),
+            is_voting: match self.node.is_started() {
+                true => self.node.get_voting(),
+                false => self.node.get_port().map(|_| false),
+            },
             problem: self.get_problem().map(str::to_owned),
             procedures: self
                 .node

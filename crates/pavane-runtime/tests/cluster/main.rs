@@ -9,6 +9,7 @@ mod lifecycle;
 mod protocol;
 mod requests;
 mod transport;
+mod unreplicated_data;
 
 use libtest_mimic::{Arguments, Trial};
 
@@ -26,6 +27,10 @@ macro_rules! list_trials {
 
 fn main() {
     if let Ok(name) = std::env::var(fixture::KIND_VARIABLE) {
+        if name == "mixed" {
+            use unreplicated_data::{describe_system, nodes};
+            pavane_runtime::run_main(describe_system(), nodes::mixed());
+        }
         let kind = [nodes::front(), nodes::back(), nodes::replica()]
             .into_iter()
             .find(|kind| kind.name == name);
@@ -80,6 +85,7 @@ fn main() {
             leader_announces_itself_to_a_restarted_peer,
             message_to_a_former_leader_reaches_its_successor,
         },
+        unreplicated_data::{replica_with_the_only_copy_of_some_data_never_starts_empty},
     ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit();
 }

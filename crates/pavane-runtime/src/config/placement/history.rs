@@ -9,11 +9,11 @@ use crate::placement::PlacementRecord;
 
 /// The factor of the counter in [`NodeEntry::generation`].
 const GENERATION_STRIDE: u64 = 1_000_000_000;
-/// The increment of that counter for an edit of the topology.
+/// The increments of that counter. A change that outdates more directories has a greater one, so that it
+/// outranks the changes of a manifest that has missed it, which would keep those directories valid.
 pub(super) const EDIT_INCREMENT: u64 = 1;
-/// The increment for a move. It outranks the edits of a manifest that has missed the move, since those
-/// would keep the directory valid that the move has outdated.
-pub(super) const MOVE_INCREMENT: u64 = 1000;
+const DATA_MOVE_INCREMENT: u64 = 100;
+pub(super) const MOVE_INCREMENT: u64 = 10_000;
 
 impl NodeEntry {
     /// A generation is a counter followed by a hash of the address. Two copies of a manifest thus
@@ -24,26 +24,21 @@ impl NodeEntry {
             + hash % GENERATION_STRIDE;
     }
 
-    /// A node can change its machine and keep its loopback address.
-    fn advance_beyond(&mut self, previous: &Self) {
-        if self.generation == previous.generation {
-            self.advance_generation(EDIT_INCREMENT);
-        }
-    }
-
     /// Records that the node starts without the data of `previous`, which outdates all its directories.
     pub fn record_empty_start(&mut self, previous: &Self) {
-        self.advance_beyond(previous);
+        self.generation = previous.generation;
+        self.advance_generation(MOVE_INCREMENT);
         self.min_data_generation = self.generation;
     }
 
-    /// Records that the operator has moved the directory of `previous` to the node's new host.
-    pub fn record_data_move(&mut self, previous: &Self) {
-        self.advance_beyond(previous);
-        // A former host may still have the directory that the node left there.
+    /// Records that the operator has moved the directory of `previous` to the node's new host. That outdates
+    /// the directory that an earlier move left behind, unless this one `is_correction` of that move's host.
+    pub fn record_data_move(&mut self, previous: &Self, is_correction: bool) {
+        self.generation = previous.generation;
+        self.advance_generation(DATA_MOVE_INCREMENT);
         let is_new_host =
             |former: &FormerAddress| crate::tls::get_host(&former.address) == self.get_host();
-        if self.former_addresses.iter().any(is_new_host) {
+        if !is_correction || self.former_addresses.iter().any(is_new_host) {
             self.min_data_generation = self.min_data_generation.max(self.data_move_generation);
         }
         self.data_move_generation = self.generation;

@@ -146,13 +146,16 @@ pub(super) fn update_machines(
     Ok(nodes)
 }
 
-/// Returns `machines` with the hosts that `nodes` have. Only the nodes' entries travel between copies of
-/// a manifest, so `machines` lacks the edits in other directories. Any other contradiction is refused.
+/// Returns `machines` with the hosts that `nodes` have, for a move of `moved_node` to `target`. Only the
+/// nodes' entries travel between copies of a manifest, so `machines` lacks the edits in other directories.
+/// A machine that a node contradicts in another way accepts no kind, and a move that depends on it is refused.
 pub(super) fn reconcile_machines(
     machines: &[MachineSpec],
     nodes: &[NodeEntry],
+    moved_node: &NodeEntry,
+    target: Option<&str>,
 ) -> Result<Vec<MachineSpec>, String> {
-    let mut hosts = BTreeMap::new();
+    let (mut reconciled, mut hosts) = (machines.to_vec(), BTreeMap::new());
     for node in nodes {
         let (Some(name), host) = (&node.machine, node.get_host()) else {
             continue;
@@ -160,10 +163,20 @@ pub(super) fn reconcile_machines(
         let machine = find_machine(machines, node);
         let is_host_of_other = machine.is_none_or(|machine| machine.get_host() != host)
             && machines.iter().any(|other| other.get_host() == host);
-        if is_host_of_other
-            || machine.is_some_and(|machine| Some(machine.get_domain()) != node.domain.as_deref())
-            || *hosts.entry(name).or_insert(host) != host
-        {
+        let has_other_host = *hosts.entry(name).or_insert(host) != host;
+        let has_other_domain =
+            machine.is_some_and(|machine| Some(machine.get_domain()) != node.domain.as_deref());
+        if !(is_host_of_other || has_other_host || has_other_domain) {
+            continue;
+        }
+        let mut is_relevant = node.is_same_group(moved_node);
+        for machine in &mut reconciled {
+            if machine.name == *name || machine.get_host() == host {
+                machine.kinds = Some(Vec::new());
+                is_relevant |= target == Some(&machine.name);
+            }
+        }
+        if is_relevant {
             return Err(format!(
                 "node `{}` is on machine `{name}` at {host}, in the failure domain `{}`, which contradicts the machines in \
                  this cluster.json; first run `pavane cluster init` here with the current topology",
@@ -172,13 +185,12 @@ pub(super) fn reconcile_machines(
             ));
         }
     }
-    let mut machines = machines.to_vec();
-    for machine in &mut machines {
+    for machine in &mut reconciled {
         if let Some(&host) = hosts.get(&machine.name) {
             machine.host = Some(host.to_owned());
         }
     }
-    Ok(machines)
+    Ok(reconciled)
 }
 
 /// Refuses two replicas of one group in one failure domain.

@@ -57,7 +57,8 @@ impl Manifest {
                 "the cluster has no machine `{name}`; add it to the topology and run `pavane cluster init`"
             ));
         }
-        let machines = reconcile_machines(&self.machines, &self.nodes)?;
+        let machines =
+            reconcile_machines(&self.machines, &self.nodes, &self.nodes[node_index], target)?;
         let mut nodes = self.nodes.clone();
         let source = nodes[node_index].machine.take();
         nodes[node_index].domain = None;

@@ -1,0 +1,122 @@
+//! Replicas whose logs are damaged before their checkpoints, or cannot be read.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use metastore::{Write, read_log};
+use metastore_cli::StoreClient;
+
+use crate::support::{Cluster, wait_until};
+
+const COMMIT_COUNT: u64 = 400;
+const VALUE_BYTES: usize = 256 << 10;
+
+fn start_cluster() -> Cluster {
+    let topology = "group = [{ kind = 'shard', replicas = 3 }, { kind = 'sequencer', replicas = 3 }, { kind = 'gateway' }]\n\
+                    parameters = { min_retained_bytes = 1048576 }";
+    Cluster::start_topology(topology.parse().unwrap())
+}
+
+fn get_node_path(cluster: &Cluster, name: &str) -> PathBuf {
+    cluster.get_directory().join("nodes").join(name)
+}
+
+fn list_segments(cluster: &Cluster, name: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(get_node_path(cluster, name)).unwrap();
+    let mut paths = Vec::from_iter(entries.map(|entry| entry.unwrap().path()));
+    paths.retain(|path| path.extension() == Some("wal".as_ref()));
+    paths.sort();
+    paths
+}
+
+/// Flips a bit in the value of commit `number`, in the log of the node called `name`.
+fn damage_value(cluster: &Cluster, name: &str, number: u64) {
+    let pattern = &create_value(number)[..256];
+    let find_value = |path: PathBuf| {
+        let bytes = fs::read(&path).ok()?;
+        let index = bytes
+            .chunks(512)
+            .position(|sector| sector.windows(256).take(8).any(|window| window == pattern))?;
+        Some((path, index * 512 + 100, bytes[index * 512 + 100]))
+    };
+    let (path, position, byte) = list_segments(cluster, name)
+        .into_iter()
+        .find_map(find_value)
+        .unwrap();
+    let file = File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[byte ^ 1], position as u64).unwrap();
+    file.sync_all().unwrap();
+}
+
+fn create_value(number: u64) -> Vec<u8> {
+    format!("{number:07},").repeat(VALUE_BYTES / 8).into_bytes()
+}
+
+async fn commit_value(client: &StoreClient, number: u64) {
+    let (key, value) = ("key".into(), Some(create_value(number).into()));
+    client
+        .commit_writes(Vec::new(), vec![Write { key, value }])
+        .await
+        .unwrap();
+}
+
+async fn verify_log_entry(client: &StoreClient, number: u64) {
+    let request = read_log::Request {
+        from: number,
+        limit: 1,
+    };
+    let entries = client.call(&request).await.unwrap().entries;
+    assert!(entries[0].writes[0].value.as_deref() == Some(&create_value(number)[..]));
+}
+
+#[tokio::test]
+async fn replicas_repair_old_damage_one_at_a_time_and_more_than_once() {
+    let cluster = start_cluster();
+    let client = cluster.create_client();
+    for number in 1..=COMMIT_COUNT {
+        commit_value(&client, number).await;
+    }
+    let [first, second] = ["shard-0-0", "shard-0-1"];
+    let wait_for_repair = |name: &str, repair_count: u32| {
+        let path = get_node_path(&cluster, name).join(format!("corrupt-{repair_count}"));
+        wait_until(|| path.exists());
+    };
+    wait_until(|| cluster.wait_for_leader("shard-0") == first);
+    damage_value(&cluster, first, 20);
+    damage_value(&cluster, second, 20);
+    verify_log_entry(&client, 20).await;
+    wait_for_repair(first, 1);
+    cluster.run_pavane(&["status", "--wait"]);
+
+    wait_until(|| cluster.wait_for_leader("shard-0") == first);
+    damage_value(&cluster, first, 40);
+    verify_log_entry(&client, 40).await;
+    wait_for_repair(first, 2);
+    cluster.run_pavane(&["status", "--wait"]);
+    verify_log_entry(&client, COMMIT_COUNT).await;
+}
+
+#[tokio::test]
+async fn unreadable_log_is_set_aside_only_while_the_other_replicas_run() {
+    let cluster = start_cluster();
+    let client = cluster.create_client();
+    commit_value(&client, 1).await;
+    let names = ["shard-0-0", "shard-0-1"].map(str::to_owned);
+    cluster.apply_action("kill", &names);
+    // A read at offset 0 of this file fails with EIO, since no process maps that address.
+    let path = get_node_path(&cluster, &names[0]);
+    fs::remove_file(path.join("manifest")).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", path.join("manifest")).unwrap();
+
+    let output = cluster
+        .create_pavane_command(&["start", &names[0]])
+        .output()
+        .unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(stderr.contains("the log is kept"), "{stderr}");
+    assert!(!path.join("corrupt-1").exists());
+    cluster.run_pavane(&["up"]);
+    assert!(path.join("corrupt-1").exists());
+    verify_log_entry(&client, 1).await;
+}

@@ -17,3 +17,5 @@ canonical encoding, which would not match stored keys.
 `attributes.pavane`.
 
 **Cost.** A keyed call from another block may need the attribute. Stored keys are unchanged.
+
+**Open.** No fingerprint covers the key type. After a build changes it, a call does not join an instance that was stored with the old one.

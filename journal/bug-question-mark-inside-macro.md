@@ -12,6 +12,9 @@ of each generated loop is a labelled block, in which rustc refuses an unlabelled
 `vec![value; count]`, for a better message. Scanning tokens was rejected: it misses what a macro expands to, and refuses a `?`
 inside a closure. A closure around local code would change what it moves.
 
+A first version also took the variables of `vec![value; count]` from that parse, which changed the fingerprints of unchanged
+programs. A model that reviewed the fix noticed it.
+
 **Siblings.** The labels of generated code are hygienic, so no macro can name one.
 
 **Tests.** `no_macro_lets_local_code_leave_its_step`.

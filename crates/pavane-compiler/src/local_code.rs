@@ -237,12 +237,19 @@ impl Visitor {
         Ok(quote!(#value, #pattern #keyword #guard))
     }
 
-    /// Visits `vec![value; count]`, and returns its new tokens.
-    fn visit_repetition(&mut self, tokens: TokenStream) -> syn::Result<TokenStream> {
-        let mut repetition: syn::ExprRepeat = syn::parse2(quote!([#tokens]))?;
-        self.visit_expr_repeat_mut(&mut repetition);
-        let syn::ExprRepeat { expr, len, .. } = repetition;
-        Ok(quote!(#expr; #len))
+    /// Finds the escapes of `vec![value; count]`. Its identifiers come from [`Self::scan_tokens`], since
+    /// they decide which variables a stored frame holds.
+    fn find_repetition_escapes(&mut self, tokens: &TokenStream) {
+        if let Ok(mut repetition) = syn::parse2(quote!([#tokens])) {
+            let mut visitor = Self {
+                labels: self.labels.clone(),
+                loop_depth: self.loop_depth,
+                closure_depth: self.closure_depth,
+                ..Self::default()
+            };
+            visitor.visit_expr_repeat_mut(&mut repetition);
+            self.analysis.escapes.append(&mut visitor.analysis.escapes);
+        }
     }
 
     /// Visits the arguments of a macro that takes expressions, and returns their new tokens.
@@ -402,10 +409,8 @@ impl VisitMut for Visitor {
         let visited = if name == "matches" {
             self.visit_matches(tokens.clone()).ok()
         } else if EXPRESSION_MACROS.iter().any(|known| name == known) {
-            let visited = self.visit_arguments(tokens.clone());
-            visited
-                .or_else(|_| self.visit_repetition(tokens.clone()))
-                .ok()
+            self.find_repetition_escapes(&tokens);
+            self.visit_arguments(tokens.clone()).ok()
         } else {
             None
         };

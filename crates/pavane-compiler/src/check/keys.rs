@@ -4,6 +4,7 @@
 use crate::diagnostic::Diagnostics;
 use crate::program::{ActionKind, Code, Procedure};
 use crate::source_text::format_tokens;
+use std::mem::discriminant;
 use syn::spanned::Spanned;
 use syn::{Expr, Lit, Type};
 
@@ -63,9 +64,15 @@ fn select_key_type(
     let ty = keys
         .iter()
         .find_map(|(caller, key)| find_type(caller, key, &key.expression));
-    let has_other_type = |key: &Code| {
-        !matches!(key.expression, Expr::Lit(_))
-            || format_tokens(&key.expression) != format_tokens(&keys[0].1.expression)
+    // Literals of one kind and suffix have one type, unless that includes their length.
+    let has_other_type = |key: &Code| match (&key.expression, &keys[0].1.expression) {
+        (Expr::Lit(left), Expr::Lit(right)) => {
+            discriminant(&left.lit) != discriminant(&right.lit)
+                || left.lit.suffix() != right.lit.suffix()
+                || matches!(left.lit, Lit::ByteStr(_))
+                    && format_tokens(left) != format_tokens(right)
+        }
+        _ => true,
     };
     if ty.is_none()
         && let Some((_, key)) = keys.iter().skip(1).find(|(_, key)| has_other_type(key))

@@ -229,6 +229,14 @@ fn a_fingerprint_covers_the_code_that_gives_a_label_message_or_frame_its_meaning
 }
 
 #[test]
+fn every_identifier_in_a_repetition_keeps_its_variable_in_the_frame() {
+    // Stored frames of earlier versions hold `owner`, although the code only names a field.
+    let projection =
+        project_body("let owner: u32 = a.(1); yield a; a.{ keep(vec![Slot { owner: 0 }; 2]); }");
+    assert!(get_program(&projection, 0).contains("Yield1(owner)"));
+}
+
+#[test]
 fn a_fingerprint_distinguishes_exchanged_blocks() {
     let get_fingerprint = |body: &str| project_body(body)["procedures"][0]["fingerprint"].clone();
     for template in [

@@ -10,6 +10,9 @@ exited at each start. A durable loop with a frame of 2 MB exceeded the same limi
 **Fix.** A replicated role's long record becomes entries of 4 MiB. A follower applies it with the last one, and discards the earlier ones at any other
 entry. The write-ahead log takes a single record of up to 2 GiB. A record [holds each frame once](bug-deduplication-row-logged-quadratically.md).
 
+That alone did not end the loop. The migration blocked each leader for 0.7 s, so its followers elected the next one. While a migration is pending
+in their own copy of the role, they now wait 0.1 s longer for each megabyte of its records. A migration that is slower than that can still loop.
+
 | Option | Result |
 |---|---|
 | Store the migration as a checkpoint pass | Rejected: a follower would need both states, and a replaced field has the same problem |
@@ -21,4 +24,4 @@ entry. The write-ahead log takes a single record of up to 2 GiB. A record [holds
 **Tests.** `a_large_migration_is_split_into_entries_and_takes_effect_once` in `crates/pavane/tests/storage/large_records.rs`, which failed before the
 fix, interrupts the fragments and compacts the log inside them. `record_above_the_limit_of_a_shared_batch_is_recovered` covers the write-ahead log.
 
-**Cost.** A record is held in memory twice. Above 2 GiB an unreplicated node still exits at its start, with its data unchanged.
+**Cost.** A leader that hangs during a migration is replaced later. A record is held in memory twice. Above 2 GiB an unreplicated node still exits at its start, with its data unchanged.

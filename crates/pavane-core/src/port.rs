@@ -89,6 +89,12 @@ impl Port {
         self.first_index = index;
     }
 
+    /// Returns for how long the step that starts the role may block a leader of this build, for
+    /// lengthening timeouts only. It is zero unless a migration is pending, and so in the checker.
+    pub fn get_start_delay(&self) -> std::time::Duration {
+        self.host.storage.estimate_migration_time()
+    }
+
     /// Whether the role runs on this node.
     pub fn is_running(&self) -> bool {
         self.host.is_running

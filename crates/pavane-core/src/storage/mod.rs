@@ -22,7 +22,7 @@ use crate::{Durable, PHASE_COUNT, encode_into};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use fragments::Progress;
-use std::{collections::VecDeque, io, rc::Rc};
+use std::{collections::VecDeque, io, rc::Rc, time::Duration};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Version 2 adds [`Section::PhaseBegin`], and version 3 the sections after it. Version 4 extends
@@ -34,6 +34,8 @@ const MAXIMUM_CHUNK_BYTES: usize = 4 << 20;
 const MAXIMUM_ENTRY_BYTES: usize = 255 << 20;
 /// The same for a record with a migration, which every leader would repeat until it is committed.
 const MAXIMUM_MIGRATION_ENTRY_BYTES: usize = 16 << 20;
+/// 10 MB a second. Migrating rows of 1 KB was about 40 times as fast.
+const MIGRATION_NANOSECONDS_PER_BYTE: u64 = 100;
 /// A pass that frees nothing still shortens recovery. It follows changes of this many times its size.
 const PINNED_PASS_FACTOR: u64 = 64;
 
@@ -157,6 +159,9 @@ pub(crate) struct Storage {
     partial_record: fragments::PartialRecord,
     #[borsh(skip)]
     kept_records: Vec<replay::KeptRecord>,
+    /// The bytes of all applied records, which bound the size of the fields.
+    #[borsh(skip)]
+    applied_bytes: u64,
     /// Why records were last skipped.
     #[borsh(skip)]
     schema_error: Option<String>,
@@ -201,6 +206,12 @@ impl Storage {
         let mut offsets = Vec::new();
         (self.routes).visit_retired_values(|value| offsets.extend(value.get_retained_offset()));
         offsets.into_iter().min()
+    }
+
+    /// Returns a generous bound on the time of the migrations that the role's start will run.
+    pub fn estimate_migration_time(&self) -> Duration {
+        let byte_count = self.applied_bytes * u64::from(self.routes.has_retired_values());
+        Duration::from_nanos(byte_count * MIGRATION_NANOSECONDS_PER_BYTE)
     }
 
     /// Returns the length above which the next record of a replicated role is split into fragments.
@@ -444,6 +455,7 @@ impl Storage {
             return Ok(());
         }
         self.routes.initialize_routes(fields, settings);
+        self.applied_bytes += record.len() as u64;
         let mut is_unverified = false;
         self.pass = None;
         if self.coverage == Coverage::Empty {

@@ -138,6 +138,11 @@ impl Routes {
         self.is_assumed
     }
 
+    /// Whether a migration awaits the start of the role.
+    pub fn has_retired_values(&self) -> bool {
+        (self.by_name.values()).any(|route| route.retired_value.is_some())
+    }
+
     /// Whether migrations have run whose changes no record holds yet.
     pub fn has_migrated(&self) -> bool {
         !self.migrated_names.is_empty()

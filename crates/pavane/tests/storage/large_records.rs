@@ -16,7 +16,7 @@ macro_rules! define_replica {
 
             choreography! {
                 protocol Build;
-                role Log { last_index: u64 }
+                role Log { last_index: u64, start_delay_ms: u128 }
                 $($role)*
                 node replica { Log, replicated Store }
 
@@ -33,6 +33,7 @@ macro_rules! define_replica {
                             self.last_index += 1;
                             port.apply_entry(self.last_index, &entry);
                         }
+                        self.start_delay_ms = port.get_start_delay().as_millis();
                         port.start_role(1);
                     }
                 }
@@ -104,6 +105,12 @@ fn a_large_migration_is_split_into_entries_and_takes_effect_once() {
         (sequence::COUNT)(sequence::start_leader(log).nodes[0].get_role().unwrap())
     };
 
+    let get_delay_ms = |log: &[Vec<u8>]| {
+        let node = &mut sequence::start_leader(log).nodes[0];
+        node.get_role::<sequence::Log>().unwrap().start_delay_ms
+    };
+    assert!(get_delay_ms(&log) > 4000);
+
     // The first leader fails after two entries of its migration.
     let entries = commit_entries(&mut sequence::start_leader(&log)).0;
     assert!(entries.iter().all(|entry| entry.len() < 5 << 20));
@@ -111,7 +118,7 @@ fn a_large_migration_is_split_into_entries_and_takes_effect_once() {
     let mut cluster = sequence::start_leader(&log);
     let first_index = log.len() as u64 + 1;
     log.extend(commit_entries(&mut cluster).0);
-    assert_eq!(count_rows(&log), 10);
+    assert_eq!((count_rows(&log), get_delay_ms(&log)), (10, 0));
 
     let mut checkpoint_index = 1;
     while checkpoint_index == 1 {

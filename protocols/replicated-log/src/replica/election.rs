@@ -48,16 +48,19 @@ impl Replica {
 
     /// Presumes that the current term has a live leader for the next `election_timeout`.
     pub(super) fn trust_leader(&mut self, context: &mut Context) {
-        self.set_leader_timer(self.election_timeout, context);
-        self.schedule_election(self.election_timeout, context);
+        // A leader sends nothing while it migrates its role, and each successor would start again.
+        let start_delay = context.get_port().get_start_delay();
+        self.set_leader_timer(self.election_timeout + start_delay, context);
+        self.schedule_election(self.election_timeout + start_delay, context);
         if self.has_leader() {
             self.grace_timer.set(self.election_timeout * 2 / 3, context);
         }
     }
 
     pub(crate) fn begin_grace_period(&mut self, context: &mut Context) {
-        self.set_leader_timer(self.election_timeout / 3, context);
-        self.schedule_election(self.election_timeout / 3, context);
+        let timeout = self.election_timeout / 3 + context.get_port().get_start_delay();
+        self.set_leader_timer(timeout, context);
+        self.schedule_election(timeout, context);
     }
 
     /// Handles an append of `leader`. If the leader `is_stalled` although this replica answers it

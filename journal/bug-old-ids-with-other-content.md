@@ -17,4 +17,4 @@ Conditions were never stored, and a subset of the old writes passes. Every write
 ## Test and cost
 
 The tests of stored data of 0.1.0 and 0.2.0 send both kinds of request. They used to expect the outcome of every true retry, and now accept
-`expired` for one whose entry is trimmed and whose key was replaced. That is the cost.
+`expired` for one whose entry is trimmed and whose key was replaced, and for a conflict whose conditions hold now. That is the cost.

@@ -116,9 +116,18 @@ fn start_stored_cluster(kind: &str, release: &str) -> Cluster {
     cluster
 }
 
-/// Whether the log entry of `exchange` is trimmed, and one of its keys no longer shows what it wrote.
+/// Whether the log entry of `exchange` is trimmed, and one of its keys no longer shows what it wrote; or
+/// whether it is a conflict whose conditions hold now.
 fn has_unknown_content(gateway: &str, exchange: &Value) -> bool {
     let (request, response) = (&exchange["request"], &exchange["response"]);
+    if response["status"] == "conflict" {
+        return request["conditions"].as_array().is_some_and(|conditions| {
+            conditions.iter().all(|condition| {
+                let read = call_gateway(gateway, "read", &json!({"keys": [condition["key"]]}));
+                read["items"][0]["version"] == condition["version"]
+            })
+        });
+    }
     let (keys, version) = match request["name"].as_str() {
         Some(name) => (vec![json!(format!("!lease/{name}"))], &response["token"]),
         None => {
@@ -129,7 +138,7 @@ fn has_unknown_content(gateway: &str, exchange: &Value) -> bool {
     };
     let items = call_gateway(gateway, "read", &json!({"keys": keys}))["items"].take();
     let is_replaced = |item: &Value| item["version"] != *version;
-    request["client_id"] == "early"
+    (request["client_id"].as_str()).is_some_and(|id| id.starts_with("early"))
         && !version.is_null()
         && items.as_array().unwrap().iter().any(is_replaced)
 }
@@ -368,6 +377,14 @@ fn list_lost_conflicts(gateway: &str, exchanges: &[Value]) -> Vec<String> {
     }
     assert_eq!(post_json(gateway, "commit", create_put(99)).0, 410);
     let exchange = find_exchange(exchanges, "late", 4);
+    // The fixture of 0.2.0 has deleted the key of its condition since.
+    let key = &exchange["request"]["conditions"][0]["key"];
+    let writes = json!([{"key": key, "value": "present"}]);
+    call_gateway(
+        gateway,
+        "commit",
+        &json!({"client_id": "other", "request_id": 1, "writes": writes}),
+    );
     let (_, response) = post_json(gateway, "commit", &exchange["request"]);
     Vec::from_iter((response != exchange["response"]).then(|| response.to_string()))
 }

@@ -285,3 +285,19 @@ fn no_command_changes_a_backup() {
     }
     assert!(read_tree(Path::new(&path)) == expected_files);
 }
+
+#[test]
+fn backup_from_after_a_move_restores_on_a_machine_whose_manifest_was_stale() {
+    let machines = Machines::start("");
+    let run_with_backup = |action| {
+        let mut command = machines.create_command("m3", action);
+        expect_success(command.arg(machines.get_path("backup")).output().unwrap())
+    };
+    machines.run_pavane("m2", "move gateway-0 --to m2");
+    machines.stop_machines(&["m1", "m2", "m3"]);
+    run_with_backup("backup");
+    // It updates `cluster.json`.
+    machines.run_pavane("m3", "up --machine m3");
+    machines.run_pavane("m3", "down");
+    run_with_backup("restore");
+}

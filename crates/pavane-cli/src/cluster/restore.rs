@@ -322,6 +322,12 @@ impl OfflineArguments {
         for name in &index.node_names {
             // The backup also has the directories that moved nodes have left behind.
             let generation = backup.load_last_generation(name, cluster.manifest.cluster_id);
+            // Without a data history all generations are valid, and release 0.4.0 reads only a marker of 0.
+            let has_data_history = |node: &NodeEntry| {
+                node.name == *name && node.min_data_generation.max(node.data_move_generation) > 0
+            };
+            let generation =
+                generation.filter(|_| cluster.manifest.nodes.iter().any(has_data_history));
             let marker = RestoreMarker {
                 time_ms,
                 accepts_loss: false,

@@ -243,6 +243,9 @@ pub fn run_while_paused(
     }
     flag::register_conditional_default(SIGTSTP, is_resumed.clone())?;
     let active = Vec::from_iter(running.iter().filter(|(_, process)| !process.is_paused()));
+    if !active.is_empty() {
+        print_node_count("Pausing", active.len())?;
+    }
     let result = pause_all(active.iter().copied()).and_then(|()| action());
     let resumed = (active.iter()).try_for_each(|(_, process)| process.send_signal(Signal::CONT));
     is_resumed.store(true, Ordering::SeqCst);

@@ -172,6 +172,8 @@ pub(crate) fn write_file_atomically(
             .create(true)
             .truncate(true)
             .mode(mode)
+            // Root would give the target of a link to the directory's owner.
+            .custom_flags(rustix::fs::OFlags::NOFOLLOW.bits() as i32)
             .open(&temporary_path)?;
         // A command that runs as root must not take a file away from the user of the nodes.
         if rustix::process::geteuid().is_root() {

@@ -71,7 +71,10 @@ pub use program::{
     decode_frame, merge_timeout_flags,
 };
 pub use recovery::{Recovery, RecoveryId};
-pub use request::{Call, Refusal, RefusalKind, RequestInfo, decode_request, deserialize_no_fields};
+pub use request::{
+    Call, Refusal, RefusalKind, RequestInfo, decode_request, deserialize_no_fields,
+    deserialize_other_fields,
+};
 pub use responder::Responder;
 pub use role::{
     DefaultGauges, Family, Field, Gauge, Gauges, Ordered, Protocol, ProtocolInfo, Role, RoleInfo,

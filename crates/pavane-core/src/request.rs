@@ -73,6 +73,22 @@ pub fn deserialize_no_fields<'de, D: Deserializer<'de>>(deserializer: D) -> Resu
     NoFields::deserialize(deserializer).map(drop)
 }
 
+/// Deserializes the only flattened field of a type from all its other fields, so that `T` sees and
+/// refuses the unknown ones. Without any, an `Option` is `None`.
+#[doc(hidden)]
+pub fn deserialize_other_fields<'de, D: Deserializer<'de>, T: DeserializeOwned>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    let fields = serde_json::Map::deserialize(deserializer)?;
+    let is_empty = fields.is_empty();
+    let result =
+        T::deserialize(serde_json::Value::Object(fields)).or_else(|error| match is_empty {
+            true => T::deserialize(serde_json::Value::Null).or(Err(error)),
+            false => Err(error),
+        });
+    result.map_err(D::Error::custom)
+}
+
 /// The stack that decoding the parameters of a request may use. A node has up to 32 times as much,
 /// for the code that later encodes, formats or drops the value.
 const MAX_DECODING_STACK_BYTES: usize = 32 << 20;

@@ -6,7 +6,7 @@
 use super::schema::get_type_name;
 use proc_macro2::{TokenStream, TokenTree};
 use quote::ToTokens;
-use syn::{Attribute, Data, DeriveInput, Fields, parse_quote};
+use syn::{Attribute, Data, DeriveInput, Field, Fields, parse_quote};
 
 /// Returns whether a `serde` attribute among `attributes` has one of the options `names`.
 fn has_option(attributes: &[Attribute], names: &[&str]) -> bool {
@@ -26,21 +26,43 @@ pub fn deny_unknown_fields(item: TokenStream) -> TokenStream {
     };
     let attributes = input.attrs.clone();
     let has_tag = has_option(&attributes, &["tag"]) && !has_option(&attributes, &["content"]);
-    let mut flattened = Vec::new();
-    let mut add_flattened = |fields: &Fields| {
-        let fields = fields
-            .iter()
-            .filter(|field| has_option(&field.attrs, &["flatten"]));
-        flattened.extend(fields.map(|field| field.ty.clone()));
+    let is_denied = has_option(&attributes, &["deny_unknown_fields"]);
+    let (mut has_flattened, mut errors) = (false, TokenStream::new());
+    let is_generic = input.generics.type_params().next().is_some();
+    let mut add_flattened = |fields: &mut Fields| {
+        let is_flattened = |field: &&mut Field| has_option(&field.attrs, &["flatten"]);
+        let mut flattened = Vec::from_iter(fields.iter_mut().filter(is_flattened));
+        has_flattened |= !flattened.is_empty();
+        match &mut flattened[..] {
+            _ if is_denied => {}
+            [] => {}
+            // A map takes all other fields.
+            [field] if get_type_name(&field.ty).ends_with("Map") => {}
+            [field] if !is_generic && !has_option(&field.attrs, &["with", "deserialize_with"]) => {
+                let function = "::pavane::__private::deserialize_other_fields";
+                (field.attrs).push(parse_quote!(#[serde(deserialize_with = #function)]));
+            }
+            [field, ..] => {
+                let message = "serde ignores unknown fields beside this flattened one; remove `flatten`, or put `#[serde(deny_unknown_fields)]` before the enclosing type if it flattens only structs, or use `#[pavane::data]` and derive serde's traits for it and for each flattened enum";
+                errors.extend(syn::Error::new_spanned(&field.ty, message).into_compile_error());
+            }
+        }
     };
     match &mut input.data {
-        Data::Struct(data) if !has_tag => add_flattened(&data.fields),
+        Data::Struct(data) if !has_tag => add_flattened(&mut data.fields),
         // Serde writes the tag of a struct, and would refuse it as unknown.
         Data::Struct(_) | Data::Union(_) => return item,
         Data::Enum(data) => {
             for variant in &mut data.variants {
-                add_flattened(&variant.fields);
-                let own_options = ["with", "deserialize_with", "other", "untagged"];
+                add_flattened(&mut variant.fields);
+                let own_options = [
+                    "with",
+                    "deserialize_with",
+                    "other",
+                    "untagged",
+                    "skip",
+                    "skip_deserializing",
+                ];
                 // Serde ignores every field beside the tag of a unit variant, whatever the attributes.
                 if has_tag
                     && variant.fields == Fields::Unit
@@ -54,22 +76,8 @@ pub fn deny_unknown_fields(item: TokenStream) -> TokenStream {
             }
         }
     }
-    // A flattened map takes all other fields.
-    if has_option(&attributes, &["deny_unknown_fields"])
-        || flattened
-            .iter()
-            .any(|ty| get_type_name(ty).ends_with("Map"))
-    {
-        return input.into_token_stream();
+    if !is_denied && !has_flattened {
+        (input.attrs).push(parse_quote!(#[serde(deny_unknown_fields)]));
     }
-    let mut error = TokenStream::new();
-    if let Some(ty) = flattened.first() {
-        let message = "serde ignores unknown fields beside a flattened one; remove `flatten` or, if this is a struct, put `#[serde(deny_unknown_fields)]` before the enclosing type";
-        error = syn::Error::new_spanned(ty, message).into_compile_error();
-    } else {
-        input
-            .attrs
-            .push(parse_quote!(#[serde(deny_unknown_fields)]));
-    }
-    [input.into_token_stream(), error].into_iter().collect()
+    [input.into_token_stream(), errors].into_iter().collect()
 }

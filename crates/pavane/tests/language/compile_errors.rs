@@ -139,10 +139,10 @@ fn a_type_whose_encoding_is_incomplete_is_refused_behind_an_alias() {
 }
 
 #[test]
-fn a_flattened_struct_must_deny_unknown_fields() {
+fn several_flattened_fields_must_deny_unknown_fields() {
     let errors = compile_source(
         "#[pavane::data(json)] struct Inner { limit: u8 }
-        #[pavane::data(json)] struct Outer { #[serde(flatten)] inner: Inner }
+        #[pavane::data(json)] struct Outer { #[serde(flatten)] inner: Inner, #[serde(flatten)] rest: std::collections::BTreeMap<String, u8> }
         #[pavane::data(json)] struct Open { #[serde(flatten)] rest: std::collections::BTreeMap<String, u8> }",
     );
     assert_eq!(

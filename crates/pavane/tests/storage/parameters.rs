@@ -13,8 +13,12 @@ pub struct Options {
 #[serde(tag = "kind")]
 pub enum Tagged {
     Clear,
-    Set { options: Option<Options> },
+    Set {
+        options: Option<Options>,
+    },
     Wrap(Options),
+    #[serde(skip)]
+    Internal,
 }
 
 #[pavane::data(json)]
@@ -31,6 +35,19 @@ pub struct Flattened {
 }
 
 #[pavane::data(json)]
+pub struct Command {
+    id: u8,
+    #[serde(flatten)]
+    operation: Option<Tagged>,
+}
+
+#[pavane::data(json)]
+pub struct Query {
+    #[serde(flatten)]
+    options: Options,
+}
+
+#[pavane::data(json)]
 pub enum Filter {
     All,
     Not(Box<Filter>),
@@ -41,7 +58,7 @@ choreography! {
     role Server {}
     node server { Server }
 
-    on request apply(_a: Option<Tagged>, _b: Option<Untagged>, _c: Option<Flattened>) at server: Server {}
+    on request apply(_a: Option<Tagged>, _b: Option<Untagged>, _c: Option<Flattened>, _d: Option<Command>, _e: Option<Query>) at server: Server {}
 
     on request select(_filter: Filter) at server: Server {}
 }
@@ -56,6 +73,9 @@ fn an_unknown_field_is_refused_in_each_representation() {
         r#"{"_a": {"kind": "Clear" EXTRA}}"#,
         r#"{"_b": {"limit": 1 EXTRA}}"#,
         r#"{"_c": {"limit": 1 EXTRA}}"#,
+        r#"{"_d": {"id": 1, "kind": "Wrap", "limit": 1 EXTRA}}"#,
+        r#"{"_d": {"id": 1 EXTRA}}"#,
+        r#"{"_e": {"limit": 1 EXTRA}}"#,
     ] {
         parse_json(json.replace("EXTRA", "").as_bytes()).unwrap();
         let misspelled = json.replace("EXTRA", r#", "limt": 1"#);

@@ -84,6 +84,19 @@ impl Port {
         (self.host.storage.retention).get_retained_index(self.get_checkpoint_index())
     }
 
+    /// Whether the applied entries contain a whole checkpoint, or one whose types this build cannot open.
+    pub fn has_checkpoint(&self) -> bool {
+        !self.host.storage.is_empty() && self.host.storage.is_whole()
+    }
+
+    /// Stops the role and drops its state, so that the applied index returns to 0.
+    pub fn reset_role(&mut self) {
+        self.stop_role();
+        self.host.invalidate_decoded_state();
+        self.host.reset_storage();
+        self.applied_index = 0;
+    }
+
     /// Tells the role that the log of this node begins at `index`.
     pub fn set_first_index(&mut self, index: u64) {
         self.first_index = index;

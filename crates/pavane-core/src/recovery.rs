@@ -45,7 +45,8 @@ pub struct Recovery {
     /// Rises each time the node is given another address, from 0. The process of an earlier
     /// generation may still run. It is 0 in a replicated role.
     pub generation: u64,
-    /// The Unix time of the node's start. It is 0 in a replicated role and in the checker.
+    /// The Unix time of the node's start, or 0 in the checker. In a replicated role, it is the latest
+    /// time at or after which a majority of the group had started.
     pub start_time_ms: u64,
 }
 

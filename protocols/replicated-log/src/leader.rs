@@ -2,7 +2,7 @@
 
 use crate::Leader;
 use crate::messages::{
-    Admission, Append, Ballot, Entry, Epoch, Generations, Position, Term, VoteRequest,
+    Append, Ballot, Entry, Epoch, Generations, LeaderMessage, Position, Term, VoteRequest,
 };
 use pavane::prelude::*;
 
@@ -124,13 +124,8 @@ impl Leader {
         self.get_term() == entry.term && self.get_committed_entry() >= Some(entry)
     }
 
-    /// Returns what a rejoining replica must know before it votes, once `entry` is committed.
-    pub(crate) fn create_admission(&self, entry: Position) -> Option<Admission> {
-        let epoch = self.state.as_ref()?.epoch;
-        self.has_committed(entry).then_some(Admission {
-            entry,
-            epoch: Some(epoch),
-        })
+    pub(crate) fn get_epoch(&self) -> Option<Epoch> {
+        Some(self.state.as_ref()?.epoch)
     }
 
     fn get_state(&mut self) -> &mut LeaderState {
@@ -268,8 +263,9 @@ impl Leader {
         state.last.get_next(state.term)
     }
 
-    pub(crate) fn add_generations(&mut self, append: Append) -> (Append, Generations) {
-        (append, self.get_state().generations.clone())
+    pub(crate) fn create_message(&mut self, append: Append) -> LeaderMessage {
+        let state = self.get_state();
+        (append, state.generations.clone(), state.epoch)
     }
 
     pub(crate) fn begin_round(&mut self, context: &Context) -> Round {

@@ -26,6 +26,11 @@ impl Position {
     }
 }
 
+/// The earliest known position of a log, and then its last entry of each term, ascending.
+#[pavane::data]
+#[derive(Default, PartialOrd, Ord)]
+pub struct TermEnds(pub Vec<Position>);
+
 /// One batch of changes of the replicated role.
 #[pavane::data]
 #[derive(PartialOrd, Ord)]
@@ -91,6 +96,10 @@ pub struct Epoch {
     pub term: Term,
     /// Distinguishes epochs even if old disks repeat `term`.
     pub id: RecoveryId,
+    /// The end of the log from which it began.
+    pub previous: Position,
+    /// The latest time at or after which a majority had started.
+    pub start_time_ms: u64,
     pub operator_time_ms: u64,
     pub restore_time_ms: u64,
     pub accepts_loss: bool,
@@ -102,34 +111,11 @@ impl From<Epoch> for Recovery {
             id: epoch.id,
             has_lost_disk: false,
             generation: 0,
-            start_time_ms: 0,
+            start_time_ms: epoch.start_time_ms,
             operator_time_ms: epoch.operator_time_ms,
             restore_time_ms: epoch.restore_time_ms,
             accepts_loss: epoch.accepts_loss,
         }
-    }
-}
-
-/// What a rejoining replica must know before it votes.
-#[pavane::data]
-#[derive(Copy)]
-pub struct Admission {
-    /// An entry that was created after the replica's restart, and committed without it.
-    pub entry: Position,
-    /// The epoch of the leader that created `entry`. It is `None` in the join of two epochs whose
-    /// old disks repeated `entry`, and then admits nobody.
-    pub epoch: Option<Epoch>,
-}
-
-impl Join for Admission {
-    fn join(self, other: Self) -> Self {
-        if self.entry == other.entry && self.epoch != other.epoch {
-            return Self {
-                epoch: None,
-                ..self
-            };
-        }
-        std::cmp::min_by_key(self, other, |admission| admission.entry)
     }
 }
 
@@ -138,35 +124,47 @@ impl Join for Admission {
 pub struct DiskReport {
     /// The replicas that may lack entries which they have acknowledged, unless they accept that.
     pub incomplete_replicas: MemberMap<()>,
-    pub start_time_ms: u64,
+    /// The restored replicas with a complete log that lacks a committed entry of the candidate's.
+    pub lagging_replicas: MemberMap<()>,
+    pub voting_replicas: MemberMap<()>,
+    /// The start times that are known.
+    pub start_times_ms: MemberMap<u64>,
     pub operator_time_ms: u64,
-    /// The earliest `operator_time_ms` of a replica that has not been emptied.
-    pub earliest_operator_time_ms: u64,
+    /// Whether a replica has not voted since its restore.
+    pub has_restored_replica: bool,
+    /// Whether a replica has entries, and has followed a leader since any restore.
+    pub has_unrestored_replica: bool,
     pub has_lost_log: bool,
     pub restore_time_ms: u64,
     /// Whether a replica that is not voting has an acceptance of the time `operator_time_ms`.
     pub accepts_loss: bool,
+    /// The same for any time.
+    pub has_acceptance: bool,
 }
 
 impl Join for DiskReport {
     fn join(mut self, other: Self) -> Self {
-        self.incomplete_replicas
-            .merge(&other.incomplete_replicas, |(), ()| {});
+        (self.incomplete_replicas).merge(&other.incomplete_replicas, |(), ()| {});
+        (self.lagging_replicas).merge(&other.lagging_replicas, |(), ()| {});
+        (self.voting_replicas).merge(&other.voting_replicas, |(), ()| {});
+        (self.start_times_ms).merge(&other.start_times_ms, |own, &other| *own = other.max(*own));
         let (operator_time_ms, accepts_loss) = (self.operator_time_ms, self.accepts_loss)
             .max((other.operator_time_ms, other.accepts_loss));
         Self {
-            incomplete_replicas: self.incomplete_replicas,
             operator_time_ms,
-            earliest_operator_time_ms: self
-                .earliest_operator_time_ms
-                .min(other.earliest_operator_time_ms),
-            start_time_ms: self.start_time_ms.max(other.start_time_ms),
+            has_restored_replica: self.has_restored_replica || other.has_restored_replica,
+            has_unrestored_replica: self.has_unrestored_replica || other.has_unrestored_replica,
             has_lost_log: self.has_lost_log || other.has_lost_log,
             restore_time_ms: self.restore_time_ms.max(other.restore_time_ms),
             accepts_loss,
+            has_acceptance: self.has_acceptance || other.has_acceptance,
+            ..self
         }
     }
 }
+
+/// An [`Append`], with what its receivers must know of its leader.
+pub type LeaderMessage = (Append, Generations, Epoch);
 
 /// Raft's `AppendEntries`: a segment of the log of the leader of `term`.
 #[pavane::data]
@@ -191,8 +189,12 @@ pub struct Pull {
     pub term_ends: Vec<Position>,
     /// Whether the replica is on the leader's node.
     pub is_elected: bool,
+    /// Whether a pull has timed out, so that every replica with a longer log answers.
+    pub is_retry: bool,
     /// The size of the reply.
     pub chunk_bytes: usize,
+    /// The most entries of the reply.
+    pub entry_limit: usize,
 }
 
 /// The reply to a [`Pull`].
@@ -204,6 +206,8 @@ pub struct Chunk {
     pub is_first: bool,
     /// Whether the source has no further entry.
     pub is_last: bool,
+    /// The source's whole history if the chunk `is_first`, and otherwise empty.
+    pub term_ends: TermEnds,
 }
 
 /// The event that a node emits when it becomes the leader.

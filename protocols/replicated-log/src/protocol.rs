@@ -7,11 +7,11 @@
 use crate::health::{Health, HealthReport};
 use crate::leader::{LeaderState, Round};
 use crate::messages::{
-    Admission, Append, Ballot, Chunk, DiskReport, Elected, Epoch, Generations, Position, Pull,
-    Term, VoteRequest,
+    Append, Ballot, Chunk, DiskReport, Elected, Epoch, Generations, LeaderMessage, Position, Pull,
+    Term, TermEnds, VoteRequest,
 };
-use crate::replica::{Backlog, CatchUp, PLACEMENT_RANK, VotingStatus};
-use pavane::prelude::*;
+use crate::replica::{Backlog, CatchUp, PLACEMENT_RANK, PullBackoff, Restore, VotingStatus};
+use pavane::{ScenarioFlag, prelude::*};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -35,7 +35,13 @@ choreography! {
         durable has_lost_log: Cell<bool>,
         /// The latest process of each member. The own entry is that of this process.
         durable generations: Cell<Generations>,
-        /// The latest epoch. A replica learns it by its vote in `recover`, or by its admission.
+        /// The terms of the entries before the base of `log`.
+        durable dropped_term_ends: Cell<TermEnds>,
+        /// It is `None` until the first append or restore.
+        durable last_restore: Cell<Option<Restore>>,
+        /// Whether a replay has found a whole checkpoint in `log`.
+        has_verified_checkpoint: bool,
+        /// The latest epoch of an append.
         epoch: Epoch,
         /// [`Recovery::id`] of this node.
         boot_id: RecoveryId,
@@ -61,6 +67,8 @@ choreography! {
         catch_up: CatchUp,
         /// The appends that arrived while entries before them were missing.
         backlog: Backlog,
+        /// The effect of the pulls that have timed out.
+        pull_backoff: PullBackoff,
         /// Armed while the leader of `term` is presumed alive.
         leader_timer: Timer,
         /// The sender of the append that armed `leader_timer`.
@@ -98,9 +106,11 @@ choreography! {
         parameter apply_batch_bytes: usize = 128 << 10,
         /// Presumes the leader dead at all times. Off by default, because a cluster would hold
         /// elections without end. Scenarios turn it on: it allows every election that the timers
-        /// allow, and keeps `leader_timer` out of the state (journal/log-design.md).
-        parameter always_suspect_leader: bool = false,
+        /// allow, and every recovery beside a voting majority, and keeps `leader_timer` out of the
+        /// state (journal/log-design.md).
+        parameter always_suspect_leader: ScenarioFlag = ScenarioFlag(false),
         /// Whether `elect` begins with a pre-vote. Without it, more elections can start.
+        /// After a term without an entry, it always does.
         parameter use_pre_vote: bool = true,
     }
 
@@ -164,7 +174,7 @@ choreography! {
     {
         let ballot: Ballot = candidate.(self.create_ballot());
         candidate.{ self.election_timer.set(self.draw_retry_delay(context), context); }
-        if candidate.(self.use_pre_vote) {
+        if candidate.(self.needs_pre_vote()) {
             let voters: [Replica] = candidate.(context.list_group());
             candidate.(self.create_vote_request(ballot)) -> voters.request: VoteRequest when (self.is_voting());
             voters.(self.grant_pre_vote(request, context))? -> candidate.pre_votes: join ()
@@ -202,7 +212,7 @@ choreography! {
         if leader.(self.get_term() == ballot.term) {
             let own_replica: Replica = leader.(context.get_member());
             let heartbeat: Append = leader.(self.create_heartbeat(context));
-            leader.(self.add_generations(heartbeat)) -> own_replica.heartbeat: (Append, Generations);
+            leader.(self.create_message(heartbeat)) -> own_replica.heartbeat: LeaderMessage;
             own_replica.{ self.accept_append(heartbeat, leader, context); }
         }
     }
@@ -309,7 +319,7 @@ choreography! {
     procedure replicate(append: Append) at leader: Leader {
         let round: Round = leader.(self.begin_round(context));
         let replicas: [Replica] = leader.(context.list_group());
-        leader.(self.add_generations(append)) -> replicas.append: (Append, Generations);
+        leader.(self.create_message(append)) -> replicas.append: LeaderMessage;
         replicas.(self.accept_append(append, leader, context))? -> leader.acknowledgements: join ()
             until majority or timeout (self.get_round_timeout(context));
         if leader.(acknowledgements.is_met()) {
@@ -345,7 +355,7 @@ choreography! {
         let sources: [Replica] = follower.(context.list_group());
         follower.(self.begin_pull(context)) -> sources.pull: Pull when (self.can_serve_pull(&pull));
         sources.((Max(self.read_chunk(&pull, context)), (*self.generations).clone()))
-            -> follower.chunk: join (Max<Chunk>, Generations) until count(1) or timeout (self.quorum_timeout);
+            -> follower.chunk: join (Max<Chunk>, Generations) until count(1) or timeout (self.get_pull_timeout());
         follower.{ self.end_pull(term, chunk.into_value(), context); }
     }
 
@@ -361,31 +371,32 @@ choreography! {
         joiner.((*self.generations).clone()) -> leaders.generations: Generations when (self.state.is_some());
         let entry: Position = leaders.(self.request_entry(generations));
         wait leaders.(self.has_committed(entry) || self.get_term() != entry.term);
-        leaders.(self.create_admission(entry))? -> joiner.admission: join Admission
+        leaders.(self.has_committed(entry).then_some(Min(entry)))? -> joiner.admission: join Min<Position>
             until count(1) or timeout (self.quorum_timeout);
-        if let Some(Admission { entry, epoch: Some(epoch) }) = joiner.(admission.into_value()) {
-            joiner.{ self.observe_epoch(epoch); self.admit(entry, context); }
+        if let Some(Min(entry)) = joiner.(admission.into_value()) {
+            joiner.{ self.admit(entry, context); }
         }
     }
 
     /// Elects a leader when no majority is voting: at bootstrap, or after a majority restarted.
     /// Every replica must vote, and the leader's first entry admits them all. A voter's frame dies
     /// with its node, so all rounds reach the same processes, and these were all alive at once.
-    /// A group in which a majority has lost its disks elects nobody.
+    /// A group in which a majority has lost its disks elects nobody. A voting majority vouches for
+    /// the log, so it is left to `elect`, which keeps the epoch.
     #[allow(partial_gather)]
     on timer recover at candidate: Replica from self.recovery_timer when (!self.has_leader()) limit (32) {
         let ballot: Ballot = candidate.(self.create_ballot());
         candidate.{ self.recovery_timer.set(self.draw_recovery_delay(context), context); }
         let voters: [Replica] = candidate.(context.list_group());
-        candidate.(self.create_vote_request(ballot)) -> voters.proposal: VoteRequest;
+        candidate.((self.create_vote_request(ballot), self.find_proven_commit())) -> voters.proposal: (VoteRequest, Position);
         voters.(self.grant_recovery(proposal, candidate, context))? -> candidate.pre_votes: join DiskReport
             until all or timeout (self.quorum_timeout);
         let disks: Option<DiskReport> = candidate.(pre_votes.into_value());
-        if candidate.(!disks.as_ref().is_some_and(|disks| disks.allows_recovery(ballot, context)) || !self.can_campaign(ballot)) {
+        if candidate.(!disks.as_ref().is_some_and(|disks| self.can_recover(ballot, disks, context))) {
             return;
         }
 
-        let ballot: Ballot = candidate.(self.begin_epoch(ballot, disks.expect("all replicas replied")));
+        let ballot: Ballot = candidate.(self.begin_epoch(ballot, disks.expect("all replicas replied"), context));
         let ballot: Ballot = candidate.(self.begin_campaign(ballot, context));
         candidate.(self.create_vote_request(ballot)) -> voters.request: VoteRequest;
         voters.(self.grant_vote(request, candidate, context))? -> candidate.votes: join ()

@@ -156,8 +156,13 @@ impl DiskHistory {
             false => !self.is_restored && !self.progress.is_current(end_offset),
         };
         // An acceptance keeps its time, by which a protocol recognizes one that it has used.
+        let mut restore_time_ms = self.marker.restore_time_ms;
         if (has_lost_disk || self.is_copy) && !self.accepts_loss {
-            self.marker.restore_time_ms = get_unix_time_ms().max(self.marker.restore_time_ms);
+            restore_time_ms = get_unix_time_ms().max(restore_time_ms);
+        }
+        // A replica usually just rejoins its group, and a stored time of a wrong clock would block each restore.
+        if self.node.group.is_none() {
+            self.marker.restore_time_ms = restore_time_ms;
         }
         if !has_lost_disk && !self.is_restore_pending && (!is_log_empty || self.is_replicated) {
             self.progress
@@ -185,7 +190,7 @@ impl DiskHistory {
             start_time_ms: get_unix_time_ms(),
             has_lost_disk,
             operator_time_ms: self.restore_times.operator_time_ms,
-            restore_time_ms: self.marker.restore_time_ms,
+            restore_time_ms,
             accepts_loss: self.accepts_loss,
         })
     }

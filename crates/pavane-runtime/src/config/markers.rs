@@ -26,7 +26,8 @@ struct Versioned<T> {
 pub struct StorageMarker {
     /// The cluster of the data.
     pub cluster_id: ClusterId,
-    /// The time of the last [`RestoreMarker`] or copied directory with which the node stored data, or 0.
+    /// The time of the last [`RestoreMarker`] with which the node stored data, or 0. In an unreplicated
+    /// node, a start on a copied directory raises it.
     pub restore_time_ms: u64,
     /// Identifies the directory of the node's last start. A copy of it has another stamp.
     pub start_stamp: Option<u64>,

@@ -2,7 +2,9 @@
 
 use super::VotingStatus;
 use crate::Replica;
-use crate::messages::{Append, Chunk, Entry, Generations, Position, Pull, Term, get_entry_bytes};
+use crate::messages::{
+    Append, Chunk, Entry, Generations, Position, Pull, Term, TermEnds, get_entry_bytes,
+};
 use pavane::prelude::*;
 use std::collections::VecDeque;
 
@@ -12,6 +14,17 @@ const LEAST_CHUNK_ENTRY_COUNT: usize = 4;
 
 /// Each read of an old entry may block the leader's node, so a slow disk serves few in one step.
 const SLOW_DISK_ENTRY_COUNT: usize = 16;
+
+/// The most entries that one step reads. Each takes a block of 4 KiB on disk, whatever its payload.
+pub(super) const MAX_READ_ENTRY_COUNT: usize = 1024;
+
+/// The entries of a chunk while the leader appends none.
+const IDLE_CHUNK_ENTRY_COUNT: usize = 256;
+
+/// Bounds [`PullBackoff::exponent`].
+const MAX_BACKOFF_EXPONENT: u32 = 6;
+/// Bounds the timeout of a pull, as a multiple of `quorum_timeout`.
+const MAX_PULL_TIMEOUT_FACTOR: u32 = 16;
 
 /// One stalled sync must not stop a catch-up for long.
 const MAX_CATCH_UP_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,6 +52,18 @@ pub enum CatchUp {
     Pulling,
 }
 
+/// A late reply is discarded, so over a slow link or from a slow disk the same pull would never succeed.
+#[pavane::data]
+#[derive(Copy, Default)]
+pub struct PullBackoff {
+    /// Each timeout halves the size of the next chunks and doubles their timeout. A fast reply undoes that.
+    exponent: u32,
+    /// Whether a pull has timed out since the log last reached the end of a source's.
+    is_retry: bool,
+    /// [`Context::get_idle_time`] at the start of the pull, if `exponent` is positive.
+    start_us: u64,
+}
+
 /// The newest appends that did not match. Without them a follower would never reach a busy
 /// leader, which sends further entries while each chunk is in flight.
 #[pavane::data]
@@ -48,6 +73,8 @@ pub struct Backlog {
     byte_count: usize,
     /// The bytes that the next pulls may copy beyond this group's share of `chunk_bytes`.
     credit_bytes: usize,
+    /// The entries that the next pull may copy beyond [`IDLE_CHUNK_ENTRY_COUNT`].
+    credit_count: usize,
 }
 
 impl Backlog {
@@ -99,6 +126,8 @@ impl Replica {
         };
         self.backlog.credit_bytes = (self.catch_up_buffer_bytes)
             .min(self.backlog.credit_bytes.saturating_add(credit_bytes));
+        let credit_count = self.backlog.credit_count + CATCH_UP_RATE_FACTOR * append.entries.len();
+        self.backlog.credit_count = credit_count.min(self.catch_up_buffer_bytes);
         if !append.entries.is_empty() {
             self.backlog.push_append(append, self.catch_up_buffer_bytes);
         }
@@ -128,19 +157,48 @@ impl Replica {
         let chunk_bytes = self.get_pull_bytes(context);
         self.backlog.credit_bytes = self.backlog.credit_bytes.saturating_sub(chunk_bytes);
         self.catch_up = CatchUp::Pulling;
-        let get_previous_end = |end: &Position| self.find_term_end(end.term.checked_sub(1)?);
-        let term_ends = std::iter::successors(Some(self.get_last()), get_previous_end).collect();
+        let entry_limit = IDLE_CHUNK_ENTRY_COUNT + std::mem::take(&mut self.backlog.credit_count);
+        let exponent = self.pull_backoff.exponent;
+        if exponent > 0 {
+            self.pull_backoff.start_us = context.get_idle_time().as_micros() as u64;
+        }
         Pull {
             term: *self.term,
-            term_ends,
+            term_ends: self.list_retained_term_ends(),
             is_elected: self.is_elected,
-            chunk_bytes,
+            is_retry: self.pull_backoff.is_retry,
+            chunk_bytes: chunk_bytes.min(self.chunk_bytes >> exponent),
+            entry_limit: entry_limit.min(MAX_READ_ENTRY_COUNT) >> exponent,
         }
     }
 
-    /// The replica on the leader's node serves the others, and they serve it.
+    pub(crate) fn get_pull_timeout(&self) -> Duration {
+        self.quorum_timeout * MAX_PULL_TIMEOUT_FACTOR.min(1 << self.pull_backoff.exponent)
+    }
+
+    fn update_backoff(&mut self, chunk: Option<&Chunk>, context: &Context) {
+        let backoff = &mut self.pull_backoff;
+        let start = Duration::from_micros(std::mem::take(&mut backoff.start_us));
+        match chunk {
+            None => {
+                backoff.exponent = MAX_BACKOFF_EXPONENT.min(backoff.exponent + 1);
+                backoff.is_retry = true;
+            }
+            Some(chunk) => {
+                let is_fast = || context.get_idle_time() < start + self.quorum_timeout / 4;
+                backoff.exponent -= u32::from(backoff.exponent > 0 && is_fast());
+                backoff.is_retry &= !chunk.is_last;
+            }
+        }
+    }
+
+    /// The replica on the leader's node serves the others, and they serve it. Its reply waits for its
+    /// disk, so after a timeout any longer log serves too.
     pub(crate) fn can_serve_pull(&self, pull: &Pull) -> bool {
-        pull.term == *self.term && self.has_current_entry() && pull.is_elected != self.is_elected
+        let is_needed = pull.is_retry && self.get_last() > pull.term_ends[0];
+        pull.term == *self.term
+            && self.has_current_entry()
+            && (pull.is_elected != self.is_elected || is_needed)
     }
 
     /// Returns the last position that this log shares with the one that `term_ends` describes.
@@ -168,6 +226,7 @@ impl Replica {
                 1
             };
             if byte_count > pull.chunk_bytes.saturating_mul(factor)
+                || entries.len() == pull.entry_limit
                 || is_disk_slow && entries.len() == SLOW_DISK_ENTRY_COUNT
             {
                 break;
@@ -179,8 +238,13 @@ impl Replica {
             byte_count += get_entry_bytes(&payload);
             entries.push(Entry { term, payload });
         }
+        let is_first = previous == self.get_base();
         Chunk {
-            is_first: previous == self.get_base(),
+            is_first,
+            term_ends: match is_first {
+                true => self.list_term_ends(),
+                false => TermEnds::default(),
+            },
             is_last: previous.index + entries.len() as u64 == self.get_last().index,
             append: Append {
                 term: pull.term,
@@ -205,6 +269,7 @@ impl Replica {
             return;
         }
         self.catch_up = CatchUp::Idle;
+        self.update_backoff(reply.as_ref().map(|(Max(chunk), _)| chunk), context);
         let Some((Max(chunk), _)) = reply.filter(|reply| self.learn_generations(&reply.1, context))
         else {
             return;
@@ -213,13 +278,14 @@ impl Replica {
             append,
             is_first,
             is_last,
+            term_ends,
         } = chunk;
-        if self.detect_divergence(&append, context) {
+        if !self.compare_chunk(&append, &term_ends, context) {
             return;
         }
         // The source's log begins with a checkpoint, so it replaces the entries that it dropped.
         if is_first && !self.matches_leader(append.previous) {
-            self.reset_log(append.previous);
+            self.reset_log(append.previous, term_ends);
         }
         if self.matches_leader(append.previous) {
             self.store_append(append, context);

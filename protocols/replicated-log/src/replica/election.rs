@@ -1,8 +1,8 @@
 //! Terms, votes and the timers that start elections.
 
-use super::{Backlog, CatchUp};
+use super::{Backlog, CatchUp, PullBackoff};
 use crate::Replica;
-use crate::messages::{Ballot, DiskReport, Term, VoteRequest};
+use crate::messages::{Ballot, DiskReport, Position, Term, VoteRequest};
 use pavane::prelude::*;
 
 const MAX_BACKOFF_EXPONENT: u64 = 3;
@@ -31,6 +31,7 @@ impl Replica {
             self.leader = None;
             self.catch_up = CatchUp::Idle;
             self.backlog = Backlog::default();
+            self.pull_backoff = PullBackoff::default();
         }
     }
 
@@ -108,9 +109,14 @@ impl Replica {
             && !context.is_stopping()
     }
 
-    /// Whether this replica could have sent `nomination` as its own request for votes.
+    /// Whether this replica could have sent `nomination` as its own request for votes. It may know
+    /// a later epoch, whose leader has committed nothing.
     pub(crate) fn can_accept_nomination(&self, nomination: &VoteRequest) -> bool {
-        self.is_voting() && *nomination == self.create_vote_request(self.create_ballot())
+        let ballot = Ballot {
+            epoch: nomination.ballot.epoch,
+            ..self.create_ballot()
+        };
+        self.is_voting() && *nomination == self.create_vote_request(ballot)
     }
 
     pub(crate) fn suspect_leader(&mut self, context: &mut Context) {
@@ -123,7 +129,7 @@ impl Replica {
     fn set_leader_timer(&mut self, timeout: Duration, context: &mut Context) {
         let had_leader = self.has_leader();
         self.grace_timer.cancel();
-        if !self.always_suspect_leader {
+        if !self.always_suspect_leader.0 {
             self.leader_timer.set(timeout, context);
         }
         if !had_leader {
@@ -168,6 +174,11 @@ impl Replica {
         }
     }
 
+    /// A replica that campaigned again and again without a majority would postpone every recovery.
+    pub(crate) fn needs_pre_vote(&self) -> bool {
+        self.use_pre_vote || !self.always_suspect_leader.0 && !self.has_current_entry()
+    }
+
     fn can_vote(&self, ballot: Ballot) -> bool {
         ballot.term > *self.term && ballot.last >= self.get_last()
     }
@@ -198,7 +209,7 @@ impl Replica {
     /// and it yields only to a longer log. Otherwise the machines that start first would lead.
     pub(crate) fn grant_recovery(
         &mut self,
-        request: VoteRequest,
+        (request, commit): (VoteRequest, Position),
         candidate: Member,
         context: &mut Context,
     ) -> Option<DiskReport> {
@@ -211,7 +222,7 @@ impl Replica {
             && request.ballot.last <= self.get_last();
         self.grant_pre_vote(request, context)
             .filter(|()| !is_preferred)
-            .map(|()| self.create_disk_report(context))
+            .map(|()| self.create_disk_report(commit, context))
     }
 
     /// Whether no term, leader or entry has appeared since the pre-vote for `ballot` began.
@@ -241,11 +252,12 @@ impl Replica {
     ) -> Option<()> {
         let ballot = self.accept_vote_request(request, context)?;
         if candidate == context.get_member() {
+            self.record_restored_vote();
             return Some(());
         }
         self.can_vote(ballot).then(|| {
             self.observe_term(ballot.term);
-            self.observe_epoch(ballot.epoch);
+            self.record_restored_vote();
             let timeout = self.apply_backoff(self.election_timeout);
             self.set_leader_timer(timeout, context);
             // The vote leaves only after a sync, and the candidate needs time to use it.

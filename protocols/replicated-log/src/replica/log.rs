@@ -3,8 +3,9 @@
 //! The first element of `log` is the *base*: the last entry of the dropped prefix, or index 0. Only
 //! its position is used. It and all entries before it are committed.
 
+use super::VotingStatus;
 use crate::Replica;
-use crate::messages::{Entry, Position, Term};
+use crate::messages::{Entry, Position, Term, TermEnds};
 use pavane::prelude::*;
 
 impl Replica {
@@ -49,17 +50,49 @@ impl Replica {
         self.get_position(end.checked_sub(1)?)
     }
 
-    /// Discards all entries, and continues after the committed entry at `base`.
-    pub(super) fn reset_log(&mut self, base: Position) {
+    /// Discards all entries, and continues after the committed entry at `base` of the log with `term_ends`.
+    pub(super) fn reset_log(&mut self, base: Position, term_ends: TermEnds) {
         self.log.reset(base.index);
         self.log.push(base.term, Bytes::new());
+        self.dropped_term_ends.set(term_ends.take_prefix(base));
+        self.has_verified_checkpoint = false;
+    }
+
+    /// Empties the log and the role, like the loss of the disk. `reason` completes a sentence about the log.
+    pub(super) fn discard_log(&mut self, reason: &str, context: &mut Context) {
+        let (first_index, last_index) = (self.get_base().index + 1, self.get_last().index);
+        context.log_notice(format!(
+            "discarding the log from index {first_index} to {last_index}, because {reason}"
+        ));
+        self.reset_log(Position::default(), TermEnds::default());
+        self.rebuild_base.set(0);
+        self.has_lost_log.set(true);
+        self.commit_index = 0;
+        if self.is_voting() {
+            self.voting_status = VotingStatus::Joining;
+        }
+        context.get_port_mut().reset_role();
+        self.report_status(context);
+    }
+
+    /// Makes the entry at `index` the base, if it follows the present one.
+    pub(super) fn drop_entries(&mut self, index: u64) {
+        let old_base = self.get_base();
+        let Some(base) = self.get_position(index).filter(|&base| base > old_base) else {
+            return;
+        };
+        if base.term > old_base.term || self.dropped_term_ends.0.is_empty() {
+            let term_ends = self.list_term_ends().take_prefix(base);
+            self.dropped_term_ends.set(term_ends);
+        }
+        self.log.drop_prefix(index);
     }
 
     /// Adds the leader's `entries` after `previous`, which matches. It truncates only at a conflict:
     /// a delayed message must not remove entries that were acknowledged since.
     pub(super) fn merge_entries(&mut self, previous: Position, entries: Vec<Entry>) {
         if self.log.get_range().is_empty() {
-            self.reset_log(Position::default());
+            self.reset_log(Position::default(), TermEnds::default());
         }
         for (index, Entry { term, payload }) in (previous.index + 1..).zip(entries) {
             if !self.matches_leader(Position { term, index }) {
@@ -68,9 +101,7 @@ impl Replica {
                     "entry {index} of term {term} conflicts with a committed entry"
                 );
                 assert!(
-                    self.is_voting()
-                        || self.accepts_loss
-                        || index > self.find_proven_commit_index(),
+                    self.is_voting() || index > self.find_proven_commit().index,
                     "entry {index} of term {term} conflicts with an entry that was committed before this start"
                 );
                 self.log.truncate(index);

@@ -1,8 +1,8 @@
 //! Starting a group from its disks alone.
 
 use crate::Replica;
-use crate::messages::{Append, Ballot, DiskReport, Epoch, Position};
-use crate::replica::VotingStatus;
+use crate::messages::{Ballot, DiskReport, Epoch, Position};
+use crate::replica::RestoreStage;
 use pavane::prelude::*;
 
 impl Replica {
@@ -15,6 +15,7 @@ impl Replica {
         if recovery.has_lost_disk {
             self.has_lost_log.set(true);
         }
+        self.inspect_restore(recovery);
     }
 
     /// Whether this original member has never voted, as far as its disk and its node can tell.
@@ -42,66 +43,52 @@ impl Replica {
                 && self.generations.get_generation(context.get_member()) > 0
     }
 
-    /// Returns the highest index that the log alone shows to be committed. A leader creates an
-    /// entry only after it has committed its previous one.
-    pub(super) fn find_proven_commit_index(&self) -> u64 {
-        let get_term = |index| self.get_position(index).map(|entry| entry.term);
-        let base_index = self.get_base().index;
-        (base_index..self.get_last().index)
-            .rfind(|&index| get_term(index) == get_term(index + 1))
-            .unwrap_or(base_index)
-    }
-
-    /// Returns whether the leader's log contradicts a committed entry of this one, and then stops
-    /// this replica. The group has recovered from old disks, and this may be the only newer one.
-    pub(super) fn detect_divergence(&mut self, append: &Append, context: &mut Context) -> bool {
-        if self.is_voting() || self.accepts_loss {
-            return false;
-        }
-        let entries = (append.previous.index + 1..).zip(&append.entries);
-        let positions = entries.map(|(index, entry)| Position {
-            term: entry.term,
-            index,
-        });
-        let commit_index = self.find_proven_commit_index();
-        let has_diverged = positions.chain([append.previous]).any(|position| {
-            position.index <= commit_index
-                && self
-                    .get_position(position.index)
-                    .is_some_and(|own| own != position)
-        });
-        if has_diverged {
-            self.voting_status = VotingStatus::Diverged;
-            self.report_status(context);
-        }
-        has_diverged
-    }
-
+    /// Describes this disk to a candidate whose log shows that `commit` is committed.
+    ///
     /// An acceptance covers only what this replica acknowledged before its start. The others may have
     /// acknowledged entries since, even if this one has never heard of their leader.
-    pub(crate) fn create_disk_report(&self, context: &Context) -> DiskReport {
+    pub(crate) fn create_disk_report(&self, commit: Position, context: &Context) -> DiskReport {
+        let member = context.get_member();
+        let select_self =
+            |is_selected: bool| is_selected.then_some((member, ())).into_iter().collect();
         let is_incomplete = self.is_log_incomplete(context);
-        let own_entry = (is_incomplete && !self.accepts_loss).then(|| (context.get_member(), ()));
-        let is_emptied = is_incomplete && self.get_last().index == 0;
+        let is_restored = self.get_restore_stage() == RestoreStage::Restored;
+        let start_time = (self.start_time_ms > 0).then_some((member, self.start_time_ms));
         DiskReport {
+            incomplete_replicas: select_self(is_incomplete && !self.accepts_loss),
+            lagging_replicas: select_self(
+                is_restored && !is_incomplete && !self.matches_leader(commit),
+            ),
+            voting_replicas: select_self(self.is_voting() && !self.always_suspect_leader.0),
+            start_times_ms: start_time.into_iter().collect(),
             operator_time_ms: self.operator_time_ms,
-            earliest_operator_time_ms: if is_emptied {
-                u64::MAX
-            } else {
-                self.operator_time_ms
-            },
-            incomplete_replicas: own_entry.into_iter().collect(),
-            start_time_ms: self.start_time_ms,
+            has_restored_replica: is_restored,
+            has_unrestored_replica: self.get_restore_stage() == RestoreStage::Ended
+                && self.get_last().index > 0
+                && !self.accepts_loss,
             has_lost_log: *self.has_lost_log && !self.accepts_loss,
             restore_time_ms: self.restore_time_ms,
             accepts_loss: self.accepts_loss,
+            has_acceptance: self.accepts_loss,
         }
     }
 
-    /// Adopts `epoch` unless this replica knows a later one. It also adopts the epoch's term, so
-    /// that a recovery, which needs its vote, begins an epoch with a higher one.
-    pub(crate) fn observe_epoch(&mut self, epoch: Epoch) {
-        self.observe_term(epoch.term);
+    /// Whether this replica may request the votes of a recovery, after all replicas have reported `disks`.
+    pub(crate) fn can_recover(
+        &mut self,
+        ballot: Ballot,
+        disks: &DiskReport,
+        context: &mut Context,
+    ) -> bool {
+        disks.voting_replicas.len() <= context.get_group_size() / 2
+            && disks.allows_recovery(ballot, context)
+            && self.can_campaign(ballot)
+            && self.verify_checkpoint(disks, context)
+    }
+
+    /// Adopts the `epoch` of an append, unless this replica knows a later one. Every later leader has
+    /// an entry of that append's term, so it knows the epoch too.
+    pub(super) fn observe_epoch(&mut self, epoch: Epoch) {
         if epoch.term >= self.epoch.term {
             self.epoch = epoch;
         }
@@ -111,24 +98,37 @@ impl Replica {
     ///
     /// Old disks would repeat the terms of the history that they lack, and a position would no longer
     /// identify an entry. The term therefore rises to the Unix time; any higher term is as safe.
-    pub(crate) fn begin_epoch(&mut self, mut ballot: Ballot, disks: DiskReport) -> Ballot {
+    pub(crate) fn begin_epoch(
+        &self,
+        mut ballot: Ballot,
+        disks: DiskReport,
+        context: &Context,
+    ) -> Ballot {
+        let start_times_ms = disks.start_times_ms.list_sorted_values();
+        let get_start_time_ms = |rank| {
+            start_times_ms
+                .iter()
+                .nth_back(rank)
+                .map_or(0, |&&time| time)
+        };
         if ballot.last.index > 0 || disks.operator_time_ms > 0 {
             ballot.term = ballot
                 .term
-                .max(disks.start_time_ms)
+                .max(get_start_time_ms(0))
                 .max(disks.operator_time_ms);
         }
-        self.epoch = Epoch {
+        // The clocks of a minority cannot raise this time, and a loss needs the restart of a majority.
+        let start_time_ms = get_start_time_ms(context.get_group_size() / 2);
+        let epoch = Epoch {
             term: ballot.term,
             id: RecoveryId::hash_parts(&(self.boot_id, ballot.term)),
+            previous: ballot.last,
+            start_time_ms,
             operator_time_ms: disks.operator_time_ms,
-            restore_time_ms: disks.restore_time_ms,
+            restore_time_ms: (disks.restore_time_ms.min(start_time_ms)).max(disks.operator_time_ms),
             accepts_loss: disks.accepts_loss,
         };
-        Ballot {
-            epoch: self.epoch,
-            ..ballot
-        }
+        Ballot { epoch, ..ballot }
     }
 }
 
@@ -136,15 +136,15 @@ impl DiskReport {
     /// Whether a group whose longest log is that of `ballot` may continue. Each committed entry was on
     /// a majority, so the complete logs must intersect every majority. An empty log is that of a new
     /// group only if no replica has lost one.
-    pub(crate) fn allows_recovery(&self, ballot: Ballot, context: &Context) -> bool {
+    fn allows_recovery(&self, ballot: Ballot, context: &Context) -> bool {
         let has_every_commit = match ballot.last.index {
             0 => !self.has_lost_log,
             _ => self.incomplete_replicas.len() <= context.get_group_size() / 2,
         };
-        // A term is at least the time of each earlier restore. The log of a replica that the operator
-        // has omitted from a later one would undo it.
-        let is_restore_partial =
-            (self.earliest_operator_time_ms..self.operator_time_ms).contains(&ballot.last.term);
+        // The log of a replica that the operator has omitted from a restore would undo it. So would a
+        // later backup, and in the backups of one instant a majority has every committed entry.
+        let is_restore_partial = self.has_restored_replica && self.has_unrestored_replica
+            || 2 * self.lagging_replicas.len() >= context.get_group_size();
         has_every_commit && (!is_restore_partial || self.accepts_loss)
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::Replica;
 use crate::messages::Position;
+use crate::replica::RestoreStage;
 use pavane::prelude::*;
 
 /// Whether the votes and acknowledgements of a replica count.
@@ -40,9 +41,12 @@ impl Replica {
     }
 
     /// A log that ends in a later term has reached the position too: it contains the first entry
-    /// of a later leader, and so everything that was committed before.
+    /// of a later leader, and so everything that was committed before. Only an append shows
+    /// that the log belongs to the leader's history, and supplies the epoch.
     pub(super) fn complete_admission(&mut self, context: &mut Context) {
-        if matches!(self.voting_status, VotingStatus::Admitted(entry) if self.get_last() >= entry) {
+        if matches!(self.voting_status, VotingStatus::Admitted(entry) if self.get_last() >= entry)
+            && self.epoch.term > 0
+        {
             self.voting_status = VotingStatus::Voting;
             self.has_lost_log.set(false);
             self.accepts_loss = false;
@@ -73,13 +77,10 @@ impl Replica {
                  has supplied the log. If that holds for a majority of the group, put the current directories \
                  back, or run `pavane cluster restore` or `pavane cluster accept-loss` on every machine",
             ),
-            (false, false)
-                if self.operator_time_ms > self.get_last().term && !self.accepts_loss =>
-            {
-                Some(
-                    "restored from a backup, and waiting until every replica of its group is restored and running",
-                )
-            }
+            (false, false) if self.get_restore_stage() != RestoreStage::Ended => Some(
+                "restored from a backup, and waiting until every replica of its group is restored and running. \
+                 The backups of all machines must be from one pause",
+            ),
             (false, false) => Some(
                 "no leader, and not voting since its start: unless a majority is voting, the group needs all replicas",
             ),

@@ -1,8 +1,8 @@
 //! Storing the leader's entries and applying the committed ones.
 
-use super::catch_up::{Backlog, count_groups};
+use super::catch_up::{Backlog, MAX_READ_ENTRY_COUNT, count_groups};
 use crate::Replica;
-use crate::messages::{Append, Generations, get_entry_bytes};
+use crate::messages::{Append, LeaderMessage, get_entry_bytes};
 use pavane::prelude::*;
 use std::task::Poll;
 
@@ -28,7 +28,7 @@ impl Replica {
     /// Handles a message of a leader, and replies if this replica counts toward its majority.
     pub(crate) fn accept_append(
         &mut self,
-        (append, generations): (Append, Generations),
+        (append, generations, epoch): LeaderMessage,
         leader: Member,
         context: &mut Context,
     ) -> Option<()> {
@@ -38,11 +38,12 @@ impl Replica {
         if append.term < *self.term {
             return None;
         }
-        if self.detect_divergence(&append, context) {
+        if !self.end_restore() || !self.compare_append(&append, epoch, context) {
             return None;
         }
         self.observe_bootstrap(context);
         self.observe_term(append.term);
+        self.observe_epoch(epoch);
         self.observe_leader(leader, append.is_stalled, context);
         if self.role_problem != append.problem {
             self.role_problem.clone_from(&append.problem);
@@ -137,8 +138,12 @@ impl Replica {
     }
 
     fn apply_entry_bytes(&mut self, byte_limit: usize, context: &mut Context) {
-        let mut byte_count = 0;
-        while self.has_unapplied_entries(context) && byte_count <= byte_limit {
+        let (mut byte_count, mut entry_count) = (0, 0);
+        while self.has_unapplied_entries(context)
+            && byte_count <= byte_limit
+            && entry_count < MAX_READ_ENTRY_COUNT
+        {
+            entry_count += 1;
             // A running role has applied all that its own leader committed, so this entry is a
             // later leader's.
             context.get_port_mut().stop_role();
@@ -160,8 +165,7 @@ impl Replica {
             if retained_count > 0 {
                 self.rebuild_base.set(base_index);
             }
-            self.log
-                .drop_prefix(base_index.saturating_sub(retained_count));
+            self.drop_entries(base_index.saturating_sub(retained_count));
         }
         (context.get_port_mut()).set_first_index(self.log.get_range().start + 1);
     }

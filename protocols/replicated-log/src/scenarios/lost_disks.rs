@@ -79,6 +79,8 @@ fn accept_first_loss(scenario: Scenario) -> Scenario {
 /// nothing, intersect every majority, the group elects nobody.
 fn create_partial_acceptance(bounds: Bounds) -> Scenario {
     let is_incomplete = |replica: &Replica| *replica.has_lost_log && !replica.accepts_loss;
+    // Without `rejoin`, only its vote in a recovery admits a replica.
+    let has_voted = |replica: &Replica| matches!(replica.voting_status, VotingStatus::Admitted(entry) if entry.term > 1);
     configure_log(Scenario::new("partly-accepted-loss-3"))
         .add_nodes(nodes::replica(), 3)
         .add_setup(bootstrap_log(Target::node(KIND, 0)))
@@ -103,15 +105,15 @@ fn create_partial_acceptance(bounds: Bounds) -> Scenario {
             "an acceptance covers only its own replica",
             move |node| {
                 let replica = node.get_role::<Replica>()?;
-                (is_incomplete(replica) && replica.epoch.term > 1).then_some(())
+                (is_incomplete(replica) && has_voted(replica)).then_some(())
             },
             |voters: &[()]| voters.len() <= 1,
         )
         .expect_views(
             "two emptied replicas vote after they have accepted the loss",
-            |node| {
+            move |node| {
                 let replica = node.get_role::<Replica>()?;
-                (*replica.has_lost_log && replica.epoch.term > 1).then_some(())
+                (*replica.has_lost_log && has_voted(replica)).then_some(())
             },
             |voters: &[()]| voters.len() == 2,
         )

@@ -3,6 +3,7 @@
 mod bounds;
 mod lost_disks;
 mod nightly;
+mod operator;
 mod properties;
 mod quick;
 mod timeouts;
@@ -30,6 +31,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         quick::list_scenarios(),
         lost_disks::list_scenarios(),
         nightly::list_scenarios(),
+        operator::list_scenarios(),
         timeouts::list_scenarios(),
         transfer::list_scenarios(),
     ]

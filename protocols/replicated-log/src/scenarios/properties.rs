@@ -1,10 +1,12 @@
 //! What every scenario requires of the log.
 
+use super::bounds::KIND;
 use crate::messages::Generations;
 use crate::register::{read, write};
+use crate::replica::VotingStatus;
 use crate::{Elected, Leader, Position, Replica, Term};
-use pavane::Member;
 use pavane::checker::prelude::*;
+use pavane::{Member, Recovery};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Lists the base of the log, and the entries after it up to `last_index`.
@@ -110,13 +112,21 @@ fn add_election_properties(scenario: Scenario, can_forget_bootstrap: bool) -> Sc
         return scenario.add_event_monitor(NAME, record_election);
     }
     scenario
+        // As in a node, a lost disk raises the time. The invariant thus does not depend on `has_lost_log`.
+        .map_recoveries(KIND, |_, recovery| {
+            vec![Recovery {
+                restore_time_ms: u64::from(recovery.has_lost_disk),
+                ..recovery
+            }]
+        })
         .add_event_monitor(NAME, |terms: &mut BTreeSet<Term>, event: &Elected| {
             let is_bootstrap = event.term == 1 && event.last.index == 0;
             record_election(terms, event).or_else(|error| is_bootstrap.then_some(()).ok_or(error))
         })
         .add_node_invariant("a lost disk has no vote in a bootstrap", |node| {
             node.get_role::<Replica>().is_none_or(|replica| {
-                !*replica.has_lost_log || replica.epoch.term != 1 || replica.get_last().index > 0
+                let bootstrap = VotingStatus::Admitted(Position::default().get_next(1));
+                replica.restore_time_ms == 0 || replica.voting_status != bootstrap
             })
         })
 }

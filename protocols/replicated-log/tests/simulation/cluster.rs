@@ -14,6 +14,10 @@ pub struct Cluster {
     pub cut_links: BTreeSet<(usize, usize)>,
     /// The further delay of the messages that each node sends to others.
     pub send_delays: Vec<Duration>,
+    /// A node, and the bytes that it receives from all others in one tick.
+    pub slow_receiver: Option<(usize, usize)>,
+    /// The time at which the link of `slow_receiver` has delivered its queue.
+    link_idle_time: Duration,
     network: Network,
 }
 
@@ -39,6 +43,8 @@ impl Cluster {
             simulation,
             cut_links: BTreeSet::new(),
             send_delays: vec![Duration::ZERO; node_count],
+            slow_receiver: None,
+            link_idle_time: Duration::ZERO,
             network: Network::default(),
         }
     }
@@ -112,8 +118,16 @@ impl Cluster {
         for (sender, message) in self.run_machines() {
             let receiver = message.header.receiver.get_node_index().unwrap();
             if !self.cut_links.contains(&(sender, receiver)) {
-                let arrival_time =
+                let mut arrival_time =
                     self.now + self.send_delays[sender] * u32::from(sender != receiver);
+                if let Some((index, bytes_per_tick)) = self.slow_receiver
+                    && index == receiver
+                    && index != sender
+                {
+                    let duration = TICK * (message.payload.len() / bytes_per_tick) as u32;
+                    arrival_time = arrival_time.max(self.link_idle_time) + duration;
+                    self.link_idle_time = arrival_time;
+                }
                 self.network.send_message(arrival_time, message);
             }
         }

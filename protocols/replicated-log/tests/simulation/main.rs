@@ -5,6 +5,8 @@ mod catch_up;
 mod cluster;
 mod faults;
 mod leader_change;
+mod recovery;
+mod slow_catch_up;
 mod transfer;
 
 use cluster::Cluster;

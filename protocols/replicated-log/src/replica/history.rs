@@ -1,0 +1,119 @@
+//! Comparing this log with a leader's, including the prefixes that either has dropped.
+//!
+//! After a recovery from old disks, a replica with a newer disk has entries that the group lacks.
+
+use crate::Replica;
+use crate::messages::{Append, Epoch, Position, TermEnds};
+use crate::replica::VotingStatus;
+use pavane::prelude::*;
+
+/// Bounds `dropped_term_ends`. A log that ends before all of them is not compared.
+const MAX_DROPPED_TERM_COUNT: usize = 4096;
+
+impl TermEnds {
+    /// Whether the log that this describes has another entry than `position` at its index, or will have.
+    fn contradicts(&self, position: Position) -> bool {
+        let (Some(first), Some(last)) = (self.0.first(), self.0.last()) else {
+            return false;
+        };
+        match self.0.iter().find(|end| end.index >= position.index) {
+            Some(_) if position.index < first.index => position.term > first.term,
+            Some(end) => position.term != end.term,
+            None => position.term < last.term,
+        }
+    }
+
+    /// Returns the part that describes the entries before `base`.
+    pub(super) fn take_prefix(mut self, base: Position) -> Self {
+        self.0.retain(|end| end.index < base.index);
+        let excess_count = self.0.len().saturating_sub(MAX_DROPPED_TERM_COUNT);
+        self.0.drain(..excess_count);
+        self
+    }
+}
+
+impl Replica {
+    /// Lists the last retained entry of each term, newest first.
+    pub(super) fn list_retained_term_ends(&self) -> Vec<Position> {
+        let get_previous_end = |end: &Position| self.find_term_end(end.term.checked_sub(1)?);
+        std::iter::successors(Some(self.get_last()), get_previous_end).collect()
+    }
+
+    pub(super) fn list_term_ends(&self) -> TermEnds {
+        let mut ends = self.dropped_term_ends.0.clone();
+        if ends.is_empty() {
+            ends.push(self.get_base());
+        }
+        ends.extend(self.list_retained_term_ends().into_iter().rev());
+        ends.dedup();
+        TermEnds(ends)
+    }
+
+    /// Returns the last entry that the log alone shows to be committed. A leader creates an
+    /// entry only after it has committed its previous one.
+    pub(crate) fn find_proven_commit(&self) -> Position {
+        let get_term = |index| self.get_position(index).map(|entry| entry.term);
+        (self.get_base().index..self.get_last().index)
+            .rfind(|&index| get_term(index) == get_term(index + 1))
+            .and_then(|index| self.get_position(index))
+            .unwrap_or(self.get_base())
+    }
+
+    /// Whether a position in `append` contradicts a committed entry of this log.
+    fn contradicts_append(&self, append: &Append) -> bool {
+        let entries = (append.previous.index + 1..).zip(&append.entries);
+        let positions = entries.map(|(index, entry)| Position {
+            term: entry.term,
+            index,
+        });
+        let (base, commit_index) = (self.get_base(), self.find_proven_commit().index);
+        positions.chain([append.previous]).any(|position| {
+            position.index <= commit_index
+                && match self.get_position(position.index) {
+                    Some(own) => own != position,
+                    None => position.term > base.term,
+                }
+        })
+    }
+
+    /// The winner of a recovery has the longest log of all. A longer one from before it was on a disk
+    /// that did not vote, and its last entry may be committed.
+    fn was_absent_from(&self, epoch: Epoch) -> bool {
+        self.get_last().term < epoch.term && self.get_last() > epoch.previous
+    }
+
+    /// Returns whether this replica may store `append`, which comes from a leader of `epoch`.
+    pub(super) fn compare_append(
+        &mut self,
+        append: &Append,
+        epoch: Epoch,
+        context: &mut Context,
+    ) -> bool {
+        self.is_voting()
+            || !self.contradicts_append(append) && !self.was_absent_from(epoch)
+            || self.handle_divergence(context)
+    }
+
+    /// Returns whether this replica may store `append`, which comes from a log with `term_ends`.
+    pub(super) fn compare_chunk(
+        &mut self,
+        append: &Append,
+        term_ends: &TermEnds,
+        context: &mut Context,
+    ) -> bool {
+        !self.contradicts_append(append) && !term_ends.contradicts(self.find_proven_commit())
+            || self.handle_divergence(context)
+    }
+
+    /// Stops this replica, which may have the only newer disk, unless it accepts the loss. Returns
+    /// whether it continues. A truncation could leave a part of a checkpoint, so it drops the whole log.
+    fn handle_divergence(&mut self, context: &mut Context) -> bool {
+        if self.accepts_loss {
+            self.discard_log("its group's leader has another history", context);
+        } else {
+            self.voting_status = VotingStatus::Diverged;
+            self.report_status(context);
+        }
+        self.accepts_loss
+    }
+}

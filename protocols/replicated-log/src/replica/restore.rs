@@ -1,0 +1,66 @@
+//! Keeping a replica that an operator has restored apart from those that were not restored.
+
+use crate::Replica;
+use pavane::prelude::*;
+
+/// The last `restore` or `accept-loss` that a log has started with.
+#[pavane::data]
+#[derive(Copy)]
+pub struct Restore {
+    /// Its [`Recovery::operator_time_ms`].
+    time_ms: u64,
+    stage: RestoreStage,
+}
+
+/// How far a replica is in a restore.
+#[pavane::data]
+#[derive(Copy)]
+pub enum RestoreStage {
+    /// It follows no leader, since each leader so far would undo the restore.
+    Restored,
+    /// It has voted in a recovery, whose candidate has found all replicas restored.
+    Voted,
+    /// It has followed a leader since, or was not restored.
+    Ended,
+}
+
+impl Replica {
+    pub(super) fn get_restore_stage(&self) -> RestoreStage {
+        (self.last_restore).map_or(RestoreStage::Ended, |restore| restore.stage)
+    }
+
+    fn set_restore_stage(&mut self, stage: RestoreStage) {
+        let last_time_ms = self.last_restore.map_or(0, |restore| restore.time_ms);
+        let time_ms = self.operator_time_ms.max(last_time_ms);
+        self.last_restore.set(Some(Restore { time_ms, stage }));
+    }
+
+    pub(super) fn inspect_restore(&mut self, recovery: Recovery) {
+        // A log of release 0.4.0 has no record, but its term is at least the time of each used restore.
+        let last_time_ms = (self.last_restore).map_or(*self.term, |restore| restore.time_ms);
+        let is_new = recovery.operator_time_ms > last_time_ms;
+        if recovery.accepts_loss || recovery.has_lost_disk || self.get_last().index == 0 {
+            if is_new || self.last_restore.is_some() {
+                self.set_restore_stage(RestoreStage::Ended);
+            }
+        } else if is_new {
+            self.set_restore_stage(RestoreStage::Restored);
+        }
+    }
+
+    /// A restored replica is not voting, so it votes only in `recover`.
+    pub(super) fn record_restored_vote(&mut self) {
+        if self.get_restore_stage() == RestoreStage::Restored {
+            self.set_restore_stage(RestoreStage::Voted);
+        }
+    }
+
+    /// Handles an append, and returns whether this replica may follow its sender.
+    pub(super) fn end_restore(&mut self) -> bool {
+        let can_follow = self.get_restore_stage() != RestoreStage::Restored;
+        if can_follow {
+            self.set_restore_stage(RestoreStage::Ended);
+        }
+        can_follow
+    }
+}

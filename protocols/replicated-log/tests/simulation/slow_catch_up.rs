@@ -1,0 +1,56 @@
+//! Catch-up over a slow link, from a hung disk, and of many small entries.
+
+use crate::{SECOND, start_group, write_value};
+use pavane_simulation::TICK;
+use replicated_log::register::write;
+
+#[test]
+fn follower_catches_up_over_a_link_that_delays_a_chunk_beyond_the_timeout() {
+    const VALUE_BYTES: usize = 100_000;
+    const VALUE_COUNT: u32 = 200;
+    const BYTES_PER_TICK: usize = 1_000;
+
+    let (mut cluster, leader, follower) = start_group(3, 0, &[]);
+    cluster.cut_links.insert((leader, follower));
+    (0..VALUE_COUNT).for_each(|key| write_value(&mut cluster, key, &"x".repeat(VALUE_BYTES)));
+    cluster.cut_links.clear();
+    cluster.slow_receiver = Some((follower, BYTES_PER_TICK));
+    let expected = cluster.get_replica(leader).get_last();
+    let transfer_time = TICK * VALUE_COUNT * (VALUE_BYTES / BYTES_PER_TICK) as u32;
+    let elapsed = cluster.run_until(5 * transfer_time, |cluster| {
+        cluster.get_replica(follower).get_last() >= expected
+    });
+    println!("caught up after {elapsed:?}; the entries alone take {transfer_time:?}");
+}
+
+#[test]
+fn follower_catches_up_from_another_while_the_disk_of_the_leader_hangs() {
+    let (mut cluster, leader, follower) = start_group(3, 0, &[]);
+    cluster.cut_links.insert((leader, follower));
+    write_value(&mut cluster, 0, "a");
+    cluster.run_for(10 * TICK);
+    cluster.machines[leader].sync_latency = 60 * SECOND;
+    let value = "b".into();
+    let token = cluster.send_request(leader, &write::Request { key: 0, value });
+    cluster.run_for(10 * TICK);
+    cluster.cut_links.clear();
+    cluster.run_until(2 * SECOND, |cluster| cluster.responses.contains_key(&token));
+    assert_eq!(cluster.take_response::<write::Request>(token), Some(Ok(())));
+}
+
+/// The source reads each entry from its own blocks of the disk, in one step.
+#[test]
+fn chunk_has_a_bounded_number_of_small_entries() {
+    let (mut cluster, leader, follower) = start_group(3, 0, &[]);
+    cluster.cut_links.insert((leader, follower));
+    (0..3000).for_each(|_| write_value(&mut cluster, 0, "a"));
+    cluster.cut_links.clear();
+    let expected = cluster.get_replica(leader).get_last().index;
+    let mut last_index = cluster.get_replica(follower).get_last().index;
+    cluster.run_until(SECOND, |cluster| {
+        let index = cluster.get_replica(follower).get_last().index;
+        let entry_count = index - std::mem::replace(&mut last_index, index);
+        assert!(entry_count <= 256, "a chunk has {entry_count} entries");
+        index == expected
+    });
+}

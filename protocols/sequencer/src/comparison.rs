@@ -17,6 +17,8 @@ pub struct Sessions {
     /// [`Recovery::id`] of the sequencer, once every source has confirmed its history.
     recovery_id: RecoveryId,
     restore_time_ms: u64,
+    #[pavane(added)]
+    version_floor: u64,
     /// A transaction's version exceeds its position by this much. No other entry's does by more.
     pub(crate) version_offset: u64,
     records: MemberMap<SessionRecord>,
@@ -54,6 +56,7 @@ impl Sequencer {
             self.recovery_id = recovery.id;
             self.restore_time_ms = recovery.restore_time_ms;
             self.operator_time_ms = recovery.operator_time_ms;
+            self.start_time_ms = recovery.start_time_ms;
             self.accepts_loss = recovery.accepts_loss;
         }
         context.set_problem(self.get_health(context).into_problem());
@@ -173,11 +176,20 @@ impl Sequencer {
             .join_values(|mismatch| Min(mismatch.clone()))
             .and_then(|mismatch| mismatch.0);
         if self.mismatch.is_none() && self.list_awaited_sources(context).is_empty() {
+            // The versions of a new cluster begin at 1.
+            let is_first_recovery = self.sessions.recovery_id == RecoveryId::default();
+            let start_time_ms = if is_first_recovery {
+                0
+            } else {
+                self.start_time_ms
+            };
             self.end_epoch(self.sessions.recovery_id);
             self.sessions.recovery_id = self.recovery_id;
             self.sessions.restore_time_ms = last_restore_time_ms.max(self.restore_time_ms);
+            let floor = compute_version_floor(self.sessions.restore_time_ms, start_time_ms);
+            self.sessions.version_floor = floor.max(self.sessions.version_floor);
             self.open_claimed_sessions(accepts_loss);
-            let next_version = compute_version_floor(self.sessions.restore_time_ms) + 1;
+            let next_version = self.sessions.version_floor + 1;
             let offset = next_version.saturating_sub(self.ledger.end.position);
             self.sessions.version_offset = offset.max(self.sessions.version_offset);
         }
@@ -217,6 +229,7 @@ impl Sequencer {
                 source_recovery: claim.recovery_id,
                 sequencer_recovery: self.recovery_id,
                 restore_time_ms: self.sessions.restore_time_ms,
+                version_floor: self.sessions.version_floor,
             },
             previous_id: claim.last_session.id,
             first_count: self.batch.get_count(&self.ledger, source),
@@ -329,6 +342,11 @@ impl Sequencer {
         else {
             return;
         };
+        let lacking_sources = differing
+            .select_members(|source, claim| self.compare_claim(source, claim).is_source_behind);
+        if !lacking_sources.is_empty() {
+            self.discard_epochs();
+        }
         // Each of these slices stands for all that its source has received. The next cut drops them.
         let first_position = self.ledger.get_first_position();
         let slices = differing.map_values(|_, claim| Slice {

@@ -52,6 +52,12 @@ impl Sequencer {
         epochs.operator_time_ms = epochs.operator_time_ms.max(self.operator_time_ms);
     }
 
+    /// Handles an accepted loss of a source's entries. Its claim may belong to another history, so
+    /// it does not show which cuts are still whole.
+    pub(crate) fn discard_epochs(&mut self) {
+        self.epochs.ends.clear();
+    }
+
     pub(crate) fn classify_watermarks(&self, watermarks: &[Watermark]) -> HistoryResponse {
         let current = self.get_watermark();
         let classify_watermark = |watermark: &Watermark| {

@@ -72,6 +72,8 @@ choreography! {
         restore_time_ms: u64,
         /// [`Recovery::operator_time_ms`].
         operator_time_ms: u64,
+        /// [`Recovery::start_time_ms`].
+        start_time_ms: u64,
         /// [`Recovery::accepts_loss`].
         accepts_loss: bool,
         /// The claims since the recovery, until every source has made one.

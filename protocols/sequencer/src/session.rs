@@ -10,6 +10,13 @@ use pavane::prelude::*;
 /// stay below 2^53, the limit of JavaScript's integers, until the year 2109.
 const VERSIONS_PER_MILLISECOND: u64 = 2048;
 
+/// The same between two recoveries. It is lower, so that a start with a clock that is ahead stays below
+/// the floor of every later restore.
+const RECOVERY_VERSIONS_PER_MILLISECOND: u64 = 256;
+
+/// A clock beyond the year 2109 is wrong.
+const MAX_TIME_MS: u64 = (1 << 53) / VERSIONS_PER_MILLISECOND;
+
 const SERVING: Signal = Signal::new("source.serving");
 
 /// Identifies a session. It never repeats for one source, whichever disks are restored.
@@ -28,6 +35,9 @@ pub struct Session {
     pub(crate) sequencer_recovery: RecoveryId,
     /// The time of the cluster's last restore, or 0.
     pub(crate) restore_time_ms: u64,
+    /// The result of [`compute_version_floor`] at the sequencer's recovery.
+    #[pavane(added)]
+    pub(crate) version_floor: u64,
 }
 
 /// A sorted list of ids. A shard can have hundreds of thousands, which the sequencer searches in one step.
@@ -65,8 +75,14 @@ pub struct Grant {
     pub(crate) slices: Vec<Slice>,
 }
 
-pub(crate) fn compute_version_floor(restore_time_ms: u64) -> u64 {
-    restore_time_ms.saturating_mul(VERSIONS_PER_MILLISECOND)
+/// Returns a number above the versions of every history that has ended before `restore_time_ms`, or
+/// without a restore before `start_time_ms`. After a rollback of all disks, only the clock still rises.
+pub(crate) fn compute_version_floor(restore_time_ms: u64, start_time_ms: u64) -> u64 {
+    let recovery_floor = match start_time_ms < MAX_TIME_MS {
+        true => start_time_ms * RECOVERY_VERSIONS_PER_MILLISECOND,
+        false => 0,
+    };
+    recovery_floor.max(restore_time_ms.saturating_mul(VERSIONS_PER_MILLISECOND))
 }
 
 impl Source {
@@ -98,10 +114,10 @@ impl Source {
         entry.into_iter().collect()
     }
 
-    /// Returns a number above every version that was issued before the last restore, even in the
-    /// part of the history that the restore discarded.
+    /// Returns a number above every version that was issued before the last restore, even in the part of
+    /// the history that the restore discarded. Without a restore, the same holds for the sequencer's last recovery.
     pub fn get_version_floor(&self) -> u64 {
-        compute_version_floor(self.session.restore_time_ms)
+        self.session.version_floor
     }
 
     /// Sets the undecided transactions, and the position of the last one in a slice that was taken. A role that

@@ -11,6 +11,7 @@ mod hot_keys;
 mod leases;
 mod requests;
 mod retries;
+mod rollbacks;
 mod stalled_shards;
 mod transactions;
 mod watermarks;

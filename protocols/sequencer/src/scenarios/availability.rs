@@ -45,6 +45,26 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 has_raised_versions,
                 |views| views.len() == 2,
             ),
+        create_cluster("versions-after-recovery", 1, 0)
+            .allow_restarts("sequencer", 1, &[Disk::Intact])
+            .map_recoveries("sequencer", |restart_count, recovery| {
+                vec![pavane::Recovery {
+                    start_time_ms: 1 + u64::from(restart_count),
+                    ..recovery
+                }]
+            })
+            .add_node_invariant("each recovery but the first raises the versions", |node| {
+                let sequencer = node
+                    .get_role::<Sequencer>()
+                    .filter(|role| role.is_serving());
+                sequencer.is_none_or(|role| {
+                    (role.sessions.version_offset > 0) == (role.start_time_ms > 1)
+                })
+            })
+            .expect_node("the writer raises its versions", |node| {
+                node.get_role::<Source>()
+                    .is_some_and(|source| source.get_version_floor() > 0)
+            }),
         create_cluster("healthy-probe", 3, 0)
             .limit_starts("probe", 1)
             .add_node_invariant("a healthy cluster is not refused", |node| {

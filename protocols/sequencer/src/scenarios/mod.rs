@@ -17,6 +17,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
     scenarios.extend(list_history_scenarios());
     scenarios.extend(availability::list_scenarios());
     scenarios.extend(list_witness_scenarios());
+    scenarios.push(create_accepted_source_loss());
     scenarios
 }
 
@@ -156,6 +157,39 @@ fn list_witness_scenarios() -> [Scenario; 2] {
             },
         ),
     ]
+}
+
+/// A client has the watermark of an entry, and verifies it after `accept-loss`.
+fn create_accepted_source_loss() -> Scenario {
+    let get_status = |node: &NodeView| {
+        let client = node.get_role::<driver::Client>()?;
+        (client.watermark.restore_time_ms > 0).then_some(client.verification?.0)
+    };
+    // Whether the entry is intact, according to the client and to a writer that serves after the acceptance.
+    let is_intact = move |node: &NodeView| match node.get_role::<Writer>() {
+        Some(writer) => (writer.source.session.restore_time_ms > 0).then_some(*writer.count > 0),
+        None => get_status(node).map(|status| status == HistoryStatus::Intact),
+    };
+    create_cluster("accepted-source-loss", 1, 0)
+        .add_setup(Setup::request("client", append::Request {}))
+        .add_setup(Setup::request("client", verify_history::Request {}))
+        .add_request("client", verify_history::Request {})
+        .allow_losses(0)
+        .allow_restarts("writer", 1, &[Disk::Empty])
+        .allow_restarts("sequencer", 1, &[Disk::Intact])
+        .limit_starts("accept_loss", 1)
+        .add_pair_invariant(
+            "a watermark is intact exactly if the writer has kept its entry",
+            is_intact,
+            |left: &bool, right| left == right,
+        )
+        .expect_node("the client finds its entry discarded", move |node| {
+            get_status(node) == Some(HistoryStatus::Discarded)
+        })
+        .expect_node(
+            "an acceptance without a loss discards nothing",
+            move |node| get_status(node) == Some(HistoryStatus::Intact),
+        )
 }
 
 fn list_order_scenarios() -> Vec<Scenario> {

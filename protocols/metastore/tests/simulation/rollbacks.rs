@@ -1,0 +1,83 @@
+//! Versions after a rollback that no node can detect.
+
+use crate::cluster::{Cluster, SEQUENCER};
+use crate::{create_put, find_key};
+use metastore::CommitResponse;
+use pavane_simulation::Records;
+use std::time::Duration;
+
+const NOW_MS: u64 = 1_800_000_000_000;
+const YEAR_MS: u64 = 365 * 86_400_000;
+
+fn copy_disks(cluster: &mut Cluster) -> Vec<Records> {
+    cluster.run_for(Duration::from_millis(200));
+    let machines = cluster.machines.iter();
+    machines.map(|machine| machine.copy_disk()).collect()
+}
+
+/// Restarts every node on `disks`, and returns the versions of a commit on one shard and of one on two.
+fn commit_after_restart(
+    cluster: &mut Cluster,
+    disks: &[Records],
+    start_time_ms: u64,
+    restore_time_ms: u64,
+) -> [u64; 2] {
+    (0..disks.len()).for_each(|index| cluster.kill_node(index));
+    cluster.messages.clear();
+    let recovery = &mut cluster.machines[SEQUENCER].recovery;
+    (recovery.start_time_ms, recovery.restore_time_ms) = (start_time_ms, restore_time_ms);
+    for (index, disk) in disks.iter().enumerate() {
+        cluster.machines[index].inbox.clear();
+        cluster.machines[index].replace_disk(disk.clone());
+        cluster.start_node(index);
+    }
+    cluster.run_for(Duration::from_secs(1));
+    let keys = [0, 1].map(|shard_index| find_key("key", shard_index));
+    let pairs = keys.each_ref().map(|key| (key.as_str(), "value"));
+    [1, 2].map(|key_count| {
+        let request = create_put(cluster.allocate_number(), &pairs[..key_count]);
+        match cluster.call(&request) {
+            Ok(CommitResponse::Committed { version, .. }) => version,
+            response => panic!("{response:?}"),
+        }
+    })
+}
+
+#[test]
+fn versions_rise_after_each_rollback_of_all_disks() {
+    let mut cluster = Cluster::start(0, &[]);
+    let disks = copy_disks(&mut cluster);
+    let versions = [1, 2, 3]
+        .map(|second| commit_after_restart(&mut cluster, &disks, NOW_MS + 1000 * second, 0));
+    assert!(
+        versions
+            .as_flattened()
+            .is_sorted_by(|left, right| left < right),
+        "{versions:?}"
+    );
+}
+
+#[test]
+fn versions_rise_at_a_restore_after_a_start_with_a_clock_that_was_ahead() {
+    for offset_ms in [YEAR_MS, 80 * YEAR_MS, 1000 * YEAR_MS] {
+        let mut cluster = Cluster::start(0, &[]);
+        let disks = copy_disks(&mut cluster);
+        let earlier = commit_after_restart(&mut cluster, &disks, NOW_MS + offset_ms, 0);
+        let later = commit_after_restart(&mut cluster, &disks, NOW_MS, NOW_MS);
+        assert!(
+            earlier[1] < later[0] && later[1] < 1 << 53,
+            "{earlier:?}, {later:?}"
+        );
+    }
+}
+
+/// A known issue: the floor of the restore exceeds that of every later recovery.
+#[test]
+#[should_panic(expected = "versions repeat")]
+fn versions_rise_after_each_rollback_of_a_restored_cluster() {
+    let mut cluster = Cluster::start(0, &[]);
+    let disks = copy_disks(&mut cluster);
+    let [earlier, later] = [1, 2]
+        .map(|second| commit_after_restart(&mut cluster, &disks, NOW_MS + 1000 * second, NOW_MS));
+    assert!(earlier[1] < later[0], "versions repeat");
+}

@@ -17,6 +17,10 @@ question twice a second, and then repairs itself. A replica does not answer whil
 | Drop only the damaged prefix | Rejected: entries before the node's checkpoint may be needed to rebuild the role, and only the log knows which |
 | Defer the repair | Chosen |
 
+The first version gave it only the next rank, and the test failed in CI. A process that has just started is a candidate at once, while the
+others wait about a second between two recoveries. So the damaged replica won 20 times, read its damage for the empty one each time, and
+then gave up its log. Its rank now delays it by 2 s.
+
 **What remains.** Damage that every start reads, which is all damage in a log below 32 MiB, cannot be deferred. Neither can damage that is found 20
 times in succession. On a majority, that is a refusal with the files kept, as the manual promises. Nothing finds damage that nobody reads.
 

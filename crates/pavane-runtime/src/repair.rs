@@ -17,6 +17,9 @@ const VERIFY_LOG_VARIABLE: &str = "PAVANE_VERIFY_LOG";
 const RESTART_COUNT_VARIABLE: &str = "PAVANE_DAMAGE_RESTART_COUNT";
 /// After this many, the replica evidently cannot work with its log, and no longer keeps it.
 const MAX_RESTART_COUNT: u32 = 20;
+/// A rank of this multiple of the group's size delays an election by that multiple of `election_jitter`. The
+/// delay must exceed the interval at which the others repeat a recovery, or a restarted replica always wins.
+const DEFERRED_RANK_FACTOR: u32 = 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The time for which a replica with an unreadable log waits for others that start with it.
 const PEER_START_TIMEOUT: Duration = Duration::from_secs(10);
@@ -102,7 +105,7 @@ impl Repair {
     /// entries for other replicas and for clients.
     pub fn get_rank(&self) -> Option<u32> {
         self.is_deferred()
-            .then(|| self.group.list_replicas().count() as u32)
+            .then(|| DEFERRED_RANK_FACTOR * self.group.list_replicas().count() as u32)
     }
 
     /// Returns the argument of [`restart_process`] for damage that a later read finds, unless the node is embedded.

@@ -42,7 +42,9 @@ shown. Each attempt now wakes the next.
 ## Tests
 
 `bounded_steps` in the store's simulation has three tests, which failed before the fix. The scenarios `split-slice`, `split-abort` and
-`full-shard` explore a limit of one part, with the mutations `volatile-deferred-decisions` and `unbounded-parts`. Their parts share one key, so only the simulation reads a key whose lock is not yet rebuilt.
+`full-shard` explore a limit of one part, and catch `volatile-deferred-decisions`, `serving-before-locks-are-rebuilt` and `unbounded-parts`.
+The first two survived at first. A lost decision shows only after its part has expired. The parts share one key, which the first
+restored part locks, so an invariant stands for the read of an unlocked key.
 
 Release 0.4.0 was driven into the loop, where 0 of 15 commits succeeded and a shard had 227,020 parts, and was killed. With this fix
 `cluster up` on that directory returned after 10.3 s, no part remained, and both shards committed. The machine had 32 cores and a load of 60 to 100.

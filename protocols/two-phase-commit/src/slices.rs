@@ -13,7 +13,7 @@ use sequencer::{AppliedState, Decision, TransactionId};
 #[derive(Default)]
 pub struct Passes {
     /// The first part whose locks are not rebuilt.
-    restore_cursor: Option<TransactionId>,
+    pub(crate) restore_cursor: Option<TransactionId>,
     /// The first part that the current pass has not compared with the abort floor.
     abort_cursor: Option<TransactionId>,
     /// The abort floor at the start of the last such pass.

@@ -23,6 +23,13 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_writers("split-slice")
             .set_parameter("step_weight_limit", 1)
             .allow_restarts("participant", 1, INTACT)
+            // The expiry of a part whose decision was lost aborts an acknowledged commit.
+            .limit_starts("expire_part", 1)
+            .add_node_invariant("a serving shard has rebuilt every lock", |node| {
+                node.get_role::<Participant>().is_none_or(|shard| {
+                    !shard.source.is_serving() || shard.passes.restore_cursor.is_none()
+                })
+            })
             .expect_node("a decision is deferred", has_deferred_decision),
         create_writers("split-abort")
             .set_parameter("step_weight_limit", 1)

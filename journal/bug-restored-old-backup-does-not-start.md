@@ -8,4 +8,4 @@ empty directory, the backup's executables refused `restore.json`.
 **Fix.** `restore` records the generation only for a node with a data history. For any other node, all generations are valid. A node that 0.4.0 moved
 with `--data-moved` has such a history, and needs the new executables.
 
-**Test.** None in the repository, which has no executables of 0.4.0. The tester's script passes.
+**Test.** None in the repository, which has no executables of 0.4.0. The finder's script passes.

@@ -14,4 +14,8 @@ sync of the put could also end while the command that kills the nodes was starti
 refuses, the run has failed; it first accepts the loss and reads, so the history shows the lost commit. Porcupine gets 10 s on a
 history that has already failed. The seeds, the limits and the workload are unchanged. `.ci/run` runs both mutations.
 
+**A second miss.** On an idle machine, `acknowledge-before-the-sync` was later missed with all three seeds. The fault measured the second of two puts,
+700 ms after the first. Timing showed that the first was acknowledged after 4 ms and the second after 0.8 or 1.8 s: some replicas were still syncing,
+so an idle one had time to store it. The power now fails after the first put if that is fast, and otherwise after a second one 3 s later.
+
 **Cost.** CI builds the store's nodes twice more.

@@ -86,11 +86,16 @@ impl Nemesis<'_> {
         // If only shards lost writes, the store would refuse requests, and give no wrong answer.
         self.set_disk_faults(&other_nodes, DiskFault::SyncDelay(0));
         self.set_disk_faults(&shard_nodes, DiskFault::SyncDelay(PUT_SYNC_DELAY_MS));
-        // A follower syncs on its event loop, which may delay an early acknowledgement, until it has
-        // seen a slow sync. The sleep lets every replica finish that one.
+        // A replica that is busy with an earlier sync delays an early acknowledgement, and an idle
+        // one then has the put. A slow put is therefore repeated after the syncs that follow it,
+        // of which there are up to five.
+        let sync_delay = Duration::from_millis(PUT_SYNC_DELAY_MS.into());
+        let start_time = Instant::now();
         self.probes[0].require_commit(0, &[0]);
-        std::thread::sleep(Duration::from_millis((PUT_SYNC_DELAY_MS + 200).into()));
-        self.probes[0].require_commit(0, &[0]);
+        if start_time.elapsed() > sync_delay / 2 {
+            std::thread::sleep(6 * sync_delay);
+            self.probes[0].require_commit(0, &[0]);
+        }
         // No sync ends after the acknowledgement, however long the command takes to kill the nodes.
         for node in &shard_nodes {
             run.cluster.write_control_file(node, DiskFault::SyncError);

@@ -30,3 +30,8 @@ of the runtime about shards would put the store into the runtime.
 
 Three tests of `stalled_shards` in the store's simulation failed before the fix. A stall of one shard that lasts beyond about 2.5 s, or up to 6 s with
 64 shards, now causes refusals where it used to build a backlog. The shipped clients retry them. Lease requests have no share.
+
+## Still open
+
+The last row of the table is not fixed. Its script, `dead-shard-fills-greedy-window` in `tests/known-bugs`, measured about 850 of 9,000 commits a
+second on the healthy shards after the fix.

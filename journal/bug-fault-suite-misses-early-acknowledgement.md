@@ -19,3 +19,6 @@ history that has already failed. The seeds, the limits and the workload are unch
 so an idle one had time to store it. The power now fails after the first put if that is fast, and otherwise after a second one 3 s later.
 
 **Cost.** CI builds the store's nodes twice more.
+
+**Still open.** At 6962e3f, under a load of 29 to 95, 19 of the 21 runs detected their mutation. `read-without-a-majority-round`, at which `DeposedLeader`
+is aimed, passed with the seeds 1 and 2. The cause is not known. CI does not run that mutation on real processes.

@@ -170,6 +170,8 @@ pub struct ProcedureInfo {
     pub schema: SchemaHash,
     /// Whether instances that a trigger or `spawn` starts are durable.
     pub is_durable: bool,
+    /// Whether it has `#[never_shed]`, so that an overloaded role still takes its messages.
+    pub is_never_shed: bool,
     /// Whether it has more than one name. Their nodes must then run one version of it, even if only its
     /// callees have messages.
     pub has_several_names: bool,

@@ -13,7 +13,9 @@ pub(crate) fn check_attributes(choreography: &Choreography, diagnostics: &mut Di
         for attribute in &procedure.attributes {
             let is_used = match format_tokens(attribute.path()).as_str() {
                 "doc" | "allow" | "warn" | "deny" => true,
-                "await_labels" | "resume_legacy_frames" => matches!(attribute.meta, Meta::Path(_)),
+                "await_labels" | "never_shed" | "resume_legacy_frames" => {
+                    matches!(attribute.meta, Meta::Path(_))
+                }
                 "derive" | "serde" => is_request,
                 "key" => matches!(procedure.trigger, Trigger::Call),
                 _ => false,
@@ -48,7 +50,7 @@ fn report_attribute(attribute: &Attribute, target: &str, diagnostics: &mut Diagn
     let hint = match attribute.path().is_ident("cfg") {
         true => "put the item into a `choreography!` of its own, with `#[cfg]` before that block",
         false => {
-            "a procedure takes `allow`, `warn`, `deny`, `await_labels` and `resume_legacy_frames`; a `procedure` also `key`, and a request `derive` and `serde`"
+            "a procedure takes `allow`, `warn`, `deny`, `await_labels`, `never_shed` and `resume_legacy_frames`; a `procedure` also `key`, and a request `derive` and `serde`"
         }
     };
     diagnostics

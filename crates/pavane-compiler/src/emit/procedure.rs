@@ -226,6 +226,7 @@ impl<'a> ProcedureEmitter<'a> {
             code!(pavane_core::SiteInfo { kind: pavane_core::SiteKind::#kind, line: #line, text: #text })
         });
         let (has_regions, has_returns) = (!procedure.regions.is_empty(), procedure.has_returns);
+        let is_never_shed = procedure.has_attribute("never_shed");
         let has_only_plain_receives = procedure.has_only_plain_receives();
         let (schema, has_several_names) = (&self.schema, procedure.names.len() > 1);
         let callees = procedure
@@ -256,6 +257,7 @@ impl<'a> ProcedureEmitter<'a> {
                 fingerprint: #fingerprint,
                 schema: #schema,
                 is_durable: #is_durable,
+                is_never_shed: #is_never_shed,
                 has_several_names: #has_several_names,
                 callees: &[#(#callees),*],
                 has_regions: #has_regions,

@@ -54,6 +54,11 @@ impl Host {
             || self.entries.slots.len() >= self.settings.frame_limit
     }
 
+    /// Whether a message that would start a frame of `part` is dropped.
+    fn is_shedding(&self, part: &PartInfo) -> bool {
+        self.is_overloaded() && !part.procedure.is_never_shed
+    }
+
     /// Returns whether delivering `message` now would run a step. Its point is valid for `part`.
     pub fn classify_message(&self, part: &PartInfo, message: &Message) -> Readiness {
         let entry = self
@@ -61,7 +66,7 @@ impl Host {
             .find_slot(message.header.frame)
             .map(|slot| &self.entries.slots[slot]);
         let arrival = part.points[usize::from(message.header.point)].arrival;
-        let is_shed = entry.is_none() && arrival != Arrival::Follows && self.is_overloaded();
+        let is_shed = entry.is_none() && arrival != Arrival::Follows && self.is_shedding(part);
         if is_shed && message.header.frame.is_durable() {
             // Its sender retransmits it.
             return Readiness::Later;
@@ -150,7 +155,7 @@ impl Host {
                 )));
             }
             None if point.arrival == Arrival::Follows => return Ok(()),
-            None if self.is_overloaded() => return Err(Rejection::Overloaded),
+            None if self.is_shedding(part) => return Err(Rejection::Overloaded),
             None if point.arrival == Arrival::Starts
                 && !message.header.frame.is_durable()
                 && let Some(frame) = part.create.map(|create| create())

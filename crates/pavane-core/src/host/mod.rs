@@ -223,6 +223,19 @@ impl Host {
         storage.apply_record(&mut fields, &settings, record, position, offset)
     }
 
+    /// Fails if a durable field, a message or a variable has a timer, whose encoding omits its deadline.
+    pub fn reject_encoded_timers(&self) -> io::Result<()> {
+        let schema = self.role.state.schema.as_ref();
+        let mut parts = self.get_program().parts.iter();
+        let holder = (schema.and_then(|schema| schema.find_timer_holder()))
+            .or_else(|| parts.find_map(|part| part.procedure.schema.find_timer_holder()));
+        holder.map_or(Ok(()), |name| {
+            Err(crate::codec::create_error(format!(
+                "the stored or sent type `{name}` contains a `Timer` or `Timers`, which would lose its deadline; keep timers in volatile fields, and set them again in an `on start` procedure"
+            )))
+        })
+    }
+
     /// Resumes the durable frames and runs the `on start` procedures. `services.nonce` is set.
     pub fn start(&mut self, surroundings: &mut Surroundings) -> io::Result<()> {
         self.is_running = true;

@@ -18,6 +18,7 @@ pub(crate) use role::{ConsumedTypes, Mismatch, RetiredValue, StoredTypes};
 pub use role::{RoleSchema, StorageConflict, StorageDescription};
 pub(crate) use versions::Decisions;
 
+use crate::timer::detect_decoded_timer;
 use crate::{BootNonce, Data, RecoveryId, decode, encode_into};
 use crate::{Joined, Max, Member, MemberMap, MemberSet, Min, Refusal, RefusalKind, Replies};
 use graph::{Code, Kind, TypeGraph, TypeNode};
@@ -52,6 +53,8 @@ pub struct SchemaHasher {
     parameters: Vec<usize>,
     /// Whether the graph is for stored fields, which adds samples and previous types to it.
     is_for_storage: bool,
+    /// The name of the first type whose samples contain a timer.
+    timer_holder: Option<String>,
 }
 
 impl SchemaHasher {
@@ -162,6 +165,13 @@ impl SchemaHasher {
         let index = self.add_node(Kind::Opaque, name, describe_arguments);
         self.graph.nodes[index].children.extend(&self.parameters);
         self.graph.nodes[index].code.rust_name = std::any::type_name::<T>();
+        let ((), has_timer) = detect_decoded_timer(|| self.add_samples(index));
+        if has_timer {
+            self.timer_holder.get_or_insert_with(|| name.to_owned());
+        }
+    }
+
+    fn add_samples(&mut self, index: usize) {
         if self.is_for_storage {
             self.graph.nodes[index].detail = self.graph.create_sample(index);
         } else if let Some(sampler) = self.graph.find_sampler(index) {
@@ -210,7 +220,9 @@ impl SchemaHasher {
             |bytes, output| decode::<Old>(bytes).map(|old| encode_into(&New::from(old), output));
         // The placeholder ends the recursion if the previous type contains this one.
         self.get_last_node().code.migration = Some((0, migrate));
+        let timer_holder = self.timer_holder.take();
         let previous = self.collect_node(describe_old);
+        self.timer_holder = timer_holder;
         self.get_last_node().code.migration = Some((previous, migrate));
     }
 }
@@ -230,7 +242,8 @@ fn decode_type<T: Data>(input: &mut &[u8], text: Option<&mut String>) -> io::Res
 #[derive(Debug)]
 pub struct SchemaHash {
     describe: fn(&mut SchemaHasher),
-    hash: OnceLock<(u64, u64)>,
+    /// The results of [`Self::get_hashes`] and [`Self::find_timer_holder`].
+    summary: OnceLock<((u64, u64), Option<String>)>,
 }
 
 impl SchemaHash {
@@ -238,7 +251,7 @@ impl SchemaHash {
     pub const fn new(describe: fn(&mut SchemaHasher)) -> Self {
         Self {
             describe,
-            hash: OnceLock::new(),
+            summary: OnceLock::new(),
         }
     }
 
@@ -251,10 +264,23 @@ impl SchemaHash {
     /// Returns the hash, and the one without samples that versions 0.2.0 and 0.3.0 stored.
     #[inline]
     pub(crate) fn get_hashes(&self) -> (u64, u64) {
-        *self.hash.get_or_init(|| {
+        self.get_summary().0
+    }
+
+    /// Returns the name of a type that contains a timer.
+    pub(crate) fn find_timer_holder(&self) -> Option<&String> {
+        self.get_summary().1.as_ref()
+    }
+
+    #[inline]
+    fn get_summary(&self) -> &((u64, u64), Option<String>) {
+        self.summary.get_or_init(|| {
             let mut hasher = SchemaHasher::default();
             (self.describe)(&mut hasher);
-            (hasher.hash ^ hasher.sample_hash, hasher.hash)
+            (
+                (hasher.hash ^ hasher.sample_hash, hasher.hash),
+                hasher.timer_holder,
+            )
         })
     }
 }

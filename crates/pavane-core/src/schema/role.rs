@@ -111,7 +111,10 @@ impl RoleSchema {
             create_value: || Box::new(T::default()),
             run: Box::new(run),
         });
+        // A migration is the way to remove a timer that an earlier build has stored.
+        let timer_holder = self.hasher.timer_holder.take();
         let root = self.hasher.collect_node(describe);
+        self.hasher.timer_holder = timer_holder;
         let stored_type = encode(&self.hasher.graph.extract_type(root, false));
         self.consumed_types.insert((name.to_owned(), stored_type));
         self.targets.push(Target {
@@ -120,6 +123,11 @@ impl RoleSchema {
             root,
             migration,
         });
+    }
+
+    /// Returns the name of a type that contains a timer, in a field of this build.
+    pub(crate) fn find_timer_holder(&self) -> Option<&String> {
+        self.hasher.timer_holder.as_ref()
     }
 
     /// Returns the types of data without a schema: those before every change that the build declares.

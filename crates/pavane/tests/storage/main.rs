@@ -9,6 +9,7 @@ mod migrations;
 
 mod ambiguities;
 mod changes;
+mod hidden_timers;
 mod large_records;
 mod names;
 mod parameters;

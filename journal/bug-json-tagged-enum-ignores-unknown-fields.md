@@ -10,11 +10,15 @@
 refuses them. A single `flatten` field is given all other fields, and refuses the unknown ones itself. [Several](bug-flattened-enum-refuses-labels.md)
 are a compile error unless the type has the attribute.
 
-Comparing the input with the serialized value would cover any type. It was rejected, since aliases and custom forms give false refusals.
+That leaves the types that derive serde's traits without the macro. Comparing the input with the serialized request covers any type, but aliases
+and omitted defaults would give false refusals. So the node tests each field that the serialized request lacks: it is unknown if six values of
+different kinds all give the same request. Of the fields with the same keys around them it tests the first, and at most 64 in all.
 
-**Siblings.** All of serde's representations are tested. A type that derives serde's traits without the macro needs the attribute itself.
+**Siblings.** All of serde's representations are tested.
 
-**Tests.** `an_unknown_field_is_refused_in_each_representation` in `crates/pavane/tests/storage/parameters.rs` and
-`several_flattened_fields_must_deny_unknown_fields` in `tests/language/compile_errors.rs`. Both failed before the fix.
+**Tests.** `an_unknown_field_is_refused_in_each_representation` and `a_type_that_derives_serde_by_hand_refuses_unknown_fields`
+in `crates/pavane/tests/storage/parameters.rs` and
+`several_flattened_fields_must_deny_unknown_fields` in `tests/language/compile_errors.rs`. All failed before the fix.
 
 **Cost.** These types also refuse unknown fields when a program parses them itself. The message has a line and a column instead of a path.
+A node parses each JSON request a third time, and serializes it once.

@@ -16,6 +16,7 @@ mod durable;
 mod environment;
 mod gather;
 mod host;
+mod ignored_fields;
 mod lineage;
 mod member;
 mod member_map;

@@ -1,6 +1,7 @@
 //! Client requests: their types, their JSON form and their refusals.
 
 use crate::codec::{Codec, Data, create_error, decode, encode};
+use crate::ignored_fields::find_ignored_field;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::de::{self, DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -50,14 +51,16 @@ impl RequestInfo {
 
 /// Parses `json`, and refuses unknown and repeated fields at any depth. Serde would ignore a
 /// misspelled optional field of a parameter's type, and all but the last of a map's equal keys.
-fn parse_json<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
+fn parse_json<T: BorshSerialize + Serialize + DeserializeOwned>(
+    json: &[u8],
+) -> serde_json::Result<T> {
     serde_json::from_slice::<UniqueKeys>(json)?;
     let mut unknown_path = None;
     let value =
         serde_ignored::deserialize(&mut serde_json::Deserializer::from_slice(json), |path| {
             unknown_path.get_or_insert_with(|| path.to_string());
         })?;
-    match unknown_path {
+    match unknown_path.or_else(|| find_ignored_field(json, &value)) {
         Some(path) => Err(serde_json::Error::custom(format!("unknown field `{path}`"))),
         None => Ok(value),
     }
@@ -245,7 +248,7 @@ mod tests {
     use super::*;
     use std::collections::BTreeMap;
 
-    #[derive(Debug, Deserialize)]
+    #[derive(Debug, BorshSerialize, Serialize, Deserialize)]
     struct Options {
         limit: Option<u64>,
     }

@@ -53,6 +53,19 @@ pub enum Filter {
     Not(Box<Filter>),
 }
 
+#[pavane::data]
+#[derive(pavane::serde::Serialize, pavane::serde::Deserialize)]
+#[serde(crate = "pavane::serde", tag = "kind")]
+pub enum Derived {
+    Clear,
+    Set {
+        #[serde(alias = "expected", skip_serializing_if = "Option::is_none")]
+        if_value: Option<u8>,
+        #[serde(alias = "then")]
+        next: Option<Box<Derived>>,
+    },
+}
+
 choreography! {
     protocol Parameters;
     role Server {}
@@ -61,6 +74,30 @@ choreography! {
     on request apply(_a: Option<Tagged>, _b: Option<Untagged>, _c: Option<Flattened>, _d: Option<Command>, _e: Option<Query>) at server: Server {}
 
     on request select(_filter: Filter) at server: Server {}
+
+    on request write(_operations: Vec<Derived>) at server: Server {}
+}
+
+#[test]
+fn a_type_that_derives_serde_by_hand_refuses_unknown_fields() {
+    let parse_json = RequestInfo::of::<write::Request>().parse_json_request;
+    for (operation, unknown_path) in [
+        (r#""Set", "if_value": 1"#, None),
+        (r#""Set", "if_value": null"#, None),
+        (r#""Set", "expected": 1, "then": {"kind": "Clear"}"#, None),
+        (r#""Set", "if_vlaue": 1"#, Some("if_vlaue")),
+        (r#""Clear", "if_value": null"#, Some("if_value")),
+        (
+            r#""Set", "then": {"kind": "Clear", "limit": 1}"#,
+            Some("then.limit"),
+        ),
+    ] {
+        let others = r#"{"kind": "Set", "if_value": null},"#.repeat(1000);
+        let json = format!(r#"{{"_operations": [{others} {{"kind": {operation}}}]}}"#);
+        let error = parse_json(json.as_bytes()).err();
+        let expected = unknown_path.map(|path| format!("unknown field `_operations.1000.{path}`"));
+        assert_eq!(error.map(|error| error.to_string()), expected);
+    }
 }
 
 #[test]

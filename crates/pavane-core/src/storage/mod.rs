@@ -550,7 +550,12 @@ impl Storage {
         }
         self.retention.inspect_fields(fields);
         if is_unverified || !self.kept_records.is_empty() {
-            self.keep_record(fields, settings, record, position, offset)?;
+            let kept = replay::KeptRecord {
+                bytes: record.to_vec(),
+                position,
+                offset,
+            };
+            self.keep_record(fields, settings, kept)?;
         }
         Ok(())
     }

@@ -10,9 +10,9 @@ use std::io;
 
 #[derive(Debug)]
 pub(super) struct KeptRecord {
-    bytes: Vec<u8>,
-    position: u64,
-    offset: Option<u64>,
+    pub bytes: Vec<u8>,
+    pub position: u64,
+    pub offset: Option<u64>,
 }
 
 impl Storage {
@@ -21,20 +21,14 @@ impl Storage {
         &mut self,
         fields: &mut dyn DurableFields,
         settings: &Settings,
-        record: &[u8],
-        position: u64,
-        offset: Option<u64>,
+        record: KeptRecord,
     ) -> io::Result<()> {
         // A rebuild begins again with each pass, and a cycle of phased ones is too long for memory.
         if self.coverage != Coverage::Complete || fields.get_phased_bytes().is_some() {
             self.kept_records = Vec::new();
             return Ok(());
         }
-        self.kept_records.push(KeptRecord {
-            bytes: record.to_vec(),
-            position,
-            offset,
-        });
+        self.kept_records.push(record);
         if self.checkpoint_position >= Some(self.kept_records[0].position) {
             (self.coverage, self.routes) = (Coverage::Skipping, Default::default());
             for kept in std::mem::take(&mut self.kept_records) {

@@ -208,7 +208,8 @@ impl Host {
     /// Returns the role to its state on an empty disk. It is not running.
     pub fn reset_storage(&mut self) {
         self.split_storage().1.reset_fields();
-        self.storage = Storage::default();
+        self.storage.measured_migration_time =
+            std::mem::take(&mut self.storage).measured_migration_time;
         self.has_changes = false;
     }
 
@@ -239,7 +240,14 @@ impl Host {
     /// Resumes the durable frames and runs the `on start` procedures. `services.nonce` is set.
     pub fn start(&mut self, surroundings: &mut Surroundings) -> io::Result<()> {
         self.is_running = true;
+        let start_time = surroundings.environment.read_clock();
         self.has_changes |= self.storage.open_fields(&mut self.role.state)?;
+        let elapsed_time = surroundings
+            .environment
+            .read_clock()
+            .saturating_sub(start_time);
+        self.storage.measured_migration_time =
+            elapsed_time.max(self.storage.measured_migration_time);
         let volatile_fields = &surroundings.environment.config.volatile_fields;
         if !volatile_fields.is_empty() {
             self.restore_defaults(|name, _| volatile_fields.iter().any(|listed| listed == name));

@@ -29,6 +29,9 @@ pub(super) struct HeldOutputs {
     /// The entries of a split record that the log has not taken. Each has a sealed batch.
     #[borsh(skip)]
     fragments: VecDeque<Bytes>,
+    /// The offset in the write-ahead log at which the last split record begins.
+    #[borsh(skip)]
+    split_offset: Option<u64>,
 }
 
 impl HeldOutputs {
@@ -75,18 +78,59 @@ impl Host {
         if record.len() <= byte_limit {
             return record.into();
         }
+        self.split_last_batch(&record);
+        self.take_fragment().expect("a record is not empty")
+    }
+
+    /// Like [`Self::write_entry`], for a role on the write-ahead log, in which `output` begins at `offset`.
+    /// While fragments remain, it appends the next one instead.
+    pub fn write_local_record(&mut self, output: &mut Vec<u8>, offset: u64, foreign_bytes: usize) {
+        if !self.has_fragments() {
+            let (byte_limit, start) = (self.storage.get_entry_limit(), output.len());
+            let mut changed_names = Vec::new();
+            (self.role.state).visit_durable(&mut |name, field| {
+                changed_names.extend(field.has_changes().then_some(name))
+            });
+            self.write_record(output, Some(offset), foreign_bytes);
+            if output.len() - start <= byte_limit || self.has_spilled_payloads(&changed_names) {
+                return;
+            }
+            self.split_last_batch(&output[start..]);
+            self.held.split_offset = Some(offset);
+            output.truncate(start);
+            output.shrink_to_fit();
+        }
+        let index = self.held.sealed.len() - self.held.fragments.len();
+        self.held.sealed[index].offset = offset;
+        output.extend_from_slice(&self.take_fragment().expect("a record is not empty"));
+    }
+
+    /// Returns whether one of the fields `names` addresses payloads by their offsets, which a split would change.
+    fn has_spilled_payloads(&mut self, names: &[&str]) -> bool {
+        let mut is_found = false;
+        self.role.state.visit_durable(&mut |name, field| {
+            is_found |= names.contains(&name) && field.get_retained_offset().is_some()
+        });
+        is_found
+    }
+
+    /// Replaces the last sealed batch, which has `record`, with one batch for each fragment.
+    fn split_last_batch(&mut self, record: &[u8]) {
         let held = &mut self.held;
-        held.fragments = storage::split_record(&record);
+        held.fragments = storage::split_record(record);
         let mut batch = held.sealed.pop_back().expect("the record has a batch");
         let (mut first_markers, last_markers) = batch.markers.map(Markers::split).unzip();
         batch.markers = last_markers;
+        // Until the last fragment, a recovery needs the payloads of the earlier state.
+        let earlier_offsets = held.sealed.iter().filter_map(|batch| batch.retained_offset);
+        let retained_offset = earlier_offsets.chain(held.retained_offset).min();
         held.sealed
             .extend((1..held.fragments.len()).map(|_| SealedBatch {
                 markers: first_markers.take(),
+                retained_offset,
                 ..Default::default()
             }));
         held.sealed.push_back(batch);
-        self.take_fragment().expect("a record is not empty")
     }
 
     /// Whether the fields differ from what the stored records would rebuild.
@@ -167,6 +211,7 @@ impl Host {
             .sealed
             .front()
             .filter(|batch| batch.offset < end_offset)
+            && self.held.sealed.len() > self.held.fragments.len()
         {
             self.release_oldest(batch.offset);
         }
@@ -224,9 +269,20 @@ impl Host {
 
     /// Returns the least offset in the write-ahead log that a recovery of this role needs.
     pub fn get_retained_offset(&self) -> Option<u64> {
-        let first_unsynced = self.held.sealed.front().map(|batch| batch.offset);
+        let written_count = self.held.sealed.len() - self.held.fragments.len();
+        let first_unsynced = self
+            .held
+            .sealed
+            .front()
+            .filter(|_| written_count > 0)
+            .map(|batch| batch.offset);
+        // The record in fragments may be the role's first.
+        let checkpoint_position = self
+            .storage
+            .get_checkpoint_position()
+            .or(self.held.split_offset);
         [
-            self.storage.get_checkpoint_position(),
+            checkpoint_position,
             self.held.retained_offset,
             first_unsynced,
         ]

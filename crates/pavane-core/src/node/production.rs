@@ -120,7 +120,8 @@ impl Node {
     /// [`Node::handle_synced`]. Changes accumulate while the runtime does not call this.
     pub fn take_write(&mut self) -> Option<Write> {
         self.hosts.iter_mut().for_each(Host::note_changes);
-        if !self.hosts.iter().any(|host| host.has_changes) {
+        let has_write = |host: &Host| host.has_changes || host.has_fragments();
+        if !self.hosts.iter().any(has_write) {
             return None;
         }
         let (offset, settings) = (self.production.end_offset, &self.environment.settings);
@@ -132,12 +133,12 @@ impl Node {
             .filter(|host| host.has_changes || !host.storage.is_empty())
         {
             // An idle role also needs passes, or its old records would keep the log for ever.
-            let foreign_bytes = if host.has_changes { 0 } else { last_length };
+            let foreign_bytes = if has_write(host) { 0 } else { last_length };
             host.storage.count_logged_bytes(foreign_bytes, settings);
-            if host.has_changes || host.is_pass_due() {
+            if has_write(host) || host.is_pass_due() {
                 encode_into(host.get_program().role.info.name, &mut bytes);
                 write_slice(&mut bytes, |bytes| {
-                    host.write_record(bytes, Some(offset), foreign_bytes)
+                    host.write_local_record(bytes, offset, foreign_bytes)
                 });
             }
         }

@@ -1,7 +1,7 @@
-//! Splits a record of a replicated role that is too long for one entry, and joins it again.
+//! Splits a record that is too long for one entry or one write, and joins it again.
 //!
 //! The record takes effect with its last fragment. Any other entry discards the earlier ones, whose
-//! writer has then stopped leading.
+//! writer has then stopped.
 
 use super::{FORMAT_VERSION, Section};
 use crate::encode_into;

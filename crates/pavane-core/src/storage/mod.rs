@@ -5,6 +5,7 @@
 
 mod fragments;
 mod instance;
+mod migration_limits;
 mod replay;
 mod retention;
 mod routes;
@@ -30,12 +31,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// [`Section::Fragment`].
 const FORMAT_VERSION: u8 = 4;
 const MAXIMUM_CHUNK_BYTES: usize = 4 << 20;
-/// The longest record that is one entry. With its headers it fits the longest message.
-const MAXIMUM_ENTRY_BYTES: usize = 255 << 20;
-/// The same for a record with a migration, which every leader would repeat until it is committed.
-const MAXIMUM_MIGRATION_ENTRY_BYTES: usize = 16 << 20;
-/// 10 MB a second. Migrating rows of 1 KB was about 40 times as fast.
-const MIGRATION_NANOSECONDS_PER_BYTE: u64 = 100;
 /// A pass that frees nothing still shortens recovery. It follows changes of this many times its size.
 const PINNED_PASS_FACTOR: u64 = 64;
 
@@ -162,6 +157,9 @@ pub(crate) struct Storage {
     /// The bytes of all applied records, which bound the size of the fields.
     #[borsh(skip)]
     applied_bytes: u64,
+    /// The longest time that migrations have taken on this node. It outlasts a reset of the role.
+    #[borsh(skip)]
+    pub measured_migration_time: Duration,
     /// Why records were last skipped.
     #[borsh(skip)]
     schema_error: Option<String>,
@@ -206,20 +204,6 @@ impl Storage {
         let mut offsets = Vec::new();
         (self.routes).visit_retired_values(|value| offsets.extend(value.get_retained_offset()));
         offsets.into_iter().min()
-    }
-
-    /// Returns a generous bound on the time of the migrations that the role's start will run.
-    pub fn estimate_migration_time(&self) -> Duration {
-        let byte_count = self.applied_bytes * u64::from(self.routes.has_retired_values());
-        Duration::from_nanos(byte_count * MIGRATION_NANOSECONDS_PER_BYTE)
-    }
-
-    /// Returns the length above which the next record of a replicated role is split into fragments.
-    pub fn get_entry_limit(&self) -> usize {
-        match self.routes.has_migrated() {
-            true => MAXIMUM_MIGRATION_ENTRY_BYTES,
-            false => MAXIMUM_ENTRY_BYTES,
-        }
     }
 
     pub fn has_staged_changes(&self) -> bool {

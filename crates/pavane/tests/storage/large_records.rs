@@ -134,6 +134,31 @@ fn a_large_migration_is_split_into_entries_and_takes_effect_once() {
 }
 
 #[test]
+fn a_replica_that_a_slow_migration_has_deposed_waits_for_that_of_its_successor() {
+    let mut cluster = table::start_leader(&[]);
+    cluster.send_request(0, table::write::Request { length: 1 });
+    let entries = commit_entries(&mut cluster).0;
+    let mut cluster = Cluster::start(sequence::describe_system(), sequence::nodes::replica(), 1);
+    // A minute passes between any two readings of the clock.
+    let minutes = std::cell::Cell::new(0);
+    cluster.nodes[0]
+        .set_clock(move || std::time::Duration::from_mins(minutes.replace(minutes.get() + 1)));
+    cluster.send_request(
+        0,
+        sequence::lead::Request {
+            entries: entries.clone(),
+        },
+    );
+    cluster.send_request(0, sequence::step_down::Request {});
+    cluster.send_request(0, sequence::lead::Request { entries });
+    let delay_ms = cluster.nodes[0]
+        .get_role::<sequence::Log>()
+        .unwrap()
+        .start_delay_ms;
+    assert!(delay_ms > 60_000, "the replica waits {delay_ms} ms");
+}
+
+#[test]
 fn a_leader_that_steps_down_reports_its_uncommitted_events() {
     let mut cluster = table::start_leader(&[]);
     for _ in 0..2 {
@@ -152,4 +177,86 @@ fn a_leader_that_steps_down_reports_its_uncommitted_events() {
         events.len() == 1 && events[0].contains("DroppedEvents"),
         "{events:?}"
     );
+}
+
+macro_rules! define_single_node {
+    ($name:ident { $($role:tt)* } $write:expr) => {
+        mod $name {
+            use pavane::prelude::*;
+
+            const WRITE: fn(&mut Store, String) = $write;
+
+            choreography! {
+                protocol Build;
+                $($role)*
+                node store { Store }
+
+                on request write(length: usize) -> usize at store: Store {
+                    store.{ WRITE(self, "a".repeat(length)); }
+                    return store.(self.rows.len());
+                }
+            }
+
+            pub fn recover_node(log: &[(u64, Vec<u8>)]) -> super::Cluster {
+                super::Cluster::recover(describe_system(), nodes::store(), vec![log.to_vec()]).unwrap()
+            }
+        }
+    };
+}
+
+define_single_node!(single_table {
+    role Store { durable rows: Table<usize, String> }
+} |store, row| _ = store.rows.insert(store.rows.len(), row));
+
+define_single_node!(single_sequence {
+    #[pavane(migrate(rows: Table<usize, String> => |store, rows| {
+        rows.values().for_each(|row| _ = store.rows.push(row.clone()))
+    }))]
+    role Store { durable rows: Sequence<String> }
+} |store, row| _ = store.rows.push(row));
+
+#[test]
+fn a_large_migration_of_an_unreplicated_role_is_split_into_records() {
+    let mut cluster = single_table::recover_node(&[]);
+    for _ in 0..6 {
+        cluster.send_request(0, single_table::write::Request { length: 4 << 20 });
+    }
+    // Adds a row. Returns the row count, and the log at the moment of the response.
+    let write_row = |log: &[(u64, Vec<u8>)]| {
+        let mut cluster = single_sequence::recover_node(log);
+        cluster.send_request(0, single_sequence::write::Request { length: 1 });
+        while cluster.responses.is_empty() {
+            cluster.advance_time(std::time::Duration::ZERO);
+        }
+        let row_count: usize = decode(&cluster.responses.remove(0).unwrap()).unwrap();
+        let (mut log, offset) = (
+            cluster.logs.remove(0),
+            cluster.nodes[0].get_retained_offset(),
+        );
+        let longest_length = log.iter().map(|record| record.1.len()).max().unwrap();
+        assert!(
+            longest_length < 16 << 20,
+            "a record has {longest_length} bytes"
+        );
+        log.retain(|(start, bytes)| start + bytes.len() as u64 > offset);
+        (row_count, log)
+    };
+    // The node crashes after the first record of its migration.
+    let mut log = single_sequence::recover_node(&cluster.logs[0])
+        .logs
+        .remove(0);
+    for expected in 7..10 {
+        let row_count;
+        (row_count, log) = write_row(&log);
+        assert_eq!(row_count, expected);
+    }
+    // The checkpoint that begins in the split record replaces all earlier records.
+    let mut cluster = single_sequence::recover_node(&log);
+    let (first_offset, mut expected) = (cluster.nodes[0].get_retained_offset(), 10);
+    while cluster.nodes[0].get_retained_offset() == first_offset {
+        cluster.send_request(0, single_sequence::write::Request { length: 2 << 20 });
+        expected += 1;
+    }
+    let (row_count, log) = write_row(&cluster.logs[0]);
+    assert_eq!((row_count, write_row(&log).0), (expected, expected + 1));
 }

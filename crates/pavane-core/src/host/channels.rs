@@ -1,6 +1,7 @@
 //! Exactly-once delivery of durable messages: sequence numbers, retransmission and deduplication.
 
 use super::flow::Windows;
+use super::retransmission::Retransmission;
 use crate::codec::create_error;
 use crate::{
     Delivery, Durable, Header, Lineage, Message, Output, PartId, PartInfo, RoleId, SequenceNumber,
@@ -12,11 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-/// The number of messages in one batch of a retransmission.
-const RETRANSMIT_COUNT: usize = 256;
-
 /// The encoded peer, part and nonce of a channel. Members have no order of their own.
-type ChannelKey = Vec<u8>;
+pub(super) type ChannelKey = Vec<u8>;
 
 /// The channel and index of a sent message.
 pub(super) type MessageKey = (ChannelKey, u64);
@@ -39,7 +37,7 @@ pub(super) struct Channels {
     /// Volatile: each start uses new channels, so an old disk cannot repeat a sequence number.
     pub next_indices: BTreeMap<ChannelKey, u64>,
     pub next_retransmission: Option<Duration>,
-    retransmission_count: usize,
+    pub retransmission: Retransmission,
     pub windows: Windows,
 }
 
@@ -53,6 +51,7 @@ impl Channels {
     pub fn clear_volatile_state(&mut self) {
         self.next_indices.clear();
         self.next_retransmission = None;
+        self.retransmission = Retransmission::default();
         self.windows = Windows::default();
     }
 
@@ -158,19 +157,10 @@ impl Channels {
         }
     }
 
-    /// Repeats the oldest batch of each channel, and its other batches in rotation, because
-    /// deferred messages of other instances may fill the oldest one for ever.
+    /// Repeats a bounded part of the unacknowledged messages.
     pub fn retransmit_messages(&mut self, outputs: &mut Vec<Output>) {
-        self.retransmission_count = self.retransmission_count.wrapping_add(1);
-        let entries = Vec::from_iter(self.unacknowledged.iter());
-        for channel in entries.chunk_by(|(left, _), (right, _)| left.0 == right.0) {
-            let mut batches = channel.chunks(RETRANSMIT_COUNT);
-            let oldest = batches.next();
-            let index = self.retransmission_count.checked_rem(batches.len());
-            let rotating = index.and_then(|index| batches.nth(index));
-            let messages = oldest.into_iter().chain(rotating).flatten();
-            outputs.extend(messages.map(|&(_, message)| Output::Message(message.clone())));
-        }
+        self.retransmission
+            .repeat_messages(&self.unacknowledged, outputs);
     }
 
     pub fn is_duplicate(&self, header: &Header, number: &SequenceNumber) -> bool {

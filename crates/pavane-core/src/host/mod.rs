@@ -14,6 +14,7 @@ mod keepalive;
 mod leader_change;
 mod outputs;
 mod responders;
+mod retransmission;
 mod schedule;
 mod services;
 mod state;

@@ -178,7 +178,9 @@ impl Host {
     fn retransmit_if_due(&mut self, surroundings: &mut Surroundings) -> Duration {
         let (now, channels) = (surroundings.environment.now, &mut self.services.channels);
         if !channels.has_unacknowledged() {
-            channels.next_retransmission = None;
+            if channels.next_retransmission.take().is_some() {
+                channels.retransmission = Default::default();
+            }
             return Duration::MAX;
         }
         if channels
@@ -186,7 +188,9 @@ impl Host {
             .take_if(|deadline| *deadline <= now)
             .is_some()
         {
-            channels.retransmit_messages(&mut self.services.outputs);
+            let (start, outputs) = (self.services.outputs.len(), &mut self.services.outputs);
+            channels.retransmit_messages(outputs);
+            channels.retransmission.rotate_burst(&mut outputs[start..]);
         }
         *channels
             .next_retransmission

@@ -22,6 +22,7 @@ mod logged_values;
 mod redeployment;
 mod responders;
 mod results;
+mod retransmission;
 mod scheduling;
 mod statements;
 mod timeouts;

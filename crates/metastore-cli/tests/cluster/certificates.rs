@@ -65,3 +65,25 @@ fn command_on_an_original_machine_keeps_the_host_of_an_added_one() {
     let certificates = Certificates::load(&machines.get_path("m4/tls")).unwrap();
     assert!(certificates.covers_host("127.0.0.4"));
 }
+
+#[test]
+fn install_does_not_bring_back_an_authority_that_was_removed_without_a_history() {
+    let machines = Machines::start("tls = true\n");
+    machines.run_pavane(OPERATOR, "certificates add-authority");
+    machines.run_pavane(OPERATOR, "certificates renew");
+    machines.run_pavane("m1", "certificates remove-old-authorities");
+    let names = ["m1", "m2", "m3"];
+    machines.stop_machines(&names);
+    // Release 0.4.0 kept no history.
+    for name in names.into_iter().chain([OPERATOR]) {
+        _ = fs::remove_file(machines.get_path(&format!("{name}/tls/history.json")));
+    }
+    for name in names {
+        machines.start_machine(name);
+    }
+    machines.run_pavane(OPERATOR, "status --wait");
+
+    let expected = read_authorities(&machines);
+    machines.expect_refusal(OPERATOR, "certificates install", "are outdated");
+    assert_eq!(read_authorities(&machines), expected);
+}

@@ -146,8 +146,8 @@ impl CertificateArguments {
                 .certificate_history
                 .with_context(create_message)?;
             // The operator's own files need not derive from the nodes'.
-            let is_own_version = self.action == Action::Install
-                && !local_history.has_authorities_replaced_in(&history);
+            let is_own_version =
+                self.action == Action::Install && !local.has_removed_authority(&history);
             ensure!(
                 local_history.extends(&history) || is_own_version,
                 "the files in {} are outdated: node `{}` has certificates that they were not derived from, so nothing was changed. \

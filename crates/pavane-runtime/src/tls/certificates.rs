@@ -13,7 +13,7 @@ use rcgen::{
     KeyUsagePurpose,
 };
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, TrustAnchor, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, Connection, RootCertStore, ServerConfig, ServerConnection};
@@ -24,6 +24,7 @@ use super::{
 };
 use crate::config::{ConfigError, write_file_atomically};
 
+const AUTHORITY_NAME: &str = "Pavane cluster authority";
 const AUTHORITIES_FILE: &str = "ca.pem";
 const AUTHORITY_KEY_FILE: &str = "ca.key";
 /// Holds all new files until each is written, so that a crash cannot separate a key from its certificate.
@@ -57,11 +58,30 @@ fn format_error(error: impl ToString) -> String {
     error.to_string()
 }
 
+/// The hash depends on the public keys only.
+fn hash_authorities<'a>(roots: impl IntoIterator<Item = &'a TrustAnchor<'a>>) -> u64 {
+    let keys = BTreeSet::from_iter(
+        roots
+            .into_iter()
+            .map(|root| &root.subject_public_key_info[..]),
+    );
+    xxhash_rust::xxh3::xxh3_64(&Vec::from_iter(keys).concat())
+}
+
+fn has_key(root: &TrustAnchor, key: &KeyPair) -> bool {
+    root.subject_public_key_info.ends_with(key.public_key_raw())
+}
+
+/// Returns whether Pavane has created `root`.
+fn is_generated(root: &TrustAnchor) -> bool {
+    String::from_utf8_lossy(&root.subject).contains(AUTHORITY_NAME)
+}
+
 /// The name depends on `key`, so that the authorities of one file differ in it.
 fn create_authority_parameters(key: &KeyPair) -> CertificateParams {
     let hash = xxhash_rust::xxh3::xxh3_64(key.public_key_raw());
     let mut parameters = CertificateParams::default();
-    let name = format!("Pavane cluster authority {hash:016x}");
+    let name = format!("{AUTHORITY_NAME} {hash:016x}");
     parameters.distinguished_name.push(DnType::CommonName, name);
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
@@ -289,12 +309,28 @@ impl Certificates {
         }
     }
 
-    /// The hash depends on the authorities' public keys only.
     fn compute_authority_hash(&self) -> u64 {
         let authorities = self.parse_authorities().ok();
+        hash_authorities(authorities.iter().flat_map(|store| &store.roots))
+    }
+
+    /// Returns whether these files would bring back an authority that the files with `history` have removed.
+    pub fn has_removed_authority(&self, history: &CertificateHistory) -> bool {
+        let (authorities, key) = (self.parse_authorities().ok(), self.find_authority_key());
         let roots = authorities.iter().flat_map(|store| &store.roots);
-        let keys = BTreeSet::from_iter(roots.map(|root| &root.subject_public_key_info[..]));
-        xxhash_rust::xxh3::xxh3_64(&Vec::from_iter(keys).concat())
+        let is_issuer = |root: &TrustAnchor| key.as_ref().is_some_and(|key| has_key(root, key));
+        // Release 0.4.0 recorded no removal. Only `add_authority` adds a generated authority, so files that
+        // exceed a version of `history` by one predate its removal.
+        let removals: [&dyn Fn(&TrustAnchor) -> bool; 3] =
+            [&|root| !is_issuer(root), &is_generated, &|root| {
+                is_generated(root) && !is_issuer(root)
+            }];
+        self.get_history().has_authorities_replaced_in(history)
+            || removals.iter().any(|is_removed| {
+                let (removed, kept): (Vec<_>, Vec<_>) =
+                    roots.clone().partition(|root| is_removed(root));
+                removed.into_iter().any(is_generated) && history.has_version(hash_authorities(kept))
+            })
     }
 
     /// Returns the versions that led to these files.
@@ -342,9 +378,7 @@ impl Certificates {
         let key = KeyPair::from_pem(self.0.get(AUTHORITY_KEY_FILE)?).ok()?;
         let authorities = self.parse_authorities().ok()?;
         let mut roots = authorities.roots.iter();
-        roots
-            .any(|root| root.subject_public_key_info.ends_with(key.public_key_raw()))
-            .then_some(key)
+        roots.any(|root| has_key(root, &key)).then_some(key)
     }
 
     fn get_authority_key(&self) -> Result<KeyPair, String> {

@@ -34,8 +34,12 @@ impl CertificateHistory {
         self.0.starts_with(&other.0)
     }
 
+    pub(super) fn has_version(&self, authority_hash: u64) -> bool {
+        self.0.contains(&authority_hash)
+    }
+
     /// Returns whether the latest authorities of this history are a set that `other` has replaced.
-    pub fn has_authorities_replaced_in(&self, other: &Self) -> bool {
+    pub(super) fn has_authorities_replaced_in(&self, other: &Self) -> bool {
         let latest = self.0.last();
         latest != other.0.last() && latest.is_some_and(|hash| other.0.contains(hash))
     }

@@ -10,14 +10,14 @@ use metastore::{
 };
 use metastore_cli::bench::{Report, pool_reports, run_bench};
 use metastore_cli::workload::Workload;
-use metastore_cli::{Gateways, StoreClient};
+use metastore_cli::{Gateways, StoreClient, StoreError};
 use serde::Serialize;
 
 use crate::arguments::{
     Arguments, BenchArguments, ByteArgument, Command, CommitArguments, ConnectionArguments,
     GrantArguments, LeaseCommand,
 };
-use crate::output::{format_entry, format_field, format_item, print_line};
+use crate::output::{format_entry, format_field, format_item, print_error, print_line};
 
 const PAGE_LENGTH: u64 = 4096;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
@@ -257,7 +257,13 @@ impl Session {
         })?;
         let absent_items = response.items.iter().filter(|item| item.value.is_none());
         Ok(absent_items
-            .inspect(|item| eprintln!("key {} is absent", item.key))
+            .inspect(|item| {
+                let key = format_field(&item.key);
+                print_error(format_args!(
+                    "key {} is absent",
+                    String::from_utf8_lossy(&key)
+                ));
+            })
             .count()
             == 0)
     }
@@ -292,23 +298,27 @@ impl Session {
 
     async fn print_log(
         &self,
-        from: Option<u64>,
+        mut next_position: Option<u64>,
         mut remaining_count: u64,
         is_following: bool,
     ) -> Result<()> {
-        let bounds = self.client.get_log_bounds().await?;
-        let mut from = from.unwrap_or(bounds.start);
-        if !is_following {
-            remaining_count = remaining_count.min(bounds.end.saturating_sub(from));
-        }
-        while remaining_count > 0 {
-            let page = self
-                .client
-                .call(&read_log::Request {
-                    from,
-                    limit: remaining_count.min(PAGE_LENGTH) as u32,
-                })
-                .await?;
+        let mut bounds = self.client.get_log_bounds().await?;
+        loop {
+            let mut from = next_position.unwrap_or(bounds.start);
+            let end = if is_following { u64::MAX } else { bounds.end };
+            let limit = (remaining_count.min(end.saturating_sub(from))).min(PAGE_LENGTH) as u32;
+            if limit == 0 {
+                return Ok(());
+            }
+            let page = match self.client.call(&read_log::Request { from, limit }).await {
+                // The store may have dropped its oldest entries meanwhile.
+                Err(error @ StoreError::Permanent(_)) if next_position.is_none() => {
+                    bounds = self.client.get_log_bounds().await?;
+                    ensure!(bounds.start > from, error);
+                    continue;
+                }
+                result => result?,
+            };
             for entry in &page.entries {
                 if !self.print_result(entry, || format_entry(entry))? {
                     return Ok(());
@@ -316,11 +326,11 @@ impl Session {
             }
             from += page.entries.len() as u64;
             remaining_count -= page.entries.len() as u64;
-            if from >= page.next_position && remaining_count > 0 {
+            next_position = Some(from);
+            if is_following && from >= page.next_position && remaining_count > 0 {
                 tokio::time::sleep(FOLLOW_INTERVAL).await;
             }
         }
-        Ok(())
     }
 
     async fn run_lease_command(&self, command: LeaseCommand) -> Result<bool> {
@@ -379,11 +389,14 @@ impl Session {
                     .call(&get_lease::Request { name: name.into() })
                     .await?;
                 self.print_result(&lease, || match &lease {
-                    Some(lease) => format!(
-                        "held by {} with token {} and a time to live of {} ms",
-                        lease.holder, lease.token, lease.ttl_ms
-                    ),
-                    None => "free".to_owned(),
+                    Some(lease) => {
+                        let terms = format!(
+                            " with token {} and a time to live of {} ms",
+                            lease.token, lease.ttl_ms
+                        );
+                        ["held by ".into(), format_field(&lease.holder), terms.into()].concat()
+                    }
+                    None => "free".into(),
                 })?;
                 return Ok(lease.is_some());
             }

@@ -20,7 +20,7 @@ async fn main() -> ExitCode {
     match commands::run_command(arguments::Arguments::parse()).await {
         Ok(exit_code) => exit_code,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            output::print_error(format_args!("error: {error:#}"));
             ExitCode::from(ERROR_EXIT_CODE)
         }
     }

@@ -1,6 +1,7 @@
-//! Lines of standard output.
+//! Lines of standard output and standard error.
 
-use std::io::{ErrorKind, Write as _, stdout};
+use std::fmt::Display;
+use std::io::{ErrorKind, Write as _, stderr, stdout};
 
 use anyhow::Result;
 use metastore::{Item, LogEntry};
@@ -14,13 +15,30 @@ pub fn print_line(mut line: Vec<u8>) -> Result<bool> {
     }
 }
 
+/// Writes `message` to standard error. A failure must not change the exit code.
+pub fn print_error(message: impl Display) {
+    _ = writeln!(stderr(), "{message}");
+}
+
+fn quote_field(bytes: &[u8]) -> Vec<u8> {
+    format!("\"{}\"", bytes.escape_ascii()).into_bytes()
+}
+
 /// Returns `bytes` unchanged, unless they contain a separator or could be read as a quoted field.
 pub fn format_field(bytes: &[u8]) -> Vec<u8> {
     let looks_quoted = bytes.starts_with(b"\"") && bytes.contains(&b'\\');
     if looks_quoted || bytes.iter().any(|byte| b"\t\n\r".contains(byte)) {
-        format!("\"{}\"", bytes.escape_ascii()).into_bytes()
+        quote_field(bytes)
     } else {
         bytes.to_vec()
+    }
+}
+
+/// Formats the key of a write, so that the first `=` outside of quotes ends it.
+fn format_written_key(key: &[u8]) -> Vec<u8> {
+    match key.contains(&b'=') || key.starts_with(b"\"") {
+        true => quote_field(key),
+        false => format_field(key),
     }
 }
 
@@ -42,8 +60,8 @@ pub fn format_entry(entry: &LogEntry) -> Vec<u8> {
         entry.request_id.to_string().into(),
     ];
     fields.extend(entry.writes.iter().map(|write| match &write.value {
-        Some(value) => [format_field(&write.key), format_field(value)].join(&b'='),
-        None => [format_field(&write.key), "deleted".into()].join(&b' '),
+        Some(value) => [format_written_key(&write.key), format_field(value)].join(&b'='),
+        None => [format_written_key(&write.key), "deleted".into()].join(&b' '),
     }));
     fields.join(&b'\t')
 }

@@ -14,6 +14,7 @@ mod output;
 mod project;
 mod workspace;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -89,7 +90,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
 
 fn main() -> ExitCode {
     run_command(Command::parse()).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        _ = writeln!(std::io::stderr(), "error: {error:#}");
         ExitCode::from(ERROR_EXIT_CODE)
     })
 }

@@ -3,15 +3,15 @@
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use metastore::limits::MAX_KEY_COUNT;
 use metastore::{
     HolderStatistics, Key, LEASE_PREFIX, assign_leases, get_holder_statistics,
-    release_assigned_leases,
+    release_assigned_leases, scan,
 };
 
 use super::report::Environment;
-use super::run::Run;
+use super::run::{Run, RunId};
 use crate::StoreClient;
 use crate::workload::Leases;
 
@@ -24,9 +24,42 @@ pub struct LeaseTotals {
     freed_count: u64,
 }
 
+/// Returns the name of a lease that a storage node holds, and that no run has assigned.
+async fn find_foreign_lease(client: &StoreClient) -> Result<Option<Key>> {
+    let mut request = scan::Request {
+        prefix: LEASE_PREFIX.into(),
+        after: None,
+        limit: MAX_KEY_COUNT as u32,
+    };
+    loop {
+        let page = client.call(&request).await?;
+        for item in page.items {
+            let name = &item.key[LEASE_PREFIX.len()..];
+            // The value is `TTL_MS HOLDER`.
+            let value = item.value.unwrap_or_default();
+            let holder = value.splitn(2, |&byte| byte == b' ').nth(1);
+            if holder.is_some_and(|holder| holder.starts_with(b"storage-"))
+                && !RunId::is_prefix_of(name)
+            {
+                return Ok(Some(name.into()));
+            }
+            request.after = Some(item.key);
+        }
+        if !page.has_more {
+            return Ok(None);
+        }
+    }
+}
+
 /// Assigns the leases and waits until all are acquired.
 pub async fn start_leases(run: &Run, leases: &Leases, client: &StoreClient) -> Result<LeaseTotals> {
     // An interrupted run leaves its leases assigned, and they would add to this run's load.
+    if let Some(name) = find_foreign_lease(client).await? {
+        bail!(
+            "the storage nodes hold the lease {name:?} of another client, and a run releases all of their leases; \
+             pass --without-leases, or first call release_assigned_leases"
+        );
+    }
     client
         .call(&release_assigned_leases::Request { generation: None })
         .await?;
@@ -64,16 +97,16 @@ pub async fn start_leases(run: &Run, leases: &Leases, client: &StoreClient) -> R
     }
 }
 
-/// Records the activity since `initial` in `environment`, and releases the leases. The log shows the
-/// expired leases even if a storage node does not answer, or has restarted.
+/// Records the activity since `initial` in `environment`, and releases the leases.
 pub async fn stop_leases(
     run: &Run,
-    initial: LeaseTotals,
+    initial: &LeaseTotals,
     client: &StoreClient,
     environment: &mut Environment,
 ) {
-    let freed_count = run.freed_lease_count.load(Ordering::Relaxed);
-    environment.expired_lease_count = Some(freed_count - initial.freed_count);
+    if let Ok(bounds) = client.get_log_bounds().await {
+        run.release_position.get_or_init(|| bounds.end);
+    }
     match client.call(&get_holder_statistics::Request {}).await {
         Ok(mut last) => {
             for (count, initial_count) in [
@@ -95,11 +128,22 @@ pub async fn stop_leases(
         }
         Err(error) => environment.lease_error = Some(error.to_string()),
     }
-    if let Err(error) = client
+    if let Ok(Some(name)) = find_foreign_lease(client).await {
+        (environment.lease_error).get_or_insert(format!(
+            "no lease was released, since another client has assigned {name:?}"
+        ));
+    } else if let Err(error) = client
         .call(&release_assigned_leases::Request { generation: None })
         .await
     {
         (environment.lease_error)
             .get_or_insert(format!("the leases were not all released: {error}"));
     }
+}
+
+/// Counts the leases that expired between `initial` and their release, unless the log was not read that far.
+/// The log shows them even if a storage node does not answer, or has restarted.
+pub fn count_expired_leases(run: &Run, initial: &LeaseTotals) -> Option<u64> {
+    (run.logged_position.load(Ordering::Relaxed) + 1 >= *run.release_position.get()?)
+        .then(|| run.freed_lease_count.load(Ordering::Relaxed) - initial.freed_count)
 }

@@ -1,5 +1,6 @@
 //! Follows the global log, at the store or at another process, and feeds the verifier.
 
+use std::io::Write as _;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -161,7 +162,8 @@ impl LogFeed {
                 match subscription.receive_segment(self.next_position).await {
                     Ok(segment) => send_segment(self.record_segment(segment)),
                     Err(error) => {
-                        eprintln!(
+                        _ = writeln!(
+                            std::io::stderr(),
                             "warning: --log-source failed, so this process reads the log itself: {error:#}"
                         );
                         break;
@@ -226,6 +228,9 @@ impl LogFeed {
         for (write, version) in segment.iter_writes() {
             self.run
                 .record_write(write.key, version, write.nonce.is_some());
+        }
+        let release_position = self.run.release_position.get().copied();
+        for write in segment.get_writes_below(release_position.unwrap_or(u64::MAX)) {
             if write.nonce.is_none() && write.key >= self.run.keys.get_total_count() {
                 self.run.freed_lease_count.fetch_add(1, Ordering::Relaxed);
             }

@@ -34,7 +34,7 @@ use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::TryStreamExt;
+use futures_util::StreamExt;
 use metastore::describe_store;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
@@ -276,28 +276,35 @@ pub async fn run_bench(
     let statistics =
         tokio::task::block_in_place(|| load.run_threads(&mut environment, &mut group))?;
 
-    if let Some(totals) = lease_totals {
+    if let Some(totals) = &lease_totals {
         let client = StoreClient::new(gateways.clone()).with_timeout(LEASE_REPORT_TIMEOUT);
         leases::stop_leases(&run, totals, &client, &mut environment).await;
     }
+    // A failure must not discard the violations of the load.
+    let mut read_back_error = None;
     if options.read_back {
         let min_floor = run.get_send_point().floor;
         let mut batches = preload::read_back_keys(&run, &clients, own_keys);
-        while let Some(answers) = batches
-            .try_next()
-            .await
-            .context("cannot read the keys back")?
+        while read_back_error.is_none()
+            && let Some(batch) = batches.next().await
         {
-            inputs.send(Input::Answers {
-                worker_index: 0,
-                min_floor,
-                answers,
-            })?;
+            match batch {
+                Ok(answers) => inputs.send(Input::Answers {
+                    worker_index: 0,
+                    min_floor,
+                    answers,
+                })?,
+                Err(error) => {
+                    read_back_error = Some(format!("cannot read the keys back: {error:#}"))
+                }
+            }
         }
     }
     is_stopping.store(true, Ordering::Release);
     (environment.log_lag_mean_ms, environment.log_lag_max_ms) = log_lag.await?;
     log_reader.await?;
+    environment.expired_lease_count =
+        lease_totals.and_then(|totals| leases::count_expired_leases(&run, &totals));
     drop(inputs);
     let mut verification =
         tokio::task::block_in_place(|| verification.join()).expect("the verifier does not panic");
@@ -306,6 +313,7 @@ pub async fn run_bench(
             .log_error
             .or(result.err().map(|error| format!("{error:#}")));
     }
+    verification.log_error = verification.log_error.or(read_back_error);
     let share =
         (process_count > 1).then(|| Share::new(process_index, process_count, statistics.clone()));
     Ok(Report {

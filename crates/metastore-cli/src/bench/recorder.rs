@@ -177,13 +177,18 @@ impl<'a> Recorder<'a> {
             Body::Scan { keys } => {
                 // A scan also claims that the keys that it omits are absent.
                 let mut next_key = keys.start;
+                let first_text = self.run.keys.format_key(keys.start);
+                let prefix = &first_text[..self.run.keys.get_group_prefix_length()];
+                let mut last_text = None;
                 for _ in 0..reader.item_count {
                     let (text, item) = reader.read_item()?;
-                    let key = self
-                        .run
-                        .keys
-                        .parse_key(text)
-                        .filter(|key| (next_key..keys.end).contains(key))?;
+                    if !text.starts_with(prefix) || last_text.replace(text) >= Some(text) {
+                        return None;
+                    }
+                    // An earlier run may have left further keys with the prefix.
+                    let Some(key) = self.run.keys.parse_key(text) else {
+                        continue;
+                    };
                     self.items
                         .extend((next_key..key).map(ReadItem::from_absent_key));
                     self.items
@@ -193,7 +198,7 @@ impl<'a> Recorder<'a> {
                 if !reader.read_has_more()? {
                     self.items
                         .extend((next_key..keys.end).map(ReadItem::from_absent_key));
-                } else if next_key == keys.start {
+                } else if last_text.is_none() {
                     // A client could not continue after an empty page.
                     return None;
                 }

@@ -1,5 +1,6 @@
 //! The state that all threads of one run share.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
@@ -19,6 +20,11 @@ impl RunId {
     pub fn generate() -> Self {
         let text = format!("{:012x}-", rand::random::<u64>() >> 16);
         Self(text.as_bytes().try_into().expect("48 bits are 12 digits"))
+    }
+
+    /// Returns whether `name` starts with the id of any run.
+    pub fn is_prefix_of(name: &[u8]) -> bool {
+        matches!(name.first_chunk::<13>(), Some([digits @ .., b'-']) if digits.iter().all(u8::is_ascii_hexdigit))
     }
 
     pub fn append_client_id(&self, output: &mut Vec<u8>, client_index: u32) {
@@ -48,8 +54,10 @@ pub struct Run {
     pub lease_keys: KeySpace,
     pub lengths: LengthTable,
     pub id: RunId,
-    /// The deletions of leases that the log has shown.
+    /// The deletions of leases that the log has shown below `release_position`.
     pub freed_lease_count: AtomicU64,
+    /// The end of the log before the run released its leases.
+    pub release_position: OnceLock<u64>,
     /// The last position that the log has shown.
     pub logged_position: AtomicU64,
     origin: Instant,
@@ -89,6 +97,7 @@ impl Run {
             workload,
             id,
             freed_lease_count: AtomicU64::new(0),
+            release_position: OnceLock::new(),
             logged_position: AtomicU64::new(0),
             origin: Instant::now(),
             observed_position: CachePadded::default(),

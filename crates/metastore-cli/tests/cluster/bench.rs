@@ -3,10 +3,14 @@
 use std::net::TcpListener;
 use std::process::{Child, Stdio};
 
+use metastore::LEASE_PREFIX;
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::support::{Cluster, expect_success, get_protocol_path, wait_until};
+use crate::rollback::{create_snapshot, roll_back_replicas};
+use crate::support::{
+    Cluster, call_gateway, expect_success, get_protocol_path, list_keys_by_shard, wait_until,
+};
 
 fn spawn_bench(cluster: &Cluster, workload_path: &str, arguments: &str) -> Child {
     let mut command = cluster.create_metastore_command(&[
@@ -263,16 +267,15 @@ fn every_operation_verifies_while_nodes_fail() {
     }
 }
 
-#[test]
-fn loss_of_all_disks_is_reported() {
-    let cluster = Cluster::start("single");
+/// Calls `lose_commits` during a run, and requires a report with a violation.
+fn expect_reported_loss(cluster: &Cluster, lose_commits: impl FnOnce()) {
     let history_path = cluster.get_directory().join("history.jsonl");
     let arguments = format!(
         "--rate 200 --duration 3 --history={}",
         history_path.display()
     );
     let bench = spawn_bench(
-        &cluster,
+        cluster,
         &get_protocol_path("workloads/put.toml"),
         &arguments,
     );
@@ -282,19 +285,62 @@ fn loss_of_all_disks_is_reported() {
     // The bench is stopped meanwhile, so that it cannot finish before the loss.
     let process_id = Pid::from_child(&bench);
     kill_process(process_id, Signal::STOP).unwrap();
-    let nodes = cluster.list_nodes("name", |_| true);
-    cluster.apply_action("kill", &nodes);
-    for directory in cluster.list_nodes("data_directory", |node| node["group"].is_string()) {
-        std::fs::remove_dir_all(directory).unwrap();
-    }
-    cluster.run_pavane(&["accept-loss"]);
-    cluster.apply_action("start", &nodes);
+    lose_commits();
     kill_process(process_id, Signal::CONT).unwrap();
 
     let output = bench.wait_with_output().unwrap();
     assert_eq!(output.status.code(), Some(1), "{output:?}");
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert!(report["violation_count"].as_u64() > Some(0), "{report:#}");
+}
+
+#[test]
+fn loss_of_all_disks_is_reported() {
+    let cluster = Cluster::start("single");
+    expect_reported_loss(&cluster, || {
+        let nodes = cluster.list_nodes("name", |_| true);
+        cluster.apply_action("kill", &nodes);
+        for directory in cluster.list_nodes("data_directory", |node| node["group"].is_string()) {
+            std::fs::remove_dir_all(directory).unwrap();
+        }
+        cluster.run_pavane(&["accept-loss"]);
+        cluster.apply_action("start", &nodes);
+    });
+}
+
+#[test]
+fn rollback_that_ends_the_read_back_is_reported() {
+    let cluster = Cluster::start("single");
+    let replicas = cluster.list_nodes("name", |node| node["group"].is_string());
+    create_snapshot(&cluster, &replicas);
+    expect_reported_loss(&cluster, || roll_back_replicas(&cluster, &replicas));
+}
+
+#[test]
+fn leases_that_another_client_has_assigned_are_not_released() {
+    let cluster = Cluster::start("small");
+    let gateway = &cluster.list_gateways()[0];
+    call_gateway(
+        gateway,
+        "assign_leases",
+        &json!({"names": ["disk"], "ttl_ms": 600_000}),
+    );
+    let get_lease = || call_gateway(gateway, "get_lease", &json!({"name": "disk"}));
+    wait_until(|| get_lease().is_object());
+    let expected = get_lease();
+
+    let workload_path = get_protocol_path("workloads/file-system.toml");
+    let bench = spawn_bench(
+        &cluster,
+        &workload_path,
+        "--rate 10 --duration 1 --fault 0:mark",
+    );
+    let output = bench.wait_with_output().unwrap();
+    assert_eq!(get_lease(), expected);
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("--without-leases"),
+        "{output:?}"
+    );
 }
 
 #[test]
@@ -312,4 +358,93 @@ fn wipe_is_refused_while_another_replica_does_not_vote() {
         "{message}"
     );
     assert!(sentinel_path.exists());
+}
+
+#[test]
+fn leases_that_expire_while_the_log_reader_lags_are_reported() {
+    let cluster = Cluster::start("small");
+    let workload_path = cluster.get_directory().join("workload.toml");
+    let workload = r#"
+        format_version = 1
+        rate = 100
+        duration_seconds = 5
+        clients = { request_timeout_ms = 500 }
+        keys = { count = 1_000 }
+        values = { min_bytes = 16, max_bytes = 16 }
+        distributions.uniform = { zipf_exponent = 0 }
+        leases = { count = 20, ttl_ms = 1_000, handoff_interval_ms = 1_000_000 }
+        operations = [{ name = "put", kind = "put", weight = 1, distribution = "uniform" }]
+    "#;
+    std::fs::write(&workload_path, workload).unwrap();
+    let history_path = cluster.get_directory().join("history.jsonl");
+    let arguments = format!("--history={}", history_path.display());
+    let bench = spawn_bench(&cluster, workload_path.to_str().unwrap(), &arguments);
+    wait_until(|| {
+        std::fs::read_to_string(&history_path).is_ok_and(|history| history.contains("committed"))
+    });
+    // The leases expire while the bench is stopped. Its log reader then waits for the paused shard until their release.
+    let process_id = Pid::from_child(&bench);
+    kill_process(process_id, Signal::STOP).unwrap();
+    let gateway = &cluster.list_gateways()[0];
+    let key = &list_keys_by_shard("key")[1];
+    expect_success(
+        (cluster
+            .create_metastore_command(&["put", key, "1"])
+            .output())
+        .unwrap(),
+    );
+    let storage_nodes = cluster.list_nodes("name", |node| node["kind"] == "storage");
+    let count_leases = || {
+        let request = json!({"prefix": LEASE_PREFIX, "limit": 100});
+        (call_gateway(gateway, "scan", &request)["items"].as_array()).map_or(0, Vec::len)
+    };
+    cluster.apply_action("pause", &storage_nodes);
+    wait_until(|| count_leases() == 0);
+    cluster.apply_action("resume", &storage_nodes);
+    wait_until(|| count_leases() == 20);
+    let shard_nodes = cluster.list_nodes("name", |node| node["group"] == "shard-1");
+    cluster.apply_action("pause", &shard_nodes);
+    kill_process(process_id, Signal::CONT).unwrap();
+    wait_until(|| call_gateway(gateway, "get_holder_statistics", &json!({}))["held_count"] == 0);
+    cluster.apply_action("resume", &shard_nodes);
+
+    let output = expect_success(bench.wait_with_output().unwrap());
+    let report: Value = serde_json::from_str(&output).unwrap();
+    assert!(
+        report["expired_lease_count"].as_u64() >= Some(20),
+        "{report:#}"
+    );
+}
+
+#[test]
+fn keys_of_an_earlier_run_are_no_violation() {
+    let cluster = Cluster::start("single");
+    let workload_path = cluster.get_directory().join("workload.toml");
+    // The keys of an earlier run follow those of a later one, or lie between them.
+    for keys in [
+        "group_size = 16",
+        "group_size = 12",
+        "group_size = 12, min_bytes = 40",
+    ] {
+        let workload = format!(
+            r#"
+            format_version = 1
+            rate = 50
+            duration_seconds = 1
+            keys = {{ count = 2_000, {keys} }}
+            values = {{ min_bytes = 16, max_bytes = 16 }}
+            distributions.uniform = {{ zipf_exponent = 0 }}
+            operations = [
+                {{ name = "delete", kind = "delete", weight = 1, distribution = "uniform" }},
+                {{ name = "scan", kind = "scan", weight = 4, distribution = "uniform" }},
+            ]
+            "#
+        );
+        std::fs::write(&workload_path, workload).unwrap();
+        wait_for_report(spawn_bench(
+            &cluster,
+            workload_path.to_str().unwrap(),
+            "--seed 1",
+        ));
+    }
 }

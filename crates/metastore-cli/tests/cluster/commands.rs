@@ -212,3 +212,42 @@ fn commands_survive_deleted_pid_files_and_the_manifest_of_another_cluster() {
     std::fs::write(get_path("cluster.json"), manifest_text).unwrap();
     cluster.run_pavane(&["up"]);
 }
+
+#[test]
+fn output_is_unambiguous_and_a_closed_error_stream_keeps_the_exit_code() {
+    let cluster = &Cluster::start("single");
+    let run_arguments = |arguments: &[&str]| {
+        expect_success(
+            cluster
+                .create_metastore_command(arguments)
+                .output()
+                .unwrap(),
+        )
+    };
+    run_arguments(&["delete", "a=b"]);
+    run_arguments(&["put", "a", "b deleted"]);
+    run_arguments(&["put", "\"a", "b\" deleted"]);
+    let log = run_arguments(&["log"]);
+    assert_eq!(
+        Vec::from_iter(log.lines().filter_map(|line| line.rsplit('\t').next())),
+        [r#""a=b" deleted"#, "a=b deleted", r#""\"a"=b" deleted"#]
+    );
+    run_arguments(&[
+        "lease", "acquire", "disk", "--holder", "a\nfree", "--ttl-ms", "600000",
+    ]);
+    let lease = run_arguments(&["lease", "get", "disk"]);
+    assert!(lease.starts_with(r#"held by "a\nfree" with"#), "{lease}");
+
+    for (arguments, expected_code) in [(&["get", "a\nb"][..], 1), (&["commit"], 2)] {
+        let mut command = cluster.create_metastore_command(arguments);
+        let message = String::from_utf8(command.output().unwrap().stderr).unwrap();
+        assert_eq!(message.lines().count(), 1, "{message}");
+        command.stderr(std::fs::File::create("/dev/full").unwrap());
+        assert_eq!(command.output().unwrap().status.code(), Some(expected_code));
+    }
+    let mut command = cluster.create_pavane_command(&["kill", "absent"]);
+    command.stderr(std::fs::File::create("/dev/full").unwrap());
+    assert_eq!(command.output().unwrap().status.code(), Some(2));
+}
+#[path = "slow_links.rs"]
+mod slow_links;

@@ -275,3 +275,22 @@ fn machines_that_all_start_from_the_initial_manifest_bootstrap_no_second_store()
     drop(machines);
     assert!(!is_serving, "the store serves again");
 }
+
+/// The old hosts have the files and get the messages of an ordinary restart, after which they must serve.
+#[test]
+#[should_panic(expected = "the old hosts serve")]
+fn old_hosts_that_no_moved_node_reaches_do_not_serve() {
+    let machines = Machines::start("tls = true\n");
+    let new_names = ["m4", "m5", "m6"];
+    machines.move_data(1, NAMES, new_names);
+    machines.stop_machines(&new_names);
+    for name in NAMES {
+        machines.start_machine(name);
+    }
+    let output = machines
+        .create_command("m1", "status --wait --timeout 60")
+        .output();
+    let is_serving = output.unwrap().status.success();
+    drop(machines);
+    assert!(!is_serving, "the old hosts serve");
+}

@@ -21,8 +21,15 @@ fn copy_directory(source: &Path, destination: &Path) {
     );
 }
 
+pub fn create_snapshot(cluster: &Cluster, replicas: &[String]) {
+    let directory = cluster.get_directory();
+    cluster.apply_action("pause", replicas);
+    copy_directory(&directory.join("nodes"), &directory.join("snapshot"));
+    cluster.apply_action("resume", replicas);
+}
+
 /// Returns every replica to the copy in `snapshot/`, without the files by which a node recognizes a copy.
-fn roll_back_replicas(cluster: &Cluster, replicas: &[String]) {
+pub fn roll_back_replicas(cluster: &Cluster, replicas: &[String]) {
     let directory = cluster.get_directory();
     cluster.apply_action("kill", replicas);
     fs::remove_dir_all(directory.join("markers")).unwrap();
@@ -76,7 +83,6 @@ async fn send_request(client: &StoreClient, kind: usize) -> Result<(), StoreErro
 #[tokio::test]
 async fn clients_refuse_an_older_state_unless_an_operator_chose_it() {
     let cluster = Cluster::start("small");
-    let directory = cluster.get_directory();
     let replicas = cluster.list_nodes("name", |node| node["group"].is_string());
     let clients = [(); REQUEST_KIND_COUNT].map(|()| cluster.create_client());
     let send_requests = async || {
@@ -100,9 +106,7 @@ async fn clients_refuse_an_older_state_unless_an_operator_chose_it() {
     let backup_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let backup_path = backup_directory.path().to_str().unwrap();
     cluster.run_pavane(&["backup", backup_path]);
-    cluster.apply_action("pause", &replicas);
-    copy_directory(&directory.join("nodes"), &directory.join("snapshot"));
-    cluster.apply_action("resume", &replicas);
+    create_snapshot(&cluster, &replicas);
     send_requests().await;
     send_requests().await;
 

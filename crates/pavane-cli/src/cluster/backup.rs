@@ -197,12 +197,19 @@ pub fn create_backup(cluster: &Cluster, backup_path: &Path) -> Result<()> {
         copy.iter().try_for_each(DirectoryCopy::sync_files)?;
     }
     verify_other_nodes()?;
+    let mut manifest = cluster.manifest.clone();
+    for name in copies.keys() {
+        let marker = cluster.directory.load_storage_marker(name)?;
+        if backup.is_restored_unwritten(name, marker.as_ref()) {
+            manifest.bootstrapped_groups.remove(*name);
+        }
+    }
     let index = BackupIndex {
         version: FORMAT_VERSION,
         time_ms: get_unix_time_ms()?,
         node_names: copies.into_keys().map(String::from).collect(),
         checksums,
-        manifest: serde_json::to_value(&cluster.manifest)?,
+        manifest: serde_json::to_value(manifest)?,
     };
     let index_path = backup_path.join(INDEX_NAME);
     save_file(&index_path, &serde_json::to_vec_pretty(&index)?, 0o600)?;

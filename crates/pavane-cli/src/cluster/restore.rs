@@ -290,6 +290,7 @@ impl OfflineArguments {
         let mut saved_manifest = staging.load_manifest()?;
         backup.merge_recorded_placements(&mut saved_manifest);
         let saved_node_count = saved_manifest.nodes.len();
+        let written_names = saved_manifest.bootstrapped_groups.clone();
         let cluster = Cluster {
             manifest: find_current_manifest(&directory, &saved_manifest)?.unwrap_or(saved_manifest),
             directory,
@@ -316,22 +317,29 @@ impl OfflineArguments {
         let replaced_name = format!("{REPLACED_PREFIX}{time_ms}");
         let kept_path = root.join(&replaced_name);
         let mut linked_paths: Vec<PathBuf> = Vec::new();
+        let restored_names = BTreeSet::from_iter(exchanges.iter().map(|(name, _)| *name));
         for (name, exchange) in exchanges {
             linked_paths.extend(exchange.exchange_files(&replaced_name, &kept_path.join(name))?);
         }
-        for name in &index.node_names {
+        for (node_index, node) in cluster.manifest.nodes.iter().enumerate() {
+            let name = &node.name;
+            let is_added = node_index >= saved_node_count && restored_names.contains(name.as_str());
+            if !is_added && !index.node_names.contains(name) {
+                continue;
+            }
             // The backup also has the directories that moved nodes have left behind.
-            let generation = backup.load_last_generation(name, cluster.manifest.cluster_id);
+            let generation = (backup.load_last_generation(name, cluster.manifest.cluster_id))
+                .or(is_added.then_some(node.generation));
             // Without a data history all generations are valid, and release 0.4.0 reads only a marker of 0.
-            let has_data_history = |node: &NodeEntry| {
-                node.name == *name && node.min_data_generation.max(node.data_move_generation) > 0
-            };
-            let generation =
-                generation.filter(|_| cluster.manifest.nodes.iter().any(has_data_history));
+            let has_data_history = node.min_data_generation.max(node.data_move_generation) > 0;
+            // A backup of release 0.3.0, which has no checksums, does not list the nodes that have written.
+            let is_unwritten =
+                is_added || !index.checksums.is_empty() && !written_names.contains(name);
             let marker = RestoreMarker {
                 time_ms,
                 accepts_loss: false,
-                generation: generation.unwrap_or(0),
+                generation: generation.filter(|_| has_data_history).unwrap_or(0),
+                is_unwritten: is_unwritten && node.group.is_none(),
             };
             cluster.directory.save_restore_marker(name, marker)?;
         }
@@ -369,6 +377,7 @@ impl OfflineArguments {
                 time_ms,
                 accepts_loss: true,
                 generation: node.generation,
+                is_unwritten: false,
             };
             cluster.directory.save_restore_marker(&node.name, marker)?;
         }

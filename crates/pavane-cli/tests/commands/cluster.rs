@@ -310,3 +310,43 @@ fn incompatible_build_is_reported_before_any_node_stops() {
     assert_contains(&stderr, "cannot open the data of the running nodes");
     assert_contains(&stderr, "`Primary.last_version`");
 }
+
+#[test]
+fn backup_from_before_the_first_write_of_a_node_restores() {
+    let project = create_project("unwritten");
+    project.replace_text("src/lib.rs", "node backup", "#[scalable] node backup");
+    let run_cluster_command = |arguments: &str, expected_exit_code| {
+        project.run_pavane(
+            &format!("cluster {arguments} --data-dir data"),
+            expected_exit_code,
+        )
+    };
+    project.run_pavane(UP_ARGUMENTS, 0);
+    run_cluster_command("backup saved", 0);
+    project.replace_text("topologies/local.toml", "count = 2", "count = 3");
+    project.run_pavane(UP_ARGUMENTS, 0);
+    for _ in 0..2 {
+        assert_eq!(project.call_primary("write", json!({ "value": 7 })), 1);
+        for arguments in ["down", "restore saved", "up", "down", "up"] {
+            run_cluster_command(arguments, 0);
+        }
+    }
+    for arguments in ["backup second", "down", "restore second", "up"] {
+        run_cluster_command(arguments, 0);
+    }
+
+    // The restore excuses no later loss.
+    assert_eq!(project.call_primary("write", json!({ "value": 7 })), 1);
+    run_cluster_command("down", 0);
+    for entry in fs::read_dir(project.directory.join("data/nodes/primary-0")).unwrap() {
+        let path = entry.unwrap().path();
+        if !path.ends_with("restore.json") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    assert_contains(&run_cluster_command("backup third", 2).stderr, "is missing");
+    assert_contains(
+        &run_cluster_command("up", 2).stderr,
+        "its stored data is lost",
+    );
+}

@@ -102,7 +102,7 @@ impl DiskHistory {
             .load_restore_marker(&node.name)?
             .unwrap_or_default();
         let last_restore_time_ms = saved_marker.map_or(0, |marker| marker.restore_time_ms);
-        let progress = Progress::load(directory, node, cluster_id)?;
+        let mut progress = Progress::load(directory, node, cluster_id)?;
         let mut restore_times = progress.get_restore_times();
         let is_restored = restore.applies_to(node)
             && restore.time_ms > last_restore_time_ms.max(restore_times.marker_time_ms);
@@ -113,6 +113,11 @@ impl DiskHistory {
         let accepts_loss = restore.accepts_loss && is_restored;
         let node_directory = directory.get_node_directory(&node.name);
         let start_stamp = read_start_stamp(&node_directory.join(START_FILE));
+        let is_copy = start_stamp != saved_marker.and_then(|marker| marker.start_stamp);
+        if !is_copy && !is_restored {
+            progress.ignore_record_before_restore(restore.time_ms);
+        }
+        expects_data &= !(is_restored && restore.is_unwritten);
         Ok(Self {
             announcer: Announcer::spawn(directory, node, manifest)?,
             is_restore_pending: is_restored && !accepts_loss && is_replicated,
@@ -127,7 +132,7 @@ impl DiskHistory {
             saved_marker,
             expects_data,
             accepts_loss,
-            is_copy: start_stamp != saved_marker.and_then(|marker| marker.start_stamp),
+            is_copy,
             is_incomplete: node_directory.join(INCOMPLETE_FILE).exists(),
             is_replicated,
             has_unreplicated_data,
@@ -284,8 +289,9 @@ impl ClusterDirectory {
         if marker.has_voted {
             return has_file(INCOMPLETE_FILE);
         }
-        // An operator may have accepted the empty directory.
-        let is_accepted = matches!(self.load_restore_marker(name), Ok(Some(_)));
+        // An operator may have accepted the empty directory, or restored it, since the node last stored data.
+        let restore = self.load_restore_marker(name).ok().flatten();
+        let is_accepted = restore.is_some_and(|restore| restore.time_ms > marker.restore_time_ms);
         marker.start_stamp.is_some() && !has_file(START_FILE) && !is_accepted
     }
 }
@@ -293,14 +299,19 @@ impl ClusterDirectory {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::config::Topology;
+    use crate::config::{RestoreMarker, Topology};
+
+    fn create_cluster(path: &Path) -> (ClusterDirectory, Manifest) {
+        let directory = ClusterDirectory::new(path);
+        let topology = Topology::parse("[[group]]\nkind = 'a'\nreplicas = 3", "a.toml".as_ref());
+        let manifest = directory.apply_topology(&topology.unwrap()).unwrap();
+        (directory, manifest)
+    }
 
     #[test]
     fn current_directory_outlasts_starts_on_an_outdated_copy_that_grows() {
         let temporary = tempfile::tempdir().unwrap();
-        let directory = ClusterDirectory::new(temporary.path());
-        let topology = Topology::parse("[[group]]\nkind = 'a'\nreplicas = 3", "a.toml".as_ref());
-        let manifest = directory.apply_topology(&topology.unwrap()).unwrap();
+        let (directory, manifest) = create_cluster(temporary.path());
         let node = &manifest.nodes[0];
         let path = directory.get_node_directory(&node.name);
         let [copy_path, current_path] = ["copy", "current"].map(|name| temporary.path().join(name));
@@ -323,5 +334,45 @@ mod tests {
         fs::remove_dir_all(&path).unwrap();
         fs::rename(&current_path, &path).unwrap();
         assert!(!run_node(200, 300));
+    }
+
+    #[test]
+    fn directory_that_a_release_without_progress_records_has_restored_is_current() {
+        for (restore_age_ms, is_restarted, expects_loss) in [
+            (-1000, true, false),
+            (-1000, false, true),
+            (1000, true, true),
+        ] {
+            let time_ms = get_unix_time_ms();
+            let temporary = tempfile::tempdir().unwrap();
+            let (directory, manifest) = create_cluster(temporary.path());
+            let node = &manifest.nodes[0];
+            let load_history =
+                || DiskHistory::load(&directory, node, &manifest, true, false).unwrap();
+            let mut history = load_history();
+            history.record_start(0).unwrap();
+            history.record_sync(200, false).unwrap();
+            let (start_path, mut marker) = (history.get_path(START_FILE), history.marker);
+            fs::remove_file(history.get_path("lineage.json")).unwrap();
+            drop(history);
+
+            // Release 0.3.0 restores a backup, and starts.
+            let time_ms = if restore_age_ms < 0 {
+                get_unix_time_ms()
+            } else {
+                time_ms
+            };
+            let restore = RestoreMarker {
+                time_ms: time_ms.wrapping_sub_signed(restore_age_ms),
+                ..RestoreMarker::default()
+            };
+            directory.save_restore_marker(&node.name, restore).unwrap();
+            marker.restore_time_ms = restore.time_ms;
+            marker.start_stamp = read_start_stamp(&start_path).filter(|_| is_restarted);
+            directory.save_storage_marker(&node.name, marker).unwrap();
+
+            let recovery = load_history().record_start(100).unwrap();
+            assert_eq!(recovery.has_lost_disk, expects_loss);
+        }
     }
 }

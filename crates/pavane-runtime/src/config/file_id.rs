@@ -43,9 +43,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    #[ignore = "needs root"]
-    fn file_with_a_reused_inode_and_no_birth_time_has_another_id_as_root() {
+    /// `create_command` creates the file that it is given.
+    fn assert_recreated_file_has_another_id(create_command: &str) {
         let directory = tempfile::tempdir().unwrap();
         let run_script = |script: &str| {
             let mut command = Command::new("sh");
@@ -55,19 +54,32 @@ mod tests {
                 .status();
             assert!(status.unwrap().success(), "{script}");
         };
-        run_script(
-            "mkdir disk; mkfs.ext4 -q -I 128 image 8M; mount -o loop image disk; touch disk/file",
-        );
+        run_script("mkdir disk; mkfs.ext4 -q -I 128 image 8M; mount -o loop image disk");
+        run_script(&format!("{create_command} disk/file"));
         let path = directory.path().join("disk/file");
         let read_ids = || [false, true].map(|uses_generation| read_file_id(&path, uses_generation));
         let original = read_ids();
-        run_script("chmod 400 disk/file; umount disk; mount -o loop image disk");
+        run_script("chmod -R 400 disk; chown -R 1 disk; umount disk; mount -o loop image disk");
         let remounted = read_ids();
-        run_script("rm disk/file; touch disk/file");
+        run_script(&format!("rm disk/file; {create_command} disk/file"));
         let recreated = read_ids();
         run_script("umount disk");
         assert_eq!(remounted, original);
         assert_eq!(recreated[0], original[0]);
-        assert_ne!(recreated[1], original[1]);
+        assert_ne!(recreated[1], original[1], "the id is reused");
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn file_with_a_reused_inode_and_no_birth_time_has_another_id_as_root() {
+        assert_recreated_file_has_another_id("touch");
+    }
+
+    /// The generation of a symbolic link cannot be read, like that of every file on NFSv3.
+    #[test]
+    #[ignore = "needs root"]
+    #[should_panic(expected = "the id is reused")]
+    fn file_without_a_birth_time_or_a_generation_has_another_id_as_root() {
+        assert_recreated_file_has_another_id("ln -s target");
     }
 }

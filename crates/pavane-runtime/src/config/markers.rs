@@ -46,6 +46,9 @@ pub struct RestoreMarker {
     /// The generation of the restored directory, or that of the node whose loss is accepted.
     #[serde(default)]
     pub generation: u64,
+    /// Whether the node had stored nothing at the time of the backup, so that its log is rightly empty.
+    #[serde(default)]
+    pub is_unwritten: bool,
 }
 
 impl RestoreMarker {
@@ -137,6 +140,17 @@ impl ClusterDirectory {
             true => Ok(Some(RestoreMarker::default())),
             false => load_marker(&path),
         }
+    }
+
+    /// Returns whether the node called `name` was restored to the time before its first write, and has not written since.
+    pub fn is_restored_unwritten(&self, name: &str, marker: Option<&StorageMarker>) -> bool {
+        self.load_restore_marker(name)
+            .ok()
+            .flatten()
+            .is_some_and(|restore| {
+                restore.is_unwritten
+                    && marker.is_none_or(|marker| restore.time_ms > marker.restore_time_ms)
+            })
     }
 
     /// Durably replaces the restore marker of the stopped node called `name`.

@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pavane_core::Recovery;
@@ -160,6 +160,18 @@ impl Progress {
 
     pub fn get_restore_times(&self) -> RestoreTimes {
         self.lineage.restore_times
+    }
+
+    /// Release 0.3.0 keeps no record. If it has started on a directory that was restored at `restore_time_ms`,
+    /// an earlier record describes the discarded history.
+    pub fn ignore_record_before_restore(&mut self, restore_time_ms: u64) {
+        let restore_time = SystemTime::UNIX_EPOCH + Duration::from_millis(restore_time_ms);
+        if self.lacks_lineage() {
+            self.record.take_if(|(path, _)| {
+                (fs::metadata(path).and_then(|file| file.modified()))
+                    .is_ok_and(|time| time < restore_time)
+            });
+        }
     }
 
     /// Returns whether a log that ends at `end_offset` has every record that the node has synced.

@@ -155,7 +155,7 @@ pub async fn emptied_plain_node_refuses_until_the_loss_is_accepted() {
     let marker = RestoreMarker {
         time_ms: 1,
         accepts_loss: true,
-        generation: 0,
+        ..RestoreMarker::default()
     };
     cluster.directory.save_restore_marker(BACK, marker).unwrap();
     cluster.start_node(BACK).await;

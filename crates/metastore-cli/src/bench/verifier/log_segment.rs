@@ -41,6 +41,12 @@ impl LogSegment {
         self.writes.iter().copied().zip(versions)
     }
 
+    /// Returns the writes of the entries below `position`.
+    pub fn get_writes_below(&self, position: u64) -> &[Write] {
+        let entries = (self.entries.iter()).take_while(|entry| entry.position < position);
+        &self.writes[..entries.map(|entry| entry.write_count as usize).sum()]
+    }
+
     /// Verifies a value of the log. A corrupt one is a violation, and gets an arbitrary nonce.
     pub fn verify_value(&mut self, key: u32, value: &[u8], version: u64) -> Nonce {
         self.violations

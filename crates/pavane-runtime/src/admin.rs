@@ -8,7 +8,27 @@ use crate::config::ClusterId;
 #[serde(rename_all = "snake_case")]
 pub(crate) enum AdminRequest {
     GetStatus,
-    SetPartition(Partition),
+    SetPartition(PartitionRequest),
+}
+
+/// The body of `POST /partition`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct PartitionRequest {
+    pub drop_to: Vec<String>,
+    pub drop_from: Vec<String>,
+    /// Whether the packets of those nodes are also dropped if a third node relays them.
+    pub drop_relayed: bool,
+}
+
+impl From<Partition> for PartitionRequest {
+    fn from(Partition { drop_to, drop_from }: Partition) -> Self {
+        Self {
+            drop_to,
+            drop_from,
+            drop_relayed: false,
+        }
+    }
 }
 
 /// The peers that a node is cut off from, by name. Clients are not affected. The default value
@@ -16,9 +36,9 @@ pub(crate) enum AdminRequest {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Partition {
-    /// The node drops everything that it would send to these nodes.
+    /// The node drops everything that it would send directly to these nodes.
     pub drop_to: Vec<String>,
-    /// The node drops everything that it receives from these nodes.
+    /// The node drops everything that it receives directly from these nodes.
     pub drop_from: Vec<String>,
 }
 
@@ -67,6 +87,18 @@ pub struct NodeStatus {
     /// What its roles publish through [`pavane_core::Gauges`].
     #[serde(default)]
     pub gauges: std::collections::BTreeMap<String, u64>,
+    /// The peers that it sends to, and that do not answer directly.
+    #[serde(default)]
+    pub broken_links: Vec<BrokenLink>,
+}
+
+/// A peer that does not answer a node directly.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BrokenLink {
+    /// The peer's name.
+    pub peer: String,
+    /// The node that relays the messages. Without one, the peer may also be stopped or paused.
+    pub relay: Option<String>,
 }
 
 /// The frames that are blocked at one statement.

@@ -100,6 +100,33 @@ pub(crate) enum Packet {
     Watermark(Watermark),
     /// The following messages are meant for the batch at this time of the receiver's clock.
     TargetBatch { time_us: u64 },
+    /// Opens a connection between `peers` through the node with the index `relay`, which forwards all
+    /// its bytes, including these, to `address`. The payload is that of [`Self::Placement`].
+    TunnelHello {
+        cluster_id: u128,
+        peers: PeerPair,
+        relay: u32,
+        address: String,
+    },
+    /// Concerns the link between two peers.
+    Link(LinkPacket),
+}
+
+/// The packets with which peers detect a broken link, and find and release a relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum LinkPacket {
+    /// Asks for a `Pong`.
+    Ping,
+    /// Answers a `Ping` or a [`Packet::TunnelHello`].
+    Pong,
+    /// Asks whether the receiver reaches the node with this index.
+    RelayQuery(u32),
+    /// The node with this index has just answered the sender directly.
+    RelayOffer(u32),
+    /// The sender writes no further message to this tunnel.
+    EndTunnel,
+    /// Answers `EndTunnel`, after the sender's last message.
+    TunnelEnded,
 }
 
 /// Bytes that violate the protocol. The connection cannot be used afterwards.

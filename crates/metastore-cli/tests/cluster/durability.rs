@@ -105,6 +105,17 @@ async fn verify_store(client: &StoreClient, expected: &BTreeMap<u64, LogEntry>) 
 /// Calls `inject_faults` under load, and then verifies every acknowledged commit. Its argument waits
 /// until each writer has committed on every shard.
 pub fn run_under_load(cluster: &Cluster, inject_faults: impl FnOnce(&dyn Fn())) {
+    run_commits_under_load(cluster, |wait_for_commits| {
+        inject_faults(wait_for_commits);
+        Vec::new()
+    })
+}
+
+/// Like [`run_under_load`], for an `inject_faults` that commits too, and returns its entries.
+pub fn run_commits_under_load(
+    cluster: &Cluster,
+    inject_faults: impl FnOnce(&dyn Fn()) -> Vec<LogEntry>,
+) {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(1)
         .enable_all()
@@ -122,13 +133,13 @@ pub fn run_under_load(cluster: &Cluster, inject_faults: impl FnOnce(&dyn Fn())) 
     let tasks: Vec<_> = writers.iter().map(spawn_writer).collect();
     wait_for_progress(&writers);
 
-    inject_faults(&|| wait_for_progress(&writers));
+    let other_entries = inject_faults(&|| wait_for_progress(&writers)).into_iter();
 
     is_stopping.store(true, Ordering::Relaxed);
     tasks
         .into_iter()
         .for_each(|task| runtime.block_on(task).unwrap());
-    let mut expected = BTreeMap::new();
+    let mut expected = BTreeMap::from_iter(other_entries.map(|entry| (entry.position, entry)));
     for writer in writers {
         let entries = std::mem::take(&mut *writer.lock().unwrap());
         assert!(

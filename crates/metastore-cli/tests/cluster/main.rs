@@ -2,6 +2,7 @@
 
 mod backups;
 mod bench;
+mod broken_links;
 mod builds;
 mod certificates;
 mod client_errors;
@@ -18,6 +19,7 @@ mod leases;
 mod lost_history;
 mod lost_machines;
 mod moved_nodes;
+mod namespaces;
 mod overload;
 mod placement;
 mod processes;

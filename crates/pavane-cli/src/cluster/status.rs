@@ -1,5 +1,7 @@
 //! Queries the nodes, and explains why a node or group does not serve.
 
+mod broken_links;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::PathBuf;
@@ -8,7 +10,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use pavane_runtime::SuspendedInstance;
-use pavane_runtime::client::{ClientConfig, ClientError, NodeStatus, StuckInstance, query_status};
+use pavane_runtime::client::{
+    BrokenLink, ClientConfig, ClientError, NodeStatus, StuckInstance, query_status,
+};
 use pavane_runtime::config::NodeEntry;
 use pavane_runtime::control::{ControlClient, ControlRequest, NodeDescription};
 use serde::Serialize;
@@ -18,6 +22,7 @@ use super::Cluster;
 use super::process::Lookup;
 use super::survey::Survey;
 use crate::output::{format_count, print_json, print_line, print_table};
+use broken_links::describe_broken_links;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -47,7 +52,7 @@ pub struct NodeReport {
     http_address: String,
     pub state: NodeState,
     term: Option<u64>,
-    machine: Option<String>,
+    pub machine: Option<String>,
     domain: Option<String>,
     log_path: PathBuf,
     pub problem: Option<String>,
@@ -55,6 +60,7 @@ pub struct NodeReport {
     stuck_instances: Vec<StuckInstance>,
     pub suspended_instances: Vec<SuspendedInstance>,
     gauges: BTreeMap<String, u64>,
+    pub broken_links: Vec<BrokenLink>,
     /// The hashes of the build and of the placement, if the node has answered.
     #[serde(skip)]
     pub deployment_hashes: Option<[String; 2]>,
@@ -89,6 +95,7 @@ impl NodeReport {
             stuck_instances: Vec::new(),
             suspended_instances: Vec::new(),
             gauges: BTreeMap::new(),
+            broken_links: Vec::new(),
             deployment_hashes: None,
             has_tls_error: false,
             is_absent: false,
@@ -113,6 +120,7 @@ impl NodeReport {
         self.deployment_hashes = Some([status.build_hash, status.placement_hash]);
         self.problem = status.problem;
         self.gauges = status.gauges;
+        self.broken_links = status.broken_links;
         self.has_durable_work = Some(status.has_durable_work);
         self.stuck_instances = status.stuck_instances;
         self.suspended_instances = status.suspended_instances;
@@ -362,16 +370,19 @@ pub fn print_status(survey: Survey, as_json: bool) -> Result<()> {
     struct ClusterReport<'a> {
         is_serving: bool,
         problems: &'a [String],
+        broken_links: &'a [String],
         nodes: &'a [NodeReport],
         leaders_by_machine: BTreeMap<&'a str, usize>,
     }
 
     let (problems, reports) = (survey.list_problems(), survey.reports);
     let leaders_by_machine = count_leaders(&reports);
+    let broken_links = describe_broken_links(&reports);
     if as_json {
         return print_json(&ClusterReport {
             is_serving: problems.is_empty(),
             problems: &problems,
+            broken_links: &broken_links,
             nodes: &reports,
             leaders_by_machine,
         });
@@ -403,6 +414,7 @@ pub fn print_status(survey: Survey, as_json: bool) -> Result<()> {
     {
         problems.iter().try_for_each(print_line)?;
     }
+    broken_links.iter().try_for_each(print_line)?;
     for report in &reports {
         for SuspendedInstance {
             id,

@@ -24,7 +24,7 @@ use pavane_core::{Call, Refusal, Watermark};
 use serde::de::DeserializeOwned;
 
 use crate::admin::AdminRequest;
-pub use crate::admin::{NodeStatus, Partition, StuckInstance};
+pub use crate::admin::{BrokenLink, NodeStatus, Partition, StuckInstance};
 pub use crate::channel::{Channel, ReadState};
 pub use crate::wire::{MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, WireError};
 use crate::wire::{Packet, UNKNOWN_PROCEDURE_TEXT, encode_packet};
@@ -140,7 +140,7 @@ impl Client {
 
     /// Replaces the set of peers that the node is cut off from. For fault tests.
     pub async fn set_partition(&self, partition: Partition) -> Result<(), ClientError> {
-        self.call_admin(&AdminRequest::SetPartition(partition))
+        self.call_admin(&AdminRequest::SetPartition(partition.into()))
             .await
     }
 

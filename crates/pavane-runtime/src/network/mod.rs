@@ -1,12 +1,15 @@
 //! The sockets of a node: connections, when they are flushed, and how peers are reached.
 
 mod connections;
+mod forwarder;
 pub(crate) mod http;
 mod pacer;
 mod peers;
+mod relay_candidates;
 mod schedule;
 pub(crate) mod stream;
 mod surplus;
+mod tunnels;
 mod waker;
 
 pub(crate) use connections::{Connection, ConnectionId, Connections, Protocol};

@@ -13,6 +13,9 @@ use foldhash::{HashMap, HashSet};
 use socket2::SockRef;
 
 use super::connections::Closure;
+use super::forwarder::Forwarder;
+use super::relay_candidates::Locations;
+use super::tunnels::{Link, LinkChecks};
 use super::{ConnectionId, Connections, Protocol, Waker};
 use crate::config::{ClusterId, Manifest};
 use crate::tls;
@@ -23,6 +26,8 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// The time after which an unanswered attempt gets a second socket, and that one a replacement. The kernel
 /// repeats a lost SYN only after a second. The first socket stays open, so any round trip suffices.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(100);
+/// The same while the backlog holds only packets about links.
+const SLOW_HEDGE_INTERVAL: Duration = Duration::from_secs(1);
 /// For this long after the node starts, the backlog of a peer that has never been connected
 /// survives failed attempts, so that the order in which a cluster starts loses no message.
 const STARTUP_PERIOD: Duration = Duration::from_secs(30);
@@ -30,8 +35,20 @@ const STARTUP_PERIOD: Duration = Duration::from_secs(30);
 /// two nodes apart for minutes after a partition has ended.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Selects a connection to a peer.
+#[derive(Clone, Copy)]
+pub(super) enum Route {
+    /// The current tunnel, or else a direct connection.
+    Current,
+    Direct,
+    /// The direct connection that this node opened.
+    Outgoing,
+    Tunnel(ConnectionId),
+}
+
 #[derive(Default)]
-struct Peer {
+pub(super) struct Peer {
+    pub link: Link,
     /// The established connections that this node and the peer opened.
     outgoing: Option<ConnectionId>,
     incoming: Option<ConnectionId>,
@@ -41,6 +58,10 @@ struct Peer {
     /// Whether an attempt is scheduled, resolving or connecting.
     is_connecting: bool,
     has_connected: bool,
+    /// Whether the attempt uses `HEDGE_INTERVAL`.
+    has_priority: bool,
+    /// The address of the last connection that this node established.
+    connected_address: Option<SocketAddr>,
     retry_interval: Duration,
     /// The addresses that the current attempt has yet to try, last first.
     untried_addresses: Vec<SocketAddr>,
@@ -48,22 +69,34 @@ struct Peer {
     connecting_ids: Vec<ConnectionId>,
 }
 
+impl Peer {
+    /// Takes the backlog for a connection that is established.
+    pub fn take_backlog(&mut self) -> Vec<u8> {
+        (self.has_connected, self.has_priority) = (true, false);
+        self.attempted_bytes = 0;
+        std::mem::take(&mut self.backlog)
+    }
+}
+
 type Resolution = (usize, io::Result<Vec<SocketAddr>>);
 
 pub(crate) struct Peers {
-    cluster_id: ClusterId,
-    node_index: usize,
-    group_nodes: Range<usize>,
-    addresses: Vec<Box<str>>,
+    pub(super) cluster_id: ClusterId,
+    pub(super) node_index: usize,
+    pub(super) group_nodes: Range<usize>,
+    pub(super) addresses: Vec<Box<str>>,
+    pub(super) locations: Locations,
     /// The replicas of this node's group whose generation is above 0. A process on a former machine
     /// can claim that generation, but cannot listen on its address. They get packets only through connections
     /// to that address, so such a process never rejoins or votes.
-    moved_replicas: Vec<usize>,
+    pub(super) moved_replicas: Vec<usize>,
     /// The payload of [`Packet::Placement`].
-    placement_json: Vec<u8>,
+    pub(super) placement_json: Vec<u8>,
     pub tls: Option<Arc<rustls::ClientConfig>>,
     max_queue_bytes: usize,
-    peers: HashMap<usize, Peer>,
+    pub(super) peers: HashMap<usize, Peer>,
+    pub(super) link_checks: LinkChecks,
+    pub(super) forwarder: Forwarder,
     /// The scheduled connection attempts.
     attempts: Vec<(Duration, usize)>,
     /// For each peer with `connecting_ids`, the time and address of its next socket.
@@ -73,10 +106,12 @@ pub(crate) struct Peers {
     resolutions: (mpsc::Sender<Resolution>, mpsc::Receiver<Resolution>),
     waker: Waker,
     /// The peers that may have lost packets since the last call of [`Self::take_failed_peer`].
-    failed_peers: Vec<usize>,
+    pub(super) failed_peers: Vec<usize>,
     /// The peers that fault injection cuts this node off from.
     pub drop_to: HashSet<usize>,
     pub drop_from: HashSet<usize>,
+    /// Whether it also drops their packets in tunnels.
+    pub drop_relayed: bool,
     pub dropped_packet_count: u64,
 }
 
@@ -91,8 +126,11 @@ impl Peers {
         let mut peers = Self {
             cluster_id: manifest.cluster_id,
             node_index,
+            link_checks: LinkChecks::new(group_nodes.len() > 1),
             group_nodes,
             addresses: Vec::new(),
+            locations: Locations::default(),
+            forwarder: Forwarder::default(),
             moved_replicas: Vec::new(),
             placement_json: Vec::new(),
             tls,
@@ -108,6 +146,7 @@ impl Peers {
             failed_peers: Vec::new(),
             drop_to: HashSet::default(),
             drop_from: HashSet::default(),
+            drop_relayed: false,
             dropped_packet_count: 0,
         };
         peers.set_manifest(manifest);
@@ -117,6 +156,7 @@ impl Peers {
     fn set_manifest(&mut self, manifest: &Manifest) {
         let nodes = manifest.nodes.iter();
         self.addresses = nodes.map(|node| node.address.as_str().into()).collect();
+        self.locations = Locations::new(manifest);
         self.moved_replicas = (self.group_nodes.clone())
             .filter(|&index| manifest.nodes[index].generation > 0)
             .collect();
@@ -124,7 +164,7 @@ impl Peers {
             .expect("a placement has only string and integer keys");
     }
 
-    /// Disconnects the replaced processes of `changed_indices`, and sends the placement to all other
+    /// Disconnects the replaced processes of the sorted `changed_indices`, and sends the placement to all other
     /// peers, whatever the length of their queues.
     pub fn update_placement(
         &mut self,
@@ -133,9 +173,21 @@ impl Peers {
         changed_indices: &[usize],
     ) {
         self.set_manifest(manifest);
+        for index in changed_indices {
+            if let Some(peer) = self.peers.get_mut(index) {
+                peer.connected_address = None;
+                peer.untried_addresses.clear();
+                // An attempt at the former address could reach the replaced process.
+                if !peer.connecting_ids.is_empty() {
+                    self.end_connecting(*index, None);
+                    self.attempts.push((Duration::ZERO, *index));
+                }
+            }
+        }
         for (index, peer) in &self.peers {
-            for id in [peer.incoming, peer.outgoing].into_iter().flatten() {
-                match changed_indices.contains(index) {
+            let direct_ids = [peer.incoming, peer.outgoing].into_iter().flatten();
+            for id in direct_ids.chain(peer.link.list_tunnel_ids()) {
+                match changed_indices.binary_search(index).is_ok() {
                     true => connections.close_connection(id, None),
                     false => self.send_placement(connections, id),
                 }
@@ -161,22 +213,44 @@ impl Peers {
         packet: &Packet,
         payload: &[u8],
     ) {
-        if self.drop_to.contains(&index) {
+        self.record_output(connections, index);
+        self.queue_packet(connections, index, Route::Current, packet, payload);
+    }
+
+    fn find_connection(&self, index: usize, route: Route) -> Option<ConnectionId> {
+        let peer = self.peers.get(&index)?;
+        match (route, peer.link.get_tunnel_id()) {
+            (Route::Tunnel(id), _) | (Route::Current, Some(id)) => Some(id),
+            (Route::Outgoing, _) => peer.outgoing,
+            _ if self.moved_replicas.contains(&index) => peer.outgoing,
+            // Both nodes prefer the connection that the lower index opened. With data in both
+            // directions, TCP needs no separate acknowledgement segments.
+            _ if self.node_index < index => peer.outgoing.or(peer.incoming),
+            _ => peer.incoming.or(peer.outgoing),
+        }
+    }
+
+    pub(super) fn queue_packet(
+        &mut self,
+        connections: &mut Connections,
+        index: usize,
+        route: Route,
+        packet: &Packet,
+        payload: &[u8],
+    ) {
+        let (id, now) = (self.find_connection(index, route), connections.get_time());
+        if self.is_cut_off(&self.drop_to, index, id) {
             return;
         }
-        let peer = self.peers.entry(index).or_default();
-        // Both nodes prefer the connection that the lower index opened. With data in both
-        // directions, TCP needs no separate acknowledgement segments.
-        let id = if self.moved_replicas.contains(&index) {
-            peer.outgoing
-        } else if self.node_index < index {
-            peer.outgoing.or(peer.incoming)
-        } else {
-            peer.incoming.or(peer.outgoing)
-        };
+        let is_link_packet = matches!(packet, Packet::Link(_));
         let (queued_bytes, output) = match id.and_then(|id| connections.prepare_output(id)) {
             Some(channel) => (channel.get_queued_bytes(), channel.get_output()),
+            None if is_link_packet && id.is_some() => return,
             None => {
+                if !is_link_packet {
+                    self.prioritize_attempt(index, now);
+                }
+                let peer = self.peers.entry(index).or_default();
                 if !std::mem::replace(&mut peer.is_connecting, true) {
                     self.attempts.push((Duration::ZERO, index));
                 }
@@ -186,8 +260,29 @@ impl Peers {
         if queued_bytes < self.max_queue_bytes {
             encode_packet(output, packet, payload);
         } else {
-            self.dropped_packet_count += 1;
+            self.dropped_packet_count += u64::from(!is_link_packet);
         }
+    }
+
+    /// Makes the current or next attempt to connect to the node `index` use `HEDGE_INTERVAL`.
+    pub(super) fn prioritize_attempt(&mut self, index: usize, now: Duration) {
+        let peer = self.peers.entry(index).or_default();
+        if !std::mem::replace(&mut peer.has_priority, true)
+            && !peer.connecting_ids.is_empty()
+            && let Some(hedge) = self.hedges.iter_mut().find(|hedge| hedge.1 == index)
+        {
+            hedge.0 = now;
+        }
+    }
+
+    pub(super) fn list_other_replicas(&self) -> impl Iterator<Item = usize> + use<> {
+        let node_index = self.node_index;
+        (self.group_nodes.clone()).filter(move |&index| index != node_index)
+    }
+
+    /// Returns the address of the node `index`, unless that needs a name resolution.
+    pub(super) fn get_socket_address(&self, index: usize) -> Option<SocketAddr> {
+        (self.addresses[index].parse().ok()).or_else(|| self.peers.get(&index)?.connected_address)
     }
 
     pub fn take_failed_peer(&mut self) -> Option<usize> {
@@ -201,11 +296,13 @@ impl Peers {
             .map(|attempt| attempt.0)
             .chain(self.hedges.iter().map(|hedge| hedge.0))
             .chain(immediate)
+            .chain(self.link_checks.get_next_deadline())
             .min()
     }
 
-    /// Starts the connection attempts that are due.
+    /// Checks the links, and starts the connection attempts that are due.
     pub fn connect_peers(&mut self, connections: &mut Connections, now: Duration) {
+        self.check_links(connections, now);
         let due: Vec<_> = self
             .attempts
             .extract_if(.., |attempt| attempt.0 <= now)
@@ -218,7 +315,7 @@ impl Peers {
             }
             peer.attempted_bytes = peer.backlog.len();
             if peer.backlog.is_empty() {
-                peer.is_connecting = false;
+                (peer.is_connecting, peer.has_priority) = (false, false);
             } else if let Ok(address) = self.addresses[index].parse() {
                 self.open_connection(connections, index, address, now);
             } else if let Err(error) = self.spawn_resolver(index) {
@@ -264,6 +361,32 @@ impl Peers {
             .map(drop)
     }
 
+    pub(super) fn open_socket(
+        &self,
+        connections: &mut Connections,
+        address: SocketAddr,
+        protocol: Protocol,
+    ) -> io::Result<ConnectionId> {
+        connections.reserve_descriptor();
+        let stream = connections.listener.connect_stream(address)?;
+        let session = self.tls.as_ref().map(tls::create_client_session);
+        let id = connections.add_connection(stream, session.transpose()?, protocol)?;
+        connections.set_write_timeout(id, WRITE_TIMEOUT);
+        Ok(id)
+    }
+
+    /// Sets the `protocol` of the accepted connection `id`, whose other side is a node.
+    pub(super) fn adopt_socket(
+        connections: &mut Connections,
+        id: ConnectionId,
+        protocol: Protocol,
+    ) {
+        connections.set_write_timeout(id, WRITE_TIMEOUT);
+        if let Some(connection) = connections.find_connection(id) {
+            connection.protocol = protocol;
+        }
+    }
+
     fn open_connection(
         &mut self,
         connections: &mut Connections,
@@ -271,23 +394,15 @@ impl Peers {
         address: SocketAddr,
         now: Duration,
     ) {
-        connections.reserve_descriptor();
-        let result = connections
-            .listener
-            .connect_stream(address)
-            .and_then(|stream| {
-                let session = self
-                    .tls
-                    .as_ref()
-                    .map(tls::create_client_session)
-                    .transpose()?;
-                connections.add_connection(stream, session, Protocol::Connecting(index))
-            });
-        match result {
+        match self.open_socket(connections, address, Protocol::Connecting(index)) {
             Ok(id) => {
-                connections.set_write_timeout(id, WRITE_TIMEOUT);
-                self.peers.entry(index).or_default().connecting_ids.push(id);
-                self.hedges.push((now + HEDGE_INTERVAL, index, address));
+                let peer = self.peers.entry(index).or_default();
+                peer.connecting_ids.push(id);
+                let interval = match peer.has_priority {
+                    true => HEDGE_INTERVAL,
+                    false => SLOW_HEDGE_INTERVAL,
+                };
+                self.hedges.push((now + interval, index, address));
             }
             Err(error) => {
                 self.end_connecting(index, None);
@@ -341,15 +456,19 @@ impl Peers {
         );
         let peer = self.peers.entry(index).or_default();
         peer.is_connecting = false;
+        let hedge = self.hedges.iter().find(|hedge| hedge.1 == index);
+        peer.connected_address = hedge.map(|hedge| hedge.2);
         peer.untried_addresses.clear();
         peer.outgoing = Some(id);
+        if self.tls.is_some() {
+            peer.link.record_handshake_start(connections.get_time());
+        }
         self.end_connecting(index, Some(id));
         self.establish_connection(connections, id, index);
     }
 
     /// Adopts the connection `id`, which the node `index` opened.
     pub fn accept_peer(&mut self, connections: &mut Connections, id: ConnectionId, index: usize) {
-        connections.set_write_timeout(id, WRITE_TIMEOUT);
         if let Some(previous) = self.peers.entry(index).or_default().incoming.replace(id) {
             connections.close_connection(previous, None);
         }
@@ -362,25 +481,27 @@ impl Peers {
         id: ConnectionId,
         index: usize,
     ) {
+        Self::adopt_socket(connections, id, Protocol::Peer(index));
         let peer = self.peers.entry(index).or_default();
         let mut backlog = Vec::new();
         if peer.outgoing == Some(id) || !self.moved_replicas.contains(&index) {
-            peer.has_connected = true;
             peer.retry_interval = Duration::ZERO;
-            peer.attempted_bytes = 0;
-            backlog = std::mem::take(&mut peer.backlog);
+            backlog = peer.take_backlog();
         }
-        if let Some(connection) = connections.find_connection(id) {
-            connection.protocol = Protocol::Peer(index);
-            connection.channel.get_output().extend_from_slice(&backlog);
+        if let Some(channel) = connections.prepare_output(id) {
+            channel.get_output().extend_from_slice(&backlog);
         }
-        connections.prepare_output(id);
         if self.group_nodes.contains(&index) {
             connections.mark_urgent(id);
         }
     }
 
-    pub fn handle_closure(&mut self, closure: Closure, now: Duration) {
+    pub fn handle_closure(
+        &mut self,
+        connections: &mut Connections,
+        closure: Closure,
+        now: Duration,
+    ) {
         let error = closure
             .error
             .unwrap_or_else(|| io::Error::other("closed by the peer"));
@@ -403,18 +524,24 @@ impl Peers {
                     peer.is_connecting = true;
                     self.attempts.push((now + MAX_RETRY_INTERVAL, index));
                 }
-                self.failed_peers.push(index);
+                // The losses of a direct connection were reported when a tunnel replaced it.
+                let has_tunnel = peer.link.get_tunnel_id().is_some();
+                if !self.remove_tunnel(index, closure.id, now) && !has_tunnel {
+                    self.failed_peers.push(index);
+                }
                 if is_rejected {
                     tracing::warn!(peer = %self.addresses[index], %error, "peer connection failed");
                 } else {
                     tracing::debug!(peer = %self.addresses[index], %error, "peer connection ended");
                 }
             }
+            Protocol::Forwarded => self.forwarder.handle_closure(connections, closure.id),
             _ => {}
         }
     }
 
     fn handle_failed_attempt(&mut self, index: usize, error: &io::Error, now: Duration) {
+        let has_route = self.find_connection(index, Route::Current).is_some();
         let peer = self.peers.entry(index).or_default();
         if !peer.untried_addresses.is_empty() {
             return self.attempts.push((now, index));
@@ -424,7 +551,7 @@ impl Peers {
                 tracing::warn!(peer = %self.addresses[index], %error, "cannot connect to peer");
             }
             peer.backlog = peer.backlog.split_off(peer.attempted_bytes);
-            self.failed_peers.push(index);
+            self.failed_peers.extend((!has_route).then_some(index));
         }
         peer.attempted_bytes = 0;
         peer.retry_interval =
@@ -470,7 +597,7 @@ mod tests {
             Connections::listen(ANY_PORT, None, waker.clone(), &Settings::default(), share)
                 .unwrap();
         let mut peers = Peers::new(&manifest, 0, 0..1, None, waker);
-        peers.send_packet(&mut connections, 1, &Packet::Probe, &[]);
+        peers.queue_packet(&mut connections, 1, Route::Direct, &Packet::Probe, &[]);
         peers.attempts.clear();
         peers.resolutions.0.send((1, Ok(addresses))).unwrap();
         (peers, connections)
@@ -490,7 +617,7 @@ mod tests {
             peers.complete_connect(connections, id, 1);
         }
         while let Some(closure) = connections.take_closure() {
-            peers.handle_closure(closure, now);
+            peers.handle_closure(connections, closure, now);
         }
         assert_eq!(peers.take_failed_peer(), None);
         peers.connect_peers(connections, now);
@@ -522,6 +649,7 @@ mod tests {
         manifest.move_node(1, None).unwrap();
         manifest.nodes[1].address = listener.local_addr().unwrap().to_string();
         let mut peers = Peers::new(&manifest, 0, 0..2, None, Waker::new().unwrap());
+        peers.link_checks = LinkChecks::default();
 
         // A second process of the replica connects between two packets.
         peers.send_packet(&mut connections, 1, &Packet::Probe, b"first");

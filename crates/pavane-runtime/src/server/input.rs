@@ -88,7 +88,7 @@ impl Server {
             if state == ReadState::Pending || connection.is_input_closed {
                 self.connections.queue_read(id);
             }
-        } else if matches!(connection.protocol, Protocol::Peer(_)) {
+        } else if matches!(connection.protocol, Protocol::Peer(_) | Protocol::Forwarded) {
             self.connections.close_connection(id, None);
         } else if connection.pending_count > 0 {
             // A client may end its side and still wait for its responses.
@@ -114,8 +114,12 @@ impl Server {
         }
         offset += match self.get_protocol(id) {
             Some(Protocol::Peer(index)) => self
-                .handle_peer_input(index, buffer, offset)
+                .handle_peer_input(id, index, buffer, offset)
                 .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?,
+            Some(Protocol::Forwarded) => {
+                self.peers.forward_input(&mut self.connections, id, buffer);
+                buffer.len()
+            }
             Some(Protocol::Client) => self
                 .handle_client_input(id, &buffer[offset..])
                 .unwrap_or_else(|error| self.reject_connection(id, error.to_string())),
@@ -174,7 +178,9 @@ impl Server {
         };
         let (cluster_id, is_client) = match packet {
             Packet::Hello { cluster_id, peers } => (cluster_id, peers.is_none()),
-            Packet::Control { cluster_id } => (Some(cluster_id), false),
+            Packet::Control { cluster_id } | Packet::TunnelHello { cluster_id, .. } => {
+                (Some(cluster_id), false)
+            }
             _ => return Err(WireError::Unexpected.to_string()),
         };
         if cluster_id != Some(self.cluster_id.0) && (cluster_id.is_some() || !is_client) {
@@ -195,7 +201,20 @@ impl Server {
             _ if !is_trusted => return Err("a peer must present a node certificate".to_owned()),
             Packet::Hello {
                 peers: Some(pair), ..
-            } => self.accept_peer(id, pair, payload)?,
+            } => self.accept_peer(id, pair, None, payload)?,
+            Packet::TunnelHello {
+                peers,
+                relay,
+                address,
+                ..
+            } if relay as usize == self.node_index => {
+                (self.peers).start_forwarding(&mut self.connections, id, peers, &address)?;
+                // The destination verifies the handshake.
+                return Ok(0);
+            }
+            Packet::TunnelHello { peers, relay, .. } => {
+                self.accept_peer(id, peers, Some(relay), payload)?
+            }
             _ => {
                 let response = self.handle_control_request(payload)?;
                 if let Some(channel) = self.connections.prepare_output(id) {
@@ -211,6 +230,7 @@ impl Server {
         &mut self,
         id: ConnectionId,
         pair: PeerPair,
+        relay: Option<u32>,
         placement_json: &[u8],
     ) -> Result<(), String> {
         let (source, destination) = (pair.source as usize, pair.destination as usize);
@@ -233,6 +253,11 @@ impl Server {
             Err(format!(
                 "the connecting process of node `{source_name}` was replaced"
             ))
+        } else if let Some(relay) = relay {
+            let relay_index = (self.peers.verify_third_node(relay, source))
+                .map_err(|_| format!("node index {relay} is not a relay of `{name}`"))?;
+            (self.peers).accept_tunnel(&mut self.connections, id, source, relay_index);
+            Ok(())
         } else {
             self.peers.accept_peer(&mut self.connections, id, source);
             Ok(())
@@ -241,6 +266,7 @@ impl Server {
 
     fn handle_peer_input(
         &mut self,
+        id: ConnectionId,
         index: usize,
         buffer: &mut Vec<u8>,
         offset: usize,
@@ -248,10 +274,14 @@ impl Server {
         // Payloads borrow the buffer. The node copies what it keeps, so the buffer returns unshared.
         let shared = Bytes::from(std::mem::take(buffer));
         let mut input = &shared[offset..];
-        let is_cut_off = self.peers.drop_from.contains(&index);
+        let is_cut_off = !input.is_empty() && !self.peers.record_input(index, id, self.now);
         while let Some((packet, payload)) = decode_packet(&mut input, MAX_PAYLOAD_BYTES)? {
-            if !is_cut_off {
-                self.handle_peer_packet(index, packet, shared.slice_ref(payload))?;
+            match packet {
+                _ if is_cut_off => {}
+                Packet::Link(packet) => {
+                    (self.peers).handle_link_packet(&mut self.connections, id, index, packet)?
+                }
+                _ => self.handle_peer_packet(index, packet, shared.slice_ref(payload))?,
             }
         }
         let consumed_bytes = shared.len() - offset - input.len();
@@ -274,7 +304,8 @@ impl Server {
             if let Some(index) = closure.client_index {
                 self.clients.admission.close_client(index);
             }
-            self.peers.handle_closure(closure, self.now);
+            self.peers
+                .handle_closure(&mut self.connections, closure, self.now);
         }
         while let Some(index) = self.peers.take_failed_peer() {
             // A restarted peer has no route, and would probe every replica unless it is told again.

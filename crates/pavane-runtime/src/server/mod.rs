@@ -256,6 +256,7 @@ impl Server {
         self.record_rounds();
         self.peers.connect_peers(&mut self.connections, self.now);
         self.connections.flush_connections(false);
+        self.peers.resume_forwarding(&mut self.connections);
     }
 
     fn dispatch_outputs(&mut self) {

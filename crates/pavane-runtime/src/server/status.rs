@@ -6,7 +6,7 @@ use foldhash::HashSet;
 use pavane_core::{FrameStatus, Member, Refusal, RefusalKind, Wait};
 
 use super::Server;
-use crate::admin::{AdminRequest, NodeStatus, Partition, StuckInstance};
+use crate::admin::{AdminRequest, BrokenLink, NodeStatus, PartitionRequest, StuckInstance};
 
 /// A frame counts as stuck after this long without a step.
 const STUCK_SECONDS: u64 = 2;
@@ -41,6 +41,7 @@ impl Server {
     }
 
     fn get_status(&self) -> NodeStatus {
+        let get_name = |index: usize| self.deployment.manifest.nodes[index].name.clone();
         NodeStatus {
             name: self.entry.name.clone(),
             kind: self.entry.kind.clone(),
@@ -77,6 +78,12 @@ impl Server {
             has_durable_work: self.node.has_durable_work(),
             stuck_instances: self.list_stuck_instances(),
             suspended_instances: self.suspension_file.suspensions.list_instances(),
+            broken_links: (self.peers.list_broken_links())
+                .map(|(peer_index, relay_index)| BrokenLink {
+                    peer: get_name(peer_index),
+                    relay: relay_index.map(get_name),
+                })
+                .collect(),
         }
     }
 
@@ -107,7 +114,7 @@ impl Server {
         instances.into_values().collect()
     }
 
-    fn set_partition(&mut self, partition: &Partition) -> Result<(), Refusal> {
+    fn set_partition(&mut self, partition: &PartitionRequest) -> Result<(), Refusal> {
         let create_refusal = |message| Refusal::new(RefusalKind::Invalid, message);
         let Some(node_names) = &self.node_names else {
             return Err(create_refusal(
@@ -131,6 +138,7 @@ impl Server {
             find_indices(&partition.drop_to)?,
             find_indices(&partition.drop_from)?,
         );
+        self.peers.drop_relayed = partition.drop_relayed;
         tracing::warn!(node = %self.entry.name, drop_to = partition.drop_to.len(), drop_from = partition.drop_from.len(), "partition set");
         Ok(())
     }

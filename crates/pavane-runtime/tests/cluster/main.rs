@@ -7,6 +7,7 @@ mod fixture;
 mod guards;
 mod lifecycle;
 mod protocol;
+mod relays;
 mod requests;
 mod transport;
 mod unreplicated_data;
@@ -67,6 +68,14 @@ fn main() {
             emptied_plain_node_refuses_until_the_loss_is_accepted,
             corrupt_data_stops_a_plain_node_and_empties_a_replica,
             node_refuses_to_start_with_the_cause,
+        },
+        relays::{
+            third_node_relays_around_a_link_that_is_broken_in_any_direction,
+            return_to_the_repaired_link_neither_loses_nor_repeats_a_message,
+            another_node_replaces_a_killed_or_paused_relay,
+            relay_does_not_buffer_for_a_paused_destination,
+            idle_replicas_report_their_broken_link_and_only_the_link,
+            moved_replica_is_reached_through_a_tunnel_to_its_address,
         },
         requests::{
             pipelined_calls_get_their_own_responses,

@@ -28,13 +28,14 @@ impl Nemesis<'_> {
             let is_in_target_group =
                 |node: &&Node| targets.iter().any(|target| target.group == node.group);
             let names = list_names(majority.clone().filter(is_in_target_group));
-            self.set_partition(read_gateway, &json!({"drop_to": names, "drop_from": names}));
+            let partition = json!({"drop_to": names, "drop_from": names, "drop_relayed": true});
+            self.set_partition(read_gateway, &partition);
         }
         let names = list_names(majority);
         let partition = match fault {
-            Fault::PartitionInbound => json!({"drop_from": names}),
-            Fault::PartitionOutbound => json!({"drop_to": names}),
-            _ => json!({"drop_to": names, "drop_from": names}),
+            Fault::PartitionInbound => json!({"drop_from": names, "drop_relayed": true}),
+            Fault::PartitionOutbound => json!({"drop_to": names, "drop_relayed": true}),
+            _ => json!({"drop_to": names, "drop_from": names, "drop_relayed": true}),
         };
         for node in targets {
             self.set_partition(node, &partition);
@@ -89,7 +90,7 @@ impl Nemesis<'_> {
         let names = list_names(replicas.iter().copied());
         for node in replicas {
             let peers = Vec::from_iter(names.iter().filter(|name| **name != node.name));
-            self.set_partition(node, &json!({"drop_to": peers}));
+            self.set_partition(node, &json!({"drop_to": peers, "drop_relayed": true}));
         }
         let key_set = self.random.random_range(0..self.probes.len());
         let key =

@@ -91,7 +91,7 @@ impl Limits {
         self.expiry_time = Some(self.expiry_time.map_or(latest, |time| time.min(latest)));
     }
 
-    fn get_connection_limit(&self) -> usize {
+    pub fn get_connection_limit(&self) -> usize {
         let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
         let reserved_count = RESERVED_DESCRIPTOR_COUNT.min(file_limit / 2);
         let free_count = file_limit.saturating_sub(reserved_count + self.other_descriptor_count);
@@ -119,13 +119,16 @@ impl Limits {
 
 impl Connection {
     pub(super) fn is_peer(&self) -> bool {
-        matches!(self.protocol, Protocol::Peer(_) | Protocol::Connecting(_))
+        matches!(
+            self.protocol,
+            Protocol::Peer(_) | Protocol::Connecting(_) | Protocol::Forwarded
+        )
     }
 
     fn get_deadline(&self) -> Option<Duration> {
         let usage = &self.usage;
         match (self.protocol, usage.start_time) {
-            (Protocol::Peer(_), _) => None,
+            (Protocol::Peer(_) | Protocol::Forwarded, _) => None,
             _ if usage.output_bytes > 0 => Some(usage.activity_time + IDLE_TIMEOUT),
             (Protocol::Client | Protocol::Http, _) if self.is_paused => None,
             (_, Some(start_time)) => {

@@ -40,7 +40,7 @@ const LISTENER_TOKEN: Token = Token(usize::MAX);
 const WAKER_TOKEN: Token = Token(usize::MAX - 1);
 
 /// Identifies a connection, also after its slot has been reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct ConnectionId {
     key: u32,
     generation: u32,
@@ -55,6 +55,8 @@ pub(crate) enum Protocol {
     Connecting(usize),
     /// Packets from and to the peer with this index.
     Peer(usize),
+    /// One of the two connections of a tunnel that this node relays.
+    Forwarded,
     /// Packets of a typed client.
     Client,
     /// HTTP/1.1.
@@ -209,6 +211,11 @@ impl Connections {
         self.slots.len()
     }
 
+    /// Returns the start of the current turn.
+    pub fn get_time(&self) -> Duration {
+        self.now
+    }
+
     pub fn get_flush_interval(&self) -> Duration {
         self.pacer.get_interval()
     }
@@ -234,11 +241,9 @@ impl Connections {
         if let Some(connection) = find_slot(&mut self.slots, id) {
             connection.is_paused = false;
             if !std::mem::replace(&mut connection.is_read_queued, true) {
-                match connection.protocol {
-                    Protocol::Peer(_) | Protocol::Connecting(_) => {
-                        self.readable_peers.push_back(id)
-                    }
-                    _ => self.readable_clients.push_back((id, self.busy_time)),
+                match connection.is_peer() {
+                    true => self.readable_peers.push_back(id),
+                    false => self.readable_clients.push_back((id, self.busy_time)),
                 }
             }
         }

@@ -1,0 +1,33 @@
+# One broken link stopped all commits
+
+**Found by** two models that wrote none of the code, testing the log and transactions.
+
+**How it showed.** The machines of a shard's leader and of the sequencer's leader could not reach each other. Both kept their majority through the
+third machine, every commit ended as `unknown` for all 45 s, and every node reported that it served.
+
+**Cause.** A message went only on the direct connection, and a leader stepped down only for what its own group showed.
+
+**Fix.** The runtime pings a silent peer, finds a third node that reaches it, and connects through that node. The relay copies bytes between two
+connections, so a tunnel is one connection to both ends. That keeps what the checker and the reconfiguration assume: no message is repeated, the placement
+precedes all messages, a replaced process is refused, and a moved replica is reached only at its address. TCP's flow control bounds the relay's memory.
+
+| Rejected | Why |
+|---|---|
+| A leader with a silent peer transfers | With the sequencer down, every shard would keep transferring. With gateways on all machines, no leader may reach all of them. It fixes one protocol |
+| The relay forwards single packets on its existing connections | Each of the four guarantees would need a second implementation, and one slow destination would block or fill the others' queues |
+| Send on both routes | Needs deduplication, and doubles the traffic of an overloaded node |
+| Wait for TCP's timeout | It takes 3 s, and misses a paused relay |
+| Open a tunnel without asking first | Each attempt to a paused node would leave a handshake in its listen queue |
+| Close a tunnel at once when the link works | A false suspicion would lose messages without any fault |
+
+The first version also searched during a TLS handshake. When 665 storage nodes connected to all shards at once, the handshakes took over 500 ms, and
+the searches added connections. A handshake now gets 2 s more.
+
+**Siblings.** The link between two followers carries no messages, so replicas ping each other. A connection attempt to a node's former address
+continued after its move; it now ends. The fault suite cuts pairs of nodes on purpose, and passes `drop_relayed` to keep those faults.
+
+**Tests.** `crates/metastore-cli/tests/cluster/broken_links.rs` breaks each link of three and of five machines in network namespaces, with TLS and under load,
+in each direction and in both. `crates/pavane-runtime/tests/cluster/relays.rs` covers failed relays, the return to the link, and the relay's memory.
+
+**Cost.** A ping and a pong for a message to a peer that was silent for 250 ms, and for each pair of idle replicas each second. After a partition, TCP's backoff can make
+nodes use a relay for three seconds. Wire version 5 has two more packets.

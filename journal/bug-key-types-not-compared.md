@@ -18,4 +18,4 @@ canonical encoding, which would not match stored keys.
 
 **Cost.** A keyed call from another block may need the attribute. Stored keys are unchanged.
 
-**Open.** No fingerprint covers the key type. After a build changes it, a call does not join an instance that was stored with the old one.
+The stored keys of a literal [needed a further fix](bug-stored-key-not-joined.md).

@@ -1,17 +1,29 @@
-# A keyed call does not join the instance that it started before an upgrade
+# A keyed call did not join the instance that it had started before an upgrade
 
-**Open.** Found by a model that wrote none of the code, testing [the fix of key types](bug-key-types-not-compared.md), which caused it. Its script is in `tests/known-bugs`.
+**Found by** a model that wrote none of the code, testing [the fix of key types](bug-key-types-not-compared.md), which caused it.
 
-**Trigger.** A procedure is called with `key (0)` in one place and `key (id)`, a `u64`, in another. e480ed5 stores an instance of the first
-call. After an upgrade with the same source, that call starts a second instance, without a warning. With `--attribute`, the script
-changes `#[key(u32)]` to `#[key(u64)]` between two builds of this checkout instead.
+**How it showed.** A procedure was called with `key (0)` in one place and with `key (id)`, a `u64`, in another. Version 0.4.0 stored an instance of
+the first call. After an upgrade with the same source, that call started a second one. So did a change from `#[key(u32)]` to `#[key(u64)]`.
 
-**Cause.** 98a3f9f infers the literal as `u64`, while the stored key is an `i32`. Keys are compared by their encoding, and no fingerprint
-covers the key type. By reading, a correct program with `key (1)` and `key (2)` is exposed too: it must now add `#[key(Type)]`, and any
-type that is not 4 bytes long has this effect.
+**Cause.** Keys are compared by their encoding, and nothing stored their type. In 0.4.0 the literal was an `i32`.
 
-**Repeats.** 2 of 2 at dbc35b6. The control spells `0u64`.
+**Fix.** A role stores a hash of the key type of each procedure. A build with another one refuses a stored instance, and a rolling restart.
+A key without a stored type is kept if it decodes as the key type. Otherwise its integer literals, alone or in a tuple, are read as `i32` and
+converted. If that gives no key or several, it is refused. Two stored instances can then have one key, and a call joins either.
 
-**e480ed5.** No: there the call joins its own instance.
+Only rustc knows the type of `key (id)` after `if let Some(id) = ...`. A second method therefore contains the steps without running them,
+and each keyed call in them constrains the type of a probe.
 
-**At 4768fdc.** Still open. `key (1)` beside `key (2)` compiles again according to the owner.
+| Rejected | Reason |
+|---|---|
+| The key type in the fingerprint | It would refuse every keyed instance of 0.4.0. |
+| Require `#[key(Type)]` | It breaks correct programs, and a declaration does not show what the stored keys had. |
+| Also look up the old encoding at each call | It evaluates the key twice, and does not notice a later change of the type. |
+| Compare `Debug` texts | A renamed type or an added field would still start a second instance. |
+
+**Siblings.** The keys of a `Table` have a schema, and those of `Timers` are volatile.
+
+**Tests.** `crates/pavane/tests/language/stored_keys.rs`, of which four failed before the fix. Its logs were written by version 0.4.0.
+
+**Cost.** One row for each durable procedure. Rustc checks the steps of a part with a keyed call twice. A change to another type of the same size, in the
+very build that upgrades from 0.4.0, leaves no evidence.

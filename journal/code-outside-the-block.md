@@ -1,43 +1,53 @@
 # Stored data whose meaning depends on code outside the block
 
-**Found by** a model that wrote none of the code, testing the projection under deployments. One half is fixed up to a size, and the
-other is open.
+**Found by** a model that wrote none of the code, testing the projection under deployments.
+
+## Stored frames
+
+**How it showed.** A frame stored a decision as a number, and a build exchanged the numbers in two functions outside the block. After
+`restart`, the shard aborted a commit that its client had seen acknowledged.
+
+**Cause.** The fingerprint hashes only tokens inside the block.
+
+**Fix.** A stored value has the same effect as long as the code that reads it is the same, whatever has become of the code that computed it.
+The compiler reads the files of its crate, and hashes each item that a statement with a variable can reach. A role stores those hashes
+once for each procedure, and refuses to start if one differs while a frame or an unacknowledged message is stored. The commands compare them before a
+rolling restart. `#[compatible_edit]` gives one version of an item the hash of an earlier one, so the fix of a panic stays deployable.
+
+| Rejected | Reason |
+|---|---|
+| Refuse any other executable while frames are stored | A frame that waits for ever blocks every deployment. |
+| A version attribute in the fingerprint | It helps only an author who has noticed the change. |
+| One hash in the fingerprint | It refuses all frames of 0.4.0, stops volatile messages too, and cannot name the edited function. |
+| An attribute that accepts the stored hash | The new build would store its own, so an old replica or a rollback would refuse the data. |
+
+**What no check decides.** Whether two builds give a value the same meaning is the equivalence of programs, so some harmless edits are refused.
+A macro sees neither types nor the sources of other crates. It misses their functions, and calls without a name, such as `==`. Covering those means refusing every
+update of a dependency, and that of Pavane too. Frames of 0.4.0 have no hashes. A volatile message between two builds is not compared either: that would end rolling restarts.
+
+**Tests.** `crates/pavane/tests/language/outside_code.rs`, of which three failed before the fix, and `key_types_and_code_outside_the_block_are_compared`.
+
+**Cost.** An edit of such code needs the attribute, or a cluster without those instances. The compiler parses the crate once more.
 
 ## The changes of a `Logged` field
 
-**Symptom.** A build added a fee to `apply_change`. After `restart`, an acknowledged balance of 1,000 read 910.
+**How it showed.** A build added a fee to `apply_change`. After `restart`, an acknowledged balance of 1,000 read 910.
 
 **Cause.** A restart, and each follower, applies the logged changes with its own code, and the schema covers only their types.
 
 | Value | Each record holds | Another `apply_change` |
 |---|---|---|
-| Up to 4 KiB | The value | Keeps the value |
+| Up to 4 KiB, and any value while its node stops | The value | Keeps the value |
 | Up to 256 KiB | The changes, and a checksum of the result | Is refused when it replays them, with the remedy: a new variant of `Change` |
-| Larger | The changes, and a checksum after changes of twice the value's size | **Open:** unnoticed for the changes since the last checksum |
+| Larger | The changes, and a checksum after changes of twice the value's size | Is refused by its hash, if changes follow the last checksum |
 
-Also unchecked are the changes that version 0.4.0 logged, and those of a build with other stored types.
+The hash also decides if the type of the value has changed, so that no checksum can match. The changes that version 0.4.0 logged have
+neither, and both readings of them are valid, so nothing can detect an edit in the build that upgrades from it.
 
 A checksum in every record was rejected for large values: encoding 3 million rows for each write took 570 ms, above the election
-timeout. Logging the value at a graceful stop covers neither a crash nor a follower. A hash of the code would also refuse edits that
-change nothing.
+timeout. The hash alone would also refuse edits that change nothing, so it applies only after a crash.
 
-**Tests.** `crates/pavane/tests/language/logged_values.rs`, whose last test is expected to fail.
+**Tests.** `crates/pavane/tests/language/logged_values.rs`. `the_changes_of_the_largest_values_are_refused` failed before the fix.
 
 **Cost.** A value up to 256 KiB is encoded once for each record that changes it, at the writer and, above 4 KiB, at each reader.
 The new items belong to record format 4.
-
-## Stored frames: open
-
-A frame stores a decision as a number, and a build exchanges the numbers in two functions outside the block. The frame then takes
-the other arm. `an_edit_outside_the_block_keeps_the_meaning_of_a_stored_frame` shows it, and is expected to fail. No fix was built.
-
-Whether two builds give a stored value the same meaning is the equivalence of programs, which is undecidable. A sound check must
-therefore refuse some harmless edits:
-
-| Design | Objection |
-|---|---|
-| Refuse any other executable while frames are stored | A frame that waits for ever blocks every deployment, including the fix of its own panic. |
-| Hash the crate's functions and constants that the fingerprinted code can reach | A macro has no types, so it would resolve methods by name and reach most of the crate. It misses other crates. It needs a new field in stored frames, and an override for suspended instances. |
-| A version attribute in the fingerprint | It helps only an author who has noticed the change. |
-
-The second is the one to try.

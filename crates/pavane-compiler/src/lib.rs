@@ -8,12 +8,13 @@
 //! | `emit` | State machines | Rust |
 //! | `describe` | State machines | Text, JSON and a diagram |
 //!
-//! It does no I/O, and knows the node only by the paths in the code that it emits.
+//! Its only I/O is that `crate_index` reads the sources of the crate that rustc compiles. It knows the node only by the paths in the code that it emits.
 
 #![warn(missing_docs)]
 
 pub mod ast;
 mod check;
+mod crate_index;
 mod describe;
 pub mod diagnostic;
 mod emit;

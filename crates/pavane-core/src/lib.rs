@@ -23,6 +23,7 @@ mod member_map;
 mod membership;
 mod message;
 mod node;
+mod outside_code;
 mod pacing;
 mod parameters;
 mod port;
@@ -62,6 +63,7 @@ pub use member_map::{MemberMap, MemberSet};
 pub use membership::{Group, Membership};
 pub use message::{Delivery, Event, Header, Iteration, Message, Output, SequenceNumber};
 pub use node::{Node, Write};
+pub use outside_code::{CodeHashes, ConstantProbe, OpaqueConstant, OutsideCode, describe_edits};
 pub use pacing::{BatchCounts, BatchSchedule};
 pub use parameters::{Parameter, ParameterInfo, ParameterValue, Parameters};
 pub use port::{DroppedEvents, Port};
@@ -82,8 +84,8 @@ pub use role::{
     RoleState,
 };
 pub use schema::{
-    DurableType, LegacyDifference, OpaqueType, RoleSchema, Schema, SchemaHash, SchemaHasher,
-    StorageConflict, StorageDescription, TypeProbe, convert_stored,
+    DurableType, KeyProbe, KeyType, LegacyDifference, OpaqueKey, OpaqueType, RoleSchema, Schema,
+    SchemaHash, SchemaHasher, StorageConflict, StorageDescription, TypeProbe, convert_stored,
 };
 pub use settings::DEFAULT_MAILBOX_LIMIT;
 pub use signal::{Condition, Signal};

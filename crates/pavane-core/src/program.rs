@@ -3,8 +3,8 @@
 //! A *part* is the projection of one procedure to one name. A *frame* is a running part.
 
 use crate::{
-    Codec, Condition, Context, JoinFunction, Member, PartId, RequestInfo, RoleId, SchemaHash,
-    TimerSource,
+    Codec, Condition, Context, JoinFunction, KeyType, Member, OutsideCode, PartId, RequestInfo,
+    RoleId, SchemaHash, TimerSource,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{any::Any, fmt::Debug, io, time::Duration};
@@ -168,6 +168,8 @@ pub struct ProcedureInfo {
     pub fingerprint: u64,
     /// A hash of the structure of the types that its messages and frames hold.
     pub schema: SchemaHash,
+    /// The functions and constants that read its variables, if it can be durable.
+    pub outside_code: OutsideCode,
     /// Whether instances that a trigger or `spawn` starts are durable.
     pub is_durable: bool,
     /// Whether it has `#[never_shed]`, so that an overloaded role still takes its messages.
@@ -188,6 +190,11 @@ pub struct ProcedureInfo {
 }
 
 impl ProcedureInfo {
+    /// Returns `Protocol::procedure`.
+    pub fn format_name(&self) -> String {
+        format!("{}::{}", self.protocol, self.name)
+    }
+
     /// Returns the id by which messages and stored frames refer to the part with [`PartInfo::id`] `id`.
     #[inline]
     pub fn get_wire_id(&self, id: PartId) -> PartId {
@@ -257,6 +264,9 @@ pub struct TriggerInfo {
     pub create: FrameDecoder,
 }
 
+/// Appends the types of some keys. It does not access its first argument, which is the role.
+pub type KeyDescriber = fn(&mut dyn Any, &mut Vec<KeyType>);
+
 /// The projection of one procedure to one name.
 #[derive(Debug)]
 pub struct PartInfo {
@@ -278,6 +288,8 @@ pub struct PartInfo {
     pub create: Option<fn() -> Box<dyn Frame>>,
     /// The inverse of [`Frame::encode`].
     pub decode: FrameDecoder,
+    /// Adds the types of the keys of the part's calls, if it has any.
+    pub describe_keys: Option<KeyDescriber>,
 }
 
 impl PartInfo {

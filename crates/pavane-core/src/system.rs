@@ -2,6 +2,7 @@
 
 use crate::settings::Settings;
 use crate::{Parameters, PartId, PartInfo, Protocol, ProtocolInfo, Role, RoleInfo, RoleState};
+use std::collections::BTreeSet;
 
 /// One role of a `node` item, without its code.
 #[derive(Clone, Copy, Debug)]
@@ -64,7 +65,7 @@ impl NodeKind {
     pub fn add_role<P: Protocol, R: Role>(mut self, is_replicated: bool) -> Self {
         let mut parts = Vec::new();
         R::register_parts::<P>(&mut parts);
-        let mut seen = std::collections::BTreeSet::new();
+        let mut seen = BTreeSet::new();
         parts.retain(|&part| seen.insert(std::ptr::from_ref(part)));
         let role = HostedRole {
             info: R::INFO,
@@ -94,7 +95,7 @@ impl NodeKind {
     pub fn has_unreplicated_data(&self) -> bool {
         let (replicated, others): (Vec<_>, Vec<_>) =
             (self.programs.iter()).partition(|program| program.role.is_replicated);
-        let mut role_names = std::collections::BTreeSet::new();
+        let mut role_names = BTreeSet::new();
         for program in &others {
             (program.create)(&Parameters::default()).visit_fields(&mut |name, field| {
                 if matches!(field, crate::Field::Durable(..)) {
@@ -142,6 +143,27 @@ impl System {
             index += 1;
         }
         protocols
+    }
+
+    /// Lists the procedures that are declared durable or called with a `key`, and all that they call, as
+    /// `Protocol::procedure`.
+    pub fn list_durable_procedures(&self) -> BTreeSet<String> {
+        let protocols = self.list_protocols().into_iter();
+        let procedures = Vec::from_iter(protocols.flat_map(|protocol| protocol.procedures));
+        let mut names = BTreeSet::new();
+        loop {
+            let previous_count = names.len();
+            for procedure in &procedures {
+                let is_durable = procedure.is_durable || names.contains(&procedure.format_name());
+                names.extend(is_durable.then(|| procedure.format_name()));
+                let callees =
+                    (procedure.callees.iter()).filter(|&&(_, is_keyed)| is_durable || is_keyed);
+                names.extend(callees.map(|&(name, _)| name.to_owned()));
+            }
+            if names.len() == previous_count {
+                return names;
+            }
+        }
     }
 
     /// Returns the kind `name`.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pavane_core::{NodeKind, ProcedureInfo, StorageDescription, System};
+use pavane_core::{CodeHashes, NodeKind, StorageDescription, System, describe_edits};
 use serde::{Deserialize, Serialize};
 
 /// The properties of a build of one node kind that decide how it can be deployed.
@@ -30,30 +30,12 @@ pub struct BuildDescription {
     /// Those of them whose frames can be stored.
     #[serde(default)]
     durable_procedures: BTreeSet<String>,
-}
-
-fn format_name(procedure: &ProcedureInfo) -> String {
-    format!("{}::{}", procedure.protocol, procedure.name)
-}
-
-/// Lists the procedures that are declared durable or called with a `key`, and all that they call.
-fn list_durable_procedures(system: &System) -> BTreeSet<String> {
-    let protocols = system.list_protocols().into_iter();
-    let procedures = Vec::from_iter(protocols.flat_map(|protocol| protocol.procedures));
-    let mut names = BTreeSet::new();
-    loop {
-        let previous_count = names.len();
-        for procedure in &procedures {
-            let is_durable = procedure.is_durable || names.contains(&format_name(procedure));
-            names.extend(is_durable.then(|| format_name(procedure)));
-            let callees =
-                (procedure.callees.iter()).filter(|&&(_, is_keyed)| is_durable || is_keyed);
-            names.extend(callees.map(|&(name, _)| name.to_owned()));
-        }
-        if names.len() == previous_count {
-            return names;
-        }
-    }
+    /// For each of those, the code outside its block that reads its variables.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    outside_code: BTreeMap<String, CodeHashes>,
+    /// By callee, the hash of the key type of the keyed calls.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    key_types: BTreeMap<String, u64>,
 }
 
 impl BuildDescription {
@@ -63,16 +45,20 @@ impl BuildDescription {
             .flat_map(|protocol| protocol.procedures)
             .map(|procedure| {
                 (
-                    format_name(procedure),
+                    procedure.format_name(),
                     procedure.fingerprint ^ procedure.schema.get(),
                 )
             });
         let mut hosted_procedures = BTreeMap::<_, bool>::new();
-        let mut durable_procedures = list_durable_procedures(system);
+        let mut durable_procedures = system.list_durable_procedures();
+        let mut outside_code = BTreeMap::new();
         for part in kind.list_parts() {
-            let name = format_name(part.procedure);
+            let name = part.procedure.format_name();
             let is_shared = part.procedure.has_several_names || !part.points.is_empty();
             let is_stored = durable_procedures.contains(&name);
+            outside_code.extend(
+                is_stored.then(|| (name.clone(), part.procedure.outside_code.compute_hashes())),
+            );
             *hosted_procedures.entry(name).or_default() |= is_stored || is_shared;
         }
         durable_procedures.retain(|name| hosted_procedures.contains_key(name));
@@ -93,6 +79,11 @@ impl BuildDescription {
             fingerprints: fingerprints.collect(),
             hosted_procedures,
             durable_procedures,
+            outside_code,
+            key_types: kind
+                .list_key_types()
+                .map(|ty| (ty.callee.to_owned(), ty.get_hash()))
+                .collect(),
         }
     }
 
@@ -106,7 +97,19 @@ impl BuildDescription {
     pub fn list_incompatible_procedures<'a>(&'a self, other: &'a Self) -> BTreeSet<&'a str> {
         self.list_refused_procedures(other)
             .chain(other.list_refused_procedures(self))
+            .chain(self.key_types.iter().filter_map(|(name, hash)| {
+                (other.key_types.get(name)? != hash).then_some(name.as_str())
+            }))
             .collect()
+    }
+
+    /// Describes each durable procedure that `previous` has with the same fingerprint, and reads with other code.
+    pub fn list_code_edits<'a>(&'a self, previous: &'a Self) -> impl Iterator<Item = String> {
+        self.outside_code.iter().filter_map(|(name, hashes)| {
+            let cause = describe_edits(previous.outside_code.get(name)?, hashes)?;
+            (self.fingerprints.get(name) == previous.fingerprints.get(name))
+                .then(|| format!("durable procedure `{name}`: {cause}"))
+        })
     }
 
     /// Lists the procedures whose frames a node of this build may have stored, and that its replacement
@@ -235,6 +238,40 @@ mod tests {
                 .durable_procedures
                 .iter()
                 .eq(["Jobs::attempt", "Jobs::back_off"])
+        );
+    }
+
+    define_build!(rekeyed, 10, on request run() at worker: Worker { call attempt() at worker key (1_u64); });
+
+    macro_rules! define_limit {
+        ($name:ident, $limit:literal) => {
+            mod $name {
+                const LIMIT: u32 = $limit;
+
+                pavane::choreography! {
+                    protocol Jobs;
+                    role Worker {}
+                    node worker { Worker }
+                    durable on request run(count: u32) at worker: Worker { wait worker.(count < LIMIT); }
+                }
+            }
+        };
+    }
+
+    define_limit!(low_limit, 1);
+    define_limit!(high_limit, 2);
+
+    #[test]
+    fn key_types_and_code_outside_the_block_are_compared() {
+        let (old, new) = (describe_build!(keyed), describe_build!(rekeyed));
+        assert_eq!(
+            new.list_incompatible_procedures(old),
+            ["Jobs::attempt"].into()
+        );
+        let (old, new) = (describe_build!(low_limit), describe_build!(high_limit));
+        assert_eq!(old.list_code_edits(old).count(), 0);
+        assert!(
+            String::from_iter(new.list_code_edits(old)).contains(r#"#[compatible_edit("LIMIT""#)
         );
     }
 

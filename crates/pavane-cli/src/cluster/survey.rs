@@ -160,6 +160,7 @@ impl Survey {
                         .iter()
                         .map(|name| format!("procedure `{name}` differs")),
                 );
+                reasons.extend(build.list_code_edits(running));
                 if build.kind != running.kind
                     || !build.is_replicated
                     || build.storage == running.storage

@@ -140,9 +140,10 @@ impl PartEmitter<'_> {
                     format_tokens(path)
                 );
                 let assertion = (call.needs_key_type).then(|| code!(@path => const _: () = ::core::assert!(#path::HAS_KEY_TYPE, #message);));
+                let probe = super::keys::get_probe_ident(action);
                 let (value, encoding) = (
                     self.emit_reference(key, None),
-                    code!(@key.expression => #path::encode_key(value)),
+                    code!(@key.expression => #path::encode_key(value, &#probe)),
                 );
                 code!({
                     #assertion

@@ -14,6 +14,13 @@ impl PartEmitter<'_> {
         let role_type = &self.procedure[self.part.name].role;
         let steps_trait = create_ident(&format!("{frame_type}Steps"));
         let mut methods = vec![self.emit_step_method()];
+        let describe_keys = self.emit_key_method(&mut methods[0]).map(|method| {
+            methods.push(method);
+            code!(|role, key_types| {
+                let role = role.downcast_mut().expect("the role of the part");
+                _ = <#role_type as #steps_trait>::describe_keys(role, ::core::option::Option::None, key_types);
+            })
+        });
         let condition = self.emit_condition_method().map(|method| {
             methods.push(method);
             code! {
@@ -51,7 +58,7 @@ impl PartEmitter<'_> {
         let lint_levels = self.list_lint_levels();
         let (classify, gather) = (self.emit_classify(), self.emit_gather_status());
         let has_passed_call = self.emit_has_passed_call();
-        let ((encode, decode), info) = (self.emit_codec(), self.emit_info(trigger));
+        let ((encode, decode), info) = (self.emit_codec(), self.emit_info(trigger, describe_keys));
         code! {
             #[derive(Debug)]
             enum #frame_type { #(#variants,)* Done }
@@ -214,7 +221,11 @@ impl PartEmitter<'_> {
         })
     }
 
-    fn emit_info(&self, trigger: Option<TokenStream>) -> TokenStream {
+    fn emit_info(
+        &self,
+        trigger: Option<TokenStream>,
+        describe_keys: Option<TokenStream>,
+    ) -> TokenStream {
         let emit_option = |value: Option<TokenStream>| match value {
             Some(value) => code!(::core::option::Option::Some(#value)),
             None => code!(::core::option::Option::None),
@@ -278,7 +289,8 @@ impl PartEmitter<'_> {
             name.role.to_token_stream(),
             emit_option(trigger),
         );
-        let has_unbounded_input = self.has_unbounded_input();
+        let (has_unbounded_input, describe_keys) =
+            (self.has_unbounded_input(), emit_option(describe_keys));
         code! {
             static #info_static: pavane_core::PartInfo = pavane_core::PartInfo {
                 id: #id,
@@ -290,6 +302,7 @@ impl PartEmitter<'_> {
                 trigger: #trigger,
                 create: #create,
                 decode: pavane_core::decode_frame::<#frame_type>,
+                describe_keys: #describe_keys,
             };
         }
     }

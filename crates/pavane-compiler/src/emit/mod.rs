@@ -20,7 +20,9 @@ mod classify;
 mod expression;
 mod frame;
 mod json;
+mod keys;
 mod naming;
+mod outside_code;
 mod procedure;
 mod role;
 mod schema;
@@ -50,14 +52,18 @@ pub(crate) fn emit_choreography(
 ) -> TokenStream {
     let name = &choreography.name;
     let mut attributes = choreography.attributes.clone();
-    attributes.retain(|attribute| !attribute.path().is_ident(crate::BROADCAST_ATTRIBUTE));
+    for own_attribute in [crate::BROADCAST_ATTRIBUTE, outside_code::EDIT_ATTRIBUTE] {
+        attributes.retain(|attribute| !attribute.path().is_ident(own_attribute));
+    }
+    let outside_code = outside_code::OutsideCodeEmitter::new(choreography);
+    let attribute_errors = &outside_code.errors;
     let attributes = emit_documented(&attributes, &format!("The protocol `{name}`."));
     let type_checks = type_check::TypeChecks::new(choreography, projections);
     let (own_guards, shared_guard) = type_checks.emit_guards();
     let (role_structs, role_impls): (Vec<_>, Vec<_>) = choreography
         .roles
         .iter()
-        .map(|role| role::emit_role(role, roles, &type_checks))
+        .map(|role| role::emit_role(role, roles, &type_checks, &outside_code))
         .unzip();
     let interfaces = choreography
         .procedures
@@ -69,9 +75,9 @@ pub(crate) fn emit_choreography(
         .iter()
         .filter(|path| path.segments.len() > 1);
 
-    let emitters = projections
-        .iter_mut()
-        .map(|projection| ProcedureEmitter::new(name, projection, &type_checks, is_broadcast));
+    let emitters = projections.iter_mut().map(|projection| {
+        ProcedureEmitter::new(name, projection, &type_checks, &outside_code, is_broadcast)
+    });
     let emitters: Vec<_> = emitters.collect();
     let procedures = emitters.iter().map(ProcedureEmitter::emit_procedure);
     let infos = emitters.iter().map(|emitter| &emitter.info_static);
@@ -79,6 +85,7 @@ pub(crate) fn emit_choreography(
     let role_infos = role::emit_protocol_roles(choreography, roles, &emitters);
     let (used, name_text) = (&choreography.used_protocols, name.to_string());
     code! {
+        #attribute_errors
         #attributes
         #[derive(Clone, Copy, Debug)]
         pub struct #name;

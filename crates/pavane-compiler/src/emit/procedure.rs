@@ -1,6 +1,7 @@
 //! The static description of a procedure, its trigger, and its interface to clients and callers.
 
 use super::naming::{PartEmitter, PartItems, create_ident, emit_tuple, name_parts};
+use super::outside_code::OutsideCodeEmitter;
 use super::schema::emit_schema_hash;
 use super::type_check::{TypeChecks, emit_public_field, has_derived_encoding};
 use super::{emit_documented, emit_in_child_module};
@@ -183,6 +184,7 @@ pub(super) struct ProcedureEmitter<'a> {
     pub can_hold_removed_timeout: bool,
     pub protocol: &'a Ident,
     schema: TokenStream,
+    outside_code: TokenStream,
 }
 
 impl<'a> ProcedureEmitter<'a> {
@@ -190,6 +192,7 @@ impl<'a> ProcedureEmitter<'a> {
         protocol: &'a Ident,
         projection: &'a mut Projection,
         type_checks: &TypeChecks,
+        outside_code: &OutsideCodeEmitter,
         is_broadcast: bool,
     ) -> Self {
         // The schema covers the user's spelling of each type.
@@ -210,6 +213,7 @@ impl<'a> ProcedureEmitter<'a> {
             can_hold_removed_timeout: can_hold_removed_timeout(procedure),
             protocol,
             schema,
+            outside_code: outside_code.emit_for_procedure(procedure),
         }
     }
 
@@ -240,7 +244,7 @@ impl<'a> ProcedureEmitter<'a> {
                 }
                 _ => None,
             });
-        let layout_hash = self.projection.layout_hash;
+        let (layout_hash, outside_code) = (self.projection.layout_hash, &self.outside_code);
         let qualified_name = format!("{protocol}::{name}");
         let ids = self.parts.iter().zip(0..=u8::MAX).map(|(items, index)| {
             let id = &items.id_constant;
@@ -256,6 +260,7 @@ impl<'a> ProcedureEmitter<'a> {
                 file: ::core::file!(),
                 fingerprint: #fingerprint,
                 schema: #schema,
+                outside_code: #outside_code,
                 is_durable: #is_durable,
                 is_never_shed: #is_never_shed,
                 has_several_names: #has_several_names,
@@ -350,9 +355,12 @@ impl<'a> ProcedureEmitter<'a> {
         });
         let (name, result) = (&procedure.header.name, emit_result_type(&procedure.header));
         let (protocol, has_key_type) = (self.protocol.to_string(), procedure.key_type.is_some());
-        let key_type = match &procedure.key_type {
-            Some(ty) => ty.to_token_stream(),
-            None => code!((impl pavane_core::borsh::BorshSerialize + ?::core::marker::Sized)),
+        let (key_type, key_parameter) = match &procedure.key_type {
+            Some(ty) => (ty.to_token_stream(), None),
+            None => (
+                code!(Key),
+                Some(code!(<Key: pavane_core::borsh::BorshSerialize + ?::core::marker::Sized>)),
+            ),
         };
         let qualified_name = format!("{}::{}", self.protocol, name.unraw());
         code! {
@@ -366,7 +374,7 @@ impl<'a> ProcedureEmitter<'a> {
 
                 pub const HAS_KEY_TYPE: bool = #has_key_type;
 
-                pub fn encode_key(key: &#key_type) -> ::std::vec::Vec<u8> {
+                pub fn encode_key #key_parameter(key: &#key_type, _: &pavane_core::KeyProbe<#key_type>) -> ::std::vec::Vec<u8> {
                     pavane_core::encode(key)
                 }
 

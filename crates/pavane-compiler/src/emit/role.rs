@@ -1,5 +1,6 @@
 //! Roles and node kinds.
 
+use super::outside_code::OutsideCodeEmitter;
 use super::procedure::ProcedureEmitter;
 use super::schema::{emit_describe_fields, list_rust_attributes};
 use super::type_check::{TypeChecks, emit_public_field};
@@ -28,6 +29,7 @@ pub(super) fn emit_role(
     role: &Role,
     roles: &Roles,
     type_checks: &TypeChecks,
+    outside_code: &OutsideCodeEmitter,
 ) -> (TokenStream, TokenStream) {
     let (name, name_text) = (&role.name, role.name.to_string());
     let attributes = emit_documented(
@@ -93,7 +95,7 @@ pub(super) fn emit_role(
             Some(code!(impl pavane_core::Ordered for #name {})),
         ),
     };
-    let describe_fields = emit_describe_fields(role);
+    let describe_fields = emit_describe_fields(role, outside_code);
     let implementations = code! {
         impl pavane_core::Role for #name {
             const INFO: pavane_core::RoleInfo = pavane_core::RoleInfo {

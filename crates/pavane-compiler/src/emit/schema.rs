@@ -1,5 +1,6 @@
 //! The code that describes the structure of types, against `pavane-core`'s `schema` module.
 
+use super::outside_code::OutsideCodeEmitter;
 use crate::ast::{FieldKind, Role};
 use crate::source_text::format_tokens;
 use proc_macro2::TokenStream;
@@ -12,7 +13,7 @@ use syn::{
 };
 
 /// Lists the types that `ty` is spelled with.
-fn list_arguments(ty: &Type) -> Vec<&Type> {
+pub(super) fn list_arguments(ty: &Type) -> Vec<&Type> {
     match ty {
         Type::Array(array) => vec![&array.elem],
         Type::Slice(slice) => vec![&slice.elem],
@@ -252,7 +253,7 @@ pub(super) fn list_rust_attributes(attributes: &[Attribute]) -> Vec<Attribute> {
 }
 
 /// Returns the method `RoleState::describe_fields` of `role`.
-pub(super) fn emit_describe_fields(role: &Role) -> TokenStream {
+pub(super) fn emit_describe_fields(role: &Role, outside_code: &OutsideCodeEmitter) -> TokenStream {
     let qualify = |name: String| {
         if name.contains('.') {
             name
@@ -281,7 +282,8 @@ pub(super) fn emit_describe_fields(role: &Role) -> TokenStream {
                     Some(name) => code!(::core::option::Option::Some(#name)),
                     None => code!(::core::option::Option::None),
                 };
-                code!(schema.add_field(#name, #previous_name, #describe);)
+                let replay_code = outside_code.emit_for_field(field).into_iter();
+                code!(schema.add_field(#name, #previous_name, #describe); #(schema.set_replay_code(#name, #replay_code);)*)
             }
         })
     };
@@ -305,7 +307,7 @@ pub(super) fn emit_describe_fields(role: &Role) -> TokenStream {
     }
 }
 
-fn is_constant_name(name: &str) -> bool {
+pub(super) fn is_constant_name(name: &str) -> bool {
     let is_allowed = |character: char| character.is_alphanumeric() || character == '_';
     name.chars().all(is_allowed) && !name.chars().any(char::is_lowercase)
 }

@@ -128,7 +128,7 @@ pub(super) fn hash_layout(projection: &Projection) -> u64 {
 }
 
 /// Hashes `tokens` without their spacing, trailing commas and doc comments.
-fn hash_tokens(tokens: TokenStream, hasher: &mut Xxh3) {
+pub(crate) fn hash_tokens(tokens: TokenStream, hasher: &mut Xxh3) {
     let mut tokens = tokens.into_iter().peekable();
     while let Some(token) = tokens.next() {
         match (token, tokens.peek()) {

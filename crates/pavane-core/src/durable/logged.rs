@@ -52,6 +52,12 @@ pub struct Logged<T> {
     /// Whether the value was rebuilt from other types, so that it need not match a checksum.
     #[borsh(skip)]
     is_converted: bool,
+    /// Whether changes follow the last whole value in the log.
+    #[borsh(skip)]
+    has_logged_changes: bool,
+    /// Whether changes were replayed since the last whole value or matching checksum.
+    #[borsh(skip)]
+    has_unverified_changes: bool,
     #[borsh(skip)]
     binding: Binding,
 }
@@ -71,6 +77,11 @@ impl<T: Changeable> Logged<T> {
                 (self.changes, self.is_logged_whole) = (Vec::new(), true);
             }
         }
+    }
+
+    fn restore_value(&mut self, value: T, conversion: &Conversion) {
+        (self.value, self.is_converted) = (value, !conversion.is_type_unchanged(0));
+        (self.has_logged_changes, self.has_unverified_changes) = (false, false);
     }
 }
 
@@ -101,6 +112,7 @@ impl<T: Changeable> Durable for Logged<T> {
             !self.changes.is_empty(),
         );
         self.unchecked_length += self.changes.len();
+        self.has_logged_changes |= has_changes;
         let is_check_due =
             self.known_length <= MAX_CHECKED_BYTES || self.unchecked_length > 2 * self.known_length;
         if !(is_logged_whole || has_changes && is_check_due) {
@@ -110,6 +122,7 @@ impl<T: Changeable> Durable for Logged<T> {
         (self.known_length, self.unchecked_length) = (encoding.len(), 0);
         if is_logged_whole || encoding.len() <= MAX_WHOLE_BYTES {
             self.changes.clear();
+            self.has_logged_changes = false;
             output.push(VALUE_TAG);
             output.append(&mut encoding);
         } else {
@@ -125,12 +138,14 @@ impl<T: Changeable> Durable for Logged<T> {
         conversion: &Conversion,
     ) -> io::Result<()> {
         while !self.is_rebuilding && !changes.is_empty() {
-            self.is_converted |= !conversion.is_identity();
+            self.is_converted |= !conversion.is_type_unchanged(0);
             match u8::deserialize(&mut changes)? {
-                CHANGE_TAG => (self.value).apply_change(conversion.read_value(1, &mut changes)?),
+                CHANGE_TAG => {
+                    (self.value).apply_change(conversion.read_value(1, &mut changes)?);
+                    (self.has_logged_changes, self.has_unverified_changes) = (true, true);
+                }
                 VALUE_TAG => {
-                    self.value = conversion.read_value(0, &mut changes)?;
-                    self.is_converted = !conversion.is_identity();
+                    self.restore_value(conversion.read_value(0, &mut changes)?, conversion)
                 }
                 CHECKSUM_TAG => {
                     let checksum = u64::deserialize(&mut changes)?;
@@ -141,6 +156,7 @@ impl<T: Changeable> Durable for Logged<T> {
                             std::any::type_name::<T>()
                         )));
                     }
+                    self.has_unverified_changes &= self.is_converted;
                 }
                 tag => {
                     return Err(create_error(format!(
@@ -158,9 +174,8 @@ impl<T: Changeable> Durable for Logged<T> {
     }
 
     fn convert_chunk(&mut self, chunk: &[u8], conversion: &Conversion) -> io::Result<()> {
-        self.value = conversion.decode_value(chunk)?;
+        self.restore_value(conversion.decode_value(chunk)?, conversion);
         (self.is_rebuilding, self.known_length) = (false, chunk.len());
-        self.is_converted = !conversion.is_identity();
         Ok(())
     }
 
@@ -170,6 +185,14 @@ impl<T: Changeable> Durable for Logged<T> {
 
     fn log_default(&mut self) {
         self.binding.is_replaced = true;
+    }
+
+    fn is_replay_verified(&self) -> Option<bool> {
+        Some(!self.has_unverified_changes)
+    }
+
+    fn supersede_logged_changes(&mut self) {
+        self.is_logged_whole |= self.has_logged_changes || !self.changes.is_empty();
     }
 
     fn get_binding(&mut self) -> Option<&mut Binding> {

@@ -127,6 +127,17 @@ pub trait Durable: Value {
     #[doc(hidden)]
     fn log_default(&mut self) {}
 
+    /// If the user's code applies the logged changes, returns whether the value is known to be the one
+    /// that their writer had.
+    #[doc(hidden)]
+    fn is_replay_verified(&self) -> Option<bool> {
+        None
+    }
+
+    /// Makes the next record hold the whole value, if the user's code would otherwise have to compute it.
+    #[doc(hidden)]
+    fn supersede_logged_changes(&mut self) {}
+
     /// Returns the identity of a value whose replacement the node can log, as one chunk that follows
     /// `begin_rebuild`.
     #[doc(hidden)]

@@ -63,14 +63,19 @@ impl Channels {
         self.unacknowledged.len()
     }
 
-    /// Fails if an unacknowledged message is of a procedure that `parts` lack or have in another version.
-    /// Its receiver would refuse it for ever, although no frame of its instance may be left.
-    pub fn verify_versions(&self, parts: &[&PartInfo]) -> io::Result<()> {
+    /// Lists the receiving parts of the unacknowledged messages.
+    pub fn list_addressed_parts(&self) -> BTreeSet<PartId> {
         let ids = self
             .unacknowledged
             .values()
             .map(|message| message.header.part);
-        for id in BTreeSet::from_iter(ids.filter(|&id| id != PartId::NONE)) {
+        ids.filter(|&id| id != PartId::NONE).collect()
+    }
+
+    /// Fails if an unacknowledged message is of a procedure that `parts` lack or have in another version.
+    /// Its receiver would refuse it for ever, although no frame of its instance may be left.
+    pub fn verify_versions(&self, parts: &[&PartInfo]) -> io::Result<()> {
+        for id in self.list_addressed_parts() {
             // The sending and the receiving part differ only in their index, the last byte.
             let has_version = |part: &&PartInfo| {
                 part.list_accepted_ids()

@@ -5,7 +5,8 @@ use crate::Slots;
 use crate::{Frame, FrameId, Lineage, Message, PartInfo, Readiness, Wait};
 use hashbrown::HashTable;
 use smallvec::SmallVec;
-use std::{collections::BTreeMap, hash::BuildHasher, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{hash::BuildHasher, time::Duration};
 
 /// The slot of the timeout of the statement that a frame is blocked at. Regions use the others.
 pub(super) const STATEMENT_SLOT: u8 = 0;
@@ -195,7 +196,8 @@ pub(super) struct Entries {
     pub slots: Slots<Entry>,
     /// The slots of the frames that messages can reach. It holds no ids, so that it fits the cache.
     by_id: HashTable<u32>,
-    by_key: BTreeMap<Vec<u8>, usize>,
+    /// Two instances have one key only if version 0.4.0 or an earlier one stored them with two types.
+    by_key: BTreeSet<(Vec<u8>, usize)>,
     /// By outermost caller, the number of durable calls that have messages and no frame.
     pending_call_counts: BTreeMap<FrameId, usize>,
     last_generation: u32,
@@ -211,7 +213,15 @@ impl Entries {
     }
 
     pub fn find_keyed_slot(&self, key: &[u8]) -> Option<usize> {
-        self.by_key.get(key).copied()
+        let (found_key, slot) = self.by_key.range((key.to_vec(), 0)..).next()?;
+        (found_key == key).then_some(*slot)
+    }
+
+    pub fn replace_key(&mut self, slot: usize, key: Vec<u8>) {
+        if let Some(previous) = self.slots[slot].get_extras().key.replace(key.clone()) {
+            self.by_key.remove(&(previous, slot));
+        }
+        self.by_key.insert((key, slot));
     }
 
     pub fn get_handle(&self, slot: usize) -> Handle {
@@ -276,7 +286,7 @@ impl Entries {
     pub fn insert(&mut self, mut entry: Entry) -> usize {
         if let Some(key) = entry.get_key() {
             self.by_key
-                .insert(key.clone(), self.slots.get_vacant_slot());
+                .insert((key.clone(), self.slots.get_vacant_slot()));
         }
         self.last_generation = self.last_generation.wrapping_add(1);
         entry.generation = self.last_generation;
@@ -314,7 +324,7 @@ impl Entries {
             indexed.remove();
         }
         if let Some(key) = entry.get_key() {
-            self.by_key.remove(key);
+            self.by_key.remove(&(key.clone(), slot));
         }
         self.slots.drop_value(slot);
     }

@@ -19,6 +19,7 @@ mod schedule;
 mod services;
 mod state;
 mod step;
+mod stored_code;
 mod stored_frames;
 mod suspension;
 mod triggers;
@@ -41,6 +42,7 @@ use crate::{
 };
 use entry::Entries;
 use std::{any::Any, collections::VecDeque, io, sync::Arc, time::Duration};
+use stored_code::StoredCode;
 use stored_frames::StoredFrames;
 
 /// What a step can reach outside its own role.
@@ -106,6 +108,7 @@ pub(crate) struct Host {
     entries: Entries,
     /// The encoded durable frames, which `start` loads.
     stored_frames: StoredFrames,
+    stored_code: StoredCode,
     collector: collector::Collector,
     triggers: Vec<triggers::Trigger>,
     tasks: VecDeque<step::Task>,
@@ -120,6 +123,7 @@ pub(crate) struct Host {
 struct AllFields<'a> {
     role: &'a mut RoleFields,
     stored_frames: &'a mut StoredFrames,
+    stored_code: &'a mut StoredCode,
     channels: &'a mut channels::Channels,
 }
 
@@ -128,12 +132,17 @@ impl DurableFields for AllFields<'_> {
         self.role.state.visit_durable(visit);
         self.stored_frames.visit_durable(visit);
         self.channels.visit_durable(visit);
+        // The checker runs one build.
+        if self.get_schema().is_some() {
+            visit("Node.frames.code", &mut self.stored_code.rows);
+        }
     }
 
     fn reset_fields(&mut self) {
         let state = self.role.create_state();
         self.role.state.reset_fields(state);
         *self.stored_frames = StoredFrames::default();
+        *self.stored_code = StoredCode::default();
         *self.channels = Default::default();
     }
 
@@ -168,6 +177,7 @@ impl Host {
             settings: environment.settings,
             entries: Entries::default(),
             stored_frames: StoredFrames::default(),
+            stored_code: StoredCode::default(),
             collector: Default::default(),
             tasks: VecDeque::new(),
             held: Default::default(),
@@ -185,6 +195,7 @@ impl Host {
         let Self {
             role,
             stored_frames,
+            stored_code,
             services,
             storage,
             ..
@@ -194,6 +205,7 @@ impl Host {
             AllFields {
                 role,
                 stored_frames,
+                stored_code,
                 channels: &mut services.channels,
             },
         )
@@ -249,12 +261,14 @@ impl Host {
             .saturating_sub(start_time);
         self.storage.measured_migration_time =
             elapsed_time.max(self.storage.measured_migration_time);
+        self.verify_replayed_fields()?;
         let volatile_fields = &surroundings.environment.config.volatile_fields;
         if !volatile_fields.is_empty() {
             self.restore_defaults(|name, _| volatile_fields.iter().any(|listed| listed == name));
         }
         self.load_stored_frames(surroundings)?;
         (self.services.channels).verify_versions(&self.get_program().parts)?;
+        self.verify_stored_instances(surroundings)?;
         // The conditions may read volatile fields that the `on start` procedures rebuild.
         let slots = self.entries.slots.iter();
         let handles = Vec::from_iter(slots.map(|(slot, _)| self.entries.get_handle(slot)));
@@ -265,6 +279,14 @@ impl Host {
             }
         }
         Ok(())
+    }
+
+    /// Lets the next record of a node that is stopping hold what another build could not derive.
+    fn prepare_for_stop(&mut self) {
+        self.role
+            .state
+            .visit_durable(&mut |_, field| field.supersede_logged_changes());
+        self.has_changes |= self.split_storage().1.has_changes();
     }
 
     /// Drops everything volatile, and refuses the requests that were not answered.

@@ -154,6 +154,7 @@ impl Host {
     ) {
         let (settings, start) = (self.settings, output.len());
         self.stored_frames.update_messages(&self.entries);
+        self.stored_code.record_fields();
         let (storage, mut fields) = self.split_storage();
         let markers =
             Some(storage.write_record(&mut fields, &settings, output, offset, foreign_bytes));

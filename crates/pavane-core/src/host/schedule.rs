@@ -96,6 +96,9 @@ impl Host {
             self.sweep_responders_if_due(surroundings.environment.now),
         ];
         self.run_woken_frames(surroundings);
+        if surroundings.environment.hints.is_stopping {
+            self.prepare_for_stop();
+        }
         if self.has_stepped || !self.services.waiters.ready.is_empty() {
             surroundings.environment.now
         } else {

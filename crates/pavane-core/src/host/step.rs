@@ -403,6 +403,7 @@ impl Host {
     fn finish_frame(&mut self, slot: usize, is_abandoned: bool) {
         if self.entries.slots[slot].id.is_durable() {
             self.transfer_window(slot);
+            self.record_procedure(self.entries.slots[slot].part);
         }
         let (child, entry) = (self.entries.get_handle(slot), &self.entries.slots[slot]);
         self.services.waiters.remove(entry.registration, slot);

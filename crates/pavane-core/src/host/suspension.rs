@@ -66,10 +66,6 @@ pub struct Suspensions {
     running_step: Cell<Option<RunningStep>>,
 }
 
-fn get_procedure_name(part: &PartInfo) -> String {
-    format!("{}::{}", part.procedure.protocol, part.procedure.name)
-}
-
 impl Suspensions {
     /// Restores the result of [`Self::list_stored`].
     pub fn restore(stored: Vec<Suspension>) -> io::Result<Self> {
@@ -105,7 +101,7 @@ impl Suspensions {
             .map_or(0, |site| site.line);
         let instance = SuspendedInstance {
             id: format!("{:016x}", xxh3_64(&encoded_frame_id)),
-            procedure: get_procedure_name(step.part),
+            procedure: procedure.format_name(),
             location: format!("{}:{line}", procedure.file),
             message: message.to_owned(),
         };
@@ -220,7 +216,7 @@ impl Host {
                 .any(|entry| {
                     entry.suspends_trigger
                         && entry.resolution.is_none()
-                        && entry.instance.procedure == get_procedure_name(part)
+                        && entry.instance.procedure == part.procedure.format_name()
                 })
     }
 

@@ -84,6 +84,11 @@ impl Conversion {
         self.roots.is_empty()
     }
 
+    /// Whether the field's type at `type_index` has kept its encoding.
+    pub(crate) fn is_type_unchanged(&self, type_index: usize) -> bool {
+        (self.roots.get(type_index)).is_none_or(|&root| matches!(self.steps[root], Step::Copy(_)))
+    }
+
     /// Returns the decisions of the steps that can run.
     pub(crate) fn collect_decisions(&self) -> Decisions {
         let (mut pending, mut visited) = (self.roots.clone(), BTreeSet::new());
@@ -212,8 +217,27 @@ struct Planner<'a> {
     pairs: Vec<(usize, usize)>,
 }
 
+/// Returns what follows a value of the type at `index` in `input`, or `None` if nothing decodes that type.
+pub(super) fn skip_value<'a>(
+    graph: &TypeGraph,
+    index: usize,
+    mut input: &'a [u8],
+) -> Option<io::Result<&'a [u8]>> {
+    let mut planner = Planner::new(graph, graph);
+    let root = planner.plan_type(index, index).ok()?;
+    let conversion = Conversion {
+        steps: planner.steps,
+        roots: vec![root],
+    };
+    Some(
+        conversion
+            .run_step(root, &mut input, &mut Vec::new())
+            .map(|()| input),
+    )
+}
+
 /// Returns whether an integer type is signed, and its size in bytes.
-fn parse_integer(node: &TypeNode) -> Option<(bool, usize)> {
+pub(super) fn parse_integer(node: &TypeNode) -> Option<(bool, usize)> {
     let bit_count = match node.name.strip_prefix(['i', 'u'])? {
         "size" => 64,
         digits => digits

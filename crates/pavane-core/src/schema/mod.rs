@@ -6,6 +6,7 @@
 
 mod conversion;
 mod graph;
+mod keys;
 mod legacy;
 mod role;
 mod samples;
@@ -13,6 +14,7 @@ mod unnamed_fields;
 mod versions;
 
 pub use conversion::{Conversion, convert_stored};
+pub use keys::{KeyProbe, KeyType, OpaqueKey};
 pub use legacy::LegacyDifference;
 pub(crate) use role::{ConsumedTypes, Mismatch, RetiredValue, StoredTypes};
 pub use role::{RoleSchema, StorageConflict, StorageDescription};
@@ -441,7 +443,7 @@ implement_leaves!(
     RefusalKind
 );
 implement_tuples!(A B C D E F G H I J K L);
-implement_pointers!(Box<T>, Rc<T>, Arc<T>);
+implement_pointers!(Box<T>, Rc<T>, Arc<T>, &T);
 implement_leaves!(String => String, "string");
 implement_leaves!(str => String, "string");
 implement_leaves!(bytes::Bytes => bytes::Bytes, "bytes");

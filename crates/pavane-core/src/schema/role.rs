@@ -3,7 +3,7 @@
 use super::graph::TypeGraph;
 use super::versions::Decisions;
 use super::{Conversion, SchemaHasher};
-use crate::{Durable, NodeKind, Parameters, Role, RoleId, RoleState, encode};
+use crate::{Durable, NodeKind, OutsideCode, Parameters, Role, RoleId, RoleState, encode};
 use serde::{Deserialize, Serialize};
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,7 +31,7 @@ pub(crate) struct Migration {
 /// A field of this build, or one of an earlier build with its migration.
 pub(crate) struct Target {
     pub name: &'static str,
-    previous_name: Option<&'static str>,
+    pub previous_name: Option<&'static str>,
     pub root: usize,
     pub migration: Option<Migration>,
 }
@@ -57,6 +57,8 @@ pub struct RoleSchema {
     pub(crate) targets: Vec<Target>,
     pub(crate) types: StoredTypes,
     pub(crate) consumed_types: ConsumedTypes,
+    /// By field, the code that applies its changes if it is a [`crate::Logged`].
+    pub(crate) replay_code: BTreeMap<&'static str, OutsideCode>,
 }
 
 impl RoleSchema {
@@ -66,6 +68,7 @@ impl RoleSchema {
             targets: Vec::new(),
             types: StoredTypes::new(),
             consumed_types: ConsumedTypes::new(),
+            replay_code: BTreeMap::new(),
         };
         state.describe_fields(&mut schema);
         schema
@@ -89,6 +92,11 @@ impl RoleSchema {
             root,
             migration: None,
         });
+    }
+
+    /// Sets the code that a restart runs for the logged changes of the field `name`.
+    pub fn set_replay_code(&mut self, name: &'static str, code: OutsideCode) {
+        self.replay_code.insert(name, code);
     }
 
     /// Adds the field `name` of an earlier build, whose value `migrate` moves into the role.

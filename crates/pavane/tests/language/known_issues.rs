@@ -3,37 +3,42 @@
 use crate::cluster::{Cluster, Log, get_receiver};
 use pavane::__private::{ParameterValue, Parameters};
 
-/// Defines a build whose code outside the block depends on `$code`.
-macro_rules! define_build {
+/// Defines a build in which `==` compares a decision with `$code`.
+macro_rules! define_operator {
     ($name:ident, $code:literal) => {
         mod $name {
             use pavane::prelude::*;
 
-            const CODE: u64 = $code;
+            struct Commit;
+
+            impl PartialEq<u64> for Commit {
+                fn eq(&self, decision: &u64) -> bool {
+                    *decision == $code
+                }
+            }
 
             choreography! {
                 protocol Bank;
                 role Server { has_committed: bool }
                 node server { Server }
 
-                durable on request commit() at server: Server {
-                    let decision: u64 = server.(CODE);
+                durable on request finish(decision: u64) at server: Server {
                     sleep server.(Duration::from_secs(1));
-                    if server.(decision == CODE) { server.{ self.has_committed = true; } }
+                    if server.(Commit == decision) { server.{ self.has_committed = true; } }
                 }
             }
         }
     };
 }
 
-define_build!(old, 1);
-define_build!(new, 2);
+define_operator!(old, 1);
+define_operator!(new, 2);
 
 #[test]
 #[should_panic(expected = "the stored decision has changed")]
-fn an_edit_outside_the_block_keeps_the_meaning_of_a_stored_frame() {
+fn an_edited_operator_keeps_the_meaning_of_a_stored_frame() {
     let mut cluster = Cluster::start(old::describe_system(), old::nodes::server(), 1);
-    cluster.send_request(0, old::commit::Request {});
+    cluster.send_request(0, old::finish::Request { decision: 1 });
     // A build that refuses the frame would be right too.
     if let Ok(mut cluster) =
         Cluster::recover(new::describe_system(), new::nodes::server(), cluster.logs)

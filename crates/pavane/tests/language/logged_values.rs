@@ -1,73 +1,67 @@
 //! A build with another `apply_change` keeps the stored value of a `Logged` field, or refuses to start.
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Log};
 
-macro_rules! define_build {
-    ($name:ident, $fee:literal) => {
-        mod $name {
-            use pavane::prelude::*;
+/// Defines a build, apart from its `apply_change`.
+macro_rules! define_bank {
+    ($($header:tt)*) => {
+        use pavane::prelude::*;
 
-            #[pavane::data]
-            #[derive(Default)]
-            pub struct Account {
-                pub balance: u64,
-                notes: Vec<u8>,
-            }
+        #[pavane::data]
+        #[derive(Default)]
+        pub struct Account {
+            pub balance: u64,
+            notes: Vec<u8>,
+        }
 
-            impl pavane::Changeable for Account {
-                type Change = usize;
+        choreography! {
+            $($header)*
+            role Server { durable account: Logged<Account> }
+            node server { Server }
 
-                fn apply_change(&mut self, note_bytes: usize) {
-                    self.balance += 100_u64.saturating_sub($fee);
-                    self.notes.resize(note_bytes, 0);
-                }
-            }
-
-            choreography! {
-                protocol Bank;
-                role Server { durable account: Logged<Account> }
-                node server { Server }
-
-                on request deposit(note_bytes: usize) at server: Server {
-                    server.{ self.account.apply_change(note_bytes); }
-                }
+            on request deposit(note_bytes: usize) at server: Server {
+                server.{ self.account.apply_change(note_bytes); }
             }
         }
     };
 }
 
-define_build!(free, 0);
-define_build!(charging, 10);
+mod charging;
+mod free;
 
-/// Returns the balance that the new build reads after three deposits in the old one.
-fn read_balance(note_bytes: usize) -> Result<u64, String> {
+/// Returns the logs of three deposits in the old build.
+fn log_deposits(note_bytes: usize, is_stopped_gracefully: bool) -> Vec<Log> {
     let mut cluster = Cluster::start(free::describe_system(), free::nodes::server(), 1);
     (0..3).for_each(|_| cluster.send_request(0, free::deposit::Request { note_bytes }));
-    let mut unchanged = Cluster::recover(
-        free::describe_system(),
-        free::nodes::server(),
-        cluster.logs.clone(),
-    )
-    .unwrap();
-    assert_eq!(
-        unchanged.nodes[0]
-            .get_role::<free::Server>()
-            .unwrap()
-            .account
-            .balance,
-        300
-    );
-    let mut cluster = Cluster::recover(
-        charging::describe_system(),
-        charging::nodes::server(),
-        cluster.logs,
-    )
-    .map_err(|error| error.to_string())?;
-    Ok(cluster.nodes[0]
-        .get_role::<charging::Server>()
-        .unwrap()
-        .account
-        .balance)
+    if is_stopped_gracefully {
+        cluster =
+            Cluster::recover(free::describe_system(), free::nodes::server(), cluster.logs).unwrap();
+        cluster.nodes[0].handle_stop_request();
+        cluster.advance_time(std::time::Duration::ZERO);
+    }
+    cluster.logs
+}
+
+/// Returns the balance that `$build` reads from `$logs`.
+macro_rules! recover_balance {
+    ($build:ident, $logs:expr) => {
+        Cluster::recover($build::describe_system(), $build::nodes::server(), $logs)
+            .map(|mut cluster| {
+                cluster.nodes[0]
+                    .get_role::<$build::Server>()
+                    .unwrap()
+                    .account
+                    .balance
+            })
+            .map_err(|error| error.to_string())
+    };
+}
+
+/// Returns the balance that the new build reads after a crash of the old one.
+fn read_balance(note_bytes: usize) -> Result<u64, String> {
+    let logs = log_deposits(note_bytes, false);
+    assert_eq!(recover_balance!(free, logs.clone()), Ok(300));
+    recover_balance!(charging, logs)
 }
 
 #[test]
@@ -81,13 +75,19 @@ fn the_changes_of_a_larger_value_are_refused() {
     assert!(error.contains("`apply_change` of"), "{error}");
 }
 
-/// An open bug: the last changes of a value above 256 KiB have no checksum.
 #[test]
-#[should_panic(expected = "the stored balance has changed")]
 fn the_changes_of_the_largest_values_are_refused() {
+    let error = read_balance(300_000).expect_err("the stored balance has changed");
+    assert!(
+        error.contains("`Server.account`") && error.contains("apply_change"),
+        "{error}"
+    );
+}
+
+#[test]
+fn a_value_of_any_size_is_kept_after_a_graceful_stop() {
     assert_eq!(
-        read_balance(300_000).unwrap_or(300),
-        300,
-        "the stored balance has changed"
+        recover_balance!(charging, log_deposits(300_000, true)),
+        Ok(300)
     );
 }

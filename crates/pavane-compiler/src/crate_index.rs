@@ -1,0 +1,406 @@
+//! The functions, constants and macros in the source files of the crate around a `choreography!` block.
+//!
+//! A macro has no types, so a reference resolves by its last identifier, and may resolve to more items
+//! than rustc would select. See `journal/code-outside-the-block.md`.
+
+use crate::program::get_last_ident;
+use crate::project::hash_tokens;
+use crate::source_text::format_tokens;
+use proc_macro2::{Delimiter, TokenStream, TokenTree};
+use quote::{ToTokens, quote};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use syn::ext::IdentExt;
+use syn::{Attribute, Expr, Ident, ImplItem, Item, TraitItem, Type, UseTree};
+use xxhash_rust::xxh3::Xxh3;
+
+/// The methods of the standard library that call a method of the user, with that method.
+const FORWARDING_METHODS: [(&str, &str); 4] = [
+    ("into", "from"),
+    ("try_into", "try_from"),
+    ("parse", "from_str"),
+    ("to_string", "fmt"),
+];
+
+/// What precedes an identifier.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Prefix {
+    Nothing,
+    Path,
+    Receiver,
+}
+
+type References = BTreeSet<(Prefix, String)>;
+
+struct Definition {
+    /// The identifier, after the type or trait of an associated item.
+    name: String,
+    /// An index into [`CrateIndex::module_files`].
+    module: usize,
+    is_associated: bool,
+    hash: u64,
+    references: References,
+}
+
+/// It holds no tokens, since those are valid only during one expansion of the macro.
+#[derive(Default)]
+pub(crate) struct CrateIndex {
+    module_files: Vec<PathBuf>,
+    by_ident: HashMap<String, Vec<Definition>>,
+}
+
+thread_local! {
+    /// By root file. One run of rustc expands all blocks of a crate.
+    static INDICES: RefCell<HashMap<PathBuf, Rc<CrateIndex>>> = RefCell::default();
+}
+
+fn collect_references(tokens: TokenStream, references: &mut References) {
+    let tokens = Vec::from_iter(tokens);
+    let get_mark = |index: usize| match tokens.get(index) {
+        Some(TokenTree::Punct(mark)) => mark.as_char(),
+        Some(TokenTree::Group(group)) if group.delimiter() == Delimiter::Parenthesis => '(',
+        _ => ' ',
+    };
+    for (index, token) in tokens.iter().enumerate() {
+        match token {
+            TokenTree::Group(group) => collect_references(group.stream(), references),
+            TokenTree::Ident(ident) => {
+                let prefix =
+                    match [index.wrapping_sub(2), index.wrapping_sub(1), index + 1].map(get_mark) {
+                        [':', ':', _] => Prefix::Path,
+                        ['.', '.', _] => Prefix::Nothing,
+                        [_, '.', '(' | ':'] => Prefix::Receiver,
+                        [_, '.', _] => continue,
+                        _ => Prefix::Nothing,
+                    };
+                let forwarded = FORWARDING_METHODS.iter().filter(|pair| ident == pair.0);
+                references.extend(forwarded.map(|pair| (Prefix::Receiver, pair.1.to_owned())));
+                references.insert((prefix, ident.unraw().to_string()));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Lists each identifier that follows `fn` or `const` in `tokens`.
+fn list_spelled_items(tokens: TokenStream) -> Vec<Ident> {
+    let (mut idents, mut follows_keyword) = (Vec::new(), false);
+    for token in tokens {
+        match &token {
+            TokenTree::Group(group) => idents.extend(list_spelled_items(group.stream())),
+            TokenTree::Ident(ident) if follows_keyword => idents.push(ident.clone()),
+            _ => {}
+        }
+        follows_keyword =
+            matches!(token, TokenTree::Ident(ident) if ident == "fn" || ident == "const");
+    }
+    idents
+}
+
+fn is_test_code(attributes: &[Attribute]) -> bool {
+    (attributes.iter()).any(|attribute| format_tokens(&attribute.meta) == "cfg(test)")
+}
+
+/// Returns the value of `#[path = "..."]`.
+fn find_path_attribute(attributes: &[Attribute]) -> Option<String> {
+    let attribute = attributes
+        .iter()
+        .find(|attribute| attribute.path().is_ident("path"))?;
+    let value = attribute
+        .meta
+        .require_name_value()
+        .ok()?
+        .value
+        .to_token_stream();
+    Some(syn::parse2::<syn::LitStr>(value).ok()?.value())
+}
+
+impl CrateIndex {
+    /// Returns the index of the crate that has `file` as a module: that of the nearest `lib.rs` or
+    /// `main.rs` which does, or else that of `file` as a root. `file` is canonical.
+    pub fn find_crate(file: &Path) -> Rc<Self> {
+        let directories = file.ancestors().skip(1);
+        let roots = directories
+            .flat_map(|directory| ["lib.rs", "main.rs"].map(|name| directory.join(name)));
+        roots
+            .filter(|root| root.is_file())
+            .map(Self::load_root)
+            .find(|index| index.module_files.iter().any(|listed| listed == file))
+            .unwrap_or_else(|| Self::load_root(file.to_owned()))
+    }
+
+    fn load_root(root: PathBuf) -> Rc<Self> {
+        let create_index = |root: &PathBuf| {
+            let mut index = Self::default();
+            index.add_file(root, None);
+            Rc::new(index)
+        };
+        INDICES
+            .with_borrow_mut(|indices| indices.entry(root).or_insert_with_key(create_index).clone())
+    }
+
+    /// Adds the module in `path`, whose submodules are in `directory` or else beside it. A file that is
+    /// missing or does not parse is either disabled by a `cfg`, or reported by rustc.
+    fn add_file(&mut self, path: &Path, directory: Option<&Path>) {
+        if let Ok(file) = path.canonicalize()
+            && !self.module_files.contains(&file)
+            && let Ok(text) = std::fs::read_to_string(&file)
+            && let Ok(syntax) = syn::parse_file(&text)
+            && let Some(parent) = path.parent()
+        {
+            self.add_module(&syntax.items, &file, directory.unwrap_or(parent), parent);
+        }
+    }
+
+    /// The submodules are in `directory`, and a `#[path]` is relative to `path_base`.
+    fn add_module(&mut self, items: &[Item], file: &Path, directory: &Path, path_base: &Path) {
+        let module = self.module_files.len();
+        self.module_files.push(file.to_owned());
+        for item in items {
+            match item {
+                Item::Mod(child) if !is_test_code(&child.attrs) => {
+                    let path = find_path_attribute(&child.attrs).map(|path| path_base.join(path));
+                    let directory = directory.join(child.ident.unraw().to_string());
+                    match (&child.content, path) {
+                        (Some((_, items)), path) => {
+                            let directory = path.unwrap_or(directory);
+                            self.add_module(items, file, &directory, &directory);
+                        }
+                        (None, Some(path)) => self.add_file(&path, None),
+                        (None, None) => {
+                            self.add_file(&directory.with_extension("rs"), Some(&directory));
+                            self.add_file(&directory.join("mod.rs"), None);
+                        }
+                    }
+                }
+                Item::Macro(item) if item.mac.path.is_ident("include") => {
+                    if let Ok(path) = item.mac.parse_body::<syn::LitStr>() {
+                        self.add_file(&file.with_file_name(path.value()), None);
+                    }
+                }
+                _ => self.add_item(module, item),
+            }
+        }
+    }
+
+    fn add_item(&mut self, module: usize, item: &Item) {
+        match item {
+            Item::Fn(syn::ItemFn { sig, block, .. }) => {
+                self.add_definition(module, "", &sig.ident, quote!(#sig #block))
+            }
+            Item::Const(syn::ItemConst {
+                ident, ty, expr, ..
+            })
+            | Item::Static(syn::ItemStatic {
+                ident, ty, expr, ..
+            }) => self.add_constant(module, "", ident, ty, expr),
+            Item::Macro(item) => self.add_macro(module, item),
+            Item::Use(item) => self.add_aliases(module, &item.tree),
+            Item::Impl(block) if !is_test_code(&block.attrs) => {
+                let ty = format_tokens(&block.self_ty);
+                let owner = match &block.trait_ {
+                    Some((_, path, _)) => {
+                        format!("<{ty} as {}>::", format_tokens(&path.segments.last()))
+                    }
+                    None => format!("{ty}::"),
+                };
+                for item in &block.items {
+                    match item {
+                        ImplItem::Fn(syn::ImplItemFn { sig, block, .. }) => {
+                            self.add_definition(module, &owner, &sig.ident, quote!(#sig #block))
+                        }
+                        ImplItem::Const(item) => {
+                            self.add_constant(module, &owner, &item.ident, &item.ty, &item.expr)
+                        }
+                        _ => {}
+                    }
+                }
+            }
+            Item::Trait(definition) => {
+                let owner = format!("{}::", definition.ident);
+                for item in &definition.items {
+                    match item {
+                        TraitItem::Fn(syn::TraitItemFn {
+                            sig,
+                            default: Some(block),
+                            ..
+                        }) => self.add_definition(module, &owner, &sig.ident, quote!(#sig #block)),
+                        TraitItem::Const(syn::TraitItemConst {
+                            ident,
+                            ty,
+                            default: Some((_, value)),
+                            ..
+                        }) => self.add_constant(module, &owner, ident, ty, value),
+                        _ => {}
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Adds a definition or an invocation of a macro. An item that it spells depends on all of those.
+    fn add_macro(&mut self, module: usize, item: &syn::ItemMacro) {
+        let ident = item
+            .ident
+            .as_ref()
+            .unwrap_or(get_last_ident(&item.mac.path));
+        if ident == "choreography" {
+            return;
+        }
+        self.add_definition(module, "", ident, item.mac.tokens.clone());
+        for spelled in list_spelled_items(item.mac.tokens.clone()) {
+            for owner in ["", "_::"] {
+                self.add_definition(module, owner, &spelled, quote!(::#ident));
+            }
+        }
+    }
+
+    fn add_aliases(&mut self, module: usize, tree: &UseTree) {
+        match tree {
+            UseTree::Path(path) => self.add_aliases(module, &path.tree),
+            UseTree::Group(group) => group
+                .items
+                .iter()
+                .for_each(|tree| self.add_aliases(module, tree)),
+            UseTree::Rename(syn::UseRename { ident, rename, .. }) if rename != "_" => {
+                self.add_definition(module, "", rename, quote!(::#ident))
+            }
+            _ => {}
+        }
+    }
+
+    fn add_constant(&mut self, module: usize, owner: &str, ident: &Ident, ty: &Type, value: &Expr) {
+        // A duration changes when an arm is taken, but not what a stored value means.
+        if format_tokens(ty).rsplit("::").next() != Some("Duration") {
+            self.add_definition(module, owner, ident, quote!(#ty = #value));
+        }
+    }
+
+    fn add_definition(&mut self, module: usize, owner: &str, ident: &Ident, tokens: TokenStream) {
+        let (mut hasher, mut references) = (Xxh3::new(), References::new());
+        hash_tokens(tokens.clone(), &mut hasher);
+        collect_references(tokens, &mut references);
+        let ident = ident.unraw().to_string();
+        let definition = Definition {
+            name: format!("{owner}{ident}"),
+            module,
+            is_associated: !owner.is_empty(),
+            hash: hasher.digest(),
+            references,
+        };
+        self.by_ident.entry(ident).or_default().push(definition);
+    }
+
+    fn resolve_reference(
+        &self,
+        module: usize,
+        (prefix, ident): &(Prefix, String),
+    ) -> Vec<&Definition> {
+        let mut definitions = Vec::from_iter(self.by_ident.get(ident).into_iter().flatten());
+        if *prefix != Prefix::Path {
+            definitions
+                .retain(|definition| definition.is_associated == (*prefix == Prefix::Receiver));
+        }
+        let is_local = |definition: &&Definition| definition.module == module;
+        if *prefix == Prefix::Nothing && definitions.iter().any(is_local) {
+            definitions.retain(is_local);
+        }
+        definitions
+    }
+
+    /// Returns the name and the hash of each item that `tokens`, which are in `file`, can reach.
+    pub fn hash_reachable_items(&self, file: &Path, tokens: TokenStream) -> BTreeMap<&str, u32> {
+        let mut roots = References::new();
+        collect_references(tokens, &mut roots);
+        let modules =
+            (0..self.module_files.len()).filter(|&module| self.module_files[module] == file);
+        self.hash_items(
+            modules
+                .flat_map(|module| self.resolve_references(module, &roots))
+                .collect(),
+        )
+    }
+
+    /// Like [`Self::hash_reachable_items`], from the `apply_change` of the type `ty`, or of every type if
+    /// none has that spelling.
+    pub fn hash_replay_code(&self, file: &Path, ty: &str) -> BTreeMap<&str, u32> {
+        let methods = self.by_ident.get("apply_change").into_iter().flatten();
+        let methods = methods.filter(|method| method.name.starts_with(['<', '_']));
+        let get_rank = |method: &&Definition| {
+            let has_type = method.name.starts_with(&format!("<{ty} as "));
+            (
+                has_type,
+                has_type && self.module_files[method.module] == file,
+            )
+        };
+        let best_rank = methods.clone().map(|method| get_rank(&method)).max();
+        self.hash_items(
+            methods
+                .filter(|method| Some(get_rank(method)) == best_rank)
+                .collect(),
+        )
+    }
+
+    fn resolve_references(&self, module: usize, references: &References) -> Vec<&Definition> {
+        Vec::from_iter(
+            references
+                .iter()
+                .flat_map(|reference| self.resolve_reference(module, reference)),
+        )
+    }
+
+    fn hash_items<'a>(&'a self, mut pending: Vec<&'a Definition>) -> BTreeMap<&'a str, u32> {
+        let mut visited = BTreeSet::new();
+        while let Some(item) = pending.pop() {
+            if visited.insert((item.name.as_str(), item.hash, item.module)) {
+                pending.extend(self.resolve_references(item.module, &item.references));
+            }
+        }
+        // A name has no module, so that an item can move.
+        let mut hashes = BTreeMap::<_, u32>::new();
+        for (name, hash, _) in visited {
+            let sum = hashes.entry(name).or_default();
+            *sum = sum.wrapping_add(hash as u32);
+        }
+        hashes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn references_reach_methods_aliases_and_macros_in_other_files() {
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path().canonicalize().unwrap();
+        for (name, text) in [
+            ("lib.rs", "mod codes; mod protocol; #[cfg(test)] mod tests { fn decode() { unused() } }"),
+            ("protocol/mod.rs", "use crate::codes::decode as read_code; fn unused() {}"),
+            ("codes.rs", "mod inner; pub fn decode(code: u8) -> Vote { Vote::check(TIMEOUT); code.into() }"),
+            ("codes/inner.rs", "#[path = \"../votes.rs\"] mod other; macro_rules! yes { () => { YES } }"),
+            ("votes.rs", "include!(\"constants.rs\"); impl From<u8> for Vote { fn from(_: u8) -> Self { yes!() } }
+                impl Vote { fn check(_: Duration) {} fn unused(&self) {} }"),
+            ("constants.rs", "define! { const YES: Vote = Vote(1); } const TIMEOUT: Duration = Duration::ZERO;"),
+        ] {
+            std::fs::create_dir_all(root.join(name).parent().unwrap()).unwrap();
+            std::fs::write(root.join(name), text).unwrap();
+        }
+        let file = root.join("protocol/mod.rs");
+        let index = CrateIndex::find_crate(&file);
+        let hashes = index.hash_reachable_items(&file, quote!(read_code(self.unused)));
+        let expected = [
+            "<Vote as From<u8>>::from",
+            "Vote::check",
+            "YES",
+            "decode",
+            "define",
+            "read_code",
+            "yes",
+        ];
+        assert_eq!(Vec::from_iter(hashes.into_keys()), expected);
+    }
+}

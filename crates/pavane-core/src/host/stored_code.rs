@@ -1,0 +1,186 @@
+//! What the stored data of a role depends on besides fingerprints and schemas: the code outside the
+//! `choreography!` block, and the types of keys. A role starts only if this build agrees on both.
+
+use super::{Host, Surroundings};
+use crate::codec::create_error;
+use crate::{CodeHashes, KeyType, PartId, PartInfo, Table, decode, describe_edits, encode};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeSet;
+use std::io;
+
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct CodeRow {
+    hashes: CodeHashes,
+    key_type: Option<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct StoredCode {
+    /// By `Protocol::procedure` or `Role.field`. Version 0.4.0 and earlier ones stored none.
+    pub rows: Table<String, CodeRow>,
+    key_types: Vec<KeyType>,
+    /// The parts whose procedure has the row of this build.
+    recorded_parts: BTreeSet<PartId>,
+    /// The rows of the `Logged` fields, until the first record takes them.
+    field_rows: Vec<(String, CodeRow)>,
+}
+
+impl StoredCode {
+    fn get_row(&self, name: &str) -> CodeRow {
+        self.rows.get(name).cloned().unwrap_or_default()
+    }
+
+    fn set_row(&mut self, name: String, row: CodeRow) {
+        if row != self.get_row(&name) {
+            self.rows.insert(name, row);
+        }
+    }
+
+    fn list_key_types(&self, part: &PartInfo) -> impl Iterator<Item = &KeyType> {
+        let name = part.procedure.format_name();
+        self.key_types.iter().filter(move |ty| ty.callee == name)
+    }
+
+    fn create_row(&self, part: &PartInfo) -> CodeRow {
+        CodeRow {
+            hashes: part.procedure.outside_code.compute_hashes(),
+            key_type: self.list_key_types(part).next().map(KeyType::get_hash),
+        }
+    }
+
+    /// Must precede each record.
+    pub fn record_fields(&mut self) {
+        while let Some((name, row)) = self.field_rows.pop() {
+            self.set_row(name, row);
+        }
+    }
+
+    /// Returns the one key of this build that equals `stored_key`, which was stored without its type.
+    fn convert_untyped_key(&self, part: &PartInfo, stored_key: &[u8]) -> Option<Vec<u8>> {
+        let (id, bytes): (PartId, Vec<u8>) = decode(stored_key).ok()?;
+        let list_readings = |has_literals| {
+            let types = self.list_key_types(part);
+            BTreeSet::from_iter(types.filter_map(|ty| ty.convert_untyped_key(&bytes, has_literals)))
+        };
+        let mut readings = [false, true].into_iter().map(list_readings);
+        Some(encode(&(
+            id,
+            readings.find(|keys| keys.len() == 1)?.first()?,
+        )))
+    }
+}
+
+fn refuse_procedure(part: &PartInfo, cause: &str) -> io::Error {
+    create_error(format!(
+        "cannot resume a stored instance of procedure `{}`: {cause}; or start the previous build on all nodes, and stop it once none has `has_durable_work` in its status",
+        part.procedure.format_name()
+    ))
+}
+
+impl Host {
+    /// Stores the row of the procedure of `part`, which may leave a durable frame or message.
+    pub(super) fn record_procedure(&mut self, part: &PartInfo) {
+        let code = &mut self.stored_code;
+        if self.role.state.schema.is_some() && code.recorded_parts.insert(part.id) {
+            code.set_row(part.procedure.format_name(), code.create_row(part));
+        }
+    }
+
+    /// Fails if another `apply_change` has logged changes whose result no checksum confirms.
+    pub(super) fn verify_replayed_fields(&mut self) -> io::Result<()> {
+        let Some(schema) = self.role.state.schema.clone() else {
+            return Ok(());
+        };
+        let mut fields = Vec::new();
+        self.role.state.visit_durable(&mut |name, field| {
+            fields.extend(
+                field
+                    .is_replay_verified()
+                    .map(|is_verified| (name, is_verified)),
+            );
+        });
+        self.stored_code.field_rows.clear();
+        for (name, is_verified) in fields {
+            let hashes =
+                (schema.replay_code.get(name).copied().unwrap_or_default()).compute_hashes();
+            let targets = schema.targets.iter().filter(|target| target.name == name);
+            let mut names =
+                std::iter::once(name).chain(targets.filter_map(|target| target.previous_name));
+            if !is_verified
+                && let Some(stored) = names.find_map(|name| self.stored_code.rows.get(name))
+                && let Some(cause) = describe_edits(&stored.hashes, &hashes)
+            {
+                return Err(create_error(format!(
+                    "cannot apply the logged changes of `{name}`: {cause}; or start the previous build and stop it gracefully, which logs the value whole"
+                )));
+            }
+            let row = CodeRow {
+                hashes,
+                key_type: None,
+            };
+            self.stored_code.field_rows.push((name.to_owned(), row));
+        }
+        Ok(())
+    }
+
+    /// Fails if this build would read a loaded frame or an unacknowledged message differently.
+    pub(super) fn verify_stored_instances(
+        &mut self,
+        surroundings: &Surroundings,
+    ) -> io::Result<()> {
+        if self.role.state.schema.is_none() {
+            return Ok(());
+        }
+        self.stored_code.key_types = self.get_program().list_key_types();
+        let converted_keys = self.convert_keys()?;
+        let entries = self.entries.slots.iter().map(|(_, entry)| entry);
+        let frame_parts = entries
+            .filter(|entry| !entry.is_tombstone())
+            .map(|entry| entry.part.id);
+        let ids =
+            BTreeSet::from_iter(frame_parts.chain(self.services.channels.list_addressed_parts()));
+        let code = &mut self.stored_code;
+        code.recorded_parts.clear();
+        for part in &self.role.program.parts {
+            if !ids.iter().any(|id| id.has_same_procedure(part.id)) {
+                continue;
+            }
+            let name = part.procedure.format_name();
+            let (mut row, current) = (code.get_row(&name), code.create_row(part));
+            if let Some(cause) = describe_edits(&row.hashes, &current.hashes) {
+                return Err(refuse_procedure(part, &cause));
+            }
+            // A later build may again use what this one does not.
+            row.hashes.extend(current.hashes);
+            row.key_type = current.key_type.or(row.key_type);
+            code.set_row(name, row);
+            code.recorded_parts.insert(part.id);
+            self.has_stepped = true;
+        }
+        for (slot, key) in converted_keys {
+            self.entries.replace_key(slot, key);
+            self.store_frame(surroundings, slot);
+        }
+        Ok(())
+    }
+
+    /// Returns the slot and the new key of each instance whose key has another encoding in this build.
+    fn convert_keys(&self) -> io::Result<Vec<(usize, Vec<u8>)>> {
+        let (code, mut converted_keys) = (&self.stored_code, Vec::new());
+        for (slot, entry) in self.entries.slots.iter() {
+            if let Some(key) = entry.get_key()
+                && let Some(ty) = code.list_key_types(entry.part).next()
+            {
+                let row = code.rows.get(ty.callee);
+                let current_key = match row.and_then(|row| row.key_type) {
+                    Some(hash) => (hash == ty.get_hash()).then(|| key.clone()),
+                    None => code.convert_untyped_key(entry.part, key),
+                };
+                let cause = "its key type has changed, so no call would join it; restore that type";
+                let current_key = current_key.ok_or_else(|| refuse_procedure(entry.part, cause))?;
+                converted_keys.extend((current_key != *key).then_some((slot, current_key)));
+            }
+        }
+        Ok(converted_keys)
+    }
+}

@@ -1,0 +1,12 @@
+//! A build that takes a fee from each deposit.
+
+define_bank!(protocol Bank;);
+
+impl Changeable for Account {
+    type Change = usize;
+
+    fn apply_change(&mut self, note_bytes: usize) {
+        self.balance += 90;
+        self.notes.resize(note_bytes, 0);
+    }
+}

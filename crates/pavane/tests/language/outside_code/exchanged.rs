@@ -1,0 +1,17 @@
+//! A build with another code for a commit.
+
+use pavane::prelude::*;
+
+fn is_commit_code(code: u8) -> bool {
+    code == get_commit_code()
+}
+
+fn get_commit_code() -> u8 {
+    0
+}
+
+fn get_delay() -> Duration {
+    Duration::from_secs(1)
+}
+
+define_decisions!(protocol Decisions;);

@@ -13,7 +13,10 @@ one of version 1 is compared by the old formula, so no disk of 0.4.0 counts as l
 may forbid it, and an id that depends on who reads it would lose good disks. The [renaming of the record](bug-rollback-in-place.md) also
 catches an archive that is extracted without deleting anything.
 
-**What remains.** A file system with neither value, such as NFSv3, if `markers/` is deleted before the extraction.
+**What remains.** A file system with neither value, such as NFSv3, if `markers/` is deleted before the extraction and the files get their
+previous inode numbers. An archive then reproduces every attribute but the change time, which `chown -R` sets in the same way. Containers run that at each
+start, so using it would lose every disk each time. A file handle has the server's generation on NFS, but may change at each mount on FUSE, and no NFS server was
+available to test it. `file_without_a_birth_time_or_a_generation_has_another_id_as_root` is expected to fail.
 
 **Test.** `file_with_a_reused_inode_and_no_birth_time_has_another_id_as_root` in `config/file_id.rs` mounts such a file system, and shows both
 the old formula's collision and its absence in the new one.

@@ -12,7 +12,7 @@ with each of them. After 30 days it slows to once in 5 s instead of stopping. Ru
 directories there, and the manual now begins with that step. A warning in `certificates` was rejected, since it would fix nothing.
 
 **What remains, and why.** If the command never runs on the old hosts, and they all start while no moved node can reach them, they have the
-files and the messages of an ordinary restart, after which they must serve.
+files and the messages of an ordinary restart, after which they must serve. `old_hosts_that_no_moved_node_reaches_do_not_serve` is expected to fail.
 
 **Tests.** `first_hosts_are_told_after_a_second_move_a_new_authority_and_thirty_days` and `data_move_is_recorded_in_the_directories_beside_the_command`
 in `crates/metastore-cli/tests/cluster/disk_evidence.rs`.

@@ -15,7 +15,8 @@ of its own. A node also refuses files whose history lacks its own version, and t
 | Remember removed certificates | An operator could never reinstall the previous files |
 
 `install` sends an operator's own files, which have no history, so it refuses only a set of authorities that the nodes are known to have replaced.
-A replacement by 0.4.0 is not known.
+Release 0.4.0 recorded no replacement, so `install` also refuses files that exceed the nodes' by an authority that Pavane has created: only
+`add-authority` adds those. An operator's own authority that 0.4.0 removed is indistinguishable from a new one, and adding it is what `install` is for.
 
 **Siblings**, all files that were saved without a complete validation:
 

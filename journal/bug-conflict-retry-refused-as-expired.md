@@ -15,8 +15,24 @@ A shard stores `lacks_legacy_outcomes` when it records its very first outcome. S
 Letting a conflict that the home had already recorded outrank `expired` was rejected. The first retry of a forgotten old commit would record
 a conflict and answer `expired`, and the second would answer `conflict` for a request that took effect.
 
-Data of 0.3.0 and 0.4.0 does not show whether it began before 0.3.0, so its shards still vote `expired`.
+## Shards with older data
 
-## Test and cost
+A shard that has never dropped an outcome, and has none without a hash, sets `lacks_legacy_outcomes` at its first start. Any other shard of 0.3.0 or
+0.4.0 cannot tell whether it began before 0.3.0, and says so in its vote. If the votes then amount to a conflict, no shard knows of a commit or may
+have forgotten one, and the gateway has the home record that as a second outcome, under the client id `!conflict/CLIENT`. Such a confirmed conflict outranks `expired`.
 
-`retries::a_recorded_conflict_outlasts_the_outcomes_of_another_shard` in the store's simulation. The shard has one more durable field.
+Rejected: recording every conflict only in a second round, which slows new clusters too; and a flag in the outcome, which changes the stored format.
+
+A conflict that 0.3.0 or 0.4.0 itself recorded is confirmed by its first retry, unless another of its shards that cannot tell has dropped higher ids of the
+client by then. That retry must get `expired`, as it does from those versions, because two histories leave the same data:
+
+1. 0.2.0 committed the request and recorded that at shard S. A retry under 0.4.0 saw its own writes and recorded a conflict at the new home. S then dropped the outcome.
+2. Another client wrote the same values, the request had a true conflict, and S dropped other outcomes of its client.
+
+Once the log entry is trimmed, neither a key nor a client's floor names the writer. `conflict` would be a wrong answer in the first history, and `expired` is wrong in neither.
+
+## Tests and cost
+
+`retries::a_recorded_conflict_outlasts_the_outcomes_of_another_shard` in the store's simulation, and `list_lost_conflicts` in the tests of stored
+data, which lost three conflicts on the data of 0.3.0 and 0.4.0 before the fix. The shard has one more durable field. On a shard that cannot tell, a transaction's conflict
+takes a second outcome, and a second round even if its home has found it.

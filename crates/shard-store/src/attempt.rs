@@ -9,10 +9,12 @@ use sequencer::TransactionId;
 pub enum Action {
     /// Apply it. All of its keys are on this shard.
     Apply,
-    /// Record that another shard has found a conflict.
+    /// Record that a shard has found a conflict.
     RecordConflict {
         /// [`Commit::hash_content`] of the whole transaction.
         content_hash: u64,
+        /// Whether to record as well that no shard knew of an earlier commit with these ids.
+        needs_confirmation: bool,
     },
     /// Lock its keys, which are this shard's part of a transaction.
     Prepare(Part),
@@ -94,7 +96,7 @@ impl Attempt {
     pub fn get_content_hash(&self) -> u64 {
         match self.action {
             Action::Apply | Action::CompareWrites { .. } => self.commit.hash_content(),
-            Action::RecordConflict { content_hash }
+            Action::RecordConflict { content_hash, .. }
             | Action::Prepare(Part { content_hash, .. }) => content_hash,
         }
     }

@@ -7,8 +7,8 @@ use crate::outcomes::{CLASS_COUNT, ClientKey, RequestKey, hash_client_id};
 use std::{collections::BTreeMap, io};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// So many clients keep their own highest request id, in about 25 bytes each.
-const EXACT_CLIENT_LIMIT: usize = 1 << 22;
+/// So many clients keep their own highest request id, in about 25 bytes each. The tests of rebuilds must exceed it.
+const EXACT_CLIENT_LIMIT: usize = if cfg!(test) { 1 << 12 } else { 1 << 22 };
 /// Further clients share this many highest request ids, each within one class.
 const SHARED_FLOOR_COUNT: u64 = 1 << 16;
 

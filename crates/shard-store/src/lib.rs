@@ -185,6 +185,21 @@ impl Store {
         history::merge_histories(singles, transactions, runs, positions)
     }
 
+    /// Iterates over the single-shard commits from `index` on. Each is its version and its writes.
+    pub fn iter_singles(
+        &self,
+        index: u64,
+    ) -> impl Iterator<Item = (u64, impl Iterator<Item = Entry<'_>>)> {
+        self.contents.singles.iter_from(index).map(|(_, bytes)| {
+            let payload = Payload::from_history(bytes);
+            let entries = payload.iter_writes();
+            (
+                payload.version,
+                entries.map(|entry| entry.expect("the history has only valid payloads")),
+            )
+        })
+    }
+
     /// Stores a commit, and passes each entry that it replaces to `observe`.
     pub fn append_commit(
         &mut self,

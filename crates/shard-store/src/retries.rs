@@ -1,9 +1,9 @@
 //! How the leader of a [`Store`] finds, records and expires outcomes.
 
 use crate::content_hash::hash_writes;
-use crate::outcomes::{Link, RequestKey, RequestStatus, UNKNOWN_CONTENT_HASH};
+use crate::outcomes::{Link, Outcomes, RequestKey, RequestStatus, UNKNOWN_CONTENT_HASH};
 use crate::record::Record;
-use crate::{Commit, Location, Payload, Store, Write};
+use crate::{Attempt, Commit, Location, Payload, Store, Write};
 use std::{collections::BTreeMap, ops::Range};
 
 /// Outcomes are trimmed after so many new ones, and at most twice as many at once.
@@ -22,7 +22,29 @@ pub struct RetryLimits {
     pub idle_client_limit: u32,
 }
 
+impl Payload<'_> {
+    /// Whether this commit's last write to each key is that of `writes`.
+    pub fn has_writes(&self, writes: &[Write]) -> bool {
+        hash_writes(&self.to_fragment(0).entry.writes) == hash_writes(writes)
+    }
+}
+
 impl Store {
+    /// Whether it has dropped no outcome, and no outcome or part is from a version before 0.3.0.
+    pub fn lacks_legacy_outcomes(&self) -> bool {
+        let Outcomes {
+            queue,
+            clients,
+            forgotten,
+        } = &self.contents.outcomes;
+        let outcome_hashes = (queue.get_range()).map(|index| queue.get_outcome(index).content_hash);
+        let part_hashes = self.get_parts().values().map(Attempt::get_content_hash);
+        queue.get_range().start == 0
+            && clients.count_records() == 0
+            && *forgotten == Default::default()
+            && (outcome_hashes.chain(part_hashes)).all(|hash| hash != UNKNOWN_CONTENT_HASH)
+    }
+
     /// `commit` is this shard's part of a request with this `content_hash`.
     pub fn get_request_status(&self, commit: &Commit, content_hash: u64) -> RequestStatus {
         let outcomes = &self.contents.outcomes;
@@ -62,8 +84,7 @@ impl Store {
             Location::Position(position) => (&self.contents.transactions, position),
         };
         let (_, bytes) = (history.iter_from(number).next()).filter(|pair| pair.0 == number)?;
-        let entry = Payload::from_history(bytes).to_fragment(number).entry;
-        Some(hash_writes(&entry.writes) == hash_writes(writes))
+        Some(Payload::from_history(bytes).has_writes(writes))
     }
 
     /// Returns whether the commit with `version` had `writes`, or `None` if the keys' current entries

@@ -330,6 +330,29 @@ fn short_lived_clients_keep_a_bounded_number_of_records_and_never_apply_twice() 
 }
 
 #[test]
+fn a_rebuild_during_evictions_gets_the_same_filter_of_clients() {
+    let create_request = |number: u32| Commit {
+        client_id: number.to_string().into(),
+        ..create_commit(0, u64::from(number % 5), Vec::new())
+    };
+    for byte_limit in [1, 10_000, 100_000] {
+        let (mut store, mut numbers) = (Store::default(), 0..);
+        let mut add_clients = |store: &mut Store, count| {
+            for number in numbers.by_ref().take(count) {
+                record_conflict(store, &create_request(number), LIMITS);
+            }
+        };
+        add_clients(&mut store, 8000);
+        assert!(store.contents.outcomes.forgotten.filter.len() > 3000);
+        let (rebuilt, _) = rebuild_store(&mut store, byte_limit, |store| add_clients(store, 200));
+        assert!(encode(&rebuilt.contents.outcomes) == encode(&store.contents.outcomes));
+        for request in (0..numbers.start).map(create_request) {
+            assert_ne!(get_status(&rebuilt, &request), RequestStatus::New);
+        }
+    }
+}
+
+#[test]
 fn outcomes_are_dropped_only_when_both_expired_and_beyond_the_minimum() {
     for (expired_end, min_outcome_count, expected) in
         [(0, 100, 0), (1000, 100, 1000), (4096, 3000, 1096)]

@@ -1,6 +1,6 @@
 //! The local code of a [`Holder`].
 
-use crate::relay::{Confirmation, Renewals};
+use crate::relay::{Confirmation, Renewals, allocate_number};
 use crate::{Holder, Transfer};
 use pavane::prelude::*;
 use two_phase_commit::{Coordinator, Key, Outcome};
@@ -74,11 +74,7 @@ pub struct Cycle {
 impl Holder {
     /// Attempts go to 1, 1, 2, 4, ... further coordinators, and then start over. The order stays,
     /// which keeps a holder's connections few.
-    pub(crate) fn select_coordinators(
-        &mut self,
-        attempt_index: u32,
-        context: &mut Context,
-    ) -> MemberSet {
+    pub fn select_coordinators(&mut self, attempt_index: u32, context: &mut Context) -> MemberSet {
         let members = context.list_members::<Coordinator>();
         let width = 1 << (attempt_index % (members.len().next_power_of_two().ilog2() + 1));
         let indices = width / 2..members.len().min(width);
@@ -90,7 +86,7 @@ impl Holder {
     }
 
     /// Those that it preferred to `coordinator` answered later or not at all, so they become the last.
-    fn prefer_coordinator(&mut self, coordinator: Member) {
+    pub fn prefer_coordinator(&mut self, coordinator: Member) {
         let index = self
             .coordinators
             .iter()
@@ -160,9 +156,10 @@ impl Holder {
             self.hedge_timers.cancel(&ttl_ms);
             return false;
         }
+        let number = allocate_number(&mut self.cycle_count, context);
         let cycle = self.schedule_cycle(ttl_ms, context);
         *cycle = Cycle {
-            number: cycle.number + 1,
+            number,
             attempt_count: if cycle.is_answered {
                 0
             } else {

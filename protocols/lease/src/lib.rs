@@ -43,7 +43,7 @@ choreography! {
         open_rounds: BTreeMap<u64, OpenRound>,
         /// The rounds that holders wait for, by number.
         rounds: BTreeMap<u64, Round>,
-        /// The number of the last round.
+        /// The rounds since the start.
         round_count: u64,
     }
 
@@ -58,6 +58,8 @@ choreography! {
         changed_grants: Option<BTreeSet<Key>>,
         /// All leases with one time to live are renewed together. This and the timers are by `ttl_ms`.
         cycles: BTreeMap<u64, Cycle>,
+        /// The cycles since the start.
+        cycle_count: u64,
         /// Start the next cycle.
         renewal_timers: Timers<u64>,
         /// Repeat the unconfirmed renewals of a cycle at further coordinators.
@@ -233,7 +235,7 @@ choreography! {
         if relays.(!self.open_rounds.contains_key(&renewals.get_delay_ms())) {
             spawn run_round(renewals.get_delay_ms()) at relays;
         }
-        let number: u64 = relays.(self.join_round(&renewals));
+        let number: u64 = relays.(self.join_round(&renewals, context));
 
         // A partial answer shows that the relay works, and leaves only the slow shards to be repeated.
         wait relays.(self.is_answered(number, &renewals)) timeout (Duration::from_millis(renewals.ttl_ms) / 12) else {

@@ -38,7 +38,7 @@ pub struct Round {
     /// The frames that have yet to call [`Relay::leave_round`].
     holder_count: usize,
     /// For each shard that has answered, in order.
-    stale_leases: MemberMap<Vec<Lease>>,
+    pub(crate) stale_leases: MemberMap<Vec<Lease>>,
 }
 
 /// A round that still takes renewals.
@@ -58,18 +58,21 @@ impl Renewals {
     }
 }
 
+/// Increments `count`, and returns a number that no late answer has, even one to an earlier process.
+pub(crate) fn allocate_number(count: &mut u64, context: &Context) -> u64 {
+    *count += 1;
+    context.get_boot_nonce().to_bits().wrapping_add(*count)
+}
+
 impl Relay {
     /// Adds `renewals` to the open round with their delay, and returns its number.
-    pub(crate) fn join_round(&mut self, renewals: &Renewals) -> u64 {
+    pub(crate) fn join_round(&mut self, renewals: &Renewals, context: &Context) -> u64 {
         let open = self
             .open_rounds
             .entry(renewals.get_delay_ms())
-            .or_insert_with(|| {
-                self.round_count += 1;
-                OpenRound {
-                    number: self.round_count,
-                    leases: MemberMap::new(),
-                }
+            .or_insert_with(|| OpenRound {
+                number: allocate_number(&mut self.round_count, context),
+                leases: MemberMap::new(),
             });
         open.leases.merge(&renewals.leases, |leases, added| {
             leases.extend_from_slice(added)

@@ -99,6 +99,12 @@ impl Backlog {
 }
 
 impl Gateway {
+    pub(crate) fn has_requests(&self) -> bool {
+        !self.commit_backlog.is_empty()
+            || !self.read_backlog.is_empty()
+            || self.other_request_count > 0
+    }
+
     /// Whether one of the shards at `shard_indices` has missed the last two probes.
     pub(crate) fn has_stalled_shard(&self, shard_indices: &[usize], context: &Context) -> bool {
         let stalled = &self.coordinator.subscriber.contact.stalled_members;

@@ -9,7 +9,7 @@ use crate::{CommitResponse, Gateway, ReadResponse};
 use pavane::prelude::*;
 use std::collections::VecDeque;
 use two_phase_commit::{
-    Action, Attempt, Batch, BatchReply, Commit, DirectPart, Item, Key, Outcome,
+    Action, Attempt, Batch, BatchReply, Commit, DirectPart, Item, Key, Outcome, Receipt, Reply,
 };
 
 /// A batch takes no more operations once it has this many, or this many bytes of keys and values.
@@ -182,8 +182,14 @@ impl Gateway {
                     self.answer_commit(&[shard_index], byte_count, outcome, responder, context);
                     continue;
                 }
-                // It met a lock, which is no failure.
-                Some(None) => |commit| Attempt::new(commit, Action::Apply),
+                // It met a lock or a shard that does not serve yet, and had no effect.
+                Some(
+                    None
+                    | Some(Receipt {
+                        reply: Reply::TimedOut,
+                        ..
+                    }),
+                ) => |commit| Attempt::new(commit, Action::Apply),
                 _ => Attempt::create_retry,
             };
             let attempt = create_attempt(std::mem::take(&mut requests.batch.commits[index]));

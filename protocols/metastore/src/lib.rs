@@ -7,11 +7,13 @@
 mod backlog;
 mod batch;
 mod contended;
+mod generations;
 pub mod limits;
 mod log_page;
 mod query;
 mod query_pacer;
 mod responses;
+mod rotation;
 mod routing;
 mod scan_page;
 mod scenarios;
@@ -33,20 +35,19 @@ pub use two_phase_commit::{ByteString, ClientId, Condition, Item, Key, LogEntry,
 use backlog::{Backlog, count_request_bytes};
 use batch::{Batches, Requests, Retry};
 use contended::{DelayedReads, PreparedCommits, create_query};
+use generations::Generations;
 use lease::{Terms, Transfer};
 use limits::{refuse_as_invalid, validate_key, validate_transfer};
 use log_page::LogMerge;
 use pavane::prelude::*;
 use query::{Answer, Answers, Extension, Query, ShardQuery, clamp_length};
 use query_pacer::{Cost, QueryPacer, Ticket};
-use responses::{convert_lease_outcome, refuse_as_unavailable};
+use responses::{convert_lease_outcome, convert_renewal, refuse_as_unavailable};
 use routing::{ReadRoute, Route, find_shard, plan_commit};
 use sequencer::{Snapshot, Transaction, Verdict};
 use snapshots::{Share, Snapshots};
-use std::collections::BTreeMap;
-use storage_node::{
-    Instruction, PASS_ATTEMPT_COUNT, Policy, Rotation, StorageReply, Survey, get_successor,
-};
+use std::collections::{BTreeMap, BTreeSet};
+use storage_node::{Instruction, Policy, StorageReply, Survey};
 use transactions::{RequestIds, Transactions};
 use two_phase_commit::{
     Action, Attempt, Batch, BatchReply, Commit, DirectPart, Failures, Mark, Outcome, Plan,
@@ -54,11 +55,13 @@ use two_phase_commit::{
 
 choreography! {
     protocol Metastore;
+    use protocol generations::GenerationRecording;
     use protocol lease::Leasing;
     use protocol replicated_log::ReplicatedLog;
+    use protocol rotation::LeaseRotation;
+    use role generations::GenerationRecorder;
     use role replicated_log::Leader;
     use role replicated_log::Replica;
-    use role sequencer::Sequencer;
 
     /// The keys and leases that hash to one index.
     role Shard[ordered] {
@@ -82,6 +85,8 @@ choreography! {
         read_backlog: Backlog,
         /// The scans and log reads that wait for a stalled shard.
         stalled_page_count: usize,
+        /// The requests in progress that are in no backlog.
+        other_request_count: usize,
         /// The expensive queries that wait for their turn.
         query_pacer: QueryPacer,
         /// The queries' fetches of the newest cut.
@@ -115,12 +120,16 @@ choreography! {
         generation: u64,
         /// That of the last release. Every policy has a higher one.
         release_generation: u64,
+        /// Whether that includes the releases before this process started.
+        has_stored_generations: bool,
+        /// The policies that `pass_policy` has sent, and that it has not received since.
+        passed_keys: BTreeSet<Key>,
         /// The last request id that it used.
         request_count: u64,
     }
 
     node shard { Leader, Replica, replicated Shard }
-    node sequencer { Leader, Replica, replicated Sequencer }
+    node sequencer { Leader, Replica, replicated GenerationRecorder }
     #[scalable]
     node gateway { Gateway }
     #[optional]
@@ -287,8 +296,9 @@ choreography! {
         if let Err(refusal) = gateway.(after.iter().chain([&prefix]).try_for_each(|key| validate_key(key))) {
             refuse gateway.(refusal);
         }
-        let result: Result<(), Refusal> =
-            call query_snapshot(Query::create_range(prefix, after, limit)) at gateway;
+        gateway.{ self.other_request_count += 1; }
+        let result: Result<(), Refusal> = call query_snapshot(Query::create_range(prefix, after, limit)) at gateway;
+        gateway.{ self.other_request_count -= 1; }
         match gateway.(self.take_answers(result, context)) {
             Ok(answers) => { return gateway.(answers.merge_range(limit)); }
             Err(refusal) => { refuse gateway.(refusal); }
@@ -300,8 +310,9 @@ choreography! {
         if gateway.(from == 0) {
             refuse gateway.(refuse_as_invalid("from is 0, but positions start at 1"));
         }
-        let result: Result<(), Refusal> =
-            call query_snapshot(Query::Log { from, length: clamp_length(limit) }) at gateway;
+        gateway.{ self.other_request_count += 1; }
+        let result: Result<(), Refusal> = call query_snapshot(Query::Log { from, length: clamp_length(limit) }) at gateway;
+        gateway.{ self.other_request_count -= 1; }
         match gateway.(self.take_answers(result, context).and_then(|answers| answers.begin_log_merge(from))) {
             Ok(started) => {
                 let watermark: pavane::Watermark = gateway.(started.1);
@@ -432,7 +443,7 @@ choreography! {
 
     /// Notices within a few intervals that the requests in progress cannot reach the cluster.
     on timer watch_contact at gateway: Gateway every (self.coordinator.subscriber.contact_interval)
-        when (!self.commit_backlog.is_empty() || !self.read_backlog.is_empty() || self.coordinator.subscriber.is_contact_due())
+        when (self.has_requests() || self.coordinator.subscriber.is_contact_due())
     {
         call sequencer::check_contact() at gateway;
     }
@@ -446,7 +457,9 @@ choreography! {
         }
         let mut failures: Failures = gateway.(Failures::default());
         while gateway.(self.coordinator.can_attempt(failures)) {
+            gateway.{ self.other_request_count += 1; }
             let response: Option<HistoryResponse> = call sequencer::verify_watermarks(watermarks.clone()) at gateway;
+            gateway.{ self.other_request_count -= 1; }
             if let Some(response) = gateway.(response) {
                 return gateway.(response);
             }
@@ -474,13 +487,9 @@ choreography! {
         holder: ByteString,
         ttl_ms: u64,
     ) -> LeaseResponse at gateway: Gateway {
-        let transfer: Transfer = gateway.(Transfer {
-            client_id,
-            request_id,
-            key: get_lease_key(&name),
-            token: None,
-            terms: Some(Terms { holder, ttl_ms }),
-        });
+        let terms: Option<Terms> = gateway.(Some(Terms { holder, ttl_ms }));
+        let transfer: Transfer =
+            gateway.(Transfer { client_id, request_id, key: get_lease_key(&name), token: None, terms });
         let result: Result<LeaseResponse, Refusal> = call transfer_lease(transfer) at gateway;
         match gateway.(result) {
             Ok(response) => { return gateway.(response); }
@@ -497,13 +506,9 @@ choreography! {
         holder: ByteString,
         ttl_ms: u64,
     ) -> LeaseResponse at gateway: Gateway {
-        let transfer: Transfer = gateway.(Transfer {
-            client_id,
-            request_id,
-            key: get_lease_key(&name),
-            token: Some(token),
-            terms: Some(Terms { holder, ttl_ms }),
-        });
+        let terms: Option<Terms> = gateway.(Some(Terms { holder, ttl_ms }));
+        let transfer: Transfer =
+            gateway.(Transfer { client_id, request_id, key: get_lease_key(&name), token: Some(token), terms });
         let result: Result<LeaseResponse, Refusal> = call transfer_lease(transfer) at gateway;
         match gateway.(result) {
             Ok(response) => { return gateway.(response); }
@@ -518,13 +523,8 @@ choreography! {
         name: Key,
         token: u64,
     ) -> LeaseResponse at gateway: Gateway {
-        let transfer: Transfer = gateway.(Transfer {
-            client_id,
-            request_id,
-            key: get_lease_key(&name),
-            token: Some(token),
-            terms: None,
-        });
+        let transfer: Transfer =
+            gateway.(Transfer { client_id, request_id, key: get_lease_key(&name), token: Some(token), terms: None });
         let result: Result<LeaseResponse, Refusal> = call transfer_lease(transfer) at gateway;
         match gateway.(result) {
             Ok(response) => { return gateway.(response); }
@@ -538,8 +538,10 @@ choreography! {
             return gateway.(Err(refusal));
         }
         let attempt: Attempt = gateway.(Attempt::new(transfer.to_commit(), Action::Apply));
+        gateway.{ self.other_request_count += 1; }
         let outcome: Outcome =
             call two_phase_commit::commit_on_shard(find_shard(&transfer.key, context), attempt) at gateway;
+        gateway.{ self.other_request_count -= 1; }
         return gateway.(convert_lease_outcome(outcome, transfer.terms.is_none()));
     }
 
@@ -549,11 +551,12 @@ choreography! {
         if let Err(refusal) = gateway.(validate_key(&key).and(self.verify_shards([&key], context))) {
             refuse gateway.(refusal);
         }
+        gateway.{ self.other_request_count += 1; }
         let is_current: Option<bool> = call lease::renew(find_shard(&key, context), key, token) at gateway;
-        match gateway.(is_current) {
-            Some(true) => { return gateway.(LeaseResponse::Granted { token }); }
-            Some(false) => { return gateway.(LeaseResponse::Conflict); }
-            None => { refuse gateway.(refuse_as_unavailable()); }
+        gateway.{ self.other_request_count -= 1; }
+        match gateway.(convert_renewal(is_current, token)) {
+            Ok(response) => { return gateway.(response); }
+            Err(refusal) => { refuse gateway.(refusal); }
         }
     }
 
@@ -563,7 +566,9 @@ choreography! {
         if let Err(refusal) = gateway.(validate_key(&key).and(self.verify_shards([&key], context))) {
             refuse gateway.(refusal);
         }
+        gateway.{ self.other_request_count += 1; }
         let item: Option<Item> = call two_phase_commit::read_key(find_shard(&key, context), key) at gateway;
+        gateway.{ self.other_request_count -= 1; }
         match gateway.(item) {
             Some(item) => { return gateway.(LeaseDescription::from_item(&item)); }
             None => { refuse gateway.(refuse_as_unavailable()); }
@@ -613,10 +618,11 @@ choreography! {
     /// Returns a generation above that of every acknowledged `assign_leases` and `release_assigned_leases`.
     on request get_assignment_generation() -> u64 at gateway: Gateway limit (self.page_limit) {
         let survey: Survey = call instruct_storage(Instruction::Report.address_all(context), 0) at gateway;
-        match gateway.(survey.require_all(RefusalKind::Unavailable, context)) {
-            Ok(complete) => { return gateway.(complete.generation + 1); }
-            Err(refusal) => { refuse gateway.(refusal); }
-        }
+        let surveyed: Generations = gateway.(Generations { last: survey.generation, release: 0 });
+        if let Err(refusal) = gateway.(survey.require_all(RefusalKind::Unavailable, context)) { refuse gateway.(refusal); }
+        let stored: Option<Generations> = call generations::raise_generations(surveyed) at gateway;
+        if let Some(stored) = gateway.(stored) { return gateway.(stored.last + 1); }
+        refuse gateway.(refuse_as_unavailable());
     }
 
     /// Gives `instruction` the next generation, or `max_generation` if that is lower, and sends it to the
@@ -625,7 +631,14 @@ choreography! {
         -> Result<HolderStatistics, Refusal> at gateway: Gateway
     {
         let survey: Survey = call instruct_storage(instruction.create_survey().address_all(context), 0) at gateway;
-        let generation: u64 = gateway.(max_generation.unwrap_or(u64::MAX).min(survey.generation + 1));
+        let stored: Option<Generations> = call generations::raise_generations(Generations::default()) at gateway;
+        if gateway.(stored.is_none()) { return gateway.(Err(refuse_as_unavailable())); }
+        let last: u64 = gateway.(survey.generation.max(stored.unwrap_or_default().last));
+        let generation: u64 = gateway.(max_generation.unwrap_or(u64::MAX).min(last + 1));
+        let raised: Option<Generations> = call generations::raise_generations(instruction.create_generations(generation)) at gateway;
+        if gateway.(raised.is_none()) {
+            return gateway.(Err(Refusal::new(RefusalKind::Unknown, "the sequencer did not answer; repeat the request")));
+        }
         let result: Survey = call instruct_storage(instruction.split_shares(&survey, context), generation) at gateway;
         return gateway.(result.require_all(RefusalKind::Unknown, context).map(|complete| complete.statistics));
     }
@@ -635,65 +648,18 @@ choreography! {
         let mut pending: MemberMap<Instruction> = gateway.(instructions);
         let mut survey: Survey = gateway.(Survey::default());
         let mut failures: Failures = gateway.(Failures::default());
+        gateway.{ self.other_request_count += 1; }
         while gateway.(!pending.is_empty() && self.coordinator.can_attempt(failures)) {
             let nodes: [Storage] = gateway.(pending.list_members());
             gateway.(|node| (pending[node].clone(), generation)) -> nodes.share: (Instruction, u64);
             nodes.(self.apply_instruction(share.0, share.1, context)) -> gateway.replies: StorageReply
-                until all or timeout (self.coordinator.reply_timeout);
+                until all or timeout (self.coordinator.get_reply_timeout(failures));
             gateway.{
                 survey.add_replies(replies, &mut pending);
                 failures.count_missing_reply();
             }
         }
+        gateway.{ self.other_request_count -= 1; }
         return gateway.(survey);
-    }
-
-    /// Makes the next storage node responsible for a lease, or tells it that the lease is released. Until
-    /// it confirms, this one stays responsible, and acquires the lease again if it expires.
-    procedure pass_policy(key: Key) at storage: Storage {
-        let mut attempt_count: u32 = storage.(0);
-        while storage.(attempt_count < PASS_ATTEMPT_COUNT) {
-            storage.{ attempt_count += 1; }
-            let successor: Storage = storage.(get_successor(context));
-            let policy: Option<Policy> = storage.(self.policies.get(&key).copied());
-            storage.((key.clone(), policy)) -> successor.lease: (Key, Option<Policy>);
-            successor.{ self.receive_policy(lease.0, lease.1, context); }
-            successor.(()) -> storage._: () timeout (self.holder.coordinator_timeout / PASS_ATTEMPT_COUNT) else { continue; }
-            storage.{ self.remove_passed_policy(&key, policy); }
-            return;
-        }
-    }
-
-    on start watch_grants at storage: Storage {
-        storage.{ self.holder.changed_grants = Some(Default::default()); }
-    }
-
-    on condition schedule_changes at storage: Storage
-        when (self.holder.changed_grants.as_ref().is_some_and(|keys| !keys.is_empty()))
-    {
-        storage.{ self.schedule_changed_leases(context); }
-    }
-
-    /// Acquires, hands off or releases one lease of a storage node.
-    on timer rotate_lease(key: Key) at storage: Storage from self.rotation_timers {
-        let shard: Member = storage.(find_shard(&key, context));
-        match storage.(self.plan_rotation(&key, context)) {
-            Rotation::Acquire(transfer) => {
-                call lease::acquire(shard, transfer) at storage;
-            }
-            Rotation::HandOff(transfer) => {
-                let is_handed_off: bool =
-                    call lease::hand_off(shard, transfer, get_successor(context)) at storage;
-                if storage.(is_handed_off) {
-                    call pass_policy(key.clone()) at storage;
-                }
-            }
-            Rotation::Release(transfer) => {
-                call lease::release(shard, transfer) at storage;
-            }
-            Rotation::Keep => {}
-            Rotation::Running => { return; }
-        }
-        storage.{ self.end_rotation(key, context); }
     }
 }

@@ -10,7 +10,7 @@ pub const MAX_KEY_BYTES: usize = 1024;
 pub const MAX_CLIENT_ID_BYTES: usize = 128;
 /// The length of a value.
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
-/// The total length of the keys and values of a commit, or of the keys of a read.
+/// The total length of the keys and values of a commit.
 pub const MAX_COMMIT_BYTES: usize = 4 << 20;
 /// The number of keys in a read, and of conditions and of writes in a commit.
 pub const MAX_KEY_COUNT: usize = 10_000;
@@ -56,12 +56,7 @@ pub(crate) fn validate_key(key: &[u8]) -> Result<(), Refusal> {
 
 pub(crate) fn validate_keys(keys: &[Key]) -> Result<(), Refusal> {
     check_limit("the number of keys", keys.len(), MAX_KEY_COUNT)?;
-    keys.iter().try_for_each(|key| validate_key(key))?;
-    check_limit(
-        "the total length of the keys in bytes",
-        keys.iter().map(|key| key.len()).sum(),
-        MAX_COMMIT_BYTES,
-    )
+    keys.iter().try_for_each(|key| validate_key(key))
 }
 
 fn validate_client_id(client_id: &[u8]) -> Result<(), Refusal> {

@@ -151,6 +151,21 @@ pub(crate) fn convert_lease_outcome(
     })
 }
 
+/// `is_current` is `None` if no attempt had an answer. Each of them may have reached the shard.
+pub(crate) fn convert_renewal(
+    is_current: Option<bool>,
+    token: u64,
+) -> Result<LeaseResponse, Refusal> {
+    match is_current {
+        Some(true) => Ok(LeaseResponse::Granted { token }),
+        Some(false) => Ok(LeaseResponse::Conflict),
+        None => Err(Refusal::new(
+            RefusalKind::Unknown,
+            "the lease may have been renewed: its shard or the sequencer did not answer in time",
+        )),
+    }
+}
+
 pub(crate) fn refuse_as_unavailable() -> Refusal {
     Refusal::new(
         RefusalKind::Unavailable,

@@ -4,6 +4,7 @@
 //! effect in the order of their generations, whatever the order of their arrival. Of an assignment and a
 //! release with one generation, which are concurrent, the release is the later.
 
+use crate::generations::Generations;
 use crate::limits::{refuse_as_invalid, validate_duration, validate_keys};
 use crate::{HolderStatistics, Storage};
 use lease::{Terms, Transfer, get_lease_key};
@@ -105,6 +106,18 @@ impl Instruction {
     /// Returns this instruction for each storage node.
     pub(crate) fn address_all(&self, context: &Context) -> MemberMap<Self> {
         (context.list_members::<Storage>()).map_members(|_| self.clone())
+    }
+
+    /// Returns what must be stored before this instruction is sent with `generation`.
+    pub(crate) fn create_generations(&self, generation: u64) -> Generations {
+        Generations {
+            last: generation,
+            release: if *self == Self::Release {
+                generation
+            } else {
+                0
+            },
+        }
     }
 
     /// Returns the instruction whose answers [`Self::split_shares`] needs.
@@ -219,16 +232,7 @@ impl Storage {
                 });
                 keys
             }
-            Instruction::Release => {
-                self.release_generation = self.release_generation.max(generation);
-                self.policies
-                    .retain(|_, policy| policy.generation > generation);
-                let keys = self.holder.grants.keys();
-                Vec::from_iter(
-                    keys.filter(|&key| !self.policies.contains_key(key))
-                        .cloned(),
-                )
-            }
+            Instruction::Release => self.release_policies(generation),
             Instruction::Report => Vec::new(),
             Instruction::List => {
                 key_hashes.extend(self.policies.keys().map(|key| xxh3_64(key)));
@@ -254,6 +258,35 @@ impl Storage {
         }
     }
 
+    /// Removes the policies up to `generation`, and lists the held leases that have none.
+    fn release_policies(&mut self, generation: u64) -> Vec<Key> {
+        self.release_generation = self.release_generation.max(generation);
+        self.policies
+            .retain(|_, policy| policy.generation > generation);
+        let keys = self.holder.grants.keys();
+        Vec::from_iter(
+            keys.filter(|&key| !self.policies.contains_key(key))
+                .cloned(),
+        )
+    }
+
+    /// Applies the last stored release, if a gateway has replied.
+    pub(crate) fn apply_generations(&mut self, replies: MemberMap<Generations>, context: &Context) {
+        if let Some(gateway) = replies.list_members().get_single() {
+            self.holder.prefer_coordinator(gateway);
+            self.has_stored_generations = true;
+            for key in self.release_policies(replies[gateway].release) {
+                self.schedule_release(key, context);
+            }
+        }
+    }
+
+    /// The policy follows the grant of a handoff. Without one, the lease is released.
+    fn schedule_release(&mut self, key: Key, context: &Context) {
+        self.rotation_timers
+            .set(key, self.holder.coordinator_timeout, context);
+    }
+
     /// Returns false if a later instruction has superseded `policy`.
     fn add_policy(&mut self, key: &Key, policy: Policy) -> bool {
         // A policy can outlast every process that got its instruction, and the next release must exceed it.
@@ -262,6 +295,7 @@ impl Storage {
             && (self.policies.get(key)).is_none_or(|other| other.generation <= policy.generation);
         if is_current {
             self.policies.insert(key.clone(), policy);
+            self.passed_keys.remove(key);
         }
         is_current
     }
@@ -274,9 +308,15 @@ impl Storage {
         self.schedule_rotation(key, context);
     }
 
-    /// Keeps the policy if the lease has returned, or has been assigned again.
-    pub(crate) fn remove_passed_policy(&mut self, key: &Key, passed: Option<Policy>) {
-        if !self.holder.grants.contains_key(key) && self.policies.get(key) == passed.as_ref() {
+    /// Returns the policy that an attempt of `pass_policy` sends.
+    pub(crate) fn begin_passing(&mut self, key: &Key) -> Option<Policy> {
+        self.passed_keys.insert(key.clone());
+        self.policies.get(key).copied()
+    }
+
+    /// Keeps the policy if it or the lease has returned. So the node that received it last always has it.
+    pub(crate) fn remove_passed_policy(&mut self, key: &Key) {
+        if self.passed_keys.remove(key) && !self.holder.grants.contains_key(key) {
             self.policies.remove(key);
         }
     }
@@ -400,9 +440,7 @@ impl Storage {
             if self.policies.contains_key(&key) {
                 self.schedule_rotation(key, context);
             } else if self.holder.grants.contains_key(&key) && !self.rotation_timers.is_set(&key) {
-                // The policy follows the grant of a handoff. Without one, the lease is released.
-                self.rotation_timers
-                    .set(key, self.holder.coordinator_timeout, context);
+                self.schedule_release(key, context);
             }
         }
     }

@@ -287,3 +287,13 @@ fn the_commits_before_the_start_of_the_archive_are_retained_as_long_as_its_first
     cluster.run_for(15 * SECOND);
     assert!(cluster.verify_log() > 250);
 }
+
+#[test]
+fn the_gauge_of_the_first_position_includes_the_log_on_disk() {
+    let mut cluster = Cluster::start(&[]);
+    cluster.run_commits(300, |_| ());
+    assert_eq!(cluster.verify_log(), 1);
+    let leader = cluster.find_leader(2).unwrap();
+    let gauges = cluster.simulation.get_node(leader).list_gauges();
+    assert_eq!(gauges["global_log_first_position"], 1);
+}

@@ -39,7 +39,8 @@ impl DirectPart {
 /// A shard's answer to a [`DirectPart`].
 #[pavane::data]
 pub(crate) enum PartReply {
-    Prepared,
+    /// With [`Vote::needs_confirmation`].
+    Prepared(bool),
     /// The shard never votes for this attempt.
     Rejected(Box<Vote>),
     /// The answer follows in `continue_part`.
@@ -54,6 +55,8 @@ pub struct PartReplies {
     /// The join of the rejections.
     rejection: Option<Box<Vote>>,
     has_lost_reply: bool,
+    /// [`Vote::needs_confirmation`] of the shards that have prepared.
+    needs_confirmation: bool,
 }
 
 impl Plan {
@@ -113,7 +116,9 @@ impl Coordinator {
         }
         match reply {
             Some(PartReply::Waiting) => return,
-            Some(PartReply::Prepared) => {}
+            Some(PartReply::Prepared(needs_confirmation)) => {
+                replies.needs_confirmation |= needs_confirmation
+            }
             Some(PartReply::Rejected(vote)) => {
                 let earlier = replies.rejection.take().map(|earlier| *earlier);
                 replies.rejection = earlier.join(Some(*vote)).map(Box::new);
@@ -137,8 +142,11 @@ impl Coordinator {
         let replies = self.part_replies.remove(&id.number);
         let replies =
             replies.filter(|replies| replies.missing_count == 0 && !replies.has_lost_reply);
-        let vote = replies
-            .map(|replies| (replies.rejection).map_or(Vote::new(Tally::Prepared), |vote| *vote));
+        let vote = replies.map(|replies| {
+            let mut vote = (replies.rejection).map_or(Vote::new(Tally::Prepared), |vote| *vote);
+            vote.needs_confirmation |= replies.needs_confirmation;
+            vote
+        });
         (self.subscriber.take_verdict(id, context), vote)
     }
 }
@@ -182,8 +190,9 @@ impl Participant {
         if rejection.is_some() {
             return PartReply::Rejected(Box::new(self.prepare_part(attempt, rejection, context)));
         }
+        let needs_confirmation = self.needs_confirmation(&attempt);
         self.store_part(attempt, context);
         self.source.queue_vote(vote);
-        PartReply::Prepared
+        PartReply::Prepared(needs_confirmation)
     }
 }

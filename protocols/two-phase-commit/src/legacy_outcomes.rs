@@ -2,13 +2,55 @@
 //! content hash, and may be at any shard of its transaction. See journal/deduplication.md.
 
 use crate::transaction::Tally;
-use crate::{Action, Attempt, Outcome, Participant, Waiter, Write};
-use shard_store::{Location, RequestStatus};
+use crate::{Action, Attempt, Commit, Outcome, Participant, Waiter, Write};
+use shard_store::{EarlyBlock, Location, RequestStatus};
+
+/// Returns the ids under which the confirmation of a conflict is recorded. No client id starts with `!`.
+fn create_confirmation_ids(commit: &Commit) -> Commit {
+    Commit {
+        client_id: [b"!conflict/", &commit.client_id[..]].concat().into(),
+        ..commit.clone_ids()
+    }
+}
 
 impl Participant {
+    pub(crate) fn may_have_legacy_outcomes(&self) -> bool {
+        !*self.lacks_legacy_outcomes && self.store.get_outcome_range().end > 0
+    }
+
+    /// Whether this shard could later be unable to rule out that it has recorded a commit of `attempt`.
+    pub(crate) fn needs_confirmation(&self, attempt: &Attempt) -> bool {
+        self.may_have_legacy_outcomes() && !attempt.is_home()
+    }
+
+    /// Whether the conflict of `attempt` is known not to be the effect of its own, forgotten commit.
+    pub(crate) fn has_confirmation(&self, attempt: &Attempt) -> bool {
+        let ids = create_confirmation_ids(&attempt.commit);
+        self.store
+            .get_request_status(&ids, attempt.get_content_hash())
+            == RequestStatus::Conflict
+    }
+
+    /// Records the confirmation of a recorded conflict, if `attempt` asks for one.
+    pub(crate) fn confirm_conflict(&mut self, attempt: &Attempt) {
+        if let Action::RecordConflict {
+            content_hash,
+            needs_confirmation: true,
+        } = attempt.action
+            && !self.has_confirmation(attempt)
+        {
+            let ids = create_confirmation_ids(&attempt.commit);
+            self.store
+                .record_conflict(&ids, content_hash, self.get_retry_limits());
+        }
+    }
+
     /// Precedes each new outcome. The queue of a shard that has had one never starts again at 0.
     pub(crate) fn detect_first_outcome(&mut self) {
-        if !*self.lacks_legacy_outcomes && self.store.get_outcome_range().end == 0 {
+        if !*self.lacks_legacy_outcomes
+            && self.store.get_outcome_range().end == 0
+            && self.store.lacks_legacy_outcomes()
+        {
             self.lacks_legacy_outcomes.set(true);
         }
     }
@@ -31,16 +73,10 @@ impl Participant {
                 RequestStatus::Expired
             }
             RequestStatus::Committed { location, version } if attempt.action == Action::Apply => {
-                let writes = &attempt.commit.writes;
-                let is_shown = self.store.compare_logged_writes(location, writes).is_some()
-                    || self
-                        .store
-                        .compare_current_entries(version, writes)
-                        .is_some();
-                if is_shown {
-                    status
-                } else {
-                    RequestStatus::Expired
+                match self.compare_stored_writes(location, version, &attempt.commit.writes) {
+                    Some(true) => status,
+                    Some(false) => RequestStatus::Reused,
+                    None => RequestStatus::Expired,
                 }
             }
             // The old commit was on this shard alone, and `attempt` is a part of a transaction.
@@ -52,17 +88,44 @@ impl Participant {
         }
     }
 
+    /// Returns whether `writes` are this shard's part of the commit at `location`, or `None` if neither
+    /// the log nor the keys show that.
+    fn compare_stored_writes(
+        &self,
+        location: Location,
+        version: u64,
+        writes: &[Write],
+    ) -> Option<bool> {
+        (self.store.compare_logged_writes(location, writes))
+            .or_else(|| self.compare_early_writes(location, writes))
+            .or_else(|| self.store.compare_current_entries(version, writes))
+    }
+
+    /// The same for a commit that is not in the store's own history, from the log alone.
+    fn compare_early_writes(&self, location: Location, writes: &[Write]) -> Option<bool> {
+        let position = match location {
+            Location::Index(index) => self.source.find_position(index)?,
+            Location::Position(position) => position,
+        };
+        if position >= self.source.applied.first_position {
+            return Some(writes.is_empty());
+        }
+        let index = self
+            .early_blocks
+            .find_partition_point(|block| block.end <= position);
+        let block = self
+            .early_blocks
+            .get(index)
+            .filter(|block| block.start <= position);
+        let commit = block
+            .map(EarlyBlock::iter_commits)?
+            .find(|commit| commit.0 == position);
+        Some(commit.map_or(writes.is_empty(), |commit| commit.1.has_writes(writes)))
+    }
+
     /// Answers [`Action::CompareWrites`].
     pub(crate) fn compare_writes(&self, writes: &[Write], position: u64, version: u64) -> Outcome {
-        let is_match = match self
-            .store
-            .compare_logged_writes(Location::Position(position), writes)
-        {
-            Some(is_match) => Some(is_match),
-            None if position >= self.source.applied.first_position => Some(writes.is_empty()),
-            None => self.store.compare_current_entries(version, writes),
-        };
-        match is_match {
+        match self.compare_stored_writes(Location::Position(position), version, writes) {
             Some(true) => Outcome::Committed { position, version },
             Some(false) => Outcome::Reused,
             None => Outcome::Expired,

@@ -23,6 +23,7 @@ mod reply_limit;
 pub mod scenarios;
 mod slices;
 mod transaction;
+mod uncovered;
 mod undo;
 
 pub use backoff::Failures;
@@ -39,12 +40,14 @@ pub use shard_store::{
 };
 pub use slices::Passes;
 pub use transaction::Plan;
+pub use uncovered::Deletions;
 pub use undo::UndoQueue;
 
 use direct::PartReply;
 use participant::{OUTCOME_MARK_COUNT, Obstacle};
 use pavane::{Watermark, prelude::*};
 use reads::get_required_count;
+use reply::convert_expiry;
 use reply_limit::REPLY_INTERVAL;
 use sequencer::{Decision, DirectVote, SessionId, Transaction, TransactionId, Verdict};
 use shard_store::{Archive, ArchiveReader, ArchiveWriter, EarlyBlock};
@@ -105,10 +108,10 @@ choreography! {
         undo_queue: UndoQueue,
         /// The versions of the log's last entries, which may have no position yet.
         uncovered_versions: VecDeque<u64>,
+        /// The keys that those entries delete.
+        uncovered_deletions: Deletions,
         /// The bytes of large replies in the current `REPLY_INTERVAL`.
         reply_bytes: usize,
-        /// The version of the last deletion on this shard alone, since the start.
-        deletion_version: u64,
         /// Set by an including role that wants to know of writes to keys with this prefix.
         watched_prefix: Option<Key>,
         /// The watched keys that were written. The including role removes them.
@@ -134,8 +137,7 @@ choreography! {
         parameter wait_timeout: Duration = Duration::from_millis(800),
         /// The least time for which replaced entries are kept, up to 32 MiB of them.
         parameter version_retention: Duration = Duration::from_secs(1),
-        /// The least time for which a retry finds its outcome. A shipped client retries for 30 s, and a
-        /// gateway continues its last attempt for 14 s.
+        /// The least time for which a retry finds its outcome. A shipped client retries for 30 s.
         parameter outcome_retention: Duration = Duration::from_secs(50),
         /// So many of the latest outcomes are kept whatever their age.
         parameter min_outcome_count: u32 = 1 << 18,
@@ -217,6 +219,7 @@ choreography! {
     procedure commit_on_shard(shard: Member, first_attempt: Attempt) -> Outcome at coordinator: Coordinator {
         let mut attempt: Attempt = coordinator.(first_attempt);
         let mut failures: Failures = coordinator.(Failures::count_before(attempt.is_retry));
+        let mut may_have_committed: bool = coordinator.(attempt.is_retry);
         while coordinator.(self.can_attempt(failures)) {
             coordinator.{ attempt.is_retry = failures.is_retry(); }
             let participant: Participant = coordinator.(shard);
@@ -224,6 +227,7 @@ choreography! {
 
             let admission: (Attempt, Option<Reply>) = call admit_attempt(attempt) at participant;
             let is_retry: bool = participant.(admission.0.is_retry);
+            let is_admitted: bool = participant.(admission.1.is_none());
             let mut prepared: Vec<Transaction> = participant.(Vec::new());
             let mut reply: Reply = participant.(admission.1.unwrap_or_else(|| {
                 let content_hash = admission.0.get_content_hash();
@@ -233,21 +237,21 @@ choreography! {
                 let resolved: Reply = call await_position(reply.into()) at participant;
                 participant.{ reply = resolved; }
             }
-            participant.((self.source.get_session_id(), reply, prepared, self.source.get_watermark()))
-                -> coordinator.answer: (SessionId, Reply, Vec<Transaction>, Watermark)
+            participant.((self.source.get_session_id(), reply, prepared, self.source.get_watermark(), is_admitted))
+                -> coordinator.answer: (SessionId, Reply, Vec<Transaction>, Watermark, bool)
                 timeout (self.get_reply_timeout(failures)) else {
-                    coordinator.{ failures.count_missing_reply(); }
+                    coordinator.{ failures.count_missing_reply(); may_have_committed = true; }
                     continue;
                 }
 
             // Counted in advance: the loop continues from here only if the attempt has failed.
-            coordinator.{ failures.count_failure(); }
+            coordinator.{ failures.count_failure(); may_have_committed |= answer.4; }
             let watermark: Watermark = coordinator.(answer.3);
             coordinator.{ context.raise_watermark(watermark); }
             let session: SessionId = coordinator.(answer.0);
             let reply: Reply = coordinator.(answer.1);
             if let Reply::Finished(outcome) = coordinator.(reply) {
-                return coordinator.(outcome);
+                return coordinator.(convert_expiry(outcome, may_have_committed));
             }
             if coordinator.(reply == Reply::Prepared) {
                 // Undecided transactions write its keys, so the cut orders it among them.
@@ -312,11 +316,12 @@ choreography! {
             }
             if coordinator.(verdict == Verdict::Unknown) {
                 // It may have committed, so it must not be aborted. The home shard will know.
-                coordinator.{ retries.failures.count_failure(); }
+                coordinator.{ retries.failures.count_failure(); retries.may_have_committed = true; }
                 continue;
             }
             let is_answered: bool = coordinator.(vote.is_some());
             let joined: Vote = coordinator.(vote.unwrap_or(Vote::new(Tally::TimedOut)));
+            let needs_confirmation: bool = coordinator.(joined.needs_confirmation);
             // No watermark covers the answers of shards in two epochs.
             let tally: Tally = coordinator.(joined.watermark.map_or(Tally::TimedOut, |_| joined.tally));
             let watermark: Watermark = coordinator.(joined.watermark.unwrap_or_default());
@@ -329,15 +334,15 @@ choreography! {
             wait voters.(self.can_abort(id));
             voters.{ self.abort_part(id, coordinator, context); }
 
-            if let Some(outcome) = coordinator.(tally.get_outcome()) {
-                return coordinator.(outcome);
+            if let Some(outcome) = coordinator.(tally.get_outcome(needs_confirmation)) {
+                return coordinator.(convert_expiry(outcome, retries.may_have_committed));
             }
-            if coordinator.(tally == Tally::Conflict) {
+            if coordinator.(matches!(tally, Tally::Conflict | Tally::Rejected(Outcome::Conflict))) {
                 // Unless the home shard records it, a delayed attempt could still commit.
                 let outcome: Outcome =
-                    call commit_on_shard(plan.home, plan.create_conflict_attempt()) at coordinator;
+                    call commit_on_shard(plan.home, plan.create_conflict_attempt(needs_confirmation)) at coordinator;
                 coordinator.{ if outcome == Outcome::Conflict { context.raise_watermark(watermark); } }
-                return coordinator.(outcome);
+                return coordinator.(convert_expiry(outcome, retries.may_have_committed));
             }
             coordinator.{
                 match tally {

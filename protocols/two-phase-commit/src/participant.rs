@@ -8,7 +8,7 @@ use crate::{
 };
 use pavane::prelude::*;
 use sequencer::{Decision, Progress, Transaction, TransactionId};
-use shard_store::{Append, Entry, Location, RequestStatus, RetryLimits};
+use shard_store::{Append, Location, RequestStatus, RetryLimits};
 
 pub(crate) const TRANSACTION_APPLIED: Signal = Signal::new("participant.transaction_applied");
 
@@ -60,6 +60,9 @@ impl Participant {
     /// Derives the volatile fields from the durable ones.
     pub(crate) fn restore_state(&mut self, context: &mut Context) {
         self.store.migrate_outcomes();
+        if self.may_have_legacy_outcomes() && self.store.lacks_legacy_outcomes() {
+            self.lacks_legacy_outcomes.set(true);
+        }
         self.source.set_progress(self.counters.progress);
         let prepared = self.store.get_parts().keys().copied().collect();
         let last_position = (self.deferred_decisions.get_last())
@@ -72,18 +75,6 @@ impl Participant {
         );
         self.open_archive(context);
         self.begin_restoring_parts(context);
-    }
-
-    /// Returns the number of entries that need positions before `entry` may be revealed.
-    /// Otherwise a later read at a cut could return an older version.
-    pub(crate) fn get_required_count(&self, entry: Entry) -> u64 {
-        let version = entry.get_version().unwrap_or(self.deletion_version);
-        let versions = &self.uncovered_versions;
-        let later_count = match versions.front() {
-            Some(&oldest) if oldest > version => versions.len(),
-            _ => versions.len() - versions.partition_point(|&other| other <= version),
-        };
-        self.counters.progress.count - later_count as u64
     }
 
     /// Returns why `attempt` cannot take effect now, if it cannot. The home records a conflict.
@@ -105,6 +96,9 @@ impl Participant {
             return Some(Obstacle::Blocked(blocker));
         }
         if let Some(receipt) = self.find_recorded_outcome(attempt, content_hash) {
+            if receipt.reply == Reply::Finished(Outcome::Conflict) {
+                self.confirm_conflict(attempt);
+            }
             return Some(Obstacle::Answered(receipt));
         }
         if attempt
@@ -118,6 +112,7 @@ impl Participant {
                 self.detect_first_outcome();
                 self.store
                     .record_conflict(&attempt.commit, content_hash, self.get_retry_limits());
+                self.confirm_conflict(attempt);
             }
             return Some(Obstacle::Answered(Receipt::create_conflict(required_count)));
         }
@@ -257,8 +252,9 @@ impl Participant {
         self.source.set_progress(counters.progress);
 
         self.uncovered_versions.push_back(version);
-        if commit.writes.iter().any(|write| write.value.is_none()) {
-            self.deletion_version = version;
+        for write in commit.writes.iter().filter(|write| write.value.is_none()) {
+            self.uncovered_deletions
+                .add_key(&write.key, index + 1, self.source.applied.count);
         }
         self.store_commit(Append::Single {
             commit,
@@ -276,7 +272,7 @@ impl Participant {
         self.outcome_marks.set(marks);
     }
 
-    fn get_retry_limits(&self) -> RetryLimits {
+    pub(crate) fn get_retry_limits(&self) -> RetryLimits {
         let expired_mark = self.outcome_marks.get(OUTCOME_MARK_COUNT as usize);
         RetryLimits {
             expired_end: expired_mark.copied().unwrap_or(0),
@@ -335,7 +331,8 @@ impl Participant {
         rejection: Option<Reply>,
         context: &mut Context,
     ) -> Vote {
-        match rejection {
+        let needs_confirmation = self.needs_confirmation(&attempt);
+        let vote = match rejection {
             None => {
                 self.store_part(attempt, context);
                 Vote {
@@ -354,6 +351,9 @@ impl Participant {
             Some(Reply::Finished(outcome)) => {
                 let tally = match outcome {
                     Outcome::Conflict if !attempt.is_home() => Tally::Conflict,
+                    Outcome::Conflict if self.has_confirmation(&attempt) => {
+                        Tally::ConfirmedConflict
+                    }
                     Outcome::Conflict | Outcome::Expired => Tally::Rejected(outcome),
                     Outcome::Reused => Tally::Reused,
                     _ => Tally::Finished(outcome),
@@ -366,6 +366,10 @@ impl Participant {
             Some(Reply::Appended { .. } | Reply::Prepared | Reply::TimedOut) => {
                 Vote::new(Tally::TimedOut)
             }
+        };
+        Vote {
+            needs_confirmation,
+            ..vote
         }
     }
 

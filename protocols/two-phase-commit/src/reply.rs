@@ -24,6 +24,15 @@ pub enum Reply {
     TimedOut,
 }
 
+/// [`Outcome::Expired`] promises that the request had no effect, which is unknown if one of the
+/// coordinator's own attempts `may_have_committed`.
+pub(crate) fn convert_expiry(outcome: Outcome, may_have_committed: bool) -> Outcome {
+    match outcome {
+        Outcome::Expired if may_have_committed => Outcome::Unknown,
+        _ => outcome,
+    }
+}
+
 /// Returns the outcome of a commit with this `verdict`, unless it needs another attempt.
 pub fn convert_verdict(verdict: Verdict) -> Option<Outcome> {
     match verdict {

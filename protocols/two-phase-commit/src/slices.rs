@@ -23,7 +23,7 @@ pub struct Passes {
 }
 
 impl Participant {
-    /// Starts to rebuild the locks and timers of the prepared parts. The shard serves once that has ended.
+    /// Starts to rebuild the volatile state of uncovered entries and prepared parts. The shard serves after that.
     pub(crate) fn begin_restoring_parts(&mut self, context: &mut Context) {
         self.passes.restore_cursor = Some(TransactionId::default());
         self.source.set_restoring(true, context);
@@ -48,9 +48,12 @@ impl Participant {
     }
 
     fn restore_parts(&mut self, budget: &mut usize, context: &mut Context) {
-        let Some(start) = self.passes.restore_cursor.take() else {
+        let Some(start) = self.passes.restore_cursor else {
             return;
         };
+        if !self.restore_uncovered_entries(budget) {
+            return;
+        }
         for (&id, attempt) in self.store.get_parts().range(start..) {
             if *budget == 0 {
                 self.passes.restore_cursor = Some(id);
@@ -62,6 +65,7 @@ impl Participant {
             self.prepare_timers
                 .set(id, self.prepare_timeout / 4, context);
         }
+        self.passes.restore_cursor = None;
         self.source.set_restoring(false, context);
     }
 
@@ -109,9 +113,7 @@ impl Participant {
             return;
         }
         self.locks.notify_awaited_keys(context);
-        let uncovered_count = (self.counters.progress.count - self.source.applied.count) as usize;
-        let covered_count = (self.uncovered_versions.len()).saturating_sub(uncovered_count);
-        self.uncovered_versions.drain(..covered_count);
+        self.drop_covered_entries();
         // The `first_position` of a slice precedes its own decisions, so none that is deferred is trimmed.
         self.update_archive(context);
         if self.source.applied.first_position > first_position {

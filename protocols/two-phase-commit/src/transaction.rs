@@ -28,6 +28,8 @@ pub(crate) enum Tally {
     Rejected(Outcome),
     /// A version before 0.3.0 recorded a conflict, so no other shard has forgotten a commit.
     LegacyConflict,
+    /// The home has recorded a conflict, and that no shard knew of a commit at that time.
+    ConfirmedConflict,
     /// Like `Busy`, for an undecided attempt with the same ids.
     Undecided,
     TimedOut,
@@ -45,12 +47,13 @@ pub(crate) enum Tally {
 
 impl Tally {
     /// Returns the outcome, if it needs no further attempt.
-    pub fn get_outcome(self) -> Option<Outcome> {
+    pub fn get_outcome(self, needs_confirmation: bool) -> Option<Outcome> {
         match self {
+            Self::Rejected(Outcome::Conflict) if needs_confirmation => None,
             Self::Finished(outcome) | Self::Rejected(outcome) => Some(outcome),
             Self::Reused => Some(Outcome::Reused),
             Self::UnconfirmedConflict => Some(Outcome::Expired),
-            Self::LegacyConflict => Some(Outcome::Conflict),
+            Self::LegacyConflict | Self::ConfirmedConflict => Some(Outcome::Conflict),
             _ => None,
         }
     }
@@ -67,6 +70,8 @@ pub(crate) struct Vote {
     pub abort_floor: u64,
     /// Covers the outcomes that the shards found. It is `None` if they are in different epochs.
     pub watermark: Option<Watermark>,
+    /// Whether a shard other than the home could vote [`Outcome::Expired`] in a later retry.
+    pub needs_confirmation: bool,
 }
 
 impl Vote {
@@ -77,6 +82,7 @@ impl Vote {
             sessions: MemberMap::new(),
             abort_floor: 0,
             watermark: Some(Watermark::default()),
+            needs_confirmation: false,
         }
     }
 }
@@ -87,8 +93,10 @@ impl Join for Vote {
             self.tally.max(other.tally),
             self.abort_floor.max(other.abort_floor),
         );
+        self.needs_confirmation |= other.needs_confirmation;
         if tally != Tally::Prepared {
             return Self {
+                needs_confirmation: self.needs_confirmation,
                 abort_floor,
                 watermark: (self.watermark.zip(other.watermark))
                     .and_then(|(own, other)| own.select_later(other)),
@@ -204,9 +212,15 @@ impl Plan {
         }
     }
 
-    pub(crate) fn create_conflict_attempt(&self) -> Attempt {
+    pub(crate) fn create_conflict_attempt(&self, needs_confirmation: bool) -> Attempt {
         let (ids, content_hash) = (self.parts[self.home].0.clone_ids(), self.content_hash);
-        Attempt::new(ids, Action::RecordConflict { content_hash })
+        Attempt::new(
+            ids,
+            Action::RecordConflict {
+                content_hash,
+                needs_confirmation,
+            },
+        )
     }
 
     /// Returns the proposal for the sequencer, if all shards have prepared.
@@ -242,6 +256,8 @@ pub(crate) struct Retries {
     excused_count: u32,
     /// Whether the sequencer has refused an attempt that every shard had prepared.
     has_expired: bool,
+    /// Whether an attempt has ended without a verdict.
+    pub may_have_committed: bool,
     pub min_base_cut: u64,
     /// The position and version of a [`Tally::LegacyCommit`].
     pub legacy_commit: Option<(u64, u64)>,

@@ -14,6 +14,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::support::{Cluster, call_gateway, expect_success, post_json};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+/// It exceeds the stored outcomes of a shard.
+const OUTCOME_WINDOW: u32 = 1024;
 
 fn read_text(cluster: &Cluster, file_name: &str) -> String {
     fs::read_to_string(cluster.get_directory().join(file_name)).unwrap()
@@ -107,44 +109,34 @@ fn start_stored_cluster(kind: &str, release: &str) -> Cluster {
     // The recorded log entries must outlast this test's own writes.
     let mut topology: toml::Table = read_text(&cluster, "topology.toml").parse().unwrap();
     topology["parameters"]["retained_bytes"] = (1 << 30).into();
-    if lacks_content_hashes(release) {
-        // It exceeds the stored outcomes of a shard.
-        let parameters = topology["parameters"].as_table_mut().unwrap();
-        parameters.insert("outcome_window".into(), 256.into());
-    }
+    let parameters = topology["parameters"].as_table_mut().unwrap();
+    // Those writes push every stored entry out of the log in memory.
+    parameters.insert("min_retained_bytes".into(), 131_072.into());
+    parameters.insert("outcome_window".into(), OUTCOME_WINDOW.into());
     cluster.apply_topology(topology);
     cluster
 }
 
-/// Whether the log entry of `exchange` is trimmed, and one of its keys no longer shows what it wrote; or
-/// whether it is a conflict whose conditions hold now.
-fn has_unknown_content(gateway: &str, exchange: &Value) -> bool {
-    let (request, response) = (&exchange["request"], &exchange["response"]);
-    if response["status"] == "conflict" {
-        return request["conditions"].as_array().is_some_and(|conditions| {
-            conditions.iter().all(|condition| {
-                let read = call_gateway(gateway, "read", &json!({"keys": [condition["key"]]}));
-                read["items"][0]["version"] == condition["version"]
-            })
-        });
+/// Lists the ids of the recorded requests whose retries must be refused as expired, because the stored
+/// data is the same as if they had had other content.
+fn list_unverifiable_requests(release: &str) -> Vec<(&'static str, u64)> {
+    // Their log entries were trimmed, and a key is absent or has a later version.
+    let commits = [("early", 1), ("early", 2), ("early", 5)];
+    // Conditions were never stored, and these hold since the deletion of their key.
+    let conflicts = [
+        ("early", 4),
+        ("early-single", 1),
+        ("late", 4),
+        ("late-single", 1),
+    ];
+    match release {
+        "0.1.0" => commits.to_vec(),
+        "0.2.0" => [&commits[..], &[("early-single", 2)], &conflicts].concat(),
+        _ => Vec::new(),
     }
-    let (keys, version) = match request["name"].as_str() {
-        Some(name) => (vec![json!(format!("!lease/{name}"))], &response["token"]),
-        None => {
-            let writes = request["writes"].as_array().into_iter().flatten();
-            let keys = writes.map(|write| write["key"].clone());
-            (keys.collect(), &response["version"])
-        }
-    };
-    let items = call_gateway(gateway, "read", &json!({"keys": keys}))["items"].take();
-    let is_replaced = |item: &Value| item["version"] != *version;
-    (request["client_id"].as_str()).is_some_and(|id| id.starts_with("early"))
-        && !version.is_null()
-        && items.as_array().unwrap().iter().any(is_replaced)
 }
 
-/// Repeats each request, and expects the recorded fields of its response. An outcome without a content
-/// hash may be refused as expired if nothing shows its content.
+/// Repeats each request, and expects the recorded fields of its response.
 fn verify_exchanges(gateway: &str, exchanges: &[Value], release: &str) {
     for exchange in exchanges {
         let (procedure, request) = (
@@ -152,8 +144,11 @@ fn verify_exchanges(gateway: &str, exchanges: &[Value], release: &str) {
             &exchange["request"],
         );
         let (status, response) = post_json(gateway, procedure, request);
-        if status == 410 && lacks_content_hashes(release) && has_unknown_content(gateway, exchange)
-        {
+        let has_ids = |(client_id, request_id)| {
+            request["client_id"] == client_id && request["request_id"] == request_id
+        };
+        if list_unverifiable_requests(release).into_iter().any(has_ids) {
+            assert_eq!(status, 410, "{procedure} {request}: {response}");
             continue;
         }
         assert_eq!(status, 200, "{procedure} {request}: {response}");
@@ -301,12 +296,11 @@ fn verify_released_data(kind: &str, release: &str) {
         assert!(!set_aside_path.exists(), "{directory} was taken as corrupt");
     }
     if lacks_content_hashes(release) {
-        let errors = [
-            list_acknowledged_reuses(gateway, &exchanges),
-            list_lost_conflicts(gateway, &exchanges),
-        ];
-        assert!(errors.concat().is_empty(), "{errors:#?}");
+        let errors = list_acknowledged_reuses(gateway, &exchanges);
+        assert!(errors.is_empty(), "{errors:#?}");
     }
+    let errors = list_lost_conflicts(gateway, &exchanges);
+    assert!(errors.is_empty(), "{errors:#?}");
 }
 
 fn find_exchange<'a>(exchanges: &'a [Value], client_id: &str, request_id: u64) -> &'a Value {
@@ -365,10 +359,25 @@ fn list_acknowledged_reuses(gateway: &str, exchanges: &[Value]) -> Vec<String> {
 
 /// Makes the shard without the outcome of a transaction's conflict drop later outcomes of its client.
 fn list_lost_conflicts(gateway: &str, exchanges: &[Value]) -> Vec<String> {
-    let writes = json!([{"key": find_key_on_other_shard("late/0"), "value": ""}]);
+    let keys = ["late/0".to_owned(), find_key_on_other_shard("late/0")];
+    let conflict = json!({"status": "conflict"});
+    let exchange = find_exchange(exchanges, "late", 4);
+    let mut requests = vec![exchange["request"].clone()];
+    // One new conflict is found at its home, and one at the other shard.
+    for (key, request_id) in keys.iter().zip(50..) {
+        let request = json!({
+            "client_id": "late",
+            "request_id": request_id,
+            "conditions": [{"key": key, "version": 1}],
+            "writes": keys.each_ref().map(|key| json!({"key": key, "value": "never"})),
+        });
+        assert_eq!(call_gateway(gateway, "commit", &request), conflict);
+        requests.push(request);
+    }
+    let writes = json!([{"key": keys[1], "value": ""}]);
     let create_put =
         |request_id| json!({"client_id": "late", "request_id": request_id, "writes": writes});
-    for first_id in (100..400).step_by(20) {
+    for first_id in (100..300 + OUTCOME_WINDOW).step_by(20) {
         std::thread::scope(|scope| {
             for request in (first_id..first_id + 20).map(create_put) {
                 scope.spawn(move || call_gateway(gateway, "commit", &request));
@@ -376,7 +385,6 @@ fn list_lost_conflicts(gateway: &str, exchanges: &[Value]) -> Vec<String> {
         });
     }
     assert_eq!(post_json(gateway, "commit", create_put(99)).0, 410);
-    let exchange = find_exchange(exchanges, "late", 4);
     // The fixture of 0.2.0 has deleted the key of its condition since.
     let key = &exchange["request"]["conditions"][0]["key"];
     let writes = json!([{"key": key, "value": "present"}]);
@@ -385,6 +393,6 @@ fn list_lost_conflicts(gateway: &str, exchanges: &[Value]) -> Vec<String> {
         "commit",
         &json!({"client_id": "other", "request_id": 1, "writes": writes}),
     );
-    let (_, response) = post_json(gateway, "commit", &exchange["request"]);
-    Vec::from_iter((response != exchange["response"]).then(|| response.to_string()))
+    requests.retain(|request| post_json(gateway, "commit", request).1 != conflict);
+    Vec::from_iter(requests.iter().map(Value::to_string))
 }

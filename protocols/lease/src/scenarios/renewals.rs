@@ -136,6 +136,15 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .expect_node("the renewal is repeated", |node| {
                 node.get_role::<Holder>().is_some_and(|holder| holder.coordinators.len() == 2)
             }),
+        create_scenario("restarted-relay", 1)
+            .allow_restarts("coordinator", 1, INTACT)
+            .limit_starts("renew_grant", 2)
+            .add_node_invariant("a round has no answer before it is sent", |node| {
+                node.get_role::<Relay>().is_none_or(|relay| {
+                    let mut rounds = relay.open_rounds.values().filter_map(|open| relay.rounds.get(&open.number));
+                    rounds.all(|round| round.stale_leases.is_empty())
+                })
+            }),
         create_scenario("recovering-grantor", 1)
             .set_parameter("trusts_disks", false)
             .allow_restarts("lease_shard", 1, INTACT)

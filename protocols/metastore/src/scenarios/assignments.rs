@@ -1,6 +1,6 @@
 //! Storage nodes must carry out their instructions.
 
-use super::{add_plain_nodes, create_long_key, create_scenario};
+use super::{INTACT, add_plain_nodes, create_long_key, create_scenario};
 use crate::{
     HolderStatistics, Shard, Storage, assign_leases, get_assignment_generation,
     get_holder_statistics, get_lease_key, nodes, release_assigned_leases,
@@ -103,6 +103,37 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 node.get_role::<Storage>()
                     .is_none_or(|storage| storage.policies.len() == storage.holder.grants.len())
             }),
+        add_plain_nodes(create_scenario("late-assignment-after-restart", 1), 1)
+            .add_nodes(nodes::storage(), 1)
+            .add_setup(Setup::request(
+                "gateway",
+                release_assigned_leases::Request { generation: None },
+            ))
+            .add_request(
+                "gateway",
+                assign_leases::Request {
+                    generation: Some(1),
+                    ..create_assignment(None)
+                },
+            )
+            .allow_restarts("storage", 1, INTACT)
+            .allow_restarts("sequencer", 1, INTACT)
+            .limit_starts("rotate_lease", 1)
+            .add_node_invariant("a released lease is not acquired", |node| {
+                node.get_role::<Storage>()
+                    .is_none_or(|storage| storage.request_count == 0)
+            })
+            .expect_node("the restarted node receives the assignment", |node| {
+                node.get_role::<Storage>()
+                    .is_some_and(|storage| !storage.policies.is_empty())
+            }),
+        create_fleet("returning-policy", Some(1000))
+            .limit_starts("rotate_lease", 2)
+            .add_global_invariant(
+                "some node is responsible for the lease",
+                |node| Some(node.get_role::<Storage>()?.policies.len()),
+                |counts: &[usize]| counts.contains(&1),
+            ),
         create_fleet("release-during-handoff", Some(1000))
             .add_request(
                 "gateway",

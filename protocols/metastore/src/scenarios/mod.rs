@@ -131,6 +131,16 @@ fn list_plain_scenarios() -> Vec<Scenario> {
                     .send("gateway", create_commit(2, &[1], &[0]))
                     .send("gateway", create_deletion(3, 1)),
             ),
+        // The later commits drop the outcome of the first, whose reply is late.
+        create_plain_store("outcome-dropped-during-request", 1, 2)
+            .set_parameter("outcome_window", 1)
+            .add_request("gateway", create_commit(1, &[], &[0]))
+            .add_client(
+                Client::new()
+                    .send("gateway", create_commit(2, &[], &[0]))
+                    .send("gateway", create_commit(3, &[], &[0])),
+            )
+            .limit_timeouts(1),
         create_plain_store("conflict-in-real-time", 1, 1)
             .add_request("gateway", create_commit(1, &[], &[0]))
             .add_client(

@@ -32,12 +32,7 @@ fn create_conditional_commit(request_id: u64, written: &[usize]) -> commit::Requ
 fn has_pending_state(node: &NodeView) -> Option<bool> {
     if let Some(gateway) = node.get_role::<Gateway>() {
         let has_verdicts = !gateway.coordinator.subscriber.verdicts.is_empty();
-        return Some(
-            has_verdicts
-                || !gateway.snapshots.is_empty()
-                || !gateway.commit_backlog.is_empty()
-                || !gateway.read_backlog.is_empty(),
-        );
+        return Some(has_verdicts || !gateway.snapshots.is_empty() || gateway.has_requests());
     }
     let shard = node.get_role::<Participant>()?;
     Some(shard.locks.has_waiter() || !shard.store.get_parts().is_empty())
@@ -113,6 +108,16 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_filled_store("read-of-deletion", 1)
             .add_request("gateway", add_tagged_writes(create_deletion(2, 0)))
             .add_client(create_client(create_read(&[0]), read_all())),
+        create_filled_store("uncovered-deletion-after-failover", 1)
+            .add_request("gateway", create_deletion(2, 0))
+            .add_client(
+                Client::new()
+                    .send("gateway", create_read(&[0]))
+                    .send_after::<read::Request, _>("gateway", |response| {
+                        response.map(|_| create_read(&[0, 0]))
+                    }),
+            )
+            .allow_restarts("shard", 1, super::INTACT),
         create_filled_store("scan-of-changed-keys", 1)
             .add_client(
                 create_client(create_commit(2, &[], &[1]), create_deletion(3, 0))

@@ -1,6 +1,6 @@
 //! The last acknowledged instruction decides which leases the storage nodes hold, and on which terms.
 
-use crate::cluster::{Cluster, SHARD_COUNT, STORAGE_NODES};
+use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT, STORAGE_NODES};
 use metastore::{
     Key, LeaseDescription, assign_leases, get_assignment_generation, get_holder_statistics,
     get_lease, release_assigned_leases, release_lease,
@@ -180,4 +180,83 @@ fn a_release_covers_the_leases_that_were_handed_off_through_a_rolling_restart() 
     cluster.call(&RELEASE).unwrap();
     cluster.run_for(5 * SECOND);
     assert_eq!(list_held(&mut cluster, "old"), []);
+}
+
+fn fetch_generation(cluster: &mut Cluster) -> Option<u64> {
+    Some(
+        cluster
+            .call(&get_assignment_generation::Request {})
+            .unwrap(),
+    )
+}
+
+fn restart_nodes(cluster: &mut Cluster, node_indices: &[usize]) {
+    for &node_index in node_indices {
+        cluster.restart_node(node_index);
+    }
+    cluster.run_for(SECOND);
+}
+
+#[test]
+fn a_late_assignment_undoes_no_release_after_storage_nodes_have_restarted() {
+    let all_nodes = Vec::from_iter(0..=STORAGE_NODES[2]);
+    for node_indices in [&STORAGE_NODES[..1], &all_nodes] {
+        let mut cluster = Cluster::start(0, &[]);
+        let assignment = assign_leases::Request {
+            generation: fetch_generation(&mut cluster),
+            ..create_assignment("old", 60_000, None)
+        };
+        cluster.call(&assignment).unwrap();
+        cluster.call(&RELEASE).unwrap();
+        cluster.run_for(SECOND);
+        restart_nodes(&mut cluster, node_indices);
+        cluster.call(&assignment).unwrap();
+        cluster
+            .call(&create_assignment("new", 60_000, None))
+            .unwrap();
+        cluster.run_for(SECOND);
+        assert_eq!(list_held(&mut cluster, "old").len(), 0);
+        assert_eq!(list_held(&mut cluster, "new").len(), LEASE_COUNT);
+    }
+}
+
+#[test]
+fn a_late_release_undoes_no_assignment_after_all_storage_nodes_have_restarted() {
+    let mut cluster = Cluster::start(0, &[]);
+    let release = release_assigned_leases::Request {
+        generation: fetch_generation(&mut cluster),
+    };
+    cluster.call(&release).unwrap();
+    restart_nodes(&mut cluster, &[&STORAGE_NODES[..], &[SEQUENCER]].concat());
+    cluster
+        .call(&create_assignment("new", 60_000, None))
+        .unwrap();
+    cluster.call(&release).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(list_held(&mut cluster, "new").len(), LEASE_COUNT);
+}
+
+/// After a power loss, each end's idle connection loses its messages until 3 s after the first one.
+#[test]
+fn the_attempts_to_reach_a_storage_node_outlast_a_dead_connection_in_each_direction() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.isolated_nodes = vec![GATEWAYS[1]];
+    let token = cluster.send_request(&create_assignment("new", 60_000, None));
+    let mut links = [
+        (GATEWAYS[0], STORAGE_NODES[0]),
+        (STORAGE_NODES[0], GATEWAYS[0]),
+    ]
+    .map(|link| (link, Duration::MAX));
+    while !cluster.responses.contains_key(&token) {
+        cluster.run_tick();
+        for (link, close_time) in &mut links {
+            let is_selected = |sender, receiver| (sender, receiver) == *link;
+            if cluster.now < *close_time && !cluster.take_messages(is_selected).is_empty() {
+                *close_time = (cluster.now + 3 * SECOND).min(*close_time);
+            }
+        }
+    }
+    cluster
+        .wait_for_response::<assign_leases::Request>(token)
+        .unwrap();
 }

@@ -4,7 +4,7 @@
 
 use metastore::{describe_system, nodes};
 use pavane::{Call, NodeKind, Refusal};
-use pavane_core::{Membership, Message, ParameterValue};
+use pavane_core::{Membership, Message, ParameterValue, Rejection};
 use pavane_simulation::{Simulation, TICK};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -39,6 +39,9 @@ pub struct Cluster {
     pub isolated_nodes: Vec<usize>,
     /// The pairs of a sender and a receiver whose messages are lost.
     pub broken_links: Vec<(usize, usize)>,
+    /// Whether an overloaded node may drop messages, and how many were dropped.
+    pub allows_shedding: bool,
+    pub shed_count: usize,
     /// A shard receives its messages once in this many ticks.
     round_tick_count: u32,
     /// By the time of arrival and a unique number.
@@ -92,6 +95,8 @@ impl Cluster {
             delay_probability: 0.0,
             isolated_nodes: Vec::new(),
             broken_links: Vec::new(),
+            allows_shedding: false,
+            shed_count: 0,
             round_tick_count: 1,
             messages: BTreeMap::new(),
         };
@@ -147,6 +152,23 @@ impl Cluster {
         }
     }
 
+    /// Removes the messages in flight whose sender and receiver satisfy `is_selected`.
+    pub fn take_messages(&mut self, is_selected: impl Fn(usize, usize) -> bool) -> Vec<Message> {
+        let entries = self.messages.extract_if(.., |_, message| {
+            let [sender, receiver] = [message.header.sender, message.header.receiver]
+                .map(|member| member.get_node_index().unwrap());
+            is_selected(sender, receiver)
+        });
+        entries.map(|entry| entry.1).collect()
+    }
+
+    pub fn deliver_messages(&mut self, messages: Vec<Message>) {
+        for message in messages {
+            let receiver = message.header.receiver.get_node_index().unwrap();
+            self.get_node(receiver).handle_message(message).unwrap();
+        }
+    }
+
     pub fn run_for(&mut self, duration: Duration) {
         (0..duration.as_millis()).for_each(|_| self.run_tick());
     }
@@ -162,7 +184,10 @@ impl Cluster {
             if let Some(node) =
                 &mut self.machines[message.header.receiver.get_node_index().unwrap()].node
             {
-                node.handle_message(message).unwrap();
+                match node.handle_message(message) {
+                    Err(Rejection::Overloaded) if self.allows_shedding => self.shed_count += 1,
+                    result => result.unwrap(),
+                }
             }
         }
         for (_, message) in self.run_machines() {

@@ -2,8 +2,11 @@
 
 use crate::cluster::{Cluster, GATEWAYS, SEQUENCER};
 use crate::create_put;
-use metastore::commit;
-use pavane::RefusalKind;
+use metastore::{
+    commit, get_holder_statistics, get_lease, read_log, release_lease, renew_lease, scan,
+    verify_history,
+};
+use pavane::{Call, RefusalKind};
 use pavane_simulation::Simulation;
 use std::time::Duration;
 
@@ -71,4 +74,66 @@ fn gateways_that_are_all_cut_off_refuse_after_the_time_for_elections() {
     let mut cluster = Cluster::start(0, &[]);
     cluster.isolated_nodes = (0..=SEQUENCER).collect();
     assert!(find_first_refusal(&mut cluster, Duration::from_secs(4)).is_some());
+}
+
+/// Returns the time after which a gateway that runs only `request` reports a partition.
+fn measure_detection_time<C: Call>(request: &C) -> Duration {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.isolated_nodes = vec![GATEWAY];
+    let start = cluster.now;
+    Simulation::send_request(&mut cluster, GATEWAY, request);
+    while cluster.get_node(GATEWAY).get_problem() != Some("this node cannot reach the cluster") {
+        assert!(
+            cluster.now < start + 1000 * STEP,
+            "`{}` causes no report",
+            C::NAME
+        );
+        cluster.run_tick();
+    }
+    cluster.now - start
+}
+
+#[test]
+fn every_running_request_makes_a_gateway_send_pings() {
+    let name = || "lease".into();
+    let durations = [
+        measure_detection_time(&renew_lease::Request {
+            name: name(),
+            token: 1,
+        }),
+        measure_detection_time(&get_lease::Request { name: name() }),
+        measure_detection_time(&release_lease::Request {
+            client_id: "client".into(),
+            request_id: 1,
+            name: name(),
+            token: 1,
+        }),
+        measure_detection_time(&scan::Request {
+            prefix: name(),
+            after: None,
+            limit: 1,
+        }),
+        measure_detection_time(&read_log::Request { from: 1, limit: 1 }),
+        measure_detection_time(&verify_history::Request {
+            watermarks: Vec::new(),
+        }),
+        measure_detection_time(&get_holder_statistics::Request {}),
+    ];
+    assert!(
+        durations.iter().all(|&duration| duration <= 42 * STEP),
+        "{durations:?}"
+    );
+}
+
+#[test]
+fn a_renewal_that_may_have_reached_its_shard_is_refused_as_unknown() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.broken_links = Vec::from_iter((0..SEQUENCER).map(|shard| (shard, GATEWAY)));
+    let renewal = renew_lease::Request {
+        name: "lease".into(),
+        token: 1,
+    };
+    let token = Simulation::send_request(&mut cluster, GATEWAY, &renewal);
+    let result = cluster.wait_for_response::<renew_lease::Request>(token);
+    assert_eq!(result.unwrap_err().kind, RefusalKind::Unknown);
 }

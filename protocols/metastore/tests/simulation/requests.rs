@@ -472,3 +472,11 @@ fn a_cluster_cannot_skip_the_comparison_of_histories() {
         assert!(error.contains("is only for scenarios"), "{error}");
     }
 }
+
+#[test]
+fn the_most_keys_of_the_greatest_length_are_read() {
+    let mut cluster = Cluster::start(0, &[]);
+    let keys = Vec::from_iter((0..10_000).map(|number| format!("{number:1024}").into()));
+    let response = cluster.call(&read::Request { keys }).unwrap();
+    assert_eq!(response.items.len(), 10_000);
+}

@@ -34,6 +34,20 @@ pub fn list_scenarios() -> Vec<Scenario> {
     vec![
         create_restart("session-after-writer-restart", "writer"),
         create_restart("sessions-after-sequencer-restart", "sequencer"),
+        // The grant of the first recovery can arrive after a claim has reached the second.
+        create_cluster("late-grant", 1, 0)
+            .allow_restarts("sequencer", 2, &[Disk::Intact])
+            .limit_starts("repeat_claim", 1)
+            .limit_timeouts(1)
+            .require_progress(&["repeat_claim", "repeat_end_sessions"])
+            .add_progress_goal(
+                "the session belongs to the sequencer's recovery",
+                |node| match node.get_role::<Source>() {
+                    Some(source) => Some(source.session.sequencer_recovery),
+                    None => Some(node.get_role::<Sequencer>()?.recovery_id),
+                },
+                |ids| ids[0] == ids[1],
+            ),
         create_cluster("versions-after-loss", 1, 1)
             .allow_restarts("sequencer", 1, &[Disk::Empty])
             .limit_starts("accept_loss", 1)

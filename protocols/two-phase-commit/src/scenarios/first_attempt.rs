@@ -129,7 +129,7 @@ impl crate::Coordinator {
         for _ in 0..plan.count_shards() {
             let reply = rejection
                 .take()
-                .or(is_complete.then_some(PartReply::Prepared));
+                .or(is_complete.then_some(PartReply::Prepared(false)));
             self.add_part_reply(id, reply, context);
         }
     }

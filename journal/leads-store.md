@@ -1,0 +1,44 @@
+# Suspected wrong answers of the store
+
+Models that wrote none of the code suspected these, by reading or from one observation. The tests are in the store's simulation, and each test of a
+confirmed lead failed before its fix.
+
+## A relay's round numbers repeated after a restart: confirmed
+
+`Relay::record_answer` took a shard's answer to the previous process for that of a new round, and confirmed renewals that no shard had seen.
+The holder then did not repeat them elsewhere. A holder's cycle numbers had the same fault, and also began again whenever it held no lease. Both now
+count from the boot nonce. The numbers of pings repeat too, but a late answer to one only shows that messages arrive, which is true.
+
+Tests: the first two of `late_messages`, and the scenario `restarted-relay`, which catches `round-numbers-repeat`.
+
+## A transaction ran for 49 s, beyond what `outcome_retention` assumed: confirmed
+
+No time bounds a gateway's attempts, since it can be paused. An attempt after the retention never applies twice. But it was refused as `expired`, although
+the gateway's own first attempt had committed, so a client that had sent the request once was told that it had no effect. A gateway now answers
+`unknown` if one of its attempts may have committed. A longer retention or a deadline would only have made this rarer.
+
+Tests: `a_request_whose_own_attempt_has_committed_is_not_refused_as_expired`, and the scenario `outcome-dropped-during-request`, which catches `own-commit-refused-as-expired`.
+
+## A delayed `Grant` cancels `claim_timer`: refuted
+
+A shard would stay in an ended session if it took the grant of one recovery after its claim had reached the next. `open_session` has one instance at a time,
+so the later claim is sent only after the earlier receive has timed out, and a late grant is discarded. Until a claim arrives, the sequencer repeats `end_sessions`.
+
+The scenario `late-grant` passes, and catches `concurrent-claims`, which allows a second instance.
+
+## The rebuild of the filter of evicted clients: refuted
+
+A pass writes the exact floors, then the filter, then the shared floors, and a client moves only in that direction. No test had reached the filter,
+because it begins at 4 million clients. The limit is now 4,096 in the crate's own tests, and `a_rebuild_during_evictions_gets_the_same_filter_of_clients`
+in shard-store compares the rebuilt state byte for byte, with evictions between the chunks. It passed without a change.
+
+## A lost `pass_policy` ends a lease's handoffs: confirmed in another form
+
+The message is repeated, and its sender keeps the policy until it is acknowledged. But if the policy went round the ring and returned before that
+acknowledgement, without its grant, the sender removed it too, and no node was responsible. A node now removes a policy only if it has not received it since it sent it.
+
+Tests: `a_policy_that_returns_before_its_acknowledgement_is_kept`, and the scenario `returning-policy`, which catches `returned-policy-removed`.
+
+## `global_log_first_position` showed only the log in memory: confirmed
+
+The gauge was 259 while `read_log` began at 1. It now has the value that `read_log` reports. The test is `the_gauge_of_the_first_position_includes_the_log_on_disk` in archive.rs.

@@ -1,0 +1,86 @@
+//! The keys that a shard's entries without a position have written. Only their readers wait for a cut.
+
+use crate::Participant;
+use shard_store::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A slice drops at most so many deletions, and each new one drops two more.
+const MAX_DROPPED_COUNT: usize = 1 << 13;
+
+/// The deletions of the log's last entries. An absent key has no version that would identify its entry.
+#[pavane::data]
+#[derive(Default)]
+pub struct Deletions {
+    /// The length of the log after the last deletion of each key, by the hash of that key.
+    counts: BTreeMap<u64, u64>,
+    /// The length of the log after each deletion, and that hash.
+    queue: VecDeque<(u64, u64)>,
+}
+
+impl Deletions {
+    pub(crate) fn add_key(&mut self, key: &[u8], count: u64, covered_count: u64) {
+        self.drop_covered(covered_count, 2);
+        let hash = xxh3_64(key);
+        self.counts.insert(hash, count);
+        self.queue.push_back((count, hash));
+    }
+
+    fn drop_covered(&mut self, covered_count: u64, limit: usize) {
+        let covered =
+            std::iter::from_fn(|| self.queue.pop_front_if(|pair| pair.0 <= covered_count));
+        for (count, hash) in covered.take(limit) {
+            if self.counts.get(&hash) == Some(&count) {
+                self.counts.remove(&hash);
+            }
+        }
+    }
+}
+
+impl Participant {
+    /// Returns the number of entries that need positions before `entry` may be revealed, or 0.
+    /// Otherwise a later read at a cut could return an older version.
+    pub(crate) fn get_required_count(&self, entry: Entry) -> u64 {
+        let (versions, deletions) = (&self.uncovered_versions, &self.uncovered_deletions.counts);
+        match entry.get_version() {
+            None if deletions.is_empty() => 0,
+            None => deletions.get(&xxh3_64(entry.key)).copied().unwrap_or(0),
+            Some(version) if versions.front().is_none_or(|&oldest| oldest > version) => 0,
+            // A version that is not in the queue is that of a transaction, which has its position.
+            Some(version) => versions.binary_search(&version).map_or(0, |index| {
+                self.counters.progress.count - (versions.len() - 1 - index) as u64
+            }),
+        }
+    }
+
+    /// Follows the application of slices.
+    pub(crate) fn drop_covered_entries(&mut self) {
+        let applied_count = self.source.applied.count;
+        let uncovered_count = (self.counters.progress.count - applied_count) as usize;
+        let covered_count = (self.uncovered_versions.len()).saturating_sub(uncovered_count);
+        self.uncovered_versions.drain(..covered_count);
+        self.uncovered_deletions
+            .drop_covered(applied_count, MAX_DROPPED_COUNT);
+    }
+
+    /// Continues to read the entries of earlier leaders that have no position. Returns whether it has read all.
+    pub(crate) fn restore_uncovered_entries(&mut self, budget: &mut usize) -> bool {
+        let applied_count = self.source.applied.count;
+        let start = applied_count + self.uncovered_versions.len() as u64;
+        for ((version, entries), count) in self.store.iter_singles(start).zip(start + 1..) {
+            if *budget == 0 {
+                return false;
+            }
+            *budget -= 1;
+            self.uncovered_versions.push_back(version);
+            for entry in entries {
+                *budget = budget.saturating_sub(1);
+                if entry.get_version().is_none() {
+                    self.uncovered_deletions
+                        .add_key(entry.key, count, applied_count);
+                }
+            }
+        }
+        true
+    }
+}

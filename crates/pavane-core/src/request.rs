@@ -1,5 +1,8 @@
 //! Client requests: their types, their JSON form and their refusals.
 
+mod json_form;
+
+use self::json_form::format_json;
 use crate::codec::{Codec, Data, create_error, decode, encode};
 use crate::ignored_fields::find_ignored_field;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -44,7 +47,7 @@ impl RequestInfo {
             request_codec: Codec::of::<C>(),
             response_codec: Codec::of::<C::Response>(),
             parse_json_request: |json| Ok(encode(&parse_json::<C>(json)?)),
-            format_json_response: |bytes| Ok(serde_json::to_vec(&decode::<C::Response>(bytes)?)?),
+            format_json_response: |bytes| Ok(format_json(&decode::<C::Response>(bytes)?)?),
         }
     }
 }
@@ -251,6 +254,27 @@ mod tests {
     #[derive(Debug, BorshSerialize, Serialize, Deserialize)]
     struct Options {
         limit: Option<u64>,
+    }
+
+    #[test]
+    fn floats_keep_their_value() {
+        let value: f64 = parse_json(b"449.49106478873813").unwrap();
+        assert_eq!(format_json(&value).unwrap(), b"449.49106478873813");
+        assert!(parse_json::<f32>(b"1e39").is_err());
+    }
+
+    #[test]
+    fn only_an_absent_value_is_null() {
+        let json = format_json(&(None::<f64>, (), Some([()]), Some(1.5)));
+        assert_eq!(json.unwrap(), b"[null,null,[null],1.5]");
+        for result in [
+            format_json(&[f64::INFINITY]),
+            format_json(&BTreeMap::from([(1, Some(f32::NEG_INFINITY))])),
+            format_json(&Ok::<_, u8>(Some(None::<u8>))),
+            format_json(&(None..Some(()))),
+        ] {
+            assert!(result.unwrap_err().to_string().contains("null"));
+        }
     }
 
     #[test]

@@ -52,6 +52,7 @@ LAG_GAIN, LAG_DECAY_SECONDS, LAG_SLACK_SECONDS = 1 / 32, 4.0, 0.003
 MIN_WEIGHT, WEIGHT_PER_SECOND = 0.05, 0.2
 REFUSAL_PERIOD_SECONDS = 0.3
 MIN_SILENCE_SECONDS = 0.1
+MIN_TRANSFER_BYTES, TRANSFER_TIMEOUT_SECONDS = 16 << 10, 3.0
 
 # A key or a value. The store returns `str` if the bytes are UTF-8.
 ByteString = str | bytes
@@ -312,6 +313,43 @@ class _Balancer:
         for gateway in self.gateways:
             if now >= gateway.silence_deadline:
                 gateway.mark_down(now)
+
+
+@dataclass(eq=False)
+class _Transfer:
+    """The progress of an attempt's request, and then of its response."""
+
+    start_time: float = math.inf
+    progress_time: float = -math.inf
+    byte_count: int = 0
+    is_cancelled: bool = False
+
+    def record_chunk(self) -> None:
+        if self.is_cancelled:
+            raise TimeoutError
+        self.progress_time = time.monotonic()
+        self.start_time = min(self.start_time, self.progress_time)
+        self.byte_count += MIN_TRANSFER_BYTES
+
+
+class _OpenAttempts:
+    """Keeps the attempts of one call from competing for a slow link."""
+
+    def __init__(self) -> None:
+        self.transfers: set[_Transfer] = set()
+        self._is_link_slow = False
+
+    def limit_attempts(self, now: float) -> bool:
+        """Return whether a further attempt may start. Of slow transfers, one continues."""
+        transfers, limit = self.transfers.copy(), now - TRANSFER_TIMEOUT_SECONDS
+        progressing = [transfer for transfer in transfers if transfer.progress_time > limit]
+        if not progressing:
+            return True
+        leader = max(progressing, key=lambda one: (not one.is_cancelled, one.byte_count))
+        for transfer in transfers - {leader}:
+            if transfer.start_time < limit:
+                transfer.is_cancelled = self._is_link_slow = True
+        return len(transfers) == 1 and not self._is_link_slow
 
 
 def _is_remote(address: str) -> bool:
@@ -625,12 +663,17 @@ class MetastoreClient:
         with process.lock:
             call, targets = balancer.start_call(duplication, time.monotonic())
 
-        def run_attempt(gateway: _Gateway) -> None:
+        open_attempts = _OpenAttempts()
+
+        def run_attempt(gateway: _Gateway, transfer: _Transfer) -> None:
             try:
                 with self._get_fork_guard():
-                    response = self._post_verified_request(process, gateway, name, body)
+                    response = self._post_verified_request(process, gateway, name, body, transfer)
             except ValueError as error:
                 response = _Response(None, f"malformed response: {error}")
+            open_attempts.transfers.remove(transfer)
+            if transfer.is_cancelled:
+                return
             with process.lock:
                 balancer.record_status(call, gateway, response.status, time.monotonic())
             results.put((gateway, response))
@@ -640,13 +683,16 @@ class MetastoreClient:
         candidates = set(balancer.gateways)
         while is_waiting():
             while targets:
-                _get_workers().start_task(partial(run_attempt, targets.pop()))
+                open_attempts.transfers.add(transfer := _Transfer())
+                _get_workers().start_task(partial(run_attempt, targets.pop(), transfer))
             timeout_seconds = 0.0
             if results.empty():
                 if (remaining := deadline - time.monotonic()) <= 0:
                     break
-                with process.lock:
-                    decision = balancer.decide_attempt(call, time.monotonic())
+                decision: _Gateway | float = POLL_SECONDS
+                if open_attempts.limit_attempts(time.monotonic()):
+                    with process.lock:
+                        decision = balancer.decide_attempt(call, time.monotonic())
                 if isinstance(decision, _Gateway):
                     targets.append(decision)
                     continue
@@ -692,12 +738,12 @@ class MetastoreClient:
         return HTTPConnection(address, timeout=timeout)
 
     def _post_verified_request(
-        self, process: _Process, gateway: _Gateway, name: str, body: bytes
+        self, process: _Process, gateway: _Gateway, name: str, body: bytes, transfer: _Transfer
     ) -> _Response:
         """Return the response, unless the history at `gateway` may lack this client's watermark."""
         if self._has_found_loss and (failure := self._verify_history(process, gateway)):
             return failure
-        response = self._post_request(process, gateway, name, body)
+        response = self._post_request(process, gateway, name, body, transfer)
         with process.lock:
             later = _select_later_watermark(self._watermark, response.watermark)
             if later is not None:
@@ -711,7 +757,7 @@ class MetastoreClient:
         """Return None if neither this client's watermark nor `received` is lost."""
         verified = self._watermark
         body = json.dumps({"watermarks": [verified, *received]}).encode()
-        response = self._post_request(process, gateway, "verify_history", body)
+        response = self._post_request(process, gateway, "verify_history", body, _Transfer())
         if response.status != http.client.OK:
             return response
         history = json.loads(response.text)
@@ -729,7 +775,7 @@ class MetastoreClient:
         return None
 
     def _post_request(
-        self, process: _Process, gateway: _Gateway, name: str, body: bytes
+        self, process: _Process, gateway: _Gateway, name: str, body: bytes, transfer: _Transfer
     ) -> _Response:
         while True:
             try:
@@ -737,13 +783,23 @@ class MetastoreClient:
             except IndexError:
                 connection, is_reused = self._create_connection(gateway.address), False
             try:
-                connection.send(_format_request(gateway, name, body, self._cluster_id))
+                request = _format_request(gateway, name, body, self._cluster_id)
+                for start in range(0, len(request), MIN_TRANSFER_BYTES):
+                    if start:
+                        transfer.record_chunk()
+                    connection.send(request[start : start + MIN_TRANSFER_BYTES])
                 with http.client.HTTPResponse(connection.sock) as response:
                     response.begin()
                     # `begin` takes the end of the stream for the end of the headers.
                     if response.length is None and not response.chunked:
                         raise http.client.IncompleteRead(b"")
-                    text = response.read().decode()
+                    chunks = []
+                    while (response.length or 0) > MIN_TRANSFER_BYTES:
+                        if not (chunk := response.read(MIN_TRANSFER_BYTES)):
+                            raise http.client.IncompleteRead(b"")
+                        chunks.append(chunk)
+                        transfer.record_chunk()
+                    text = b"".join([*chunks, response.read()]).decode()
             except (OSError, http.client.HTTPException) as error:
                 connection.close()
                 # A healthy gateway closes idle connections.

@@ -7,6 +7,7 @@ import ssl
 import subprocess
 import sys
 import threading
+import time
 import unittest
 from collections.abc import Callable
 from contextlib import closing, suppress
@@ -21,6 +22,7 @@ from metastore_client import MetastoreClient, RequestRefusedError
 
 # Generous, since it only bounds a failing test.
 TIMEOUT_SECONDS = 120
+LINK_BYTES_PER_SECOND = 400_000
 FINALIZER_PROGRAM = """
 import atexit, sys
 from metastore_client import MetastoreClient
@@ -113,6 +115,21 @@ class GatewayFaultTest(unittest.TestCase):
         stalls.append(test_end)
         self.assertEqual(client.commit_writes({"key": "value"}), 7)
         self.assertEqual(stall_ends, [])
+
+    def test_hedges_leave_a_slow_link_to_the_response_that_is_arriving(self) -> None:
+        body = b'"%s"' % (b"v" * 3_000_000)
+        link, chunk_sizes = threading.Lock(), []
+
+        def respond(output: BufferedIOBase) -> None:
+            output.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % len(body))
+            for start in range(0, len(body), 8192):
+                with link:
+                    time.sleep(8192 / LINK_BYTES_PER_SECOND)
+                chunk_sizes.append(output.write(body[start : start + 8192]))
+
+        client = self.create_client(self.start_gateway(respond), self.start_gateway(respond))
+        self.assertEqual(len(client.call_procedure("scan", {})), len(body) - 2)
+        self.assertLess(sum(chunk_sizes), 1.5 * len(body))
 
     def test_descendant_with_the_same_process_id_opens_its_own_connection(self) -> None:
         client = self.create_client(self.start_constant_gateway(200))

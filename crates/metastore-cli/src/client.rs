@@ -11,25 +11,29 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use futures_util::StreamExt;
-use futures_util::future::join_all;
+use futures_util::future::{abortable, join_all};
 use futures_util::stream::FuturesUnordered;
 use metastore::{
     ClientId, CommitResponse, Condition, Item, Key, Write, assign_leases, commit,
     get_assignment_generation, get_lease, read, read_log, release_assigned_leases, renew_lease,
 };
-use pavane::runtime::client::{Client, ClientConfig, ClientError, is_unknown_procedure};
+use pavane::runtime::client::{Client, ClientConfig, ClientError, Transfer, is_unknown_procedure};
 use pavane::runtime::config::ClusterDirectory;
 use pavane::{Call, Refusal, RefusalKind, Watermark};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::balancer::{Balancer, Decision, Duplication};
+use crate::open_attempts::{OpenAttempts, is_progressing};
 use crate::witness::Witness;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// A longer timeout could overflow an `Instant`.
+const MAX_TIMEOUT: Duration = Duration::from_secs(1 << 32);
+const TRANSFER_POLL_INTERVAL_US: u64 = 20_000;
 /// A gateway whose name takes longer to resolve does not count as local.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(200);
-/// A connection is replaced if it has answered nothing for this long after a request.
+/// A connection is replaced if it has answered and transferred nothing for this long after a request.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The gateways of one cluster, and how to connect to them.
@@ -150,6 +154,12 @@ struct Connection {
     silence_start: Option<Instant>,
 }
 
+impl Connection {
+    fn get_transfer(&self) -> Option<Transfer> {
+        self.client.get()?.as_ref().ok()?.get_transfer()
+    }
+}
+
 pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder of the lock panics")
 }
@@ -168,6 +178,10 @@ impl Pool {
                 || connection
                     .silence_start
                     .is_some_and(|start| start.elapsed() > SILENCE_TIMEOUT)
+                    && !connection
+                        .get_transfer()
+                        .as_ref()
+                        .is_some_and(is_progressing)
             {
                 *connection = Connection::default();
             }
@@ -310,7 +324,7 @@ impl StoreClient {
 
     /// Sends `request` until it has a result, fails permanently, or the timeout expires.
     pub async fn call<C: Call>(&self, request: &C) -> Result<C::Response, StoreError> {
-        let deadline = Instant::now() + self.timeout;
+        let deadline = Instant::now() + self.timeout.min(MAX_TIMEOUT);
         let pool = self.pool.get_or_init(|| self.create_pool()).await;
         if is_assignment::<C>() {
             let generation = self.run_call(pool, &get_assignment_generation::Request {}, deadline);
@@ -335,8 +349,13 @@ impl StoreClient {
     ) -> Result<C::Response, StoreError> {
         let id = self.call_count.fetch_add(1, Ordering::Relaxed);
         let encoded: Arc<[u8]> = pavane::encode(request).into();
-        let start_attempt = |gateway| pool.clone().run_attempt::<C>(id, gateway, encoded.clone());
-        let mut running = FuturesUnordered::new();
+        let start_attempt = |gateway, open_attempts: &mut OpenAttempts| {
+            let (attempt, handle) =
+                abortable(pool.clone().run_attempt::<C>(id, gateway, encoded.clone()));
+            open_attempts.add_attempt(gateway, handle);
+            attempt
+        };
+        let (mut running, mut open_attempts) = (FuturesUnordered::new(), OpenAttempts::default());
         let (mut attempts, probed_gateway) = {
             let mut balancer = lock_mutex(&pool.balancer);
             let affinity = self.affinity.unwrap_or(id as u32);
@@ -344,25 +363,35 @@ impl StoreClient {
                 balancer.start_request(affinity, classify_request(request), pool.get_time_us());
             (attempts, balancer.start_probe(id, &attempts))
         };
-        running.push(start_attempt(attempts.get_gateway()));
-        running.extend(probed_gateway.map(start_attempt));
+        for gateway in [attempts.get_gateway()].into_iter().chain(probed_gateway) {
+            running.push(start_attempt(gateway, &mut open_attempts));
+        }
         let mut last_error = None;
         let mut other_kinds = BTreeSet::new();
         while Instant::now() < deadline {
-            let decision =
-                lock_mutex(&pool.balancer).decide_attempt(&mut attempts, pool.get_time_us());
+            let allows_attempt = open_attempts.limit_attempts(
+                |gateway| lock_mutex(&pool.connections[gateway]).get_transfer(),
+                |gateway| *lock_mutex(&pool.connections[gateway]) = Connection::default(),
+            );
+            let decision = match allows_attempt {
+                true => {
+                    lock_mutex(&pool.balancer).decide_attempt(&mut attempts, pool.get_time_us())
+                }
+                false => Decision::Wait(pool.get_time_us() + TRANSFER_POLL_INTERVAL_US),
+            };
             let wake_time = match decision {
                 Decision::Retry(gateway) | Decision::Hedge(gateway) => {
-                    running.push(start_attempt(gateway));
+                    running.push(start_attempt(gateway, &mut open_attempts));
                     continue;
                 }
                 Decision::Wait(time_us) => pool.origin + Duration::from_micros(time_us),
             };
             let (gateway, result) = tokio::select! {
                 biased;
-                Some(attempt) = running.next() => attempt,
+                Some(Ok(attempt)) = running.next() => attempt,
                 () = sleep_until(wake_time.min(deadline)) => continue,
             };
+            open_attempts.remove_attempt(gateway);
             match result {
                 Ok(None) => return Err(StoreError::HistoryLost(pool.witness.get_watermark())),
                 Ok(Some(response)) => {

@@ -8,6 +8,7 @@ mod balancer;
 #[doc(hidden)]
 pub mod bench;
 mod client;
+mod open_attempts;
 mod witness;
 #[doc(hidden)]
 pub mod workload;

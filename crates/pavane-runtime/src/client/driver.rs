@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
 
 use pavane_core::{Refusal, RefusalKind, Watermark};
 use slab::Slab;
@@ -15,6 +16,7 @@ use crate::wire::{MAX_FIELD_BYTES, MAX_REQUEST_BYTES};
 /// Requests are refused while this many bytes wait for a node that does not read.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 const READ_BYTES: usize = 16 << 10;
+const WRITE_BYTES: usize = 64 << 10;
 
 pub(super) type ResponseResult = Result<(Vec<u8>, Watermark), ClientError>;
 pub(super) type ResponseReceiver = oneshot::Receiver<ResponseResult>;
@@ -32,6 +34,30 @@ struct State {
     pending: Slab<oneshot::Sender<ResponseResult>>,
     close_reason: Option<String>,
     watermark: Watermark,
+    upload: Option<Transfer>,
+    download: Option<Transfer>,
+}
+
+/// The progress of a response that has partly arrived, or of requests that were partly sent.
+#[derive(Clone, Copy, Debug)]
+pub struct Transfer {
+    /// The time of its first bytes.
+    pub start_time: Instant,
+    /// The time of its latest bytes.
+    pub progress_time: Instant,
+    /// The bytes so far.
+    pub byte_count: usize,
+}
+
+impl Transfer {
+    fn from_progress(previous: Option<Self>, byte_count: usize) -> Self {
+        let progress_time = Instant::now();
+        Self {
+            start_time: previous.map_or(progress_time, |previous| previous.start_time),
+            progress_time,
+            byte_count,
+        }
+    }
 }
 
 impl Shared {
@@ -47,6 +73,11 @@ impl Shared {
 
     pub fn get_watermark(&self) -> Watermark {
         self.lock_state().watermark
+    }
+
+    pub fn get_transfer(&self) -> Option<Transfer> {
+        let state = self.lock_state();
+        state.download.or(state.upload)
     }
 
     /// Queues the packet that `encode` appends for the given id.
@@ -104,8 +135,15 @@ impl Shared {
             // Lets the other runnable tasks add their requests to this write.
             tokio::task::yield_now().await;
             std::mem::swap(&mut buffer, &mut self.lock_state().output);
-            writer.write_all(&buffer).await?;
+            for (index, chunk) in buffer.chunks(WRITE_BYTES).enumerate() {
+                if index > 0 {
+                    let upload = &mut self.lock_state().upload;
+                    *upload = Some(Transfer::from_progress(*upload, index * WRITE_BYTES));
+                }
+                writer.write_all(chunk).await?;
+            }
             writer.flush().await?;
+            self.lock_state().upload = None;
             buffer.clear();
         }
     }
@@ -129,6 +167,9 @@ impl Shared {
                 let result = result.map(|payload| (payload.to_vec(), state.watermark));
                 _ = sender.send(result.map_err(ClientError::Refused));
             }
+            let previous = state.download.filter(|_| input.len() == buffer.len());
+            state.download =
+                (!input.is_empty()).then(|| Transfer::from_progress(previous, input.len()));
             buffer.drain(..buffer.len() - input.len());
         }
     }

@@ -30,6 +30,7 @@ pub use crate::wire::{MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES, WireError};
 use crate::wire::{Packet, UNKNOWN_PROCEDURE_TEXT, encode_packet};
 pub use connect::{ClientConfig, Stream};
 use driver::Shared;
+pub use driver::Transfer;
 
 /// The reason for which a request has no result.
 #[derive(Debug, thiserror::Error)]
@@ -126,6 +127,11 @@ impl Client {
     /// in progress that may be another call's; use [`Self::exchange_with_watermark`].
     pub fn get_watermark(&self) -> Watermark {
         self.connection.shared.get_watermark()
+    }
+
+    /// Returns the progress of the packet that the connection is transferring, if any.
+    pub fn get_transfer(&self) -> Option<Transfer> {
+        self.connection.shared.get_transfer()
     }
 
     /// Returns whether the connection has ended. Later calls are refused as unavailable.

@@ -71,7 +71,9 @@ impl EmbeddedNode {
                     |mut server| {
                         server.events = Some(event_sender);
                         _ = ready_sender.send(());
-                        server.run_until_stopped()
+                        let result = server.run_until_stopped();
+                        server.report_held_events();
+                        result
                     },
                 );
                 _ = exit_sender.send(result);
@@ -96,7 +98,7 @@ impl EmbeddedNode {
     ///
     /// # Errors
     /// `Lagged(count)` if the application fell 16,384 events behind and lost `count` of them: the
-    /// node never waits for the application. Also if a replicated role stopped leading before it knew
+    /// node never waits for the application. Also if the node stopped, or stopped leading, before it knew
     /// whether the steps of `count` events are committed. `Closed` if the node has stopped; [`Self::stop`] then
     /// returns the cause.
     pub async fn receive_event(&mut self) -> Result<Event, broadcast::error::RecvError> {

@@ -23,6 +23,7 @@ pub mod control;
 mod embedded;
 mod error;
 mod log_disk;
+mod log_text;
 mod memory;
 mod network;
 mod placement;

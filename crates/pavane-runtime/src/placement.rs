@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::config::{
     ClusterDirectory, ClusterId, ConfigError, Manifest, NodeEntry, write_file_atomically,
 };
+use crate::log_text::escape_log_text;
 
 /// Version 1 is the special case in which no node [has a data history](NodeEntry::has_data_history).
 const RECORD_VERSION: u32 = 2;
@@ -88,6 +89,15 @@ impl Manifest {
     pub fn merge_placement(&mut self, placement: &Placement) -> Result<Vec<usize>, String> {
         let (mut nodes, mut changed_indices) = (self.nodes.clone(), Vec::new());
         for (&index, node) in &placement.changed_nodes {
+            // Both appear in logs.
+            if [&node.name, &node.address]
+                .into_iter()
+                .any(|text| escape_log_text(text) != *text)
+            {
+                return Err(format!(
+                    "the name or address of node index {index} is too long, or has a control character"
+                ));
+            }
             if index == nodes.len() {
                 nodes.push(node.clone());
             } else if let Some(known) = nodes.get_mut(index)

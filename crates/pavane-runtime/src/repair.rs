@@ -4,9 +4,10 @@
 //! that can still start therefore keeps its log until a majority of the group, without it, has complete ones.
 
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
-use std::{env, io, thread};
+use std::{env, fs, io, thread};
 
 use crate::config::{ClusterDirectory, Manifest, NodeEntry};
 use crate::control::{ControlClient, ControlRequest};
@@ -84,6 +85,9 @@ impl Repair {
         };
         let restart_count =
             env::var(RESTART_COUNT_VARIABLE).map_or(0, |text| text.parse().unwrap_or(0));
+        if owns_process && restart_count > 0 {
+            restore_process_name();
+        }
         let verifies_log = !owns_process
             || env::var_os(VERIFY_LOG_VARIABLE).is_some()
             || restart_count > MAX_RESTART_COUNT
@@ -149,20 +153,25 @@ impl Repair {
     }
 }
 
+/// Names the process after its executable again, since [`restart_process`] leaves it called `exe`.
+fn restore_process_name() {
+    let path = PathBuf::from(env::args_os().next().unwrap_or_default());
+    _ = fs::write(
+        "/proc/self/comm",
+        path.file_name().unwrap_or_default().as_encoded_bytes(),
+    );
+}
+
 /// Replaces the process with one that plans a repair. To the node, that is a crash and a start. It
 /// returns only after a failure, which it logs.
 pub(crate) fn restart_process(restart_count: u32) {
     let mut arguments = env::args_os();
-    let error = env::current_exe().map(|path| {
-        let mut command = Command::new(path);
-        command
-            .arg0(arguments.next().unwrap_or_default())
-            .args(arguments);
-        command.env_remove(VERIFY_LOG_VARIABLE);
-        command
-            .env(RESTART_COUNT_VARIABLE, restart_count.to_string())
-            .exec()
-    });
-    let error = error.unwrap_or_else(|error| error);
+    // Unlike its path, this link stays valid after the installation of other builds.
+    let error = Command::new("/proc/self/exe")
+        .arg0(arguments.next().unwrap_or_default())
+        .args(arguments)
+        .env_remove(VERIFY_LOG_VARIABLE)
+        .env(RESTART_COUNT_VARIABLE, restart_count.to_string())
+        .exec();
     tracing::error!(%error, "cannot restart; start the node with {VERIFY_LOG_VARIABLE}=1 to replace its corrupt files");
 }

@@ -191,13 +191,35 @@ impl Storage {
                 Err(mpsc::TryRecvError::Disconnected) => return Err(NodeError::Panicked),
             },
         };
+        self.complete_record(node, &completion)?;
+        Ok(Some(completion))
+    }
+
+    /// Blocks until all changes of `node` are synced.
+    pub fn sync_changes(&mut self, node: &mut Node) -> Result<(), NodeError> {
+        self.poll_completion(node)?;
+        loop {
+            self.submit_changes(node, 0);
+            if !self.is_writing {
+                return Ok(());
+            }
+            let result = self.completions.recv().map_err(|_| NodeError::Panicked)?;
+            self.complete_record(node, &result?)?;
+        }
+    }
+
+    fn complete_record(
+        &mut self,
+        node: &mut Node,
+        completion: &Completion,
+    ) -> Result<(), NodeError> {
         self.is_writing = false;
         self.last_duration = completion.duration;
         self.history
             .record_sync(completion.end_offset, self.was_joining)?;
         self.update_history()?;
         node.handle_synced(completion.end_offset);
-        Ok(Some(completion))
+        Ok(())
     }
 
     fn update_history(&mut self) -> Result<(), NodeError> {

@@ -90,6 +90,10 @@ async fn replicas_repair_old_damage_one_at_a_time_and_more_than_once() {
     cluster.run_pavane(&["status", "--wait"]);
 
     wait_until(|| cluster.wait_for_leader("shard-0") == first);
+    // Two installations of other builds delete the running one.
+    let executable_path = cluster.get_directory().join("bin/shard");
+    fs::copy(&executable_path, executable_path.with_extension("new")).unwrap();
+    fs::rename(executable_path.with_extension("new"), executable_path).unwrap();
     damage_value(&cluster, first, 40);
     verify_log_entry(&client, 40).await;
     wait_for_repair(first, 2);

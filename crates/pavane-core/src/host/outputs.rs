@@ -292,12 +292,17 @@ impl Host {
         .min()
     }
 
+    /// Counts the events that wait for a sync or a commit.
+    pub fn count_held_events(&self) -> u64 {
+        let outputs = self.held.list_outputs().chain(&self.services.outputs);
+        outputs
+            .filter(|output| matches!(output, Output::Event(_)))
+            .count() as u64
+    }
+
     /// Tells the application of a role that stops how many events it will not get.
     fn report_held_events(&mut self) {
-        let outputs = self.held.list_outputs().chain(&self.services.outputs);
-        let count = outputs
-            .filter(|output| matches!(output, Output::Event(_)))
-            .count() as u64;
+        let count = self.count_held_events();
         // Only a node has a schema. The checker's monitors see only the events of the protocol.
         if count > 0 && self.role.state.schema.is_some() {
             self.released.push_back(Output::Event(Event {

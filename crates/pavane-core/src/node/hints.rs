@@ -15,6 +15,15 @@ impl Node {
         self.environment.hints.is_stopping = true;
     }
 
+    /// Counts the events that wait for a sync or a commit, and that the node's stop loses.
+    pub fn count_held_events(&self) -> u64 {
+        let hosts = self
+            .hosts
+            .iter()
+            .chain(self.port.as_ref().map(|port| &port.host));
+        hosts.map(|host| host.count_held_events()).sum()
+    }
+
     /// Excludes `duration` from `Context::get_idle_time`.
     pub fn add_busy_time(&mut self, duration: Duration) {
         self.environment.hints.busy_time += duration;

@@ -6,6 +6,7 @@ pub(crate) mod http;
 mod pacer;
 mod peers;
 mod relay_candidates;
+mod resolver;
 mod schedule;
 pub(crate) mod stream;
 mod surplus;
@@ -14,6 +15,7 @@ mod waker;
 
 pub(crate) use connections::{Connection, ConnectionId, Connections, Protocol};
 pub(crate) use pacer::Share;
-pub(crate) use peers::{Peers, resolve_addresses};
+pub(crate) use peers::Peers;
+pub(crate) use resolver::resolve_addresses;
 pub(crate) use schedule::Announcement;
 pub(crate) use waker::Waker;

@@ -4,9 +4,9 @@
 //! to that connection, and is lost with it.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
@@ -15,9 +15,11 @@ use socket2::SockRef;
 use super::connections::Closure;
 use super::forwarder::Forwarder;
 use super::relay_candidates::Locations;
+use super::resolver::{Resolution, Resolver};
 use super::tunnels::{Link, LinkChecks};
 use super::{ConnectionId, Connections, Protocol, Waker};
 use crate::config::{ClusterId, Manifest};
+use crate::log_text::escape_log_text;
 use crate::tls;
 use crate::wire::{Packet, PeerPair, encode_handshake, encode_packet};
 
@@ -78,8 +80,6 @@ impl Peer {
     }
 }
 
-type Resolution = (usize, io::Result<Vec<SocketAddr>>);
-
 pub(crate) struct Peers {
     pub(super) cluster_id: ClusterId,
     pub(super) node_index: usize,
@@ -103,8 +103,7 @@ pub(crate) struct Peers {
     hedges: Vec<(Duration, usize, SocketAddr)>,
     /// The connecting sockets that [`Self::connect_peers`] closes.
     abandoned_ids: Vec<ConnectionId>,
-    resolutions: (mpsc::Sender<Resolution>, mpsc::Receiver<Resolution>),
-    waker: Waker,
+    resolver: Resolver,
     /// The peers that may have lost packets since the last call of [`Self::take_failed_peer`].
     pub(super) failed_peers: Vec<usize>,
     /// The peers that fault injection cuts this node off from.
@@ -141,8 +140,7 @@ impl Peers {
             attempts: Vec::new(),
             hedges: Vec::new(),
             abandoned_ids: Vec::new(),
-            resolutions: mpsc::channel(),
-            waker,
+            resolver: Resolver::new(waker),
             failed_peers: Vec::new(),
             drop_to: HashSet::default(),
             drop_from: HashSet::default(),
@@ -296,6 +294,7 @@ impl Peers {
             .map(|attempt| attempt.0)
             .chain(self.hedges.iter().map(|hedge| hedge.0))
             .chain(immediate)
+            .chain(self.resolver.get_next_deadline())
             .chain(self.link_checks.get_next_deadline())
             .min()
     }
@@ -318,8 +317,8 @@ impl Peers {
                 (peer.is_connecting, peer.has_priority) = (false, false);
             } else if let Ok(address) = self.addresses[index].parse() {
                 self.open_connection(connections, index, address, now);
-            } else if let Err(error) = self.spawn_resolver(index) {
-                self.handle_failed_attempt(index, &error, now);
+            } else {
+                (self.resolver).request_resolution(index, &self.addresses[index], now);
             }
         }
         for (_, index, address) in
@@ -332,8 +331,14 @@ impl Peers {
         for id in self.abandoned_ids.drain(..) {
             connections.close_connection(id, None);
         }
-        while let Ok((index, result)) = self.resolutions.1.try_recv() {
+        for Resolution {
+            index,
+            address,
+            result,
+        } in self.resolver.take_resolutions(now)
+        {
             match result {
+                _ if address != self.addresses[index] => self.attempts.push((now, index)),
                 Ok(mut addresses) => {
                     addresses.reverse();
                     self.peers.entry(index).or_default().untried_addresses = addresses;
@@ -342,23 +347,6 @@ impl Peers {
                 Err(error) => self.handle_failed_attempt(index, &error, now),
             }
         }
-    }
-
-    /// Name resolution blocks, so it gets a thread.
-    fn spawn_resolver(&self, index: usize) -> io::Result<()> {
-        let (address, sender, waker) = (
-            self.addresses[index].clone(),
-            self.resolutions.0.clone(),
-            self.waker.clone(),
-        );
-        let resolve = move || {
-            _ = sender.send((index, resolve_addresses(&address)));
-            waker.wake_loop();
-        };
-        std::thread::Builder::new()
-            .name("resolver".to_owned())
-            .spawn(resolve)
-            .map(drop)
     }
 
     pub(super) fn open_socket(
@@ -529,6 +517,7 @@ impl Peers {
                 if !self.remove_tunnel(index, closure.id, now) && !has_tunnel {
                     self.failed_peers.push(index);
                 }
+                let error = escape_log_text(error);
                 if is_rejected {
                     tracing::warn!(peer = %self.addresses[index], %error, "peer connection failed");
                 } else {
@@ -560,16 +549,6 @@ impl Peers {
     }
 }
 
-/// Resolves `host:port` to at least one address. IPv4 comes first, since a listener takes the first.
-pub(crate) fn resolve_addresses(address: &str) -> io::Result<Vec<SocketAddr>> {
-    let mut addresses = Vec::from_iter(address.to_socket_addrs()?);
-    addresses.sort_by_key(SocketAddr::is_ipv6);
-    match addresses.is_empty() {
-        true => Err(io::Error::other(format!("`{address}` has no IP address"))),
-        false => Ok(addresses),
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::net::{IpAddr, Ipv4Addr, TcpListener};
@@ -598,8 +577,7 @@ mod tests {
                 .unwrap();
         let mut peers = Peers::new(&manifest, 0, 0..1, None, waker);
         peers.queue_packet(&mut connections, 1, Route::Direct, &Packet::Probe, &[]);
-        peers.attempts.clear();
-        peers.resolutions.0.send((1, Ok(addresses))).unwrap();
+        peers.peers.get_mut(&1).unwrap().untried_addresses = addresses.into_iter().rev().collect();
         (peers, connections)
     }
 
@@ -686,7 +664,7 @@ mod tests {
         listener.listen(8).unwrap();
         let (mut peers, mut connections) = begin_attempt(vec![address]);
         let mut newest_ids = Vec::new();
-        for turn_index in 0..5 {
+        for turn_index in 1..5 {
             run_turn(&mut peers, &mut connections, turn_index * HEDGE_INTERVAL);
             newest_ids.extend(peers.peers[&1].connecting_ids.last().copied());
         }

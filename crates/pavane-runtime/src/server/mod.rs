@@ -23,11 +23,12 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use pavane_core::{Event, Membership, Node, Output};
+use pavane_core::{DroppedEvents, Event, Membership, Node, Output};
 use tokio::sync::broadcast;
 
 use crate::NodeError;
 use crate::config::{ClusterId, NodeEntry, Settings};
+use crate::log_text::escape_log_text;
 use crate::network::{Connections, Peers, Waker};
 use crate::storage::Storage;
 use crate::suspensions::SuspensionFile;
@@ -107,6 +108,8 @@ pub(crate) struct Server {
     /// The start of the current turn, since `start_time`.
     now: Duration,
     stop_time: Option<Duration>,
+    /// The start of the last turn of the drain before which the node had durable work.
+    durable_work_time: Duration,
     /// The start of the last turn before which the replicated role could be transferred.
     transferable_time: Option<Duration>,
     /// `None` unless the group spans several machines.
@@ -152,6 +155,11 @@ impl Server {
                 self.get_read_time(),
             )?;
         }
+        if self.events.is_some() && self.deployment.failure.is_none() {
+            // The application gets the event of each step that is stored.
+            self.storage.sync_changes(&mut self.node)?;
+            self.dispatch_outputs();
+        }
         self.clients
             .refuse_pending_requests(&mut self.connections, self.now);
         self.connections.flush_connections(true);
@@ -160,6 +168,17 @@ impl Server {
             .failure
             .take()
             .map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    /// Tells the application of a node that has stopped how many events it will not get.
+    pub fn report_held_events(&self) {
+        let count = self.node.count_held_events();
+        if let Some(events) = self.events.as_ref().filter(|_| count > 0) {
+            _ = events.send(Event {
+                type_name: std::any::type_name::<DroppedEvents>().into(),
+                payload: pavane_core::encode(&DroppedEvents { count }).into(),
+            });
+        }
     }
 
     fn run_turn(&mut self) -> Result<(), NodeError> {
@@ -176,6 +195,9 @@ impl Server {
             tracing::info!(node = %self.entry.name, "draining before the stop");
             self.stop_time = Some(self.now);
             self.node.handle_stop_request();
+        }
+        if self.stop_time.is_some() && self.node.has_durable_work() {
+            self.durable_work_time = self.now;
         }
         if self.node.can_transfer_role() {
             self.transferable_time = Some(self.now);
@@ -303,7 +325,11 @@ impl Server {
             || self.storage.is_writing()
             || !self.local_packets.is_empty()
         {
-            self.settings.drain_timeout.min(REQUEST_DRAIN_TIMEOUT)
+            // The last durable instance still needs its write, and then its response.
+            let delay = self.durable_work_time.saturating_sub(stop_time);
+            self.settings
+                .drain_timeout
+                .min(delay + REQUEST_DRAIN_TIMEOUT)
         } else {
             Duration::ZERO
         };
@@ -327,7 +353,7 @@ impl Server {
         }
         if self.warning_count.1 < MAX_WARNINGS_PER_SECOND {
             self.warning_count.1 += 1;
-            tracing::warn!(node = %self.entry.name, "{message}");
+            tracing::warn!(node = %self.entry.name, "{}", escape_log_text(message));
         }
     }
 }

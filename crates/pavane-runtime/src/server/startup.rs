@@ -146,6 +146,7 @@ impl Server {
             start_time: Instant::now(),
             now: Duration::ZERO,
             stop_time: None,
+            durable_work_time: Duration::ZERO,
             transferable_time: None,
             pressure_sampler: share.spans_machines.then(Default::default),
             warning_count: (0, 0),

@@ -3,9 +3,11 @@
 //! This executable is also the node program: the tests start it with `--data-dir`.
 
 mod connections;
+mod drain;
 mod fixture;
 mod guards;
 mod lifecycle;
+mod log_lines;
 mod protocol;
 mod relays;
 mod requests;
@@ -48,6 +50,11 @@ fn main() {
             unread_responses_share_a_bound,
             requests_of_disconnected_clients_are_counted,
         },
+        drain::{
+            stop_during_writes_delivers_the_event_of_each_stored_step,
+            stop_of_a_leader_reports_its_uncommitted_events,
+            durable_request_that_ends_late_in_the_drain_gets_its_response,
+        },
         guards::{
             malformed_bytes_are_rejected_with_their_cause,
             invalid_requests_are_refused_and_the_connection_survives,
@@ -68,6 +75,9 @@ fn main() {
             emptied_plain_node_refuses_until_the_loss_is_accepted,
             corrupt_data_stops_a_plain_node_and_empties_a_replica,
             node_refuses_to_start_with_the_cause,
+        },
+        log_lines::{
+            text_of_a_control_request_stays_in_one_short_line,
         },
         relays::{
             third_node_relays_around_a_link_that_is_broken_in_any_direction,

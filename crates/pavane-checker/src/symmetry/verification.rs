@@ -16,7 +16,7 @@ use rand::seq::SliceRandom;
 
 use super::Classes;
 use crate::machine::{
-    Item, Layout, Machine, NodeInput, ObserverOutcome, Outcome, Readiness, StateInfo,
+    GoalMask, Item, Layout, Machine, NodeInput, ObserverOutcome, Outcome, Readiness, StateInfo,
 };
 use crate::search::{Engine, Progress, SearchOptions};
 use crate::transitions::{EncodedState, Transitions};
@@ -274,6 +274,17 @@ impl CompletedCall<'_> {
     }
 }
 
+/// The state, the sorted messages, the goals and the normalized events of an [`Outcome`].
+type OutcomeKey = (Vec<u8>, Vec<Vec<u8>>, GoalMask, Vec<Vec<u8>>);
+
+/// Removes the order of entries from a value of an unknown type, if several members can give it one.
+fn normalize_untyped(mut bytes: Vec<u8>) -> Vec<u8> {
+    if find_members(&bytes).nth(1).is_some() {
+        bytes.sort_unstable();
+    }
+    bytes
+}
+
 /// One permutation, applied to the values of one machine.
 struct Renaming<'a> {
     machine: &'a dyn Machine,
@@ -305,25 +316,20 @@ impl Renaming<'_> {
 
     /// Returns whether `image` is `original` renamed, up to the order of entries if it can have any.
     fn is_untyped_image(&self, original: &[u8], image: &[u8]) -> bool {
-        let expected = self.rename_untyped(original);
-        expected == image
-            || find_members(image).nth(1).is_some()
-                && collect_sorted(&expected) == collect_sorted(image)
+        normalize_untyped(self.rename_untyped(original)) == normalize_untyped(image.to_vec())
     }
 
-    fn is_outcome_image(&self, node: usize, original: &Outcome, images: &[Outcome]) -> bool {
-        let state = self.rename_item(Item::State(node, &original.state));
-        let messages = original.messages.iter();
-        let messages =
-            collect_sorted(messages.map(|message| self.rename_item(Item::Message(message))));
-        images.iter().any(|image| {
-            let mut events = original.events.iter().zip(&image.events);
-            image.violation.is_none()
-                && (&image.state, image.goals, image.events.len())
-                    == (&state, original.goals, original.events.len())
-                && collect_sorted(&image.messages).into_iter().eq(&messages)
-                && events.all(|(event, image)| self.is_untyped_image(event, image))
-        })
+    /// Returns the key that the image of `outcome` must have.
+    fn rename_outcome(&self, node: usize, outcome: &Outcome) -> OutcomeKey {
+        let messages = outcome.messages.iter();
+        (
+            self.rename_item(Item::State(node, &outcome.state)),
+            collect_sorted(messages.map(|message| self.rename_item(Item::Message(message)))),
+            outcome.goals,
+            (outcome.events.iter())
+                .map(|event| normalize_untyped(self.rename_untyped(event)))
+                .collect(),
+        )
     }
 
     fn commutes_with_step(
@@ -333,21 +339,23 @@ impl Renaming<'_> {
         outcomes: &[Outcome],
     ) -> bool {
         let (node, bytes) = self.rename_state(state);
+        let rename_outcome = |outcome| self.rename_outcome(state.node, outcome);
+        // Choices can have equal outcomes, whose numbers need not correspond.
+        let expected = BTreeSet::from_iter(outcomes.iter().map(rename_outcome));
+        let create_key = |image: Outcome| {
+            let events = image.events.into_iter().map(normalize_untyped).collect();
+            (
+                image.state,
+                collect_sorted(image.messages),
+                image.goals,
+                events,
+            )
+        };
         let has_same_outcomes = |input: NodeInput<'_>| {
             let images = self.machine.run_input(node, &bytes, input);
-            // Choices can have equal outcomes, so inclusion in one direction is not enough.
-            let has_preimage = |index: usize| {
-                let mut candidates = outcomes[index..].iter().chain(&outcomes[..index]);
-                candidates.any(|outcome| {
-                    self.is_outcome_image(state.node, outcome, &images[index..=index])
-                })
-            };
             images.len() == outcomes.len()
                 && images.iter().all(|image| image.violation.is_none())
-                && outcomes
-                    .iter()
-                    .all(|outcome| self.is_outcome_image(state.node, outcome, &images))
-                && (images.len() == 1 || (0..images.len()).all(has_preimage))
+                && BTreeSet::from_iter(images.into_iter().map(create_key)) == expected
         };
         match input {
             NodeInput::Message(message) => has_same_outcomes(NodeInput::Message(

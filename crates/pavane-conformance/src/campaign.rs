@@ -9,10 +9,22 @@ use pavane_conformance::extension::{emit_extended_batch, emit_extended_choreogra
 use pavane_conformance::production::{Counts, Mechanism};
 use pavane_conformance::source::{PATH_LIMIT, generate_program};
 use pavane_semantics::list_behaviours;
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::PathBuf;
+
+/// One line of the file of `--output`.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum OutputLine {
+    /// It precedes a round, so that the programs of a stopped round still count.
+    Round {
+        started_seeds: Vec<u64>,
+    },
+    Report(Report),
+}
 
 /// Returns whether the checker missed no outcome, and every mechanism acted.
 pub fn compare_programs(package: &Package, arguments: &Arguments) -> Result<bool> {
@@ -50,6 +62,15 @@ pub fn compare_programs(package: &Package, arguments: &Arguments) -> Result<bool
     );
     let mut has_passed = false;
     while !round.is_empty() {
+        println!("programs started: {}", reports.len() + round.len());
+        if let Some(output) = &mut output {
+            let started_seeds = round.iter().map(|program| program.0).collect();
+            writeln!(
+                output,
+                "{}",
+                serde_json::to_string(&OutputLine::Round { started_seeds })?
+            )?;
+        }
         let result;
         (round, result) = std::thread::scope(|scope| {
             let runner =
@@ -75,16 +96,24 @@ pub fn compare_programs(package: &Package, arguments: &Arguments) -> Result<bool
     Ok(has_passed && panic_count == 0)
 }
 
-/// Prints the failures and totals of the reports in `paths`, and returns whether they pass.
+/// Prints the failures and totals of the reports in `paths`, and returns whether they pass and
+/// cover every started program.
 pub fn pool_reports(paths: &[PathBuf]) -> Result<bool> {
     let (mut reports, mut seeds) = (Vec::new(), BTreeSet::new());
+    let mut all_started_seeds = BTreeSet::new();
     for path in paths {
         let describe_error = || format!("cannot read {}", path.display());
         for line in fs::read_to_string(path)
             .with_context(describe_error)?
             .lines()
         {
-            let report: Report = serde_json::from_str(line).with_context(describe_error)?;
+            let report = match serde_json::from_str(line).with_context(describe_error)? {
+                OutputLine::Report(report) => report,
+                OutputLine::Round { started_seeds } => {
+                    all_started_seeds.extend(started_seeds);
+                    continue;
+                }
+            };
             ensure!(
                 seeds.insert(report.seed),
                 "seed {} occurs a second time in {}",
@@ -97,7 +126,10 @@ pub fn pool_reports(paths: &[PathBuf]) -> Result<bool> {
             reports.push(report);
         }
     }
-    Ok(print_totals(&reports))
+    let has_passed = print_totals(&reports);
+    let unfinished_count = all_started_seeds.difference(&seeds).count();
+    println!("programs that were started and have no report: {unfinished_count}");
+    Ok(has_passed && unfinished_count == 0)
 }
 
 /// Returns whether `reports` pass. It runs after each round, so an interrupted run keeps its counts.

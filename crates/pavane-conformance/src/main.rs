@@ -23,7 +23,7 @@ struct Arguments {
     /// Plants a difference between the two, which must then cause failures.
     #[arg(long, requires = "differential")]
     plant: Option<PlantedDifference>,
-    /// Writes the report of each program to this file, as one line of JSON.
+    /// Writes the seeds of each round and the report of each program to this file, as lines of JSON.
     #[arg(long, value_name = "FILE", requires = "differential")]
     output: Option<PathBuf>,
     /// Prints the totals of these files of `--output`, and runs nothing.

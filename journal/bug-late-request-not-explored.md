@@ -1,12 +1,17 @@
-# The checker never delivers a request after its client has given up on it: a false pass
+# A request never arrived after the next one of its client
 
-**Open.** Found by a model that wrote none of the code, testing the checker. Its script is in `tests/known-bugs`.
+**Found by** a model that wrote none of the code, testing the language.
 
-- **Trigger:** a client sends `reserve`, and `cancel` if it gets no answer. The scenario has `allow_losses(UNLIMITED)` and restarts, and the
-  invariant that a cancelled seat is free.
-- **Expected:** a violation, because `reserve` can arrive after `cancel`. A retry that overtakes its first attempt is the same case.
-- **Got:** `passed`, exit code 0. On a node, `reserve` with one delayed TCP segment leaves the seat cancelled and reserved.
-- **Repeated:** 3 of 3 runs. **Control** (a `yield` at the start of `reserve`, which moves the same delay into the node): a violation.
-- **Cause:** `Disconnection` in `crates/pavane-checker/src/system/steps.rs` has only `BeforeRequest` (the request never runs) and `BeforeResponse`
-  (its first step runs at once). Both release the client's next request only then.
-- **Proposed fix:** add a third outcome that ends the request as `Unknown` and leaves it in flight without a client.
+**How it showed.** A client cancelled a reservation that had no answer. The scenario passed, and on a node the delayed reservation followed the cancellation.
+
+**Cause.** A request that its client gave up either never ran or ran at once.
+
+**Fix.** A lost request stays in flight as an optional message without a client. Never delivering it is the loss, so a step has no further outcome.
+A third outcome beside the loss would have doubled those states.
+
+**Siblings.** The continuation, which has no faults, could choose the loss of a request and count it as answered. It no longer can. A client still gives up
+only a request that some node would accept, which docs/assumptions.md lists.
+
+**Test.** `a_request_arrives_after_the_next_one_of_its_client`, in every engine and against the oracle.
+
+**Cost.** Ten quick scenarios have over 10% more states, at most 70% (`write-and-two-reads`). None has a violation.

@@ -21,6 +21,9 @@ that `pavane build` prints first, so a deployment is refused before any node sto
 **Siblings.** A role that no node hosts counts too if it shares the name of a hosted one, since its parts were registered for that one.
 Role ids are compared as hashes, not as names.
 
+Two node kinds may still serve requests of one name. The checker's monitors, linearizability and `send_after` confused those, and now compare the
+path of the request's type. A workload compares the fingerprint with that of its target. `crates/pavane-checker/tests/parity/request_names.rs` shows both.
+
 **Tests.** `crates/pavane/tests/storage/names.rs`. All five failed before the fix.
 
 **Cost.** Such programs must rename one item. The check is quadratic in the procedures and roles, once for each membership.

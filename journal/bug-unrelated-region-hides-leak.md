@@ -1,13 +1,19 @@
-# A `within` or `scope` anywhere turns off the leak check of spawned durable instances: a false pass
+# Any region exempted a stuck durable instance from the check for leaks
 
-**Open.** Found by a model that wrote none of the code, testing the checker. Its script is in `tests/known-bugs`.
+**Found by** a model that wrote none of the code, testing the language.
 
-- **Trigger:** a request spawns a durable `transfer` that debits and then waits for ever. Another request procedure, which the scenario never
-  starts and which calls nothing, contains a `within`.
-- **Expected:** `leaked_frame`.
-- **Got:** `passed`, exit code 0. On a cluster the collector would end the half-done transfer.
-- **Repeated:** 3 of 3 runs. **Control** (`wait ... timeout` in place of the unrelated `within`): `leaked_frame` at `transfer.source`.
-- **Cause:** `Plan::mark_interruptible_procedures` in `crates/pavane-checker/src/system/plan.rs` sets `is_interruptible` for every procedure without
-  a trigger if *any* procedure of the scenario has a region. `must_end` then exempts all of its passive frames, including the initiator of a
-  spawned or keyed instance, which no region can interrupt.
-- **Proposed fix:** never exempt the root frame of an instance, and exempt another frame only if a procedure with a region can call its procedure.
+**How it showed.** A spawned transfer that waits for ever passed, because a procedure that never ran had a `within`.
+
+**Cause.** The checker knew only whether a procedure has a region, and exempted every callable procedure if any had one.
+
+**Fix.** The compiler lists the sites and the callees inside regions. A frame is exempt only at such a site or in such a callee, at any depth, and
+never if it is the first of its instance, as after `spawn` or a `key`.
+
+Recording which instances were interrupted would be exact, but that history would distinguish otherwise equal states.
+
+**Siblings.** A region also exempted the names that its procedure binds after it. The test of that case found a second false pass: the continuation
+ended once no frame was left, although a message that a timeout had sent was still in flight. It now delivers those.
+
+**Tests.** `crates/pavane-checker/tests/parity/leaks.rs`.
+
+**Cost.** `ProcedureInfo` has `region_sites` and `region_callees` instead of `has_regions`.

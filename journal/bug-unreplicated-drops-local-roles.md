@@ -1,12 +1,20 @@
-# `run_unreplicated` omits every other role of the node kind: a false pass
+# `run_unreplicated` omitted every other role of its kind
 
-**Open.** Found by a model that wrote none of the code, testing the checker. Its script is in `tests/known-bugs`.
+**Found by** a model that wrote none of the code, testing the language.
 
-- **Trigger:** `node lock { Leader, Replica, replicated Lock, Janitor }` and `run_unreplicated("lock")`. `Janitor`'s `on start` procedure frees
-  the lock, which is the planted bug.
-- **Expected:** a violation of linearizability at the default failover, or a refusal of the scenario.
-- **Got:** `passed`, exit code 0, with no note or warning. On a cluster, one restart of a follower gives the lock to two clients.
-- **Repeated:** 3 of 3 runs. **Control** (`Janitor` on a node kind of its own): a violation.
-- **Cause:** `Node::new` in `crates/pavane-core/src/node/mod.rs` sets `local = vec![program]`, which drops all unreplicated roles.
-  `Membership` and `Plan` still list them, so `list_members`, `limit_starts` and the report's bounds treat them as present.
-- **Proposed fix:** drop only the log's roles, or refuse `run_unreplicated` for a kind with a further role. local-role-on-replica-loses-data needs the same distinction.
+**How it showed.** A role beside the log freed a lock at each start. The scenario passed, and a cluster granted the lock twice.
+
+**Cause.** No declaration says which roles implement the log, so the checked node dropped all unreplicated ones.
+
+**Fix.** The scenario is refused unless the omitted roles can only be a log: one protocol starts their procedures, those connect them, and none is
+shared with a role that runs. The report names the omitted roles in its contracts.
+
+Running the further roles was rejected. A cluster has one on each replica, whose restarts are independent of failovers, so a group of one
+node would give another false pass. An attribute for the roles of a log would be a feature that every existing log must adopt.
+
+**Siblings.** A procedure of the user's at a role of the log is refused by the same rule. A role that a log's own protocol connects to the log
+counts as part of it, which the contract shows.
+
+**Tests.** `crates/pavane-checker/tests/parity/local_roles.rs`.
+
+**Cost.** Such a kind must be checked with its log.

@@ -105,7 +105,9 @@ static PROCEDURE: ProcedureInfo = ProcedureInfo {
     fingerprint: 0,
     schema: SchemaHash::new(|_| ()),
     is_durable: false,
-    has_regions: false,
+    roles: &[],
+    region_sites: &[],
+    region_callees: &[],
     has_returns: false,
     accepts_legacy_ids: false,
     sites: &[SiteInfo {

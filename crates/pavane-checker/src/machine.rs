@@ -183,6 +183,8 @@ pub enum MessageKind {
     Uncounted,
     /// A client request.
     Request,
+    /// A request that its client has given up. Its delivery need never happen.
+    LateRequest,
     /// An earlier disk of the destination. Its delivery is a restart, and need never happen.
     Restore,
     /// Any number of copies of a message. Its delivery sends it again, and need never happen.
@@ -192,7 +194,7 @@ pub enum MessageKind {
 impl MessageKind {
     /// Returns whether a state with such a message in flight can be quiescent.
     pub fn is_optional(self) -> bool {
-        matches!(self, Self::Restore | Self::Unlimited)
+        matches!(self, Self::LateRequest | Self::Restore | Self::Unlimited)
     }
 }
 
@@ -388,6 +390,22 @@ pub trait Machine: Send + Sync {
     /// Joins two results of [`Machine::remove_sender`] for one gather into a third.
     fn join_replies(&self, _left: &[u8], _right: &[u8]) -> Vec<u8> {
         unreachable!("this machine has no join gathers")
+    }
+
+    /// Lists the timeouts and abandonments among the actions of `state` whose time none of `steps` has
+    /// restarted. `steps` holds earlier states of `node`, each with the input that it took.
+    fn list_overdue_actions(
+        &self,
+        _node: usize,
+        _state: &[u8],
+        _steps: &[(&[u8], NodeInput<'_>)],
+    ) -> Vec<usize> {
+        Vec::new()
+    }
+
+    /// Hashes a state or a message without the ids of instances, which never repeat.
+    fn hash_content(&self, item: Item<'_>) -> u128 {
+        xxhash_rust::xxh3::xxh3_128(item.get_bytes())
     }
 
     /// Lists the values of [`NodeLayout::group`] whose nodes replicate a role.

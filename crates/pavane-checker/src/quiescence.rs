@@ -2,20 +2,24 @@
 //!
 //! Budgets end a search while frames still wait for their timeouts. These properties are therefore
 //! judged at the end of a *continuation*: one fair schedule without faults that ignores the budgets.
-//! What still waits then is a violation unless the timer procedures release it.
+//! What still waits then is a violation unless the timer procedures release it. A run that is
+//! cut off at a limit shows a violation only if it repeats itself, and is undecided otherwise.
+
+mod history;
 
 use std::cell::Cell;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::history::History;
 use crate::machine::{ActionKind, Item, MessageKind, PlacementMask, ViewPropertyKind};
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step, StepList};
 use crate::transitions::{Cause, MessageId, Transition, Transitions};
 use crate::violation::{Violation, ViolationKind};
 
-/// The longest run of mandatory steps, for each node, before a livelock is reported.
+/// The longest run of mandatory steps, for each node. The timeouts that are then due interrupt it.
 const MANDATORY_STEP_LIMIT_PER_NODE: usize = 500;
-/// The number of timeouts and fair starts, for each node, before a lack of progress is reported.
+/// The most timeouts and fair starts, for each node.
 const OPTIONAL_STEP_LIMIT_PER_NODE: usize = 60;
 
 /// The most starts and timeouts that may release what waits at the end of the continuation.
@@ -24,6 +28,31 @@ const TIMER_STEP_LIMIT: usize = 2_000;
 const STEPS_BETWEEN_TIMERS_PER_NODE: usize = 32;
 /// For this many starts and timeouts, those after which the properties still apply go first.
 const CHECKED_TIMER_STEP_COUNT: usize = 8;
+
+/// Why a run has ended although something still waits.
+#[derive(Clone, Copy, PartialEq)]
+enum End {
+    /// No step is enabled.
+    Quiescence,
+    MandatoryStepLimit,
+    OptionalStepLimit,
+    TimerStepLimit,
+}
+
+impl End {
+    fn describe_limit(self) -> Option<String> {
+        Some(match self {
+            Self::Quiescence => return None,
+            Self::MandatoryStepLimit => {
+                format!("{MANDATORY_STEP_LIMIT_PER_NODE} consecutive steps for each node")
+            }
+            Self::OptionalStepLimit => {
+                format!("{OPTIONAL_STEP_LIMIT_PER_NODE} timeouts and fair starts for each node")
+            }
+            Self::TimerStepLimit => format!("{TIMER_STEP_LIMIT} timers and timeouts"),
+        })
+    }
+}
 
 /// What a state lacks.
 enum MissingResult {
@@ -110,35 +139,59 @@ fn continue_under_placement(
     };
     let mut state = state.clone();
     let mut list = StepList::default();
+    let mut history = History::default();
     let (mut mandatory_count, mut optional_count) = (0, 0);
-    loop {
-        let missing = find_missing_result(&semantics, &state)?;
+    let mut was_complete = false;
+    let (end, missing) = loop {
+        let missing = find_missing_result(&semantics, &state)?
+            .filter(|missing| !(was_complete && matches!(missing, MissingResult::Goal(_))));
         if missing.is_none() && list_frames(transitions, &state).next().is_none() {
-            return Ok(());
+            // A message that was sent beyond the budgets can still start a frame that never ends.
+            if optional_count == 0 || !has_deliverable_message(&semantics, &state) {
+                return Ok(());
+            }
+            was_complete = true;
         }
-        list_fair_steps(&semantics, &state, &mut list);
+        let is_endless = mandatory_count >= MANDATORY_STEP_LIMIT_PER_NODE * state.nodes.len();
+        list_mandatory_steps(transitions, &state, &mut list);
+        let is_quiescent = list.steps.is_empty();
+        if is_quiescent || is_endless {
+            let overdue = (!is_quiescent).then(|| history.list_overdue_steps(transitions, &state));
+            list_optional_steps(&semantics, &state, overdue.as_deref(), &mut list);
+        }
         let is_allowed = |transition| placement.allows_transition(transition);
         (list.steps).retain(|enabled| enabled.transition.is_none_or(is_allowed));
-        let Some(next) = select_step(&semantics, &list, steps.len() as u64) else {
-            return judge_end(&semantics, &state, placement, missing, steps);
+        let next = match select_step(&semantics, &list, steps.len() as u64) {
+            Some(next) => next,
+            None if is_endless && !is_quiescent => break (End::MandatoryStepLimit, missing),
+            None => break (End::Quiescence, missing),
         };
         if next.is_mandatory {
             mandatory_count += 1;
         } else {
             (mandatory_count, optional_count) = (0, optional_count + 1);
         }
-        let is_endless = mandatory_count > MANDATORY_STEP_LIMIT_PER_NODE * state.nodes.len();
-        if is_endless && let Some(missing) = &missing {
-            let cause = missing.describe_cause(transitions);
-            let message = format!("the nodes never become quiescent, and {cause}");
-            return Err(Violation::new(ViolationKind::Livelock, message));
-        }
-        if is_endless || optional_count > OPTIONAL_STEP_LIMIT_PER_NODE * state.nodes.len() {
-            return judge_end(&semantics, &state, placement, missing, steps);
+        if optional_count > OPTIONAL_STEP_LIMIT_PER_NODE * state.nodes.len() {
+            break (End::OptionalStepLimit, missing);
         }
         steps.push(next.step);
+        history.add_step(&state, next);
         semantics.apply_step(&mut state, &next)?;
+    };
+    if was_complete && end != End::Quiescence {
+        return Ok(());
     }
+    judge_end(&semantics, &state, placement, missing, end, history, steps)
+}
+
+fn has_deliverable_message(semantics: &Semantics<'_>, state: &GlobalState) -> bool {
+    let mut is_found = false;
+    semantics.visit_inputs(
+        state,
+        |_| true,
+        |enabled| is_found |= enabled.is_mandatory && enabled.step.input.get_message().is_some(),
+    );
+    is_found
 }
 
 /// Lists the frames that must not remain.
@@ -180,18 +233,24 @@ fn find_missing_result(
     Ok(None)
 }
 
-/// Lists the mandatory steps or, without any, the timeouts and fair starts. Abandonments come last,
-/// since their timeout is far longer than any other.
-fn list_fair_steps<'a>(semantics: &Semantics<'a>, state: &GlobalState, list: &mut StepList<'a>) {
-    let budgeted = Semantics {
-        ignores_budgets: false,
-        ..*semantics
-    };
-    budgeted.list_steps(state, list);
+fn list_mandatory_steps<'a>(
+    transitions: &'a Transitions,
+    state: &GlobalState,
+    list: &mut StepList<'a>,
+) {
+    Semantics::new(transitions).list_steps(state, list);
     list.steps.retain(|enabled| enabled.is_mandatory);
-    if !list.steps.is_empty() {
-        return;
-    }
+}
+
+/// Lists the fair starts and the timeouts, or only the `overdue` ones. Abandonments come last, since
+/// their timeout is far longer than any other.
+fn list_optional_steps<'a>(
+    semantics: &Semantics<'a>,
+    state: &GlobalState,
+    overdue: Option<&[Step]>,
+    list: &mut StepList<'a>,
+) {
+    list.steps.clear();
     let mut abandonments = Vec::new();
     for (node, &id) in state.nodes.iter().enumerate() {
         for (index, action) in semantics
@@ -201,9 +260,16 @@ fn list_fair_steps<'a>(semantics: &Semantics<'a>, state: &GlobalState, list: &mu
             .iter()
             .enumerate()
         {
+            let step = Step {
+                node: node as u32,
+                input: Input::Action(index as u32),
+                outcome: 0,
+            };
+            let is_due = overdue.is_none_or(|overdue| overdue.contains(&step));
             let destination = match action.kind {
-                ActionKind::Timeout | ActionKind::Start { is_fair: true } => &mut list.steps,
-                ActionKind::Abandon => &mut abandonments,
+                ActionKind::Start { is_fair: true } => &mut list.steps,
+                ActionKind::Timeout if is_due => &mut list.steps,
+                ActionKind::Abandon if is_due => &mut abandonments,
                 _ => continue,
             };
             let cause = Cause::Action(index);
@@ -214,9 +280,8 @@ fn list_fair_steps<'a>(semantics: &Semantics<'a>, state: &GlobalState, list: &mu
                 .enumerate();
             destination.extend(outcomes.map(|(outcome, transition)| EnabledStep {
                 step: Step {
-                    node: node as u32,
-                    input: Input::Action(index as u32),
                     outcome: outcome as u32,
+                    ..step
                 },
                 transition: Some(transition),
                 budgets: 0,
@@ -306,6 +371,13 @@ fn list_timer_steps(transitions: &Transitions, state: &GlobalState) -> Vec<Step>
     steps
 }
 
+fn is_start(transitions: &Transitions, state: &GlobalState, step: Step) -> bool {
+    let actions = &transitions
+        .get_details(state.nodes[step.node as usize])
+        .actions;
+    matches!(step.input, Input::Action(index) if matches!(actions[index as usize].kind, ActionKind::Start { .. }))
+}
+
 /// Like [`select_step`], and runs only the input that it picks among `steps`. With
 /// `prefers_failure`, it takes a failing outcome of that input if there is one.
 fn select_outcome<'a>(
@@ -345,38 +417,46 @@ fn is_limited_start(transitions: &Transitions, state: &GlobalState, step: Step) 
 }
 
 /// Runs every timer procedure fairly from `state`, as a cluster would, until its requests are
-/// answered and its frames have ended. Returns the kind of violation if they never do.
+/// answered and its frames have ended. If they do not, returns the kind of violation and the end.
 ///
 /// Properties may rely on the scenario's own `limit_starts`, so they are checked only until such a
 /// procedure starts. If one fails, the steps to it are appended to `trace`.
-fn run_timers(
-    semantics: &Semantics<'_>,
+fn run_timers<'a>(
+    semantics: &Semantics<'a>,
     state: &GlobalState,
     placement: &Placement,
+    history: &mut History<'a>,
     trace: &mut Vec<Step>,
-) -> Result<Option<ViolationKind>, Violation> {
+) -> Result<Option<(ViolationKind, End)>, Violation> {
     let transitions = semantics.transitions;
     let mut has_request = has_pending_request(transitions, state);
     let mut parts = list_waiting_parts(transitions, state);
     let (mut state, mut next_state) = (state.clone(), GlobalState::default());
     let (mut timer_count, mut mandatory_count) = (0, 0);
     let mut checked_steps = Some(Vec::new());
+    let mut end = End::Quiescence;
     for seed in 0.. {
         let mut steps = Vec::new();
-        if mandatory_count < STEPS_BETWEEN_TIMERS_PER_NODE * state.nodes.len() {
-            semantics.visit_inputs(
-                &state,
-                |_| true,
-                |enabled| steps.extend(enabled.is_mandatory.then_some(enabled.step)),
-            );
-        }
+        semantics.visit_inputs(
+            &state,
+            |_| true,
+            |enabled| steps.extend(enabled.is_mandatory.then_some(enabled.step)),
+        );
         mandatory_count += 1;
-        if steps.is_empty() {
+        if steps.is_empty() || mandatory_count > STEPS_BETWEEN_TIMERS_PER_NODE * state.nodes.len() {
             (timer_count, mandatory_count) = (timer_count + 1, 0);
-            steps = list_timer_steps(transitions, &state);
+            let mut timers = list_timer_steps(transitions, &state);
+            let is_start = |&step: &Step| is_start(transitions, &state, step);
+            if !steps.is_empty() && !timers.iter().all(is_start) {
+                let overdue = history.list_overdue_steps(transitions, &state);
+                timers.retain(|step| is_start(step) || overdue.contains(step));
+            }
             let is_unlimited = |&step: &Step| !is_limited_start(transitions, &state, step);
-            if timer_count <= CHECKED_TIMER_STEP_COUNT && steps.iter().any(is_unlimited) {
-                steps.retain(is_unlimited);
+            if timer_count <= CHECKED_TIMER_STEP_COUNT && timers.iter().any(is_unlimited) {
+                timers.retain(is_unlimited);
+            }
+            if !timers.is_empty() {
+                steps = timers;
             }
         }
         let Some(next) = select_outcome(
@@ -386,10 +466,13 @@ fn run_timers(
             &steps,
             seed,
             checked_steps.is_some(),
-        )
-        .filter(|_| timer_count <= TIMER_STEP_LIMIT) else {
+        ) else {
             break;
         };
+        if timer_count > TIMER_STEP_LIMIT {
+            end = End::TimerStepLimit;
+            break;
+        }
         next_state.clone_from(&state);
         let is_dead = |nodes: &[_], message| semantics.is_dead(nodes, message);
         checked_steps.take_if(|_| is_limited_start(transitions, &state, next.step));
@@ -413,6 +496,7 @@ fn run_timers(
             // A step that fails releases nothing.
             Err(_) => continue,
         }
+        history.add_step(&state, next);
         std::mem::swap(&mut state, &mut next_state);
         has_request &= has_pending_request(transitions, &state);
         let current_parts = list_waiting_parts(transitions, &state);
@@ -421,32 +505,43 @@ fn run_timers(
             return Ok(None);
         }
     }
-    Ok(Some(if has_request {
-        ViolationKind::Deadlock
-    } else {
-        ViolationKind::LeakedFrame
-    }))
+    let kind = match has_request {
+        true => ViolationKind::Deadlock,
+        false => ViolationKind::LeakedFrame,
+    };
+    Ok(Some((kind, end)))
 }
 
 /// Judges the state in which the continuation ends with a missing result or a waiting frame.
-fn judge_end(
-    semantics: &Semantics<'_>,
+fn judge_end<'a>(
+    semantics: &Semantics<'a>,
     state: &GlobalState,
     placement: &Placement,
     missing: Option<MissingResult>,
+    mut end: End,
+    mut history: History<'a>,
     steps: &mut Vec<Step>,
 ) -> Result<(), Violation> {
     let transitions = semantics.transitions;
+    let is_endless = end == End::MandatoryStepLimit;
     let has_timers = !list_timer_steps(transitions, state).is_empty();
     let is_progress_missing = missing.is_some() && transitions.get_layout().requires_progress;
-    let kind = match missing {
+    let mut first_index = match is_endless {
+        true => history.count_steps() - MANDATORY_STEP_LIMIT_PER_NODE * state.nodes.len(),
+        false => 0,
+    };
+    let mut kind = match missing {
         Some(MissingResult::Goal(_)) => ViolationKind::Progress,
         _ if is_progress_missing && has_timers => ViolationKind::Progress,
         _ if is_progress_missing => ViolationKind::Deadlock,
-        _ => match run_timers(semantics, state, placement, steps)? {
-            Some(kind) => kind,
-            None => return Ok(()),
-        },
+        _ => {
+            first_index = history.count_steps();
+            let Some(result) = run_timers(semantics, state, placement, &mut history, steps)? else {
+                return Ok(());
+            };
+            end = result.1;
+            result.0
+        }
     };
     let mut frames: Vec<&str> = list_frames(transitions, state).collect();
     frames.sort_unstable();
@@ -456,11 +551,24 @@ fn judge_end(
         .filter(|_| kind != ViolationKind::LeakedFrame)
         .map(|missing| missing.describe_cause(transitions));
     let mut message = match cause {
+        Some(cause) if is_endless => {
+            kind = ViolationKind::Livelock;
+            format!("the nodes never become quiescent, and {cause}")
+        }
         Some(cause) if frames.is_empty() => cause,
         Some(cause) => format!("{cause}; waiting: {frames}"),
         None => frames,
     };
-    if has_timers && !is_progress_missing {
+    if let Some(limit) = end.describe_limit()
+        && !history.is_repetitive(transitions, first_index)
+    {
+        let suspicion = Violation::new(kind, message);
+        let message = format!(
+            "the continuation still reaches new states at its limit of {limit}, so it cannot tell a long wait from this: {suspicion}"
+        );
+        return Err(Violation::new(ViolationKind::Undecided, message));
+    }
+    if has_timers && !is_progress_missing && kind != ViolationKind::Livelock {
         message +=
             &format!("; up to {TIMER_STEP_LIMIT} further timers and timeouts do not change that");
     }

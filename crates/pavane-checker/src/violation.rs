@@ -32,6 +32,9 @@ pub enum ViolationKind {
     Vacuous,
     /// The setup phase of the scenario could not run.
     Setup,
+    /// Something still waits at a limit of the continuation, which keeps reaching new states. It ends a
+    /// search and has a trace, like a violation, but the report of the scenario is incomplete.
+    Undecided,
 }
 
 /// A failed property.
@@ -66,6 +69,7 @@ impl fmt::Display for Violation {
             ViolationKind::JoinLaw => "invalid join",
             ViolationKind::Vacuous => "never reached",
             ViolationKind::Setup => "setup failed",
+            ViolationKind::Undecided => "undecided",
         };
         write!(formatter, "{kind}: {}", self.message)
     }

@@ -116,6 +116,11 @@ impl FrameId {
         }
     }
 
+    /// Whether this frame of `part` is the first of its instance, which no call has started.
+    pub fn is_root(self, part: PartId) -> bool {
+        self.path == Self::create_root(self.origin, 0, 0, part, self.is_durable()).path
+    }
+
     /// Whether the frame is logged and its messages are retransmitted.
     pub fn is_durable(self) -> bool {
         self.path & Self::DURABLE_BIT != 0

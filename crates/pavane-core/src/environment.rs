@@ -68,6 +68,8 @@ pub struct Observations {
     pub event_texts: Vec<String>,
     /// What each frame did, in order, if `Node::set_tracing` is on.
     pub activities: Vec<crate::Activity>,
+    /// The frame and the slot of each timeout that was armed, under the same condition.
+    pub started_timeouts: Vec<(crate::FrameId, u8)>,
 }
 
 /// The arena from which payloads are split, so that a small message allocates nothing.
@@ -101,6 +103,8 @@ pub(crate) struct Environment {
     pub fidelity: Fidelity,
     pub timing: Timing,
     pub timing_reads: std::cell::RefCell<(TimingReads, Vec<(Hint, u64)>)>,
+    /// Whether a duration or count that is not among those has its minimum.
+    pub has_fixed_reads: bool,
     draw_count: Cell<u64>,
     arena: BytesMut,
     scratch: Vec<u8>,
@@ -145,6 +149,7 @@ impl Environment {
             fidelity: Fidelity::default(),
             timing: Timing::default(),
             timing_reads: Default::default(),
+            has_fixed_reads: false,
             draw_count: Cell::new(0),
             arena: BytesMut::new(),
             scratch: Vec::new(),
@@ -191,6 +196,10 @@ impl Environment {
 
     #[cold]
     fn select_timing_sample(&self, hint: Hint) -> TimingSample {
+        let is_new = (self.timing_reads.borrow().1.iter()).all(|entry| entry.0 != hint);
+        if is_new && self.has_fixed_reads {
+            return TimingSample::Minimum;
+        }
         self.timing_reads.borrow_mut().0.has_sample = true;
         if self
             .timing_reads
@@ -202,6 +211,8 @@ impl Environment {
             self.timing_reads.borrow_mut().0.has_coupled_samples = true;
             if self.fidelity.has_independent_samples {
                 return TimingSample::ALL[self.select_hint_value(hint, 3) as usize];
+            } else if is_new {
+                self.timing_reads.borrow_mut().1.push((hint, 0));
             }
         } else {
             self.timing_reads.borrow_mut().1.push((hint, FIRST_SAMPLE));

@@ -94,6 +94,6 @@ pub use slots::Slots;
 pub use system::{HostedRole, KindInfo, NodeKind, RoleProgram, System};
 pub use system_names::Declaration;
 pub use timer::{Timer, TimerSource, Timers};
-pub use timing::{Fidelity, Timing, TimingReads, TimingSample};
+pub use timing::{Fidelity, HintValues, Timing, TimingReads, TimingSample};
 pub use watermark::Watermark;
 pub use {borsh, bytes, serde};

@@ -179,8 +179,12 @@ pub struct ProcedureInfo {
     pub has_several_names: bool,
     /// Each procedure that it calls, as `Protocol::procedure`, and whether that call has a `key`.
     pub callees: &'static [(&'static str, bool)],
-    /// Whether it has a `within` or `scope`, whose interruption may leave other names waiting.
-    pub has_regions: bool,
+    /// The role of each name.
+    pub roles: &'static [RoleId],
+    /// The sites inside a `within` or `scope`, at which its interruption may leave other names waiting.
+    pub region_sites: &'static [u32],
+    /// The procedures that it calls there without a `key`, as `Protocol::procedure`.
+    pub region_callees: &'static [&'static str],
     /// Whether it has a `return;`, by which a member of a group can end without telling other names.
     pub has_returns: bool,
     /// Whether it has no loop, and each name blocks at most in one receive without a guard or timeout.

@@ -30,6 +30,8 @@ pub struct TimingReads {
     pub has_nonce: bool,
     /// Whether it read the name of a member.
     pub has_member_name: bool,
+    /// Whether it read the members or the size of its group.
+    pub has_group: bool,
     /// The result of `Context::get_rank`, if it called that. [`Self::merge_reads`] ignores it.
     pub rank: Option<Option<u32>>,
     /// Whether it saw a stopping process or a failed connection. [`Self::merge_reads`] ignores it.
@@ -43,6 +45,7 @@ impl TimingReads {
         self.combination_count = self.combination_count.max(other.combination_count);
         self.has_coupled_samples |= other.has_coupled_samples;
         self.has_entries |= other.has_entries;
+        self.has_group |= other.has_group;
         self.has_nonce |= other.has_nonce;
         self.has_member_name |= other.has_member_name;
     }
@@ -79,6 +82,12 @@ pub(crate) enum Hint {
     Alignment(Duration),
     OutputCount,
     Pressure(u8),
+}
+
+/// The values that one step has read.
+pub struct HintValues {
+    pub(crate) sample: TimingSample,
+    pub(crate) values: Vec<(Hint, u64)>,
 }
 
 /// Selects the result of each method of `Context` that measures a time or a load. The checker runs a step

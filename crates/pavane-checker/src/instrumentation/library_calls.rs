@@ -9,6 +9,15 @@ use std::sync::atomic::{AtomicPtr, Ordering};
 
 thread_local! {
     static FIRST_ACCESS: Cell<Option<&'static &'static str>> = const { Cell::new(None) };
+    static HAS_RANDOMNESS: Cell<bool> = const { Cell::new(true) };
+}
+
+/// Runs `function`, for which `getrandom` returns zeros.
+pub(super) fn run_without_randomness<R>(function: impl FnOnce() -> R) -> R {
+    HAS_RANDOMNESS.set(false);
+    let result = function();
+    HAS_RANDOMNESS.set(true);
+    result
 }
 
 /// Describes the first recorded call of this thread since the last use of this function.
@@ -40,6 +49,11 @@ pub unsafe fn forward_call(
     const RTLD_NEXT: isize = -1;
     unsafe extern "C" {
         fn dlsym(handle: *mut c_void, name: *const c_char) -> *mut c_void;
+    }
+    if name == "getrandom\0" && !HAS_RANDOMNESS.get() {
+        let [buffer, length, ..] = arguments;
+        unsafe { std::ptr::write_bytes(buffer as *mut u8, 0, length) };
+        return length;
     }
     FIRST_ACCESS.set(FIRST_ACCESS.get().or(Some(access)));
     let mut address = cache.load(Ordering::Relaxed);

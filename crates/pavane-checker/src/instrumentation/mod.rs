@@ -27,6 +27,8 @@ static SCENARIO_ACCESS: OnceLock<&'static str> = OnceLock::new();
 
 /// Calls `list_scenarios`, and records whether its result can differ between runs of this executable.
 pub fn watch_scenarios<R>(list_scenarios: impl FnOnce() -> R) -> R {
+    // A thread seeds its hash tables once. With a constant seed, each run gives them the same order.
+    library_calls::run_without_randomness(RandomState::new);
     library_calls::take_first_access();
     let scenarios = list_scenarios();
     if let Some(access) = library_calls::take_first_access() {

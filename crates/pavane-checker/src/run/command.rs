@@ -8,9 +8,10 @@ use pavane_core::System;
 use serde_json::json;
 
 use super::{CheckArguments, Checker, ReplayArguments, Verdict, pages};
-use crate::instrumentation::ExitGuard;
+use crate::instrumentation::{ExitGuard, get_scenario_access};
 use crate::scenario::Scenario;
 use crate::trace::ReplayEnd;
+use crate::violation::ViolationKind;
 
 const EXIT_VIOLATION: u8 = 1;
 const EXIT_USAGE: u8 = 2;
@@ -28,7 +29,7 @@ enum Command {
 /// Runs the subcommand `check` or `replay` of the process's arguments.
 ///
 /// The exit code is 0 if all passed, 1 after a violation, 2 after a usage error or a diverged
-/// replay, and 3 if a search is incomplete.
+/// replay, and 3 if a search or the continuation of a replay is incomplete.
 pub fn run_main(package: &str, system: System, scenarios: Vec<Scenario>) -> ExitCode {
     let checker = Checker::new(package, system, &scenarios);
     let command = Command::parse();
@@ -53,9 +54,13 @@ fn print_text(text: &str) {
 fn list_scenarios(checker: &Checker, arguments: &CheckArguments) -> Result<u8, String> {
     let scenarios = checker.select_scenarios(arguments)?;
     if arguments.json {
-        let entries = scenarios
-            .iter()
-            .map(|scenario| json!({"name": scenario.name, "suite": scenario.suite}));
+        let entries = scenarios.iter().map(|scenario| {
+            let mut entry = json!({"name": scenario.name, "suite": scenario.suite});
+            if let Some(access) = get_scenario_access() {
+                entry["run_time_input"] = access.into();
+            }
+            entry
+        });
         print_text(&format!(
             "{:#}\n",
             json!({"scenarios": Vec::from_iter(entries)})
@@ -152,6 +157,7 @@ fn run_replay(checker: &Checker, arguments: &ReplayArguments) -> Result<u8, Stri
     }
     Ok(match replay.end {
         ReplayEnd::Passed => 0,
+        ReplayEnd::Violation(found) if found.kind == ViolationKind::Undecided => EXIT_INCOMPLETE,
         ReplayEnd::Violation(_) => EXIT_VIOLATION,
         ReplayEnd::Diverged(_) => EXIT_USAGE,
     })

@@ -33,7 +33,7 @@ use crate::search::{CheckpointOptions, Engine, SearchOptions, run_on_worker};
 use crate::system::SystemMachine;
 use crate::trace::{self, Replay, Trace, TraceStep};
 use crate::transitions::Transitions;
-use crate::violation::ViolationKind;
+use crate::violation::{Violation, ViolationKind};
 
 const CONFORMANCE_SCHEDULE_COUNT: u64 = 200;
 const DEFAULT_STEP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -197,6 +197,7 @@ impl Checker {
         let mut report = finding.report;
         report.name.clone_from(&scenario.name);
         report.contracts.clone_from(&scenario.contracts);
+        report.contracts.extend(machine.list_contracts());
         report.client_count = scenario.clients.len();
         let save_trace = |suffix: &str, violation, steps, notes: &mut Vec<String>| {
             let trace = Trace {
@@ -237,6 +238,14 @@ impl Checker {
         } else if report.peak_in_flight > 0 && !finding.peak_steps.is_empty() {
             report.peak_trace_path =
                 save_trace(".peak", None, finding.peak_steps, &mut report.notes);
+        }
+        let is_undecided = |violation: &mut Violation| violation.kind == ViolationKind::Undecided;
+        let reason = match report.violation.take_if(is_undecided) {
+            Some(undecided) => Some(undecided.to_string()),
+            None => (machine.find_unstated_group()).filter(|_| report.result == Verdict::Passed),
+        };
+        if reason.is_some() {
+            (report.result, report.incomplete_reason) = (Verdict::Incomplete, reason);
         }
         report.elapsed_seconds = start.elapsed().as_secs_f64();
         report

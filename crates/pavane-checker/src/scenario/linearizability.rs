@@ -57,8 +57,10 @@ impl<M: Clone> SequentialModel<M> {
                 response.as_ref(),
             )
         };
-        self.operations
-            .insert(C::NAME, (RequestInfo::of::<C>(), Box::new(apply)));
+        self.operations.insert(
+            std::any::type_name::<C>(),
+            (RequestInfo::of::<C>(), Box::new(apply)),
+        );
         self
     }
 
@@ -163,7 +165,8 @@ impl Scenario {
     ) -> Self {
         let model = Arc::new(model);
         let names: Vec<&str> = model.operations.keys().copied().collect();
-        let subject = format!("request of `{}`", names.join("` or `"));
+        let procedures = Vec::from_iter(model.operations.values().map(|(info, _)| info.name));
+        let subject = format!("request of `{}`", procedures.join("` or `"));
         let is_interested = move |seen: &Occurrence| matches!(seen, Occurrence::Request { name, .. } if names.contains(&name.as_str()));
         let mut scenario = self.add_filtered_monitor(
             "linearizability",

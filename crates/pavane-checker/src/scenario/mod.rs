@@ -125,6 +125,8 @@ pub(crate) struct NodeGroups {
     pub kind: NodeKind,
     pub group_count: usize,
     pub sizes: Vec<usize>,
+    /// Whether [`Scenario::add_groups`] has stated that the topology has groups of this size.
+    pub is_stated: bool,
 }
 
 #[derive(Clone)]
@@ -169,6 +171,8 @@ pub struct Scenario {
     pub(crate) contracts: Vec<String>,
     pub(crate) parameters: Parameters,
     pub(crate) setup: Vec<SetupStep>,
+    /// The invariants that apply only from the end of the setup.
+    pub(crate) deferred_invariants: Vec<String>,
     pub(crate) clients: Vec<Client>,
     pub(crate) limits: Limits,
     /// The argument of [`Self::map_recoveries`] for each kind.
@@ -229,22 +233,29 @@ impl Scenario {
         self.set_engine(Engine::Random)
     }
 
-    /// Adds one group of nodes. Several sizes expand to one scenario each, named `name-SIZE`.
+    /// Adds one group of nodes. Several sizes expand to one scenario each, named `name-SIZE`. A kind
+    /// without a replicated role needs [`Self::add_groups`] if its code reads its group.
     pub fn add_nodes(self, kind: NodeKind, size: impl Into<Sizes>) -> Self {
-        self.add_groups(kind, 1, size)
+        self.push_groups(kind, 1, size.into(), false)
     }
 
-    /// Adds `group_count` groups of nodes.
-    pub fn add_groups(
+    /// Adds `group_count` groups of nodes, like `count` and `replicas` in a topology.
+    pub fn add_groups(self, kind: NodeKind, group_count: usize, size: impl Into<Sizes>) -> Self {
+        self.push_groups(kind, group_count, size.into(), true)
+    }
+
+    fn push_groups(
         mut self,
         kind: NodeKind,
         group_count: usize,
-        size: impl Into<Sizes>,
+        size: Sizes,
+        is_stated: bool,
     ) -> Self {
         self.groups.push(NodeGroups {
             kind,
             group_count,
-            sizes: size.into().0,
+            sizes: size.0,
+            is_stated,
         });
         self
     }
@@ -276,6 +287,12 @@ impl Scenario {
     /// Appends a step to the deterministic prefix.
     pub fn add_setup(mut self, step: Setup) -> Self {
         self.setup.push(step.0);
+        self
+    }
+
+    /// Applies the invariant `name` only from the end of the setup, which establishes it.
+    pub fn defer_invariant(mut self, name: &str) -> Self {
+        self.deferred_invariants.push(name.to_owned());
         self
     }
 

@@ -17,6 +17,7 @@ pub(crate) enum Occurrence {
         client_index: u32,
         /// The number of earlier requests of the client.
         request_index: u32,
+        /// The path of its type.
         name: String,
         payload: Vec<u8>,
         /// `None` when it arrives. A crash of its node ends it with an `Unknown` refusal.
@@ -82,7 +83,7 @@ impl Observation<'_> {
 
     fn decode_request<C: Call>(&self) -> Option<C> {
         let request = match self.0 {
-            Occurrence::Request { name, payload, .. } if name == C::NAME => {
+            Occurrence::Request { name, payload, .. } if name == std::any::type_name::<C>() => {
                 Some(decode(payload).expect("a request has its type"))
             }
             _ => None,

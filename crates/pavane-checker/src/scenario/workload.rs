@@ -1,8 +1,9 @@
 //! The requests of clients and the steps of the setup.
 
+use std::any::type_name;
 use std::sync::Arc;
 
-use pavane_core::{Call, decode, encode};
+use pavane_core::{Call, RequestInfo, decode, encode};
 
 /// The nodes that may receive a request or start a procedure.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,7 +50,10 @@ type RequestBuilder = Arc<dyn Fn(Option<&[u8]>) -> Option<Vec<u8>> + Send + Sync
 pub(crate) struct EncodedRequest {
     pub target: Target,
     pub name: &'static str,
-    /// The procedure whose response `build` decodes.
+    /// The path of its type. Two protocols can have requests with one `name`.
+    pub type_name: &'static str,
+    pub info: RequestInfo,
+    /// The `type_name` of the request whose response `build` decodes.
     pub previous_name: Option<&'static str>,
     pub build: RequestBuilder,
 }
@@ -61,6 +65,8 @@ impl EncodedRequest {
         Self {
             target,
             name: C::NAME,
+            type_name: type_name::<C>(),
+            info: RequestInfo::of::<C>(),
             previous_name: None,
             build,
         }
@@ -101,7 +107,9 @@ impl Client {
         self.requests.push(EncodedRequest {
             target: target.into(),
             name: C::NAME,
-            previous_name: Some(P::NAME),
+            type_name: type_name::<C>(),
+            info: RequestInfo::of::<C>(),
+            previous_name: Some(type_name::<P>()),
             build: Arc::new(build),
         });
         self

@@ -10,7 +10,6 @@ use pavane_core::{DEFAULT_MAILBOX_LIMIT, FrameId, FrameStatus, Member, encode};
 
 use super::SystemMachine;
 use super::encoding::Envelope;
-use super::plan::get_procedure_key;
 use crate::random::list_schedule_steps;
 use crate::scenario::Scenario;
 use crate::search::SearchOptions;
@@ -47,10 +46,8 @@ impl SystemMachine {
     /// Returns a scenario that passes only if no execution leaves the collector an initiator to end.
     /// Returns `None` if a pass of this scenario shows that already, since such a frame is leaked.
     pub(crate) fn create_collector_probe(&self) -> Option<Scenario> {
-        let has_exempt_initiator = self.plan.parts.values().any(|part| {
-            let rule = &self.plan.procedures[&get_procedure_key(part)];
-            part.procedure.is_durable && (rule.may_wait || rule.is_interruptible)
-        });
+        let mut rules = self.plan.procedures.values();
+        let has_exempt_initiator = rules.any(|rule| rule.can_be_durable && rule.may_wait);
         (has_exempt_initiator || !self.plan.layout.checks_quiescence).then(|| Scenario {
             is_collector_probe: true,
             allows_deadlock: false,

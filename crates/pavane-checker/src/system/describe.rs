@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use pavane_core::{
-    ActionKind, Arrival, Codec, Delivery, Member, Message, ProcedureInfo, Refusal, RequestInfo,
-    SiteKind, TriggerKind, decode,
+    ActionKind, Arrival, Codec, Delivery, Member, Message, ProcedureInfo, Refusal, SiteKind, decode,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -49,22 +48,9 @@ impl SystemMachine {
         }
     }
 
-    fn find_request_info(&self, request: &ClientRequest) -> RequestInfo {
-        let name = self.get_request(request).name;
-        let find_info = |part: &&pavane_core::PartInfo| match part.trigger?.kind {
-            TriggerKind::Request(info) if info.name == name => Some(info),
-            _ => None,
-        };
-        self.plan
-            .parts
-            .values()
-            .find_map(find_info)
-            .expect("the plan validated the request")
-    }
-
     /// Panics if an HTTP client would get an error instead of the result `payload`.
     pub(super) fn verify_json_form(&self, request: &ClientRequest, payload: &[u8]) {
-        let info = self.find_request_info(request);
+        let info = self.get_request(request).info;
         if let Err(error) = (info.format_json_response)(payload) {
             panic!("the result of `{}` has no JSON form: {error}", info.name);
         }
@@ -75,7 +61,7 @@ impl SystemMachine {
         request: &ClientRequest,
         result: &Result<Vec<u8>, Refusal>,
     ) -> String {
-        let info = self.find_request_info(request);
+        let info = self.get_request(request).info;
         let result = match result {
             Ok(payload) => describe_payload(info.response_codec, payload),
             Err(refusal) => format!("refused as {:?}: {refusal}", refusal.kind),
@@ -84,6 +70,12 @@ impl SystemMachine {
             "answers {} of client {}: {result}",
             info.name, request.client_index
         )
+    }
+
+    fn describe_request(&self, request: &ClientRequest) -> String {
+        let info = self.get_request(request).info;
+        let payload = describe_payload(info.request_codec, &request.payload);
+        format!("client {} -> {} {payload}", request.client_index, info.name)
     }
 
     fn describe_message(&self, message: &Message) -> String {
@@ -132,10 +124,9 @@ impl SystemMachine {
             }
             Item::Message(bytes) => match Envelope::decode_message(bytes) {
                 Envelope::Message { message, .. } => self.describe_message(&message),
-                Envelope::Request(request) => {
-                    let info = self.find_request_info(&request);
-                    let payload = describe_payload(info.request_codec, &request.payload);
-                    format!("client {} -> {} {payload}", request.client_index, info.name)
+                Envelope::Request(request) => self.describe_request(&request),
+                Envelope::LateRequest(request) => {
+                    format!("{} (late)", self.describe_request(&request))
                 }
                 Envelope::Restore { node, .. } => {
                     format!("an old disk of {}", self.describe_member(node))
@@ -195,10 +186,18 @@ impl SystemMachine {
         )
     }
 
+    /// Lists the sites of the procedures of every node kind, also of one that the scenario lacks.
     pub(super) fn collect_sites(&self) -> Vec<Site> {
+        let hosted = self.system.kinds.iter().flat_map(|kind| kind.roles);
+        let roles = hosted.flat_map(|hosted| hosted.info.list_roles());
+        let roles = Vec::from_iter(roles.map(|role| role.id));
+        let procedures = (self.system.list_protocols().into_iter())
+            .flat_map(|protocol| protocol.procedures)
+            .filter(|procedure| procedure.roles.iter().any(|role| roles.contains(role)))
+            .map(|&procedure| (procedure, &[][..]));
+        let parts = (self.plan.parts.values()).map(|part| (part.procedure, part.points));
         let mut sites = BTreeMap::new();
-        for part in self.plan.parts.values() {
-            let procedure = part.procedure;
+        for (procedure, points) in procedures.chain(parts) {
             let mut add_site = |id, kind, index: u32| {
                 let Some(site) = procedure.sites.get(index as usize) else {
                     return;
@@ -233,8 +232,7 @@ impl SystemMachine {
                     add_site(get_crash_point_id(procedure, index), "crash point", index);
                 }
             }
-            for point in part
-                .points
+            for point in points
                 .iter()
                 .filter(|point| point.arrival != Arrival::Starts && !point.is_label)
             {

@@ -90,6 +90,8 @@ pub(super) enum Envelope {
         node: Member,
         disk: Vec<u8>,
     },
+    /// A request whose client has given it up.
+    LateRequest(ClientRequest),
 }
 
 impl Envelope {
@@ -109,7 +111,7 @@ impl Envelope {
     pub fn into_message(self) -> Option<Message> {
         match self {
             Self::Message { message, .. } => Some(message),
-            Self::Request(_) | Self::Restore { .. } => None,
+            Self::Request(_) | Self::LateRequest(_) | Self::Restore { .. } => None,
         }
     }
 }
@@ -269,7 +271,7 @@ impl SystemMachine {
     fn canonicalize_envelope(&self, mut envelope: Envelope) -> Envelope {
         match &mut envelope {
             Envelope::Message { message, .. } => self.canonicalize_message(message),
-            Envelope::Request(_) => {}
+            Envelope::Request(_) | Envelope::LateRequest(_) => {}
             Envelope::Restore { node, disk } => {
                 let index = node.get_node_index().expect("a disk belongs to a node");
                 *disk = self.canonicalize_disk(index, disk);

@@ -197,7 +197,7 @@ impl Plan {
         scenario: &Scenario,
         budgets: &mut BudgetTable,
     ) -> Result<(), String> {
-        if !self.parts.values().any(|part| part.procedure.is_durable) {
+        if !self.procedures.values().any(|rule| rule.can_be_durable) {
             return Ok(());
         }
         let limits = &scenario.limits;

@@ -8,14 +8,18 @@ mod failover;
 mod faults;
 mod join_laws;
 mod old_disks;
+mod omitted_roles;
+mod outcomes;
 mod plan;
 mod repetition;
 mod replacement;
 mod setup;
 mod steps;
 mod timing;
+mod topology;
+mod waits;
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use pavane_core::{
@@ -38,6 +42,7 @@ use crate::violation::{Violation, ViolationKind};
 pub struct SystemMachine {
     /// Distinguishes the machines of one process in the per-thread node cache.
     id: u64,
+    system: System,
     scenario: Scenario,
     plan: Plan,
     parameters: Arc<Parameters>,
@@ -47,6 +52,8 @@ pub struct SystemMachine {
     initial_state: Mutex<Option<InitialState>>,
     is_tracing: bool,
     pub(crate) applied_bounds: bounds::AppliedBounds,
+    /// For each group, whether the code of a node has read its members or its size.
+    group_reads: Vec<AtomicBool>,
 }
 
 fn get_gather_key(frame: FrameId) -> u64 {
@@ -75,9 +82,12 @@ impl SystemMachine {
             _ => None,
         };
         clients.push(scenario.setup.iter().filter_map(get_request).collect());
+        let plan = Plan::new(system, scenario)?;
         let machine = Self {
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
-            plan: Plan::new(system, scenario)?,
+            group_reads: plan.groups.iter().map(|_| false.into()).collect(),
+            plan,
+            system: *system,
             scenario: scenario.clone(),
             parameters: Arc::new(scenario.parameters.clone()),
             volatile_fields: volatile_fields.to_vec(),
@@ -173,13 +183,19 @@ impl SystemMachine {
             .is_some_and(|node| self.plan.get_group(node).1.has_failovers)
     }
 
+    fn create_view<'a>(&self, index: usize, node: &'a pavane_core::Node) -> NodeView<'a> {
+        let kind_name = self.plan.get_group(index).0.name;
+        NodeView::new(node, index, self.plan.layout.nodes[index].group, kind_name)
+    }
+
     /// Describes `state` without its deposed leader.
     fn inspect_node(&self, index: usize, state: &[u8]) -> StateInfo {
         self.read_node(index, state, |header, node| {
             node.set_timing(Default::default());
             let actions = self.list_actions(index, &header, node);
             let has_hints = node.get_timing_reads().combination_count > 0;
-            let timing_violation = timing::find_timing_dependence(node, &self.applied_bounds);
+            let timing_violation =
+                timing::find_timing_dependence(node, |reads| self.record_reads(index, reads));
             let mut infos = Vec::from_iter(
                 actions
                     .iter()
@@ -195,8 +211,7 @@ impl SystemMachine {
             }
             // A status request calls this in any state, so its panic would end the node.
             node.list_gauges();
-            let kind_name = self.plan.get_group(index).0.name;
-            let view = NodeView::new(node, index, self.plan.layout.nodes[index].group, kind_name);
+            let view = self.create_view(index, node);
             let scenario = &self.scenario;
             let is_reached = |goal: &Goal| matches!(goal, Goal::Node(holds) if holds(&view));
             let goals = scenario
@@ -330,6 +345,12 @@ impl Machine for SystemMachine {
             Some(group) => self.plan.get_group_nodes(group).collect(),
             None => Vec::from_iter(member.get_node_index()),
         };
+        let list_targets = |request: &_| {
+            let nodes = self
+                .plan
+                .list_target_nodes(&self.get_request(request).target);
+            nodes.expect("the plan validated the target")
+        };
         match Envelope::decode_message(bytes) {
             Envelope::Message {
                 message,
@@ -354,7 +375,12 @@ impl Machine for SystemMachine {
                             && self.scenario.limits.duplicates > Some(0)
                             && transmission != Transmission::Persistent
                     }
-                    false => is_remote || self.has_failovers(header.receiver),
+                    // A message to a replicated role passes through the router, even from that role.
+                    false => {
+                        is_remote
+                            || header.receiver.get_group_index().is_some()
+                            || self.has_failovers(header.receiver)
+                    }
                 };
                 MessageInfo {
                     kind: if is_counted {
@@ -371,14 +397,9 @@ impl Machine for SystemMachine {
                         .filter(|_| is_remote && !is_once),
                 }
             }
-            Envelope::Request(request) => {
-                let nodes = self
-                    .plan
-                    .list_target_nodes(&self.get_request(&request).target);
-                create(
-                    MessageKind::Request,
-                    nodes.expect("the plan validated the target"),
-                )
+            Envelope::Request(request) => create(MessageKind::Request, list_targets(&request)),
+            Envelope::LateRequest(request) => {
+                create(MessageKind::LateRequest, list_targets(&request))
             }
             Envelope::Restore { node, .. } => create(MessageKind::Restore, list_nodes(node)),
         }
@@ -489,6 +510,19 @@ impl Machine for SystemMachine {
             .expect("a reply decodes")
             .into();
         Envelope::encode_remote(left)
+    }
+
+    fn list_overdue_actions(
+        &self,
+        node: usize,
+        state: &[u8],
+        steps: &[(&[u8], NodeInput<'_>)],
+    ) -> Vec<usize> {
+        self.select_overdue_actions(node, state, steps)
+    }
+
+    fn hash_content(&self, item: Item<'_>) -> u128 {
+        xxh3_128(&self.encode_content(item))
     }
 
     fn list_replicated_groups(&self) -> Vec<usize> {

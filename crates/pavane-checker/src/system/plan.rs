@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use pavane_core::{
-    Family, FrameStatus, Membership, NodeKind, PartId, PartInfo, System, TriggerKind,
+    Family, FrameStatus, Membership, NodeKind, PartId, PartInfo, RequestInfo, System, TriggerKind,
 };
 
 use super::repetition::Repetition;
@@ -24,8 +24,10 @@ pub(super) struct ProcedureRule {
     pub earlier_timers: Vec<ProcedureKey>,
     pub is_fair: bool,
     pub may_wait: bool,
-    /// Whether an interrupted `within` or `scope`, here or in a caller, can leave its names waiting.
+    /// Whether a `within` or `scope` can call it, so that an interruption can leave its names waiting.
     pub is_interruptible: bool,
+    /// Whether it is declared durable, or is so by a `key` or through a caller.
+    pub can_be_durable: bool,
 }
 
 /// How the nodes of one kind restart.
@@ -158,8 +160,15 @@ impl Plan {
             has_old_disks: false,
             has_disk_faults: false,
         };
-        let keys = plan.parts.values().map(|part| get_procedure_key(part));
-        plan.procedures = keys.map(|key| (key, ProcedureRule::default())).collect();
+        let durable_names = system.list_durable_procedures();
+        let create_rule = |part: &&PartInfo| {
+            let rule = ProcedureRule {
+                can_be_durable: durable_names.contains(&part.procedure.format_name()),
+                ..ProcedureRule::default()
+            };
+            (get_procedure_key(part), rule)
+        };
+        plan.procedures = plan.parts.values().map(create_rule).collect();
         plan.mark_interruptible_procedures();
         plan.validate_names(scenario)?;
         let mut budgets = BudgetTable::default();
@@ -238,25 +247,35 @@ impl Plan {
         let node = self.list_target_nodes(&request.target)?[0];
         let kind = &self.groups[self.membership.get_group_index(node)].0;
         let mut triggers = kind.list_parts().filter_map(|part| part.trigger);
-        if triggers
-            .any(|t| matches!(t.kind, TriggerKind::Request(info) if info.name == request.name))
-        {
+        let identify_request = |info: RequestInfo| (info.name, (info.get_fingerprint)());
+        let expected = identify_request(request.info);
+        if triggers.any(
+            |t| matches!(t.kind, TriggerKind::Request(info) if identify_request(info) == expected),
+        ) {
             return Ok(());
         }
         Err(format!(
-            "nodes of kind `{}` do not serve the request `{}`",
-            kind.name, request.name
+            "nodes of kind `{}` do not serve the request `{}` of type `{}`",
+            kind.name, request.name, request.type_name
         ))
     }
 
     fn mark_interruptible_procedures(&mut self) {
-        let has_regions = self.parts.values().any(|part| part.procedure.has_regions);
-        for (key, rule) in &mut self.procedures {
-            let parts = self.parts.values();
-            let mut parts = parts.filter(|part| get_procedure_key(part) == *key);
-            let is_callable = parts.clone().all(|part| part.trigger.is_none());
-            rule.is_interruptible =
-                is_callable && has_regions || parts.any(|part| part.procedure.has_regions);
+        let procedures = BTreeMap::from_iter(
+            (self.parts.values()).map(|part| (part.procedure.format_name(), *part)),
+        );
+        let callees = procedures
+            .values()
+            .flat_map(|part| part.procedure.region_callees);
+        let mut names = Vec::from_iter(callees.copied());
+        while let Some(name) = names.pop() {
+            if let Some(part) = procedures.get(name)
+                && let Some(rule) = self.procedures.get_mut(&get_procedure_key(part))
+                && !std::mem::replace(&mut rule.is_interruptible, true)
+            {
+                let callees = part.procedure.callees.iter();
+                names.extend(callees.filter_map(|&(name, is_keyed)| (!is_keyed).then_some(name)));
+            }
         }
     }
 
@@ -264,12 +283,25 @@ impl Plan {
     /// frame then, but one that no interruption explains is a durable instance that did not finish.
     pub fn must_end(&self, status: &FrameStatus<'_>) -> bool {
         let rule = &self.procedures[&get_procedure_key(status.part)];
-        let is_interruptible = rule.is_interruptible && status.part.trigger.is_none();
+        let region_sites = status.part.procedure.region_sites;
+        let is_in_region =
+            (status.frame).is_some_and(|frame| region_sites.contains(&frame.get_site()));
+        let is_interruptible =
+            (rule.is_interruptible || is_in_region) && !status.id.is_root(status.part.id);
         let is_garbage = status.is_passive && (status.frame.is_none() || is_interruptible);
         !rule.may_wait && !is_garbage
     }
 
     fn validate_names(&self, scenario: &Scenario) -> Result<(), String> {
+        for name in &scenario.deferred_invariants {
+            let node_names = scenario.node_invariants.iter().map(|check| &check.name);
+            let mut names = node_names.chain(scenario.view_checks.iter().map(|check| &check.name));
+            if !names.any(|other| other == name) {
+                return Err(format!(
+                    "`defer_invariant` names the unknown invariant `{name}`"
+                ));
+            }
+        }
         for name in &scenario.unreplicated_kinds {
             self.list_target_nodes(&name.as_str().into())?;
         }
@@ -286,6 +318,9 @@ impl Plan {
                 ));
             }
         }
+        if !self.membership.is_replication_enabled() {
+            self.verify_omitted_roles()?;
+        }
         for client in &scenario.clients {
             let mut previous_name = None;
             for request in &client.requests {
@@ -298,7 +333,7 @@ impl Plan {
                         "`send_after` expects `{expected}` as the previous request"
                     ));
                 }
-                previous_name = Some(request.name);
+                previous_name = Some(request.type_name);
             }
         }
         scenario.setup.iter().try_for_each(|step| match step {

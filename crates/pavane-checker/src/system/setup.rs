@@ -1,6 +1,7 @@
 //! Starts the nodes and runs the deterministic prefix of a scenario.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 
 use pavane_core::{ActionKind, encode};
 
@@ -9,7 +10,7 @@ use super::encoding::{ClientRequest, Envelope, StateHeader};
 use super::old_disks::attach_setup_disks;
 use super::plan::{ProcedureKey, get_procedure_key};
 use super::steps::NodeAction;
-use crate::machine::{InitialState, Machine, NodeInput, Outcome, Readiness};
+use crate::machine::{InitialState, Machine, NodeInput, Outcome, Readiness, ViewPropertyKind};
 use crate::scenario::SetupStep;
 use crate::violation::{Violation, ViolationKind};
 
@@ -26,6 +27,8 @@ struct SetupRun<'a> {
     excluded: Vec<ProcedureKey>,
     /// The distinct disks so far of each node that can restart with an old one.
     disks: Vec<Vec<Vec<u8>>>,
+    /// For each view property, the view of each node.
+    views: Vec<Vec<Option<Vec<u8>>>>,
 }
 
 /// Returns the coverage site of a step that refuses the request at `request_index` of the setup.
@@ -56,6 +59,7 @@ pub(super) fn create_initial_state(machine: &SystemMachine) -> Result<InitialSta
         active_nodes: BTreeSet::new(),
         excluded: Vec::new(),
         disks: vec![Vec::new(); node_count],
+        views: vec![vec![None; node_count]; scenario.view_checks.len()],
     };
     for node in 0..node_count {
         let outcomes = machine.start_node(node);
@@ -64,6 +68,10 @@ pub(super) fn create_initial_state(machine: &SystemMachine) -> Result<InitialSta
             return Err(create_error(message.to_owned()));
         }
         run.apply_outcomes(node, outcomes)?;
+    }
+    // Otherwise the search begins in this state.
+    if !scenario.setup.is_empty() {
+        run.check_invariants(0..node_count)?;
     }
     for step in &scenario.setup {
         if let SetupStep::Exclude(name) = step {
@@ -146,7 +154,61 @@ impl SetupRun<'_> {
 
     fn run_input(&mut self, node: usize, input: NodeInput<'_>) -> Result<(), Violation> {
         let outcomes = self.machine.run_step(node, &self.state.nodes[node], input);
-        self.apply_outcomes(node, outcomes)
+        self.apply_outcomes(node, outcomes)?;
+        self.check_invariants(node..node + 1)
+    }
+
+    /// Checks the invariants that are not deferred, after a change of `nodes`.
+    fn check_invariants(&mut self, nodes: Range<usize>) -> Result<(), Violation> {
+        let machine = self.machine;
+        let (scenario, layout) = (&machine.scenario, &machine.plan.layout);
+        let is_active = |name: &String| !scenario.deferred_invariants.contains(name);
+        let create_violation = |name: &String| {
+            Violation::new(
+                ViolationKind::Invariant,
+                format!("{name} (before the search)"),
+            )
+        };
+        let mut changes = Vec::new();
+        for index in nodes {
+            machine.read_node(index, &self.state.nodes[index], |_, node| {
+                let node = machine.create_view(index, node);
+                for (property, check) in scenario.view_checks.iter().enumerate() {
+                    let is_invariant =
+                        check.kind.is_pairwise() || check.kind == ViewPropertyKind::Global;
+                    let view =
+                        (is_invariant && is_active(&check.name)).then(|| (check.get_view)(&node));
+                    if let Some(view) = view.filter(|view| *view != self.views[property][index]) {
+                        self.views[property][index] = view;
+                        changes.push((property, index));
+                    }
+                }
+                let mut invariants = scenario.node_invariants.iter();
+                let failed =
+                    invariants.find(|check| is_active(&check.name) && !(check.holds)(&node));
+                failed.map_or(Ok(()), |check| Err(create_violation(&check.name)))
+            })?;
+        }
+        for (property, index) in changes {
+            let (check, views) = (&scenario.view_checks[property], &self.views[property]);
+            let holds = match check.kind.is_pairwise() {
+                true => (0..views.len())
+                    .filter(|&other| layout.is_constrained_pair(property, index, other))
+                    .filter_map(|other| views[index].as_deref().zip(views[other].as_deref()))
+                    .all(|(own, other)| {
+                        (check.holds)(&[own, other]) && (check.holds)(&[other, own])
+                    }),
+                false => {
+                    let mut views = Vec::from_iter(views.iter().filter_map(Option::as_deref));
+                    views.sort_unstable();
+                    (check.holds)(&views)
+                }
+            };
+            if !holds {
+                return Err(create_violation(&check.name));
+            }
+        }
+        Ok(())
     }
 
     fn find_action(

@@ -10,12 +10,12 @@ use super::SystemMachine;
 use super::describe::get_site_id;
 use super::encoding::{ClientRequest, Envelope, StateHeader, Transmission};
 use super::failover::{DeposedLeader, Leadership};
-use super::old_disks::{encode_blank_disk, encode_disk, enumerate_recoveries};
+use super::old_disks::{encode_blank_disk, encode_disk};
 use super::plan::get_procedure_key;
 use super::repetition::Repetition;
 use super::setup::compute_setup_refusal_site;
 use super::timing::{StepResult, enumerate_outcomes, visit_timings};
-use crate::machine::{NodeInput, Outcome, Readiness};
+use crate::machine::{ALL_PLACEMENTS, NodeInput, Outcome, Readiness};
 use crate::scenario::{Disk, EncodedRequest, Goal, Observation, Occurrence};
 use crate::transitions::catch_panic;
 
@@ -39,7 +39,7 @@ enum Disconnection {
 }
 
 /// The step that is being built.
-struct StepBuilder<'a> {
+pub(super) struct StepBuilder<'a> {
     machine: &'a SystemMachine,
     index: usize,
     header: StateHeader,
@@ -48,8 +48,8 @@ struct StepBuilder<'a> {
     /// Whether a failover finds a running majority, so that it is no recovery.
     keeps_recovery: bool,
     /// Selects one of `recoveries`, which a start of the node fills.
-    recovery_index: usize,
-    recoveries: Vec<Recovery>,
+    pub(super) recovery_index: usize,
+    pub(super) recoveries: Vec<Recovery>,
     transmission: Transmission,
 }
 
@@ -114,9 +114,11 @@ impl SystemMachine {
             self.visit_scratch_node(index, |node| {
                 node.set_choices(choices);
                 node.set_timing(timing);
-                self.finish_step(index, StateHeader::default(), node, |step, node| {
-                    step.boot_node(node, Disk::Intact, None)
-                })
+                let (outcome, option_counts, reads, _) =
+                    self.finish_step(index, StateHeader::default(), node, |step, node| {
+                        step.boot_node(node, Disk::Intact, None)
+                    });
+                (Some(outcome), option_counts, reads)
             })
         })
     }
@@ -127,11 +129,8 @@ impl SystemMachine {
         state: &[u8],
         input: NodeInput<'_>,
     ) -> Vec<Outcome> {
-        let mut outcomes = self.list_outcomes(index, state, |step, node| match input {
-            NodeInput::Action(action) => step.run_action(node, action),
-            NodeInput::Message(bytes) => {
-                step.deliver_envelope(node, Envelope::decode_message(bytes))
-            }
+        let mut outcomes = self.list_outcomes(index, state, input, |step, node| {
+            step.run_input(node, input)
         });
         self.resolve_unlimited_messages(state, input, &mut outcomes);
         let count_restarts = |state: &[u8]| StateHeader::split_state(state).0.restart_count;
@@ -140,7 +139,7 @@ impl SystemMachine {
             && outcomes[0].violation.is_none()
             && count_restarts(&outcomes[0].state) > count_restarts(state)
         {
-            let mut failovers = self.list_outcomes(index, state, |step, node| {
+            let mut failovers = self.list_outcomes(index, state, input, |step, node| {
                 step.keeps_recovery = true;
                 step.run_action(node, action);
             });
@@ -153,10 +152,14 @@ impl SystemMachine {
             outcomes.append(&mut failovers);
         }
         if let Some(request) = self.find_losable_request(input) {
+            let fault_free_count = outcomes.len();
             for disconnection in [Disconnection::BeforeRequest, Disconnection::BeforeResponse] {
-                outcomes.extend(self.list_outcomes(index, state, |step, node| {
+                outcomes.extend(self.list_outcomes(index, state, input, |step, node| {
                     step.disconnect_client(node, &request, disconnection)
                 }));
+            }
+            for outcome in &mut outcomes[fault_free_count..] {
+                outcome.excluded_placements = ALL_PLACEMENTS;
             }
         }
         outcomes
@@ -188,33 +191,10 @@ impl SystemMachine {
         Occurrence::Request {
             client_index: request.client_index,
             request_index: request.request_index,
-            name: self.get_request(request).name.to_owned(),
+            name: self.get_request(request).type_name.to_owned(),
             payload: request.payload.clone(),
             result,
         }
-    }
-
-    fn list_outcomes(
-        &self,
-        index: usize,
-        state: &[u8],
-        input: impl Fn(&mut StepBuilder<'_>, &mut Node),
-    ) -> Vec<Outcome> {
-        enumerate_recoveries(|recovery_index| {
-            let mut recoveries = Vec::new();
-            let outcomes = enumerate_outcomes(|choices, timing| {
-                self.modify_node(index, state, |header, node| {
-                    node.set_choices(choices);
-                    node.set_timing(timing);
-                    self.finish_step(index, header, node, |step, node| {
-                        step.recovery_index = recovery_index;
-                        input(step, node);
-                        recoveries = std::mem::take(&mut step.recoveries);
-                    })
-                })
-            });
-            (outcomes, recoveries)
-        })
     }
 
     /// Delivers `replies` to one gather as one step.
@@ -231,7 +211,7 @@ impl SystemMachine {
     }
 
     /// Runs `input` and collects its effects.
-    fn finish_step(
+    pub(super) fn finish_step(
         &self,
         index: usize,
         header: StateHeader,
@@ -276,10 +256,11 @@ impl SystemMachine {
         outcome.violation = result.err();
         outcome.activities = observations.activities;
         let timing_reads = node.get_timing_reads();
-        self.applied_bounds.record_reads(timing_reads);
+        self.record_reads(index, timing_reads);
         outcome.excluded_placements = self.find_excluded_placements(index, timing_reads);
+        let hints = node.get_hint_values();
         node.set_timing(Timing::default());
-        (outcome, observations.option_counts, timing_reads)
+        (outcome, observations.option_counts, timing_reads, hints)
     }
 
     pub(super) fn classify_envelope(&self, index: usize, state: &[u8], bytes: &[u8]) -> Readiness {
@@ -316,10 +297,12 @@ impl SystemMachine {
                 self.classify_core_message(node, &message)
             }),
             // A client retries until a node accepts its request.
-            Envelope::Request(request) => match self.can_accept_request(index, state, &request) {
-                true => Readiness::Ready,
-                false => Readiness::Later,
-            },
+            Envelope::Request(request) | Envelope::LateRequest(request) => {
+                match self.can_accept_request(index, state, &request) {
+                    true => Readiness::Ready,
+                    false => Readiness::Later,
+                }
+            }
             Envelope::Restore { .. } if is_replaced => Readiness::Never,
             Envelope::Restore { .. } => {
                 match (restart_count as usize) < self.plan.get_group(index).1.per_node_limit {
@@ -351,6 +334,7 @@ impl SystemMachine {
                 let has_started = !node.take_observations().sites.is_empty();
                 is_accepted = has_started || !node.poll_output().is_some_and(is_refused);
                 let reads = node.get_timing_reads();
+                self.record_reads(index, reads);
                 node.set_timing(Timing::default());
                 reads
             })
@@ -408,6 +392,15 @@ fn list_frame_positions(node: &Node) -> Vec<(FrameId, Option<u32>)> {
 }
 
 impl StepBuilder<'_> {
+    pub(super) fn run_input(&mut self, node: &mut Node, input: NodeInput<'_>) {
+        match input {
+            NodeInput::Action(action) => self.run_action(node, action),
+            NodeInput::Message(bytes) => {
+                self.deliver_envelope(node, Envelope::decode_message(bytes))
+            }
+        }
+    }
+
     fn run_action(&mut self, node: &mut Node, action: usize) {
         let timing = node.set_timing(Timing::default());
         let actions = self.machine.list_actions(self.index, &self.header, node);
@@ -496,6 +489,7 @@ impl StepBuilder<'_> {
                 self.header.pending_requests.push(request);
                 self.header.pending_requests.sort();
             }
+            Envelope::LateRequest(request) => self.machine.send_request(node, &request),
             Envelope::Restore { disk, .. } => self.restart_node(node, Disk::Old, Some(&disk)),
         }
     }
@@ -513,7 +507,11 @@ impl StepBuilder<'_> {
     ) {
         self.observe_request(request, None);
         let cause = match disconnection {
-            Disconnection::BeforeRequest => "the request is lost",
+            Disconnection::BeforeRequest => {
+                let envelope = Envelope::LateRequest(request.clone());
+                self.outcome.messages.push(encode(&envelope));
+                "the request is lost or late"
+            }
             Disconnection::BeforeResponse => {
                 self.machine.send_request(node, request);
                 "the response is lost"

@@ -1,9 +1,8 @@
 //! Steps and conditions that read a value which depends on timing, such as `Context::draw_duration`.
 
-use pavane_core::{Node, Timing, TimingReads, TimingSample};
+use pavane_core::{HintValues, Node, Timing, TimingReads, TimingSample};
 
 use super::SystemMachine;
-use super::bounds::AppliedBounds;
 use super::steps::NodeAction;
 use crate::machine::{ALL_PLACEMENTS, Outcome, PlacementMask};
 use crate::violation::{Violation, ViolationKind};
@@ -36,11 +35,12 @@ pub(super) fn visit_timings(mut run: impl FnMut(Timing) -> TimingReads) {
 }
 
 /// An outcome, the option counts of its choices, and what it read about timing.
-pub(super) type StepResult = (Outcome, Vec<usize>, TimingReads);
+pub(super) type StepResult = (Outcome, Vec<usize>, TimingReads, HintValues);
 
-/// Calls `run` with every sequence of choices, and with every timing that it can observe.
+/// Calls `run` with every sequence of choices, and with every timing that it can observe. It
+/// returns no outcome if that timing disables the step.
 pub(super) fn enumerate_outcomes(
-    mut run: impl FnMut(&[usize], Timing) -> StepResult,
+    mut run: impl FnMut(&[usize], Timing) -> (Option<Outcome>, Vec<usize>, TimingReads),
 ) -> Vec<Outcome> {
     enumerate_timings(|timing| {
         let mut all_reads = TimingReads::default();
@@ -54,18 +54,20 @@ pub(super) fn enumerate_outcomes(
 }
 
 /// Calls `run` with every sequence of choices. It returns the option counts that it met.
-fn enumerate_choices(mut run: impl FnMut(&[usize]) -> (Outcome, Vec<usize>)) -> Vec<Outcome> {
+fn enumerate_choices(
+    mut run: impl FnMut(&[usize]) -> (Option<Outcome>, Vec<usize>),
+) -> Vec<Outcome> {
     let (mut outcomes, mut choices) = (Vec::new(), Vec::new());
     loop {
         let (mut outcome, option_counts) = run(&choices);
         choices.resize(option_counts.len(), 0);
-        if !choices.is_empty() {
+        if let Some(outcome) = outcome.as_mut().filter(|_| !choices.is_empty()) {
             outcome.notes.insert(
                 0,
                 format!("chooses {choices:?} of {option_counts:?} options"),
             );
         }
-        outcomes.push(outcome);
+        outcomes.extend(outcome);
         let Some(last) = (0..choices.len()).rfind(|&i| choices[i] + 1 < option_counts[i]) else {
             return outcomes;
         };
@@ -142,7 +144,10 @@ impl SystemMachine {
 
 /// Returns a violation if another timing enables a further action of `node`, whose actions were just
 /// listed. Timing may delay an action, since the search delays each one anyway.
-pub(super) fn find_timing_dependence(node: &mut Node, bounds: &AppliedBounds) -> Option<Violation> {
+pub(super) fn find_timing_dependence(
+    node: &mut Node,
+    record_reads: impl Fn(TimingReads),
+) -> Option<Violation> {
     if node.get_timing_reads() == TimingReads::default() {
         return None;
     }
@@ -155,7 +160,7 @@ pub(super) fn find_timing_dependence(node: &mut Node, bounds: &AppliedBounds) ->
         further = further
             .take()
             .or_else(|| actions.find(|action| !explored.contains(action)));
-        bounds.record_reads(node.get_timing_reads());
+        record_reads(node.get_timing_reads());
         node.get_timing_reads()
     });
     node.set_timing(Timing::default());

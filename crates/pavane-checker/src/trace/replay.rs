@@ -43,7 +43,8 @@ pub fn replay_steps(transitions: &Transitions, steps: &[TraceStep]) -> Replay {
     recorder.record_nodes();
     let end = run_steps(transitions, steps, &mut recorder).unwrap_or_else(ReplayEnd::Violation);
     let mut execution = recorder.execution;
-    execution.is_violation = matches!(end, ReplayEnd::Violation(_));
+    execution.is_violation =
+        matches!(&end, ReplayEnd::Violation(found) if found.kind != ViolationKind::Undecided);
     execution.result = match &end {
         ReplayEnd::Violation(violation) => violation.to_string(),
         ReplayEnd::Passed => "no violation".to_owned(),
@@ -143,7 +144,10 @@ fn run_steps(
         continuation.len().saturating_sub(CONTINUATION_STEP_LIMIT);
     let concerns_waiting_frames = matches!(
         violation.kind,
-        ViolationKind::Deadlock | ViolationKind::LeakedFrame | ViolationKind::Progress
+        ViolationKind::Deadlock
+            | ViolationKind::LeakedFrame
+            | ViolationKind::Progress
+            | ViolationKind::Undecided
     );
     if concerns_waiting_frames && recorder.execution.omitted_step_count == 0 {
         recorder.record_waiting_frames(&state);

@@ -187,7 +187,7 @@ impl Watchdog {
     }
 
     /// Makes every further call unwind, and suspends those that have run for longer than `timeout`.
-    pub(crate) fn cancel_calls(&self, timeout: Duration) {
+    pub fn cancel_calls(&self, timeout: Duration) {
         self.is_cancelled.store(true, Ordering::Relaxed);
         if !self.suspend_calls(timeout, Instant::now()).is_empty() {
             self.has_interrupted_call.store(true, Ordering::Release);
@@ -195,7 +195,7 @@ impl Watchdog {
     }
 
     /// Returns whether [`Self::cancel_calls`] affected a call, which invalidates the search.
-    pub(crate) fn has_interrupted_call(&self) -> bool {
+    pub fn has_interrupted_call(&self) -> bool {
         self.has_interrupted_call.load(Ordering::Acquire)
     }
 }

@@ -14,6 +14,7 @@ choreography! {
         is_locked: [bool; 2],
         tick_count: u64,
         parameter expiry_tick: u64 = 0,
+        parameter last_tick: u64 = 100,
     }
     role Poller { is_stopped: bool }
     role Worker[] {}
@@ -34,7 +35,7 @@ choreography! {
 
     on timer count_ticks at server: Server every (Duration::from_secs(1)) {
         server.{
-            self.tick_count += 1;
+            self.tick_count = self.last_tick.min(self.tick_count + 1);
             if self.tick_count == self.expiry_tick {
                 self.is_locked = [false; 2];
             }
@@ -84,8 +85,25 @@ fn an_unrelated_timer_or_timeout_does_not_hide_a_deadlock() {
 fn a_wait_that_a_timer_ends_beyond_its_budget_is_no_deadlock() {
     assert_passes(
         describe_system(),
-        create_scenario(1).set_parameter("expiry_tick", 500),
+        create_scenario(1)
+            .set_parameter("expiry_tick", 500)
+            .set_parameter("last_tick", u32::MAX),
     );
+}
+
+#[test]
+fn a_wait_beside_an_unbounded_counter_is_undecided_whether_or_not_it_ends() {
+    for expiry_tick in [0, 5_000] {
+        let scenario = create_scenario(1)
+            .set_parameter("expiry_tick", expiry_tick)
+            .set_parameter("last_tick", u32::MAX);
+        let (report, text) = check_with(describe_system(), scenario, |_| {});
+        assert_eq!(report.result, Verdict::Incomplete, "{report}");
+        assert!(
+            text.contains("deadlock: a request is never answered"),
+            "{text}"
+        );
+    }
 }
 
 #[test]

@@ -46,12 +46,12 @@ pub fn check_with(
             ..ReplayArguments::default()
         })
         .expect("the trace loads");
-    assert_eq!(
-        Some(replay.end),
-        report.violation.clone().map(ReplayEnd::Violation),
-        "{}",
-        replay.text
-    );
+    let ReplayEnd::Violation(replayed) = replay.end else {
+        panic!("the trace does not replay: {}", replay.text);
+    };
+    let expected = report.violation.as_ref().map(ToString::to_string);
+    let expected = expected.or(report.incomplete_reason.clone());
+    assert_eq!(Some(replayed.to_string()), expected, "{}", replay.text);
     (report, replay.text)
 }
 

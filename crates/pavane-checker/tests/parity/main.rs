@@ -2,12 +2,24 @@
 
 mod clients;
 mod collector;
+mod continuation;
+mod coverage;
 mod failover;
+mod groups;
+mod hinted_conditions;
 mod hints;
+mod keyed_calls;
+mod late_requests;
+mod leaks;
 mod limits;
+mod local_roles;
 mod network;
 mod old_disks;
+mod own_messages;
+mod renamings;
 mod reports;
+mod request_names;
+mod setup;
 mod signals;
 mod starts;
 #[path = "../choreographies/support.rs"]

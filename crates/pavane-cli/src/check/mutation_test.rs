@@ -14,6 +14,8 @@ use crate::workspace::ProtocolPackage;
 #[serde(rename_all = "snake_case")]
 enum Outcome {
     Caught,
+    /// The scenario no longer passes, with a trace after which something waits up to a limit of the continuation.
+    Stalled,
     /// The scenario passed, or only missed a `sometimes` property, so there is no trace.
     Survived,
     /// The trace did not reproduce the violation, or two replays printed different bytes.
@@ -25,7 +27,7 @@ enum Outcome {
 impl Outcome {
     fn get_verdict(self) -> Verdict {
         match self {
-            Self::Caught => Verdict::Passed,
+            Self::Caught | Self::Stalled => Verdict::Passed,
             Self::Survived | Self::NotReproduced => Verdict::Violation,
             Self::Incomplete => Verdict::Incomplete,
             Self::Error => Verdict::Error,
@@ -35,6 +37,7 @@ impl Outcome {
     fn get_label(self) -> &'static str {
         match self {
             Self::Caught => "caught",
+            Self::Stalled => "stalled",
             Self::Survived => "SURVIVED",
             Self::NotReproduced => "NOT REPRODUCED",
             Self::Incomplete => "INCOMPLETE",
@@ -114,13 +117,16 @@ fn test_mutation(candidate: &Candidate, flags: &Flags) -> Result<(Outcome, Optio
     flags.remove_flag("scenario");
     super::add_mutation_flags(&mut flags, &candidate.mutation);
     let (verdict, scenarios) = checker.collect_scenarios(&flags)?;
-    let violations = scenarios
-        .iter()
-        .filter(|scenario| scenario["result"] == "violation");
-    let Some(trace_path) = violations
-        .filter_map(|scenario| scenario["trace_path"].as_str())
-        .next()
-    else {
+    let find_trace = |result: &str| {
+        let mut reports = scenarios.iter().filter(|report| report["result"] == result);
+        reports.find_map(|report| report["trace_path"].as_str())
+    };
+    let Some((trace_path, expected_verdict, outcome)) = [
+        ("violation", Verdict::Violation, Outcome::Caught),
+        ("incomplete", Verdict::Incomplete, Outcome::Stalled),
+    ]
+    .into_iter()
+    .find_map(|(result, verdict, outcome)| Some((find_trace(result)?, verdict, outcome))) else {
         let outcome = match verdict {
             Verdict::Passed | Verdict::Violation => Outcome::Survived,
             Verdict::Incomplete => Outcome::Incomplete,
@@ -132,10 +138,10 @@ fn test_mutation(candidate: &Candidate, flags: &Flags) -> Result<(Outcome, Optio
     replay_flags.set_flag("no-html", None);
     replay_flags.add_positional(trace_path);
     let replay = checker.capture_output("replay", &replay_flags)?;
-    let is_reproduced = replay.0 == Verdict::Violation
+    let is_reproduced = replay.0 == expected_verdict
         && replay == checker.capture_output("replay", &replay_flags)?;
     let outcome = if is_reproduced {
-        Outcome::Caught
+        outcome
     } else {
         Outcome::NotReproduced
     };
@@ -199,7 +205,7 @@ pub fn test_mutations(
     } else {
         let caught_count = reports
             .iter()
-            .filter(|report| report.result == Outcome::Caught)
+            .filter(|report| report.result.get_verdict() == Verdict::Passed)
             .count();
         print_line(format_args!(
             "{caught_count} of {} caught and replayed",

@@ -6,7 +6,7 @@ use super::schema::emit_schema_hash;
 use super::type_check::{TypeChecks, emit_public_field, has_derived_encoding};
 use super::{emit_documented, emit_in_child_module};
 use crate::ast::{self, Trigger};
-use crate::program::{ActionKind, ExternalCallees, NameId, Procedure};
+use crate::program::{Action, ActionKind, Call, ExternalCallees, NameId, Procedure, Statement};
 use crate::project::{
     Fact, Local, Projection, can_hold_removed_timeout, describe_conflict, describe_first_timeout,
     list_results,
@@ -20,6 +20,27 @@ use syn::{Expr, Ident, Type};
 
 /// The default `limit` of a request procedure.
 const DEFAULT_REQUEST_LIMIT: usize = 65_536;
+
+/// Appends the actions of `statements` and of their `par` blocks that are inside a `within` or `scope`.
+fn collect_region_actions<'a>(
+    procedure: &'a Procedure,
+    statements: &[Statement],
+    is_in_region: bool,
+    actions: &mut Vec<&'a Action>,
+) {
+    for statement in statements {
+        let action = statement.get_action().map(|id| &procedure[id]);
+        actions.extend(action.filter(|_| is_in_region));
+        let mut blocks = statement.list_blocks();
+        if let Some(ActionKind::Par(bodies)) = action.map(|action| &action.kind) {
+            blocks.extend(bodies.iter().map(|&body| &procedure[body].statements[..]));
+        }
+        for (index, block) in blocks.into_iter().enumerate() {
+            let is_body = index == 0 && matches!(statement, Statement::Region { .. });
+            collect_region_actions(procedure, block, is_in_region || is_body, actions);
+        }
+    }
+}
 
 fn emit_result_type(header: &ast::Procedure) -> TokenStream {
     header
@@ -229,7 +250,30 @@ impl<'a> ProcedureEmitter<'a> {
             let (line, text) = (site.span.start().line as u32, &site.text);
             code!(pavane_core::SiteInfo { kind: pavane_core::SiteKind::#kind, line: #line, text: #text })
         });
-        let (has_regions, has_returns) = (!procedure.regions.is_empty(), procedure.has_returns);
+        let (has_returns, roles) = (
+            procedure.has_returns,
+            procedure.names.iter().map(|name| &name.role),
+        );
+        let mut region_actions = Vec::new();
+        collect_region_actions(
+            procedure,
+            &procedure[Procedure::ROOT_BODY].statements,
+            false,
+            &mut region_actions,
+        );
+        let region_sites = BTreeSet::from_iter(
+            (region_actions.iter())
+                .flat_map(|action| action.merged_sites.iter().chain([&action.site]))
+                .map(|site| site.0 as u32),
+        );
+        let region_callees = region_actions
+            .iter()
+            .filter_map(|action| match &action.kind {
+                ActionKind::Call(Call {
+                    path, key: None, ..
+                }) => Some(code!(@path => #path::QUALIFIED_NAME)),
+                _ => None,
+            });
         let is_never_shed = procedure.has_attribute("never_shed");
         let has_only_plain_receives = procedure.has_only_plain_receives();
         let (schema, has_several_names) = (&self.schema, procedure.names.len() > 1);
@@ -265,7 +309,9 @@ impl<'a> ProcedureEmitter<'a> {
                 is_never_shed: #is_never_shed,
                 has_several_names: #has_several_names,
                 callees: &[#(#callees),*],
-                has_regions: #has_regions,
+                roles: &[#(<#roles as pavane_core::Role>::INFO.id),*],
+                region_sites: &[#(#region_sites),*],
+                region_callees: &[#(#region_callees),*],
                 has_returns: #has_returns,
                 has_only_plain_receives: #has_only_plain_receives,
                 sites: &[#(#sites),*],

@@ -144,6 +144,10 @@ impl Context<'_> {
 
     /// Arms the frame's timeout `slot` (below 255), replacing an earlier one.
     pub fn start_timeout(&mut self, slot: u8, duration: Duration) {
+        if self.environment.is_tracing {
+            let observations = &mut self.environment.observations;
+            observations.started_timeouts.push((self.frame, slot));
+        }
         self.services
             .effects
             .push(Effect::StartTimeout(slot, duration));

@@ -52,7 +52,7 @@ impl Context<'_> {
     /// each rank are spread over the machines and failure domains.
     pub fn get_rank(&self) -> Option<u32> {
         let environment = &self.environment;
-        let group_size = self.get_group_size() as u64;
+        let group_size = self.count_group_nodes() as u64;
         match environment.read_hint(Hint::Rank, group_size + 1) {
             Some(index) => {
                 let rank = (index < group_size).then_some(index as u32);
@@ -65,6 +65,11 @@ impl Context<'_> {
 
     /// Returns the number of nodes in this node's group.
     pub fn get_group_size(&self) -> usize {
+        self.environment.record_read(|reads| reads.has_group = true);
+        self.count_group_nodes()
+    }
+
+    fn count_group_nodes(&self) -> usize {
         let groups = self.environment.config.membership.list_groups();
         groups[self.environment.group_index].nodes.len()
     }

@@ -109,6 +109,7 @@ impl Context<'_> {
 
     /// Returns the nodes of this node's group, including itself.
     pub fn list_group(&self) -> MemberSet {
+        self.environment.record_read(|reads| reads.has_group = true);
         let groups = self.environment.config.membership.list_groups();
         groups[self.environment.group_index].members.clone()
     }

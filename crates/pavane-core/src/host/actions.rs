@@ -55,6 +55,14 @@ pub struct Action {
 }
 
 impl Action {
+    /// Returns the slot of the timeout that the action fires in its frame.
+    pub fn get_timeout_slot(&self) -> Option<u8> {
+        match self.target {
+            Target::Timeout { timeout_slot, .. } => Some(timeout_slot),
+            _ => None,
+        }
+    }
+
     fn create_for_role(kind: ActionKind, host_index: usize, target: Target) -> Self {
         Self {
             kind,

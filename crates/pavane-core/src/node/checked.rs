@@ -6,8 +6,8 @@
 use super::Node;
 use crate::context::EntryReads;
 use crate::{
-    Action, Fidelity, Message, Observations, PartId, Readiness, Rejection, Timing, TimingReads,
-    encode_into,
+    Action, Fidelity, HintValues, Message, Observations, PartId, Readiness, Rejection, Timing,
+    TimingReads, encode_into,
 };
 use borsh::BorshDeserialize;
 use std::io;
@@ -63,6 +63,28 @@ impl Node {
         self.environment.timing_reads.borrow().0
     }
 
+    /// Returns the values that local code has read since [`Node::set_timing`].
+    pub fn get_hint_values(&self) -> HintValues {
+        HintValues {
+            sample: self.environment.timing.sample,
+            values: self.environment.timing_reads.borrow().1.clone(),
+        }
+    }
+
+    /// Like [`Node::list_actions`], with `hints` and the default of every other value.
+    pub fn list_actions_with(&mut self, hints: HintValues) -> Vec<Action> {
+        self.set_timing(Timing {
+            sample: hints.sample,
+            ..Timing::default()
+        });
+        self.environment.timing_reads.get_mut().1 = hints.values;
+        self.environment.has_fixed_reads = true;
+        let actions = self.list_actions();
+        self.environment.has_fixed_reads = false;
+        self.set_timing(Timing::default());
+        actions
+    }
+
     /// Runs one action that [`Node::list_actions`] returned for the current state.
     pub fn run_action(&mut self, action: &Action) {
         self.run_input(action.host_index, |host, surroundings| {
@@ -104,6 +126,11 @@ impl Node {
     /// Sets whether the observations list the activities of frames.
     pub fn set_tracing(&mut self, is_tracing: bool) {
         self.environment.is_tracing = is_tracing;
+    }
+
+    /// Returns what [`Node::take_observations`] would, and keeps it.
+    pub fn get_observations(&self) -> &Observations {
+        &self.environment.observations
     }
 
     /// Returns what the inputs since the last call did.

@@ -149,6 +149,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .set_parameter("trusts_disks", false)
             .allow_restarts("lease_shard", 1, INTACT)
             .limit_starts("renew_grant", 1)
+            .defer_invariant("a stored lease has or awaits a timer")
             .add_node_invariant("a stored lease has or awaits a timer", |node| {
                 node.get_role::<Grantor>().is_none_or(|grantor| {
                     let key = get_lease_key(b"disk");

@@ -99,6 +99,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
                     generation: Some(1),
                 },
             )
+            .defer_invariant("a lease stays assigned")
             .add_node_invariant("a lease stays assigned", |node| {
                 node.get_role::<Storage>()
                     .is_none_or(|storage| storage.policies.len() == storage.holder.grants.len())

@@ -1,0 +1,88 @@
+//! Only the interruption of a region around it excuses a durable frame that waits for ever.
+
+use pavane::checker::prelude::*;
+use pavane::checker::violation::ViolationKind;
+use pavane::prelude::*;
+
+use crate::support::{assert_fails, assert_passes};
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+choreography! {
+    protocol Transfers;
+
+    role Source { is_ready: bool }
+    role Sink {}
+
+    node source { Source }
+    node sink { Sink }
+
+    /// Both names wait for ever.
+    durable procedure transfer() at source: Source {
+        let sink: Sink = source.(context.get_single_member::<Sink>());
+        source.(()) -> sink._: ();
+        sink.(None)? -> source._: ();
+        source.(()) -> sink._: ();
+    }
+
+    durable procedure transfer_indirectly() at source: Source {
+        call transfer() at source;
+    }
+
+    on request spawn_transfer() at source: Source {
+        spawn transfer() at source;
+    }
+
+    durable on request interrupt_transfer() at source: Source {
+        within source.(TIMEOUT) {
+            par { call transfer_indirectly() at source; } and { yield source; }
+        }
+    }
+
+    durable on request interrupt_name() at source: Source {
+        within source.(TIMEOUT) {
+            let sink: Sink = source.(context.get_single_member::<Sink>());
+            source.(()) -> sink._: ();
+            wait source.(self.is_ready);
+            source.(()) -> sink._: ();
+        }
+    }
+
+    durable on request withhold_after_region() at source: Source {
+        within source.(TIMEOUT) { wait source.(self.is_ready); }
+        let sink: Sink = source.(context.get_single_member::<Sink>());
+        source.(()) -> sink._: ();
+        source.(None)? -> sink._: ();
+    }
+}
+
+fn create_scenario(request: impl pavane::Call) -> Scenario {
+    Scenario::new("transfer")
+        .add_nodes(nodes::source(), 1)
+        .add_nodes(nodes::sink(), 1)
+        .add_request("source", request)
+}
+
+#[test]
+fn a_region_elsewhere_does_not_hide_a_spawned_instance() {
+    let scenario = create_scenario(spawn_transfer::Request {});
+    assert_fails(describe_system(), scenario, ViolationKind::LeakedFrame);
+}
+
+#[test]
+fn a_region_does_not_hide_a_name_that_is_bound_after_it() {
+    let scenario = create_scenario(withhold_after_region::Request {});
+    assert_fails(describe_system(), scenario, ViolationKind::LeakedFrame);
+}
+
+#[test]
+fn an_interruption_may_leave_the_names_of_its_region_and_callees() {
+    assert_passes(
+        describe_system(),
+        create_scenario(interrupt_name::Request {}),
+    );
+    assert_passes(
+        describe_system(),
+        create_scenario(interrupt_transfer::Request {}),
+    );
+}

@@ -9,7 +9,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use super::flags::Flags;
-use crate::files::{copy_executable, create_directory, update_file};
+use crate::files::{copy_executable, create_directory, read_bytes, update_file};
 use crate::harness::{Overlay, build_checker};
 use crate::workspace::ProtocolPackage;
 
@@ -99,6 +99,10 @@ impl<'a> Checker<'a> {
             path,
             private_directory,
         })
+    }
+
+    pub fn read_executable(&self) -> Result<Vec<u8>> {
+        read_bytes(&self.path)
     }
 
     pub fn create_command(&self, subcommand: &str, flags: &Flags) -> Command {

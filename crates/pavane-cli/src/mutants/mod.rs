@@ -23,7 +23,7 @@ use pavane_checker::CheckArguments;
 use serde::Deserialize;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
-use crate::check::{Flags, Verdict};
+use crate::check::{Checker, Flags, Verdict};
 use crate::files::{list_source_files, normalize_path, read_bytes, read_text};
 use crate::harness::list_local_crates;
 use crate::output::ProgressLine;
@@ -224,16 +224,21 @@ impl MutantsArguments {
     }
 }
 
-/// Hashes what the results of the scenarios of `package` depend on.
-fn compute_input_hash(package: &ProtocolPackage, settings: &Settings) -> Result<u64> {
+/// Hashes what the results depend on. `checker` has no mutants, but every included file and dependency.
+fn compute_input_hash(
+    package: &ProtocolPackage,
+    checker: &Checker,
+    settings: &Settings,
+) -> Result<u64> {
     let mut hasher = Xxh3::new();
-    (env!("CARGO_PKG_VERSION"), &package.profile).hash(&mut hasher);
+    (env!("CARGO_PKG_VERSION"), checker.read_executable()?).hash(&mut hasher);
     (
         settings.selection.format_arguments(),
         &settings.memory,
         settings.time_limit,
     )
         .hash(&mut hasher);
+    // A mutant can run code that the optimizer has removed from that executable.
     for directory in list_local_crates(&package.directory)? {
         for path in BTreeSet::from_iter(list_source_files(&directory)?) {
             if path.ends_with("Cargo.toml")
@@ -246,20 +251,35 @@ fn compute_input_hash(package: &ProtocolPackage, settings: &Settings) -> Result<
     Ok(hasher.finish())
 }
 
+/// Returns whether the scenarios of `checker` are the same in each run, and warns if they are not.
+fn has_constant_scenarios(checker: &Checker, settings: &Settings) -> Result<bool> {
+    let mut flags = settings.selection.clone();
+    flags.set_flag("list", None);
+    let (verdict, scenarios) = checker.collect_scenarios(&flags)?;
+    ensure!(verdict == Verdict::Passed, "cannot list the scenarios");
+    let input = (scenarios.iter()).find_map(|scenario| scenario["run_time_input"].as_str());
+    if let Some(input) = input {
+        eprintln!("warning: --resume keeps no result, because `list_scenarios` {input}");
+    }
+    Ok(input.is_none())
+}
+
 /// Tests the mutants that `package` links and that have survived so far, and updates `results`.
 fn test_package(
-    package: &ProtocolPackage,
+    package: &mut ProtocolPackage,
     arguments: &MutantsArguments,
     mutants: &[Mutant],
     results: &mut [MutantResult],
 ) -> Result<()> {
     let settings = arguments.create_settings();
-    let log_path = package.get_output_directory().join("mutants.jsonl");
+    let checker = Checker::build_private(package)?;
     let (log, mut logged_results) = ResultLog::open(
-        &log_path,
-        compute_input_hash(package, &settings)?,
-        arguments.resume,
+        &package.get_output_directory().join("mutants.jsonl"),
+        compute_input_hash(package, &checker, &settings)?,
+        arguments.resume && has_constant_scenarios(&checker, &settings)?,
     )?;
+    drop(checker);
+    package.has_generated_mutants = true;
     let directories = list_local_crates(&package.directory)?;
     let mut indices = Vec::new();
     for (index, mutant) in mutants.iter().enumerate() {
@@ -297,7 +317,6 @@ pub fn run_mutants(arguments: MutantsArguments) -> Result<Verdict> {
     let mutants = arguments.select_mutants(mutants)?;
     let mut results = vec![MutantResult::from(Outcome::Unreached); mutants.len()];
     for package in packages.iter_mut().filter(|_| !arguments.list) {
-        package.has_generated_mutants = true;
         test_package(package, &arguments, &mutants, &mut results)?;
     }
     let reports = Vec::from_iter(mutants.iter().zip(results).map(|(mutant, result)| {

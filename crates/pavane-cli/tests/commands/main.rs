@@ -4,6 +4,7 @@ mod check;
 mod cluster;
 mod examples;
 mod resumption;
+mod stored_results;
 mod stored_types;
 mod suspension;
 mod tutorial;

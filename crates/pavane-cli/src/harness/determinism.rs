@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 
+use super::table_order::{list_generic_consumers, reads_table_order};
 use crate::files::read_text;
 
 /// What a function must not do, with the fragments of MIR that show it.
@@ -134,7 +135,7 @@ fn uses_method(code: &str, types: &[&str], methods: &[&str]) -> bool {
     })
 }
 
-fn find_defect(line: &str) -> Option<&'static str> {
+fn find_defect(line: &str, generic_consumers: &[&str]) -> Option<&'static str> {
     // The rest of the line is in a string literal.
     let code = line.split('"').next()?;
     if uses_method(code, &SHARED_TYPES, &SHARING_METHODS) {
@@ -142,6 +143,11 @@ fn find_defect(line: &str) -> Option<&'static str> {
     }
     if uses_method(code, &COLLECTION_TYPES, &ALLOCATION_METHODS) {
         return Some("reads the capacity or the layout of a collection");
+    }
+    if reads_table_order(code, generic_consumers) {
+        return Some(
+            "iterates over a `HashMap` or `HashSet`, whose order depends on its capacity even with a fixed seed (use `BTreeMap` or `BTreeSet`)",
+        );
     }
     // A method of the user may be named `addr` too.
     let is_match = |fragment: &&str| {
@@ -157,10 +163,13 @@ fn find_defect(line: &str) -> Option<&'static str> {
 /// Fails at the first defect in the MIR file at `path`, of the crate `crate_name`.
 pub fn check_determinism(crate_name: &str, path: &Path) -> Result<()> {
     let mir = read_text(path)?;
+    let generic_consumers = list_generic_consumers(&mir);
     let in_function = mir.split("\nfn ").find_map(|function| {
         Some((
             function.split('(').next()?,
-            function.lines().find_map(find_defect)?,
+            function
+                .lines()
+                .find_map(|line| find_defect(line, &generic_consumers))?,
         ))
     });
     let in_static = || {
@@ -198,7 +207,7 @@ mod tests {
             ("_0 = Vec::<u8>::with_capacity(copy _1)", false),
             ("_0 = Pool::<Vec<u8>>::capacity(copy _1)", false),
         ] {
-            assert_eq!(find_defect(line).is_some(), is_defect, "{line}");
+            assert_eq!(find_defect(line, &[]).is_some(), is_defect, "{line}");
         }
     }
 }

@@ -1,13 +1,19 @@
 //! Rejects state that the checker's comparison of `Debug` texts may not see: a field that the
-//! encoding skips, in a type whose `Debug` is hand-written.
+//! encoding may omit, and that a hand-written `Debug` may omit too.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
+use syn::visit::{self, Visit};
 use syn::{Attribute, Field, Item, Type};
 
+use super::manifest::load_manifest;
 use crate::files::read_text;
+use crate::workspace::list_library_sources;
+
+/// The key in `[package.metadata.pavane]` that lists the types whose encoding determines their behaviour.
+const METADATA_KEY: &str = "complete-encodings";
 
 /// Returns whether `attributes` has `#[name(..)]` with the identifier `argument`.
 fn has_argument(attributes: &[Attribute], name: &str, argument: &str) -> bool {
@@ -19,57 +25,179 @@ fn has_argument(attributes: &[Attribute], name: &str, argument: &str) -> bool {
         .any(|list| (list.tokens.clone().into_iter()).any(|token| token.to_string() == argument))
 }
 
-/// Returns the name of the type that `item` defines, if it skips a field and does not derive `Debug`.
-fn find_skipping_type(item: &Item) -> Option<String> {
-    let (name, attributes, fields): (_, _, Vec<&Field>) = match item {
-        Item::Struct(item) => (&item.ident, &item.attrs, item.fields.iter().collect()),
-        Item::Enum(item) => {
-            let fields = item.variants.iter().flat_map(|variant| &variant.fields);
-            (&item.ident, &item.attrs, fields.collect())
+/// Returns whether the type of `field` has one of `type_names`.
+fn mentions_type(field: &Field, type_names: &BTreeSet<String>) -> bool {
+    struct Identifiers(Vec<String>);
+
+    impl Visit<'_> for Identifiers {
+        fn visit_ident(&mut self, identifier: &syn::Ident) {
+            self.0.push(identifier.to_string());
         }
-        _ => return None,
-    };
-    let is_hidden = fields
-        .iter()
-        .any(|field| has_argument(&field.attrs, "borsh", "skip"))
-        && !has_argument(attributes, "borsh", "init")
-        && !has_argument(attributes, "derive", "Debug");
-    is_hidden.then(|| name.to_string())
+    }
+
+    let mut identifiers = Identifiers(Vec::new());
+    identifiers.visit_type(&field.ty);
+    identifiers.0.iter().any(|name| type_names.contains(name))
 }
 
-/// Returns the name of the type for which `item` implements `Debug`.
-fn find_debug_implementer(item: &Item) -> Option<String> {
-    let Item::Impl(item) = item else { return None };
-    let (Type::Path(implementer), (_, trait_path, _)) = (&*item.self_ty, item.trait_.as_ref()?)
-    else {
-        return None;
-    };
-    let name = &implementer.path.segments.last()?.ident;
-    (trait_path.segments.last()?.ident == "Debug").then(|| name.to_string())
+/// A struct or enum.
+struct Definition {
+    name: String,
+    path: PathBuf,
+    attributes: Vec<Attribute>,
+    fields: Vec<Field>,
 }
 
-/// Fails at the first such type in `source_paths`, which are the files of one crate.
-pub fn check_hidden_state(source_paths: &[PathBuf]) -> Result<()> {
-    let (mut skipping_types, mut implementers) = (BTreeMap::new(), BTreeSet::new());
-    for path in source_paths {
+/// The types of one crate.
+#[derive(Default)]
+struct Types {
+    /// The file that is being visited.
+    path: PathBuf,
+    definitions: Vec<Definition>,
+    /// The names of those with a hand-written `Debug`.
+    debug_implementers: BTreeSet<String>,
+    /// The names of those with a hand-written encoding or decoding.
+    codec_implementers: BTreeSet<String>,
+}
+
+impl Visit<'_> for Types {
+    fn visit_item(&mut self, item: &Item) {
+        let (name, attributes, fields) = match item {
+            Item::Struct(item) => (
+                &item.ident,
+                &item.attrs,
+                item.fields.iter().cloned().collect(),
+            ),
+            Item::Enum(item) => {
+                let fields = item.variants.iter().flat_map(|variant| &variant.fields);
+                (&item.ident, &item.attrs, fields.cloned().collect())
+            }
+            Item::Mod(module) if has_argument(&module.attrs, "cfg", "test") => return,
+            _ => return visit::visit_item(self, item),
+        };
+        self.definitions.push(Definition {
+            name: name.to_string(),
+            path: self.path.clone(),
+            attributes: attributes.clone(),
+            fields,
+        });
+    }
+
+    fn visit_item_impl(&mut self, item: &syn::ItemImpl) {
+        let (Type::Path(implementer), Some((_, trait_path, _))) = (&*item.self_ty, &item.trait_)
+        else {
+            return;
+        };
+        let get_name = |path: &syn::Path| Some(path.segments.last()?.ident.to_string());
+        let implementers = match get_name(trait_path).as_deref() {
+            Some("Debug") => &mut self.debug_implementers,
+            Some("BorshSerialize" | "BorshDeserialize") => &mut self.codec_implementers,
+            _ => return,
+        };
+        implementers.extend(get_name(&implementer.path));
+    }
+}
+
+impl Types {
+    /// Lists the types whose `Debug` text is hand-written, wholly or for a field at any depth.
+    fn list_opaque_types(&self) -> BTreeSet<String> {
+        let mut names = self.debug_implementers.clone();
+        while let Some(definition) = self.definitions.iter().find(|definition| {
+            !names.contains(&definition.name)
+                && (definition.fields.iter()).any(|field| mentions_type(field, &names))
+        }) {
+            names.insert(definition.name.clone());
+        }
+        names
+    }
+}
+
+fn is_declared_complete(manifest: &toml::Table, type_name: &str) -> bool {
+    let keys = ["metadata", "pavane", METADATA_KEY].iter();
+    let list = keys.fold(manifest.get("package"), |value, key| value?.get(key));
+    let names = list.and_then(toml::Value::as_array);
+    names.is_some_and(|names| names.contains(&type_name.into()))
+}
+
+/// Fails at the first such type of the crate in `directory`.
+pub fn check_hidden_state(directory: &Path) -> Result<()> {
+    let mut types = Types::default();
+    for path in list_library_sources(directory)? {
         // rustc has accepted every module, so a file that does not parse is not one.
-        let mut items = syn::parse_file(&read_text(path)?).map_or(Vec::new(), |file| file.items);
-        while let Some(item) = items.pop() {
-            skipping_types.extend(find_skipping_type(&item).map(|name| (name, path)));
-            implementers.extend(find_debug_implementer(&item));
-            if let Item::Mod(module) = item {
-                items.extend(module.content.into_iter().flat_map(|(_, items)| items));
+        if let Ok(file) = syn::parse_file(&read_text(&path)?) {
+            types.path = path;
+            types.visit_file(&file);
+        }
+    }
+    let (opaque_types, manifest) = (types.list_opaque_types(), load_manifest(directory)?);
+    for definition in &types.definitions {
+        let (name, path) = (&definition.name, definition.path.display());
+        let is_opaque = |field: &&Field| {
+            types.debug_implementers.contains(name) || mentions_type(field, &opaque_types)
+        };
+        for field in definition.fields.iter().filter(is_opaque) {
+            let has_option = |option| has_argument(&field.attrs, "borsh", option);
+            if has_option("skip") && !has_argument(&definition.attributes, "borsh", "init") {
+                bail!(
+                    "`{name}` in {path} has a field with `#[borsh(skip)]` and a hand-written `Debug`, so the checker would lose that field between steps; encode the field, compute it with `#[borsh(init = METHOD)]`, or derive `Debug`"
+                );
+            }
+            let has_own_codec = types.codec_implementers.contains(name)
+                || has_option("serialize_with")
+                || has_option("deserialize_with");
+            if has_own_codec && !is_declared_complete(&manifest, name) {
+                bail!(
+                    "`{name}` in {path} has a hand-written encoding, and it or a field has a hand-written `Debug`, so the checker would lose state that both omit; derive one of them, or, if a decoded value always behaves like the original, add `{METADATA_KEY} = [\"{name}\"]` under `[package.metadata.pavane]` in its Cargo.toml"
+                );
             }
         }
     }
-    if let Some((name, path)) = skipping_types
-        .iter()
-        .find(|(name, _)| implementers.contains(*name))
-    {
-        bail!(
-            "`{name}` in {} has a field with `#[borsh(skip)]` and a hand-written `Debug`, so the checker would lose that field between steps; encode the field, compute it with `#[borsh(init = METHOD)]`, or derive `Debug`",
-            path.display()
-        );
-    }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn state_that_both_the_encoding_and_debug_may_omit_is_rejected() {
+        let opaque = "struct Inner(u8); impl Debug for Inner {} struct Middle(Option<Inner>);";
+        for (source, is_accepted) in [
+            ("struct Outer(u8); impl BorshSerialize for Outer {}", true),
+            ("struct Outer(Middle);", true),
+            (
+                "struct Declared(Middle); impl BorshSerialize for Declared {}",
+                true,
+            ),
+            (
+                "#[cfg(test)] mod tests { impl BorshSerialize for Inner {} }",
+                true,
+            ),
+            ("impl borsh::BorshSerialize for Inner {}", false),
+            (
+                "const _: () = { impl BorshDeserialize for Inner {} };",
+                false,
+            ),
+            (
+                "struct Outer(Middle); impl BorshSerialize for Outer {}",
+                false,
+            ),
+            ("struct Outer(#[borsh(skip)] Middle);", false),
+            (
+                "enum Outer { Variant(#[borsh(serialize_with = \"omit\")] Inner) }",
+                false,
+            ),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            let manifest = format!("package.metadata.pavane.{METADATA_KEY} = ['Declared']");
+            for (path, text) in [
+                ("Cargo.toml", manifest),
+                ("src/lib.rs", format!("{opaque} {source}")),
+            ] {
+                crate::files::update_file(&directory.path().join(path), text).unwrap();
+            }
+            let result = check_hidden_state(directory.path());
+            assert_eq!(result.is_ok(), is_accepted, "{source}: {result:?}");
+        }
+    }
 }

@@ -8,6 +8,7 @@ mod hidden_state;
 mod manifest;
 mod overlay;
 mod programs;
+mod table_order;
 mod user_crates;
 
 use std::collections::{BTreeMap, BTreeSet};

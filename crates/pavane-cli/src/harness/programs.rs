@@ -172,8 +172,8 @@ pub fn build_checker(
             check_determinism(crate_name, &mir_path)?;
         }
     }
-    for source_paths in harness.user_crates.list_library_sources()? {
-        check_hidden_state(&source_paths)?;
+    for directory in harness.user_crates.list_directories() {
+        check_hidden_state(directory)?;
     }
     copy_executable(&artifacts.executables["check"], output_path)?;
     Ok(())

@@ -130,10 +130,14 @@ impl UserCrates {
             .collect()
     }
 
+    /// Lists the directories of the local packages.
+    pub fn list_directories(&self) -> impl Iterator<Item = &PathBuf> {
+        self.0.values().flatten()
+    }
+
     /// Lists the Rust files of each local package, without its tests, benchmarks and examples.
-    pub fn list_library_sources(&self) -> Result<Vec<Vec<PathBuf>>> {
-        let directories = self.0.values().flatten();
-        directories
+    fn list_library_sources(&self) -> Result<Vec<Vec<PathBuf>>> {
+        self.list_directories()
             .map(|directory| list_library_sources(directory))
             .collect()
     }

@@ -95,6 +95,11 @@ fn local_code_is_deterministic_checked_for_overflow_and_limited() {
         ),
         ("std::env::vars().count() as u64", "reads the environment"),
         ("vec![count].capacity() as u64", "reads the capacity"),
+        (
+            "std::collections::HashSet::<_, std::hash::BuildHasherDefault<std::hash::DefaultHasher>>
+                ::from_iter([0, count]).into_iter().next().unwrap()",
+            "iterates over a `HashMap` or `HashSet`",
+        ),
     ] {
         let source = HELPER_SOURCE.replace("count - 1", expression);
         fs::write(project.directory.join("helper/src/lib.rs"), source).unwrap();

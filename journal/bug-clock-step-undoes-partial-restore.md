@@ -22,7 +22,7 @@ In the backups of one instant, a majority has each committed entry. A recovery t
 logs, and lack the candidate's last provably committed entry. An id for the backups of one pause was rejected: the machines run `backup` separately, and
 with the cluster down nothing could agree on one.
 
-**Open.** An older backup on a minority, or one that is a single entry older, has the files of a lagging follower. The group continues from the newer backup, whole.
+An older backup on a minority, or one that is a single entry older, needed [a further fix](bug-mixed-backups.md).
 A log of 0.4.0 has no stage, so its first restore is still recognized by its term.
 
 **Tests.** `partial_restore_is_refused_whatever_the_terms`, `restored_replica_refuses_a_leader_that_was_not_restored`,

@@ -1,10 +1,24 @@
-# A follower with a slow disk never catches up with a busy leader
+# A follower with a slow disk never caught up with a busy leader
 
-**Open.** Found by a model that wrote none of the code, testing recovery. Its script is in `tests/known-bugs`, and depends on the machine's load.
+**Found by** a model that wrote none of the code, testing recovery.
 
-**Trigger.** A follower whose syncs take 500 ms returns after 30 s. It copies 1,024 entries a second, so its lag grows while the leader appends about 2,000.
-At about 950 a second, half of the lag or more remained after 50 s in 2 of 2 runs; e480ed5 caught up in 10 s. The other replicas keep serving.
+**How it showed.** A follower whose syncs took 500 ms returned after 30 s, and copied 1,024 entries a second. Its lag grew while the leader appended
+about 2,000. Release 0.4.0 caught up in 10 s.
 
-**Cause.** Since ec34a23, a pull has at most 1,024 entries, and the interval between pulls reaches 1 s on a slow disk.
+**Cause.** A chunk [has at most 1,024 entries](bug-catch-up-reads-stop-group.md), and the follower pulled one chunk for each of its syncs.
 
-**Why the bound stays.** Without it, a pull on a slow link or disk could time out for ever, and block the recovery of the whole group.
+**Fix.** A follower pulls a series of chunks, and stores them in one step. The series has the size that one chunk had without the bound: 256 entries plus twice
+those that the leader has appended. Each chunk keeps its bound and its timeout. A new term discards a series, so it ends after about one sync time,
+and at a timeout.
+
+| Rejected | Reason |
+|---|---|
+| Keep the unused credit, and shorten the interval | A pull is an output, so it waits for the sync of the previous chunk whatever the interval |
+| Larger chunks for a slow follower | They block the leader again |
+
+**Siblings.** The same limit applied to `chunk_bytes`, and to the 16 entries from a source with a slow disk; a series covers both. The follower's own sync
+counted toward the timeout of its pull, and so shrank its chunks. The timeout now includes two syncs.
+
+**Tests.** `follower_with_a_slow_disk_catches_up_with_a_busy_leader`, and the scenario `pull-series-3` with the mutation `one-chunk-for-each-sync`.
+
+**Cost.** A follower holds up to `catch_up_buffer_bytes` more in memory.

@@ -1,6 +1,7 @@
 //! The values that the roles exchange.
 
 use pavane::prelude::*;
+use std::collections::BTreeMap;
 
 /// The number of an election. Each term has at most one leader.
 pub type Term = u64;
@@ -105,6 +106,9 @@ pub struct Epoch {
     pub accepts_loss: bool,
 }
 
+/// The `term` and `previous` of earlier epochs, ascending.
+pub type EpochStarts = BTreeMap<Term, Position>;
+
 impl From<Epoch> for Recovery {
     fn from(epoch: Epoch) -> Self {
         Self {
@@ -119,6 +123,18 @@ impl From<Epoch> for Recovery {
     }
 }
 
+/// Asks for the pre-votes of a recovery.
+#[pavane::data]
+pub struct RecoveryProposal {
+    pub request: VoteRequest,
+    /// The last entry that the candidate's log shows to be committed.
+    pub commit: Position,
+    /// The last commit that each other replica has announced to the candidate.
+    pub stored_commits: MemberMap<Position>,
+    /// Whether the candidate is voting.
+    pub is_voting: bool,
+}
+
 /// What some replicas know about their disks. See [`Recovery`].
 #[pavane::data]
 pub struct DiskReport {
@@ -126,7 +142,13 @@ pub struct DiskReport {
     pub incomplete_replicas: MemberMap<()>,
     /// The restored replicas with a complete log that lacks a committed entry of the candidate's.
     pub lagging_replicas: MemberMap<()>,
+    /// Whether such a replica lacks an entry that it has announced to the candidate.
+    pub has_older_backup: bool,
     pub voting_replicas: MemberMap<()>,
+    /// Whether one of them postpones its election until it has rebuilt its role.
+    pub has_rebuilding_voter: bool,
+    /// Whether the replica of rank 0 is not the candidate, and could win a recovery too.
+    pub has_preferred_replica: bool,
     /// The start times that are known.
     pub start_times_ms: MemberMap<u64>,
     pub operator_time_ms: u64,
@@ -152,6 +174,9 @@ impl Join for DiskReport {
             .max((other.operator_time_ms, other.accepts_loss));
         Self {
             operator_time_ms,
+            has_older_backup: self.has_older_backup || other.has_older_backup,
+            has_rebuilding_voter: self.has_rebuilding_voter || other.has_rebuilding_voter,
+            has_preferred_replica: self.has_preferred_replica || other.has_preferred_replica,
             has_restored_replica: self.has_restored_replica || other.has_restored_replica,
             has_unrestored_replica: self.has_unrestored_replica || other.has_unrestored_replica,
             has_lost_log: self.has_lost_log || other.has_lost_log,
@@ -181,6 +206,16 @@ pub struct Append {
     pub problem: Option<String>,
 }
 
+impl Append {
+    /// Returns the position at which the segment ends.
+    pub fn get_last(&self) -> Position {
+        Position {
+            term: (self.entries.last()).map_or(self.previous.term, |entry| entry.term),
+            index: self.previous.index + self.entries.len() as u64,
+        }
+    }
+}
+
 /// Asks for the entries that a replica lacks.
 #[pavane::data]
 pub struct Pull {
@@ -208,6 +243,8 @@ pub struct Chunk {
     pub is_last: bool,
     /// The source's whole history if the chunk `is_first`, and otherwise empty.
     pub term_ends: TermEnds,
+    /// All that the source knows if the chunk `is_first`, and otherwise those after `append.previous`.
+    pub epoch_starts: EpochStarts,
 }
 
 /// The event that a node emits when it becomes the leader.

@@ -7,10 +7,12 @@
 use crate::health::{Health, HealthReport};
 use crate::leader::{LeaderState, Round};
 use crate::messages::{
-    Append, Ballot, Chunk, DiskReport, Elected, Epoch, Generations, LeaderMessage, Position, Pull,
-    Term, TermEnds, VoteRequest,
+    Append, Ballot, Chunk, DiskReport, Elected, Epoch, EpochStarts, Generations, LeaderMessage,
+    Position, Pull, RecoveryProposal, Term, TermEnds, VoteRequest,
 };
-use crate::replica::{Backlog, CatchUp, PLACEMENT_RANK, PullBackoff, Restore, VotingStatus};
+use crate::replica::{
+    Backlog, CatchUp, MAX_READ_ENTRY_COUNT, PLACEMENT_RANK, PullBackoff, Restore, VotingStatus,
+};
 use pavane::{ScenarioFlag, prelude::*};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -39,6 +41,14 @@ choreography! {
         durable dropped_term_ends: Cell<TermEnds>,
         /// It is `None` until the first append or restore.
         durable last_restore: Cell<Option<Restore>>,
+        /// The latest recoveries that precede an entry of `log`.
+        durable epoch_starts: Cell<EpochStarts>,
+        /// The last commit that each other member has announced.
+        durable stored_commits: Cell<MemberMap<Position>>,
+        /// The index of this process's last announcement.
+        announced_index: u64,
+        /// The consecutive attempts at a recovery that this replica has left to others.
+        deferral_count: u32,
         /// Whether a replay has found a whole checkpoint in `log`.
         has_verified_checkpoint: bool,
         /// The latest epoch of an append.
@@ -81,6 +91,8 @@ choreography! {
         recovery_timer: Timer,
         /// Starts `apply_batch`.
         apply_timer: Timer,
+        /// Starts `announce_commit`.
+        announcement_timer: Timer,
 
         /// The time without a message from the leader after which it is presumed dead.
         parameter election_timeout: Duration = Duration::from_millis(350),
@@ -95,7 +107,9 @@ choreography! {
         parameter quorum_timeout: Duration = QUORUM_TIMEOUT,
         /// The largest size of one catch-up reply.
         parameter chunk_bytes: usize = 8 << 20,
-        /// The least time between two pulls, as a multiple of the time of a sync. Catch-up thus slows
+        /// The most entries of one catch-up reply.
+        parameter chunk_entry_count: usize = MAX_READ_ENTRY_COUNT,
+        /// The least time between two series of pulls, as a multiple of the time of a sync. Catch-up thus slows
         /// down when it congests a disk.
         parameter catch_up_sync_factor: u32 = 2,
         /// The limit on `backlog`.
@@ -348,14 +362,21 @@ choreography! {
 
     // Catch-up (5.3, 7). The leader keeps no state about followers: a follower pulls what it lacks.
 
+    /// A pull waits for the follower's earlier writes, so a series of chunks is stored in one step.
     on condition catch_up at follower: Replica when (self.catch_up == CatchUp::Needed)
         limit (8) interval (self.get_catch_up_interval(context))
     {
-        let term: Term = follower.(*self.term);
+        let term: Term = follower.(self.begin_catch_up(context));
+        while follower.(self.is_pulling(term)) {
+            call pull_chunk(term) at follower;
+        }
+    }
+
+    procedure pull_chunk(term: Term) at follower: Replica {
         let sources: [Replica] = follower.(context.list_group());
         follower.(self.begin_pull(context)) -> sources.pull: Pull when (self.can_serve_pull(&pull));
         sources.((Max(self.read_chunk(&pull, context)), (*self.generations).clone()))
-            -> follower.chunk: join (Max<Chunk>, Generations) until count(1) or timeout (self.get_pull_timeout());
+            -> follower.chunk: join (Max<Chunk>, Generations) until count(1) or timeout (self.get_pull_timeout(context));
         follower.{ self.end_pull(term, chunk.into_value(), context); }
     }
 
@@ -378,21 +399,28 @@ choreography! {
         }
     }
 
+    /// Lets a recovery recognize an old disk or backup of this replica.
+    on timer announce_commit at replica: Replica from self.announcement_timer {
+        let witnesses: [Replica] = replica.(context.list_group().exclude(replica));
+        replica.(self.begin_announcement()) -> witnesses.commit: Position when (self.can_witness());
+        witnesses.{ self.record_announcement(replica, commit); }
+    }
+
     /// Elects a leader when no majority is voting: at bootstrap, or after a majority restarted.
     /// Every replica must vote, and the leader's first entry admits them all. A voter's frame dies
     /// with its node, so all rounds reach the same processes, and these were all alive at once.
     /// A group in which a majority has lost its disks elects nobody. A voting majority vouches for
-    /// the log, so it is left to `elect`, which keeps the epoch.
+    /// the log, so it is first left to `elect`, which keeps the epoch.
     #[allow(partial_gather)]
     on timer recover at candidate: Replica from self.recovery_timer when (!self.has_leader()) limit (32) {
         let ballot: Ballot = candidate.(self.create_ballot());
         candidate.{ self.recovery_timer.set(self.draw_recovery_delay(context), context); }
         let voters: [Replica] = candidate.(context.list_group());
-        candidate.((self.create_vote_request(ballot), self.find_proven_commit())) -> voters.proposal: (VoteRequest, Position);
+        candidate.(self.create_proposal(ballot)) -> voters.proposal: RecoveryProposal;
         voters.(self.grant_recovery(proposal, candidate, context))? -> candidate.pre_votes: join DiskReport
             until all or timeout (self.quorum_timeout);
         let disks: Option<DiskReport> = candidate.(pre_votes.into_value());
-        if candidate.(!disks.as_ref().is_some_and(|disks| self.can_recover(ballot, disks, context))) {
+        if candidate.(!self.can_recover(ballot, disks.as_ref(), context)) {
             return;
         }
 

@@ -16,9 +16,9 @@ const LEAST_CHUNK_ENTRY_COUNT: usize = 4;
 const SLOW_DISK_ENTRY_COUNT: usize = 16;
 
 /// The most entries that one step reads. Each takes a block of 4 KiB on disk, whatever its payload.
-pub(super) const MAX_READ_ENTRY_COUNT: usize = 1024;
+pub const MAX_READ_ENTRY_COUNT: usize = 1024;
 
-/// The entries of a chunk while the leader appends none.
+/// The entries of a series of pulls while the leader appends none.
 const IDLE_CHUNK_ENTRY_COUNT: usize = 256;
 
 /// Bounds [`PullBackoff::exponent`].
@@ -48,7 +48,7 @@ pub enum CatchUp {
     Idle,
     /// Entries are missing.
     Needed,
-    /// A pull is outstanding.
+    /// A series of pulls is in progress.
     Pulling,
 }
 
@@ -64,6 +64,13 @@ pub struct PullBackoff {
     start_us: u64,
 }
 
+impl PullBackoff {
+    /// Whether chunks are smaller than without a timeout.
+    pub fn is_active(&self) -> bool {
+        self.exponent > 0
+    }
+}
+
 /// The newest appends that did not match. Without them a follower would never reach a busy
 /// leader, which sends further entries while each chunk is in flight.
 #[pavane::data]
@@ -73,11 +80,48 @@ pub struct Backlog {
     byte_count: usize,
     /// The bytes that the next pulls may copy beyond this group's share of `chunk_bytes`.
     credit_bytes: usize,
-    /// The entries that the next pull may copy beyond [`IDLE_CHUNK_ENTRY_COUNT`].
+    /// The entries that the next series of pulls may copy beyond [`IDLE_CHUNK_ENTRY_COUNT`].
     credit_count: usize,
+    series: PullSeries,
+}
+
+/// The pulls between two writes of a follower. A chunk is limited by one step of its source, and a
+/// leader may append more than that during one sync of the follower.
+#[pavane::data]
+#[derive(Default)]
+struct PullSeries {
+    chunks: Vec<Chunk>,
+    remaining_bytes: usize,
+    remaining_count: usize,
+    /// [`Context::get_idle_time`] at the arrival of the first chunk.
+    start_us: Option<u64>,
+}
+
+impl PullSeries {
+    /// Returns whether the series continues. A new term discards it, so it lasts only about as long as a sync.
+    fn add_chunk(&mut self, chunk: Chunk, context: &Context) -> bool {
+        let (is_last, append) = (chunk.is_last, &chunk.append);
+        self.remaining_bytes = self
+            .remaining_bytes
+            .saturating_sub(Backlog::count_bytes(append));
+        self.remaining_count = self.remaining_count.saturating_sub(append.entries.len());
+        self.chunks.push(chunk);
+        if is_last || self.remaining_bytes == 0 || self.remaining_count == 0 {
+            return false;
+        }
+        let now_us = context.get_idle_time().as_micros() as u64;
+        let elapsed_us = now_us.saturating_sub(*self.start_us.get_or_insert(now_us));
+        Duration::from_micros(elapsed_us)
+            < (context.get_sync_delay()).clamp(PACED_CATCH_UP_INTERVAL, MAX_CATCH_UP_INTERVAL)
+    }
 }
 
 impl Backlog {
+    /// Returns the number of chunks that wait for the end of their series.
+    pub fn count_chunks(&self) -> usize {
+        self.series.chunks.len()
+    }
+
     pub(super) fn count_bytes(append: &Append) -> usize {
         append
             .entries
@@ -104,9 +148,7 @@ impl Backlog {
 impl Replica {
     /// Returns how far the log is behind the newest append that it had to defer.
     pub(super) fn count_missing_entries(&self) -> u64 {
-        let end = self.backlog.appends.back().map_or(0, |append| {
-            append.previous.index + append.entries.len() as u64
-        });
+        let end = (self.backlog.appends.back()).map_or(0, |append| append.get_last().index);
         end.saturating_sub(self.get_last().index)
     }
 
@@ -153,27 +195,53 @@ impl Replica {
         (context.get_sync_delay() * factor).clamp(least_interval, MAX_CATCH_UP_INTERVAL)
     }
 
-    pub(crate) fn begin_pull(&mut self, context: &Context) -> Pull {
-        let chunk_bytes = self.get_pull_bytes(context);
-        self.backlog.credit_bytes = self.backlog.credit_bytes.saturating_sub(chunk_bytes);
+    pub(super) fn pull_from_any_replica(&mut self) {
+        self.catch_up = CatchUp::Needed;
+        self.pull_backoff.is_retry = true;
+    }
+
+    /// Begins a series of pulls, and returns its term.
+    pub(crate) fn begin_catch_up(&mut self, context: &Context) -> Term {
+        let pull_bytes = self.get_pull_bytes(context);
+        self.backlog.series = PullSeries {
+            start_us: None,
+            chunks: Vec::new(),
+            remaining_bytes: pull_bytes.max(std::mem::take(&mut self.backlog.credit_bytes)),
+            remaining_count: IDLE_CHUNK_ENTRY_COUNT
+                + std::mem::take(&mut self.backlog.credit_count),
+        };
         self.catch_up = CatchUp::Pulling;
-        let entry_limit = IDLE_CHUNK_ENTRY_COUNT + std::mem::take(&mut self.backlog.credit_count);
+        *self.term
+    }
+
+    /// Whether the series that began in `term` needs a further pull.
+    pub(crate) fn is_pulling(&self, term: Term) -> bool {
+        term == *self.term && self.catch_up == CatchUp::Pulling
+    }
+
+    pub(crate) fn begin_pull(&mut self, context: &Context) -> Pull {
+        let series = &self.backlog.series;
         let exponent = self.pull_backoff.exponent;
         if exponent > 0 {
             self.pull_backoff.start_us = context.get_idle_time().as_micros() as u64;
         }
         Pull {
             term: *self.term,
-            term_ends: self.list_retained_term_ends(),
+            term_ends: match series.chunks.last() {
+                Some(chunk) => vec![chunk.append.get_last()],
+                None => self.list_retained_term_ends(),
+            },
             is_elected: self.is_elected,
             is_retry: self.pull_backoff.is_retry,
-            chunk_bytes: chunk_bytes.min(self.chunk_bytes >> exponent),
-            entry_limit: entry_limit.min(MAX_READ_ENTRY_COUNT) >> exponent,
+            chunk_bytes: series.remaining_bytes.min(self.chunk_bytes >> exponent),
+            entry_limit: (series.remaining_count.min(self.chunk_entry_count) >> exponent).max(1),
         }
     }
 
-    pub(crate) fn get_pull_timeout(&self) -> Duration {
-        self.quorum_timeout * MAX_PULL_TIMEOUT_FACTOR.min(1 << self.pull_backoff.exponent)
+    /// A pull leaves after the sync in progress and the next one.
+    pub(crate) fn get_pull_timeout(&self, context: &Context) -> Duration {
+        (self.quorum_timeout * (1 << self.pull_backoff.exponent) + 2 * context.get_sync_delay())
+            .min(self.quorum_timeout * MAX_PULL_TIMEOUT_FACTOR)
     }
 
     fn update_backoff(&mut self, chunk: Option<&Chunk>, context: &Context) {
@@ -185,8 +253,11 @@ impl Replica {
                 backoff.is_retry = true;
             }
             Some(chunk) => {
-                let is_fast = || context.get_idle_time() < start + self.quorum_timeout / 4;
-                backoff.exponent -= u32::from(backoff.exponent > 0 && is_fast());
+                let is_fast = || {
+                    context.get_idle_time()
+                        < start + self.quorum_timeout / 4 + 2 * context.get_sync_delay()
+                };
+                backoff.exponent -= u32::from(backoff.is_active() && is_fast());
                 backoff.is_retry &= !chunk.is_last;
             }
         }
@@ -239,8 +310,12 @@ impl Replica {
             entries.push(Entry { term, payload });
         }
         let is_first = previous == self.get_base();
+        let first_term = if is_first { 0 } else { previous.term + 1 };
         Chunk {
             is_first,
+            epoch_starts: (self.epoch_starts.range(first_term..))
+                .map(|(&term, &previous)| (term, previous))
+                .collect(),
             term_ends: match is_first {
                 true => self.list_term_ends(),
                 false => TermEnds::default(),
@@ -257,8 +332,8 @@ impl Replica {
         }
     }
 
-    /// Handles the reply to a pull of `term`. After a timeout, the leader's next message starts
-    /// the catch-up again.
+    /// Handles the reply to a pull of `term`. If a series gets no chunk, the leader's next message
+    /// starts the catch-up again.
     pub(crate) fn end_pull(
         &mut self,
         term: Term,
@@ -268,27 +343,38 @@ impl Replica {
         if term != *self.term {
             return;
         }
-        self.catch_up = CatchUp::Idle;
         self.update_backoff(reply.as_ref().map(|(Max(chunk), _)| chunk), context);
-        let Some((Max(chunk), _)) = reply.filter(|reply| self.learn_generations(&reply.1, context))
-        else {
+        let (chunk, generations) = reply.unzip();
+        let is_current = self.learn_generations(&generations.unwrap_or_default(), context);
+        let series = &mut self.backlog.series;
+        if is_current && chunk.is_some_and(|Max(chunk)| series.add_chunk(chunk, context)) {
+            return;
+        }
+        self.catch_up = CatchUp::Idle;
+        let chunks = std::mem::take(series).chunks;
+        if is_current {
+            self.store_chunks(chunks, context);
+        }
+    }
+
+    fn store_chunks(&mut self, chunks: Vec<Chunk>, context: &mut Context) {
+        let Some(is_last) = chunks.last().map(|chunk| chunk.is_last) else {
             return;
         };
-        let Chunk {
-            append,
-            is_first,
-            is_last,
-            term_ends,
-        } = chunk;
-        if !self.compare_chunk(&append, &term_ends, context) {
-            return;
-        }
-        // The source's log begins with a checkpoint, so it replaces the entries that it dropped.
-        if is_first && !self.matches_leader(append.previous) {
-            self.reset_log(append.previous, term_ends);
-        }
-        if self.matches_leader(append.previous) {
-            self.store_append(append, context);
+        for chunk in chunks {
+            if !self.compare_chunk(&chunk, context) {
+                return;
+            }
+            // The source's log begins with a checkpoint, so it replaces the entries that it dropped.
+            if chunk.is_first && !self.matches_leader(chunk.append.previous) {
+                self.reset_log(chunk.append.previous, chunk.term_ends);
+            }
+            if self.matches_leader(chunk.append.previous) {
+                for (term, previous) in chunk.epoch_starts {
+                    self.record_epoch_start(term, previous);
+                }
+                self.store_append(chunk.append, context);
+            }
         }
         // Storing the whole backlog would be one burst of writes, so a paced follower pulls it.
         let is_unpaced = is_last || self.get_pull_bytes(context) == self.chunk_bytes;

@@ -1,8 +1,8 @@
 //! Terms, votes and the timers that start elections.
 
-use super::{Backlog, CatchUp, PullBackoff};
+use super::{Backlog, CatchUp, PullBackoff, RestoreStage};
 use crate::Replica;
-use crate::messages::{Ballot, DiskReport, Position, Term, VoteRequest};
+use crate::messages::{Ballot, DiskReport, RecoveryProposal, Term, VoteRequest};
 use pavane::prelude::*;
 
 const MAX_BACKOFF_EXPONENT: u64 = 3;
@@ -128,6 +128,7 @@ impl Replica {
 
     fn set_leader_timer(&mut self, timeout: Duration, context: &mut Context) {
         let had_leader = self.has_leader();
+        self.deferral_count = 0;
         self.grace_timer.cancel();
         if !self.always_suspect_leader.0 {
             self.leader_timer.set(timeout, context);
@@ -154,8 +155,12 @@ impl Replica {
     /// A recovery succeeds for the first candidate after the last replica has started, so the
     /// replica of rank 0 must try far more often than the others.
     pub(crate) fn draw_recovery_delay(&self, context: &Context) -> Duration {
+        self.draw_retry_delay(context) * self.get_recovery_delay_factor(context)
+    }
+
+    pub(super) fn get_recovery_delay_factor(&self, context: &Context) -> u32 {
         let (rank, _) = find_rank(self.election_rank, context);
-        self.draw_retry_delay(context) * if rank == 0 { 1 } else { 6 }
+        if rank == 0 { 1 } else { 6 }
     }
 
     fn draw_jitter(&self, context: &Context) -> Duration {
@@ -206,10 +211,10 @@ impl Replica {
     }
 
     /// Like [`Self::grant_pre_vote`]. A recovery needs every replica, so the one of rank 0 is running,
-    /// and it yields only to a longer log. Otherwise the machines that start first would lead.
+    /// and is preferred unless its log is shorter. Otherwise the machines that start first would lead.
     pub(crate) fn grant_recovery(
         &mut self,
-        (request, commit): (VoteRequest, Position),
+        proposal: RecoveryProposal,
         candidate: Member,
         context: &mut Context,
     ) -> Option<DiskReport> {
@@ -218,11 +223,16 @@ impl Replica {
             && rank_count > 1
             && candidate != context.get_member()
             // In term 0 it could not win against a replica with a term.
-            && !(self.is_awaiting_bootstrap(context) && request.ballot.term > 1)
-            && request.ballot.last <= self.get_last();
-        self.grant_pre_vote(request, context)
-            .filter(|()| !is_preferred)
-            .map(|()| self.create_disk_report(commit, context))
+            && !(self.is_awaiting_bootstrap(context) && proposal.request.ballot.term > 1)
+            && proposal.request.ballot.last <= self.get_last();
+        self.grant_pre_vote(proposal.request.clone(), context)?;
+        if self.is_outdated(&proposal, context)
+            && self.get_restore_stage() != RestoreStage::Restored
+        {
+            self.record_lost_log(context);
+        }
+        self.pull_from_candidate(&proposal);
+        Some(self.create_disk_report(&proposal, is_preferred, context))
     }
 
     /// Whether no term, leader or entry has appeared since the pre-vote for `ballot` began.

@@ -3,12 +3,14 @@
 //! After a recovery from old disks, a replica with a newer disk has entries that the group lacks.
 
 use crate::Replica;
-use crate::messages::{Append, Epoch, Position, TermEnds};
+use crate::messages::{Append, Chunk, Epoch, Position, Term, TermEnds};
 use crate::replica::VotingStatus;
 use pavane::prelude::*;
 
 /// Bounds `dropped_term_ends`. A log that ends before all of them is not compared.
 const MAX_DROPPED_TERM_COUNT: usize = 4096;
+/// Bounds `epoch_starts`.
+const MAX_EPOCH_COUNT: usize = 1024;
 
 impl TermEnds {
     /// Whether the log that this describes has another entry than `position` at its index, or will have.
@@ -78,8 +80,18 @@ impl Replica {
 
     /// The winner of a recovery has the longest log of all. A longer one from before it was on a disk
     /// that did not vote, and its last entry may be committed.
-    fn was_absent_from(&self, epoch: Epoch) -> bool {
-        self.get_last().term < epoch.term && self.get_last() > epoch.previous
+    fn was_absent_from(&self, epoch_term: Term, previous: Position) -> bool {
+        self.get_last().term < epoch_term && self.get_last() > previous
+    }
+
+    /// Stores that a recovery has begun `epoch_term` from a log that ended at `previous`. No log precedes term 1.
+    pub(super) fn record_epoch_start(&mut self, epoch_term: Term, previous: Position) {
+        if epoch_term > 1 && !self.epoch_starts.contains_key(&epoch_term) {
+            self.epoch_starts.insert(epoch_term, previous);
+            if self.epoch_starts.len() > MAX_EPOCH_COUNT {
+                self.epoch_starts.pop_first();
+            }
+        }
     }
 
     /// Returns whether this replica may store `append`, which comes from a leader of `epoch`.
@@ -90,18 +102,26 @@ impl Replica {
         context: &mut Context,
     ) -> bool {
         self.is_voting()
-            || !self.contradicts_append(append) && !self.was_absent_from(epoch)
+            || !self.contradicts_append(append) && !self.was_absent_from(epoch.term, epoch.previous)
             || self.handle_divergence(context)
     }
 
-    /// Returns whether this replica may store `append`, which comes from a log with `term_ends`.
-    pub(super) fn compare_chunk(
-        &mut self,
-        append: &Append,
-        term_ends: &TermEnds,
-        context: &mut Context,
-    ) -> bool {
-        !self.contradicts_append(append) && !term_ends.contradicts(self.find_proven_commit())
+    /// Whether `chunk` would replace the last entry of a disk that was absent from a recovery.
+    fn replaces_absent_entry(&self, chunk: &Chunk) -> bool {
+        let is_replaced = match chunk.is_first {
+            true => chunk.term_ends.contradicts(self.get_last()),
+            false => chunk.append.previous.index < self.get_last().index,
+        };
+        is_replaced
+            && (chunk.epoch_starts.iter())
+                .any(|(&term, &previous)| self.was_absent_from(term, previous))
+    }
+
+    /// Returns whether this replica may store `chunk`.
+    pub(super) fn compare_chunk(&mut self, chunk: &Chunk, context: &mut Context) -> bool {
+        !self.contradicts_append(&chunk.append)
+            && !chunk.term_ends.contradicts(self.find_proven_commit())
+            && !self.replaces_absent_entry(chunk)
             || self.handle_divergence(context)
     }
 

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod checkpoint;
+mod deferral;
 mod election;
 mod gauges;
 mod history;
@@ -11,8 +12,9 @@ mod rejoin;
 mod replacement;
 mod replication;
 mod restore;
+mod witness;
 
-pub use catch_up::{Backlog, CatchUp, PullBackoff};
+pub use catch_up::{Backlog, CatchUp, MAX_READ_ENTRY_COUNT, PullBackoff};
 pub use election::{PLACEMENT_RANK, find_rank};
 pub use rejoin::VotingStatus;
 pub use restore::{Restore, RestoreStage};

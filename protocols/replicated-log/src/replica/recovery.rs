@@ -1,7 +1,7 @@
 //! Starting a group from its disks alone.
 
 use crate::Replica;
-use crate::messages::{Ballot, DiskReport, Epoch, Position};
+use crate::messages::{Ballot, DiskReport, Epoch, RecoveryProposal};
 use crate::replica::RestoreStage;
 use pavane::prelude::*;
 
@@ -31,9 +31,13 @@ impl Replica {
     /// vote, so a disk without a term is a lost one.
     pub(super) fn observe_bootstrap(&mut self, context: &mut Context) {
         if self.is_awaiting_bootstrap(context) {
-            self.has_lost_log.set(true);
-            self.report_status(context);
+            self.record_lost_log(context);
         }
+    }
+
+    pub(super) fn record_lost_log(&mut self, context: &mut Context) {
+        self.has_lost_log.set(true);
+        self.report_status(context);
     }
 
     /// Whether the log may lack entries that this member has acknowledged, here or before a move.
@@ -43,11 +47,30 @@ impl Replica {
                 && self.generations.get_generation(context.get_member()) > 0
     }
 
-    /// Describes this disk to a candidate whose log shows that `commit` is committed.
+    /// Whether a recovery counts this replica as voting.
+    fn is_reported_as_voting(&self) -> bool {
+        self.is_voting() && !self.always_suspect_leader.0
+    }
+
+    pub(crate) fn create_proposal(&self, ballot: Ballot) -> RecoveryProposal {
+        RecoveryProposal {
+            request: self.create_vote_request(ballot),
+            commit: self.find_proven_commit(),
+            stored_commits: (*self.stored_commits).clone(),
+            is_voting: self.is_reported_as_voting(),
+        }
+    }
+
+    /// Describes this disk to the sender of `proposal`.
     ///
     /// An acceptance covers only what this replica acknowledged before its start. The others may have
     /// acknowledged entries since, even if this one has never heard of their leader.
-    pub(crate) fn create_disk_report(&self, commit: Position, context: &Context) -> DiskReport {
+    pub(crate) fn create_disk_report(
+        &self,
+        proposal: &RecoveryProposal,
+        is_preferred: bool,
+        context: &Context,
+    ) -> DiskReport {
         let member = context.get_member();
         let select_self =
             |is_selected: bool| is_selected.then_some((member, ())).into_iter().collect();
@@ -57,9 +80,12 @@ impl Replica {
         DiskReport {
             incomplete_replicas: select_self(is_incomplete && !self.accepts_loss),
             lagging_replicas: select_self(
-                is_restored && !is_incomplete && !self.matches_leader(commit),
+                is_restored && !is_incomplete && !self.matches_leader(proposal.commit),
             ),
-            voting_replicas: select_self(self.is_voting() && !self.always_suspect_leader.0),
+            has_older_backup: is_restored && !is_incomplete && self.is_outdated(proposal, context),
+            voting_replicas: select_self(self.is_reported_as_voting()),
+            has_rebuilding_voter: self.is_voting() && self.is_rebuilding(context),
+            has_preferred_replica: is_preferred,
             start_times_ms: start_time.into_iter().collect(),
             operator_time_ms: self.operator_time_ms,
             has_restored_replica: is_restored,
@@ -73,16 +99,19 @@ impl Replica {
         }
     }
 
-    /// Whether this replica may request the votes of a recovery, after all replicas have reported `disks`.
+    /// Whether this replica may request the votes of a recovery. `disks` is the report of all replicas, if all have replied.
     pub(crate) fn can_recover(
         &mut self,
         ballot: Ballot,
-        disks: &DiskReport,
+        disks: Option<&DiskReport>,
         context: &mut Context,
     ) -> bool {
-        disks.voting_replicas.len() <= context.get_group_size() / 2
-            && disks.allows_recovery(ballot, context)
-            && self.can_campaign(ballot)
+        let Some(disks) = disks.filter(|disks| disks.allows_recovery(ballot, context)) else {
+            self.deferral_count = 0;
+            return false;
+        };
+        self.can_campaign(ballot)
+            && !self.defer_recovery(disks, context)
             && self.verify_checkpoint(disks, context)
     }
 
@@ -144,6 +173,7 @@ impl DiskReport {
         // The log of a replica that the operator has omitted from a restore would undo it. So would a
         // later backup, and in the backups of one instant a majority has every committed entry.
         let is_restore_partial = self.has_restored_replica && self.has_unrestored_replica
+            || self.has_older_backup
             || 2 * self.lagging_replicas.len() >= context.get_group_size();
         has_every_commit && (!is_restore_partial || self.accepts_loss)
     }

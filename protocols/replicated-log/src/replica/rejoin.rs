@@ -73,7 +73,7 @@ impl Replica {
                 "no leader: an election needs a majority of voting replicas, or else all replicas",
             ),
             (false, false) if *self.has_lost_log && !self.accepts_loss => Some(
-                "its stored data is lost: the data directory is empty or a copy that may be outdated, and no leader \
+                "its stored data is lost: the data directory is empty, rolled back or a copy that may be outdated, and no leader \
                  has supplied the log. If that holds for a majority of the group, put the current directories \
                  back, or run `pavane cluster restore` or `pavane cluster accept-loss` on every machine",
             ),

@@ -56,6 +56,7 @@ impl Replica {
         let is_idle = append.entries.is_empty();
         let byte_count = Backlog::count_bytes(&append);
         self.store_append(append, context);
+        self.schedule_announcement(is_idle, context);
         if !is_idle && self.is_rebuilding(context) {
             self.apply_entry_bytes(REBUILD_RATE_FACTOR * byte_count, context);
         } else if is_idle || !self.can_defer_entries(context) {
@@ -72,6 +73,7 @@ impl Replica {
         if !self.is_voting() && self.is_log_incomplete(context) {
             self.has_lost_log.set(true);
         }
+        self.record_epoch_start(self.epoch.term, self.epoch.previous);
         self.merge_entries(append.previous, append.entries);
         self.commit_index = self.commit_index.max(append.commit_index.min(last_index));
         self.complete_admission(context);

@@ -131,6 +131,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 node.get_role::<Replica>().is_none_or(|replica| !replica.is_voting() || !replica.accepts_loss)
             }),
         create_partial_acceptance(emptied),
+        // One replica keeps its disk, and the others know nothing of the bootstrap.
+        create_lost_majority("unmarked-emptied-majority", 3, Bounds { restarts: 2, disks: &[Disk::Empty], ..recovery })
+            .map_recoveries(KIND, |_, recovery| vec![Recovery { has_lost_disk: false, ..recovery }]),
         create_lost_majority("emptied-and-catching-up", 3, Bounds { heartbeats: 1, catch_ups: 1, ..emptied })
             .set_suite(Suite::Nightly),
         create_lost_majority("emptied-majority", 4, emptied).set_suite(Suite::Nightly),

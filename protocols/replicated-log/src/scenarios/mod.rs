@@ -1,6 +1,8 @@
 //! The checker scenarios of the log.
 
 mod bounds;
+mod catch_up;
+mod divergence;
 mod lost_disks;
 mod nightly;
 mod operator;
@@ -29,6 +31,8 @@ pub fn bootstrap_log(target: Target) -> Setup {
 pub fn list_scenarios() -> Vec<Scenario> {
     [
         quick::list_scenarios(),
+        catch_up::list_scenarios(),
+        divergence::list_scenarios(),
         lost_disks::list_scenarios(),
         nightly::list_scenarios(),
         operator::list_scenarios(),

@@ -10,13 +10,13 @@ use pavane::checker::prelude::*;
 /// It is below every term after the bootstrap, like the time of a restore after a clock was ahead.
 const RESTORE_TIME_MS: u64 = 1;
 
-fn create_write(key: u32) -> write::Request {
+pub fn create_write(key: u32) -> write::Request {
     let value = String::new();
     write::Request { key, value }
 }
 
 /// Commits may be lost, so the properties of the log do not apply.
-fn create_lossy_scenario(name: &str, size: usize) -> Scenario {
+pub fn create_lossy_scenario(name: &str, size: usize) -> Scenario {
     configure_log(Scenario::new(format!("{name}-{size}")))
         .add_nodes(nodes::replica(), size)
         .add_setup(bootstrap_log(Target::node(KIND, 0)))
@@ -35,7 +35,7 @@ fn map_restarts(scenario: Scenario, create_recovery: fn(Recovery) -> Recovery) -
     })
 }
 
-fn restore_disks(scenario: Scenario, disks: &[Disk]) -> Scenario {
+pub fn restore_disks(scenario: Scenario, disks: &[Disk]) -> Scenario {
     map_restarts(scenario, |recovery| Recovery {
         operator_time_ms: RESTORE_TIME_MS,
         has_lost_disk: false,
@@ -87,7 +87,7 @@ fn create_mixed_backups() -> Scenario {
 }
 
 /// The setup commits a checkpoint pass of several entries, and drops the entries before it.
-fn compact_log(scenario: Scenario) -> Scenario {
+pub fn compact_log(scenario: Scenario) -> Scenario {
     let scenario = scenario
         .set_parameter("checkpoint_bytes", 1)
         .set_parameter("checkpoint_chunk_bytes", 1)
@@ -152,5 +152,18 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 1 => Ok(()),
                 term => Err(format!("a recovery has begun term {term}")),
             }),
+        // Without `elect`, the voting replicas act as if they could not reach each other. One attempt uses up the deferral.
+        enable_timers(create_scenario("deferred-recovery", 3, Bounds { restarts: 1, disks: &[Disk::Intact], ..NONE }))
+            .set_parameter("Replica.heartbeat_interval", std::time::Duration::from_secs(240))
+            .limit_starts("step_down", 0)
+            .limit_timeouts(0)
+            .limit_starts("recover", 2)
+            .expect_event("the second attempt succeeds", |event: &Elected| event.term == 2),
+        enable_timers(create_scenario("campaigns-without-pre-vote", 2, Bounds { elections: 2, use_pre_vote: false, ..NONE }))
+            .add_pair_invariant(
+                "a replica campaigns only once without an answer",
+                |node| node.get_role::<Replica>().map(|replica| *replica.term),
+                |left, right| *left <= right + 1,
+            ),
     ]
 }

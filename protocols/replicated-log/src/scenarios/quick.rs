@@ -137,6 +137,24 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_late_votes("late-recovery-votes", 2, Bounds { has_leader: false, recoveries: 2, ..NONE }),
         create_replacement("replacement-and-election", 3, Bounds { elections: 1, ..rejoined }),
         create_replacement("replacement-in-recovery", 3, Bounds { has_leader: false, recoveries: 2, ..REPLACED }),
+        create_replacement("replacement-and-restart", 2, Bounds {
+            recoveries: 2, catch_ups: 1, restarts: 2, disks: &[Disk::Replaced, Disk::Intact], ..NONE
+        })
+            // A node takes the empty disk of a replica that was moved after the bootstrap as lost.
+            .map_recoveries(KIND, |_, recovery| vec![pavane::Recovery { has_lost_disk: recovery.generation > 0, ..recovery }])
+            .add_pair_invariant(
+                "the original peer of a voting replica knows its generation",
+                |node| {
+                    let replica = node.get_role::<Replica>()?;
+                    Some((node.get_member(), replica.is_voting(), (*replica.generations).clone()))
+                },
+                |(member, is_voting, own), (peer, _, known)| {
+                    !is_voting || known.get_generation(*peer) > 0 || known.get_generation(*member) >= own.get_generation(*member)
+                },
+            ),
+        // Without the invariant of `create_replacement`, a mutation must lose a write to be caught.
+        create_scenario("write-during-replacement", 3, Bounds { elections: 1, writes: 1, use_pre_vote: false, ..rejoined })
+            .set_suite(Suite::Nightly),
         create_replacement("replacement-with-writes", 5, Bounds { writes: 1, ..rejoined }).set_suite(Suite::Nightly),
         create_replacement("replacement-and-old-disk", 3, old_disk),
         create_replacement("replacement-and-two-rejoins", 3, Bounds { rejoins: 2, ..old_disk }).set_suite(Suite::Nightly),

@@ -1,10 +1,12 @@
 //! What the checker cannot see: how long recovery takes, and that timers cause no needless
 //! election. All times are simulated.
 
+mod broken_link;
 mod catch_up;
 mod cluster;
 mod faults;
 mod leader_change;
+mod old_disks;
 mod recovery;
 mod slow_catch_up;
 mod transfer;

@@ -6,29 +6,29 @@ use pavane::Recovery;
 use pavane_core::ParameterValue;
 use pavane_simulation::{Records, TICK};
 
-const HOUR_MS: u64 = 3_600_000;
-const DIVERGED: &str = "it has committed entries that its group's leader lacks";
-const RESTORED: &str = "restored from a backup, and waiting";
+pub const HOUR_MS: u64 = 3_600_000;
+pub const DIVERGED: &str = "it has committed entries that its group's leader lacks";
+pub const RESTORED: &str = "restored from a backup, and waiting";
 
 /// Each write of [`write_values`] begins a checkpoint pass of several entries, and a pull copies few.
-const COMPACTION: [(&str, ParameterValue); 3] = [
+pub const COMPACTION: [(&str, ParameterValue); 3] = [
     ("checkpoint_bytes", ParameterValue::Integer(2000)),
     ("checkpoint_chunk_bytes", ParameterValue::Integer(100)),
     ("chunk_bytes", ParameterValue::Integer(500)),
 ];
 
 /// Writes `write_count` values to 40 keys, and waits until all replicas know of the commits.
-fn write_values(cluster: &mut Cluster, write_count: u32, value: &str) {
+pub fn write_values(cluster: &mut Cluster, write_count: u32, value: &str) {
     (0..write_count).for_each(|index| write_value(cluster, index % 40, &value.repeat(40)));
     cluster.run_for(300 * TICK);
 }
 
-fn copy_disks(cluster: &Cluster) -> [Records; 3] {
+pub fn copy_disks(cluster: &Cluster) -> [Records; 3] {
     [0, 1, 2].map(|index| cluster.machines[index].copy_disk())
 }
 
 /// Restarts node `index` on `disk`. Unless `recovery` has a start time, it is the present one.
-fn restart_on_disk(cluster: &mut Cluster, index: usize, disk: &Records, recovery: Recovery) {
+pub fn restart_on_disk(cluster: &mut Cluster, index: usize, disk: &Records, recovery: Recovery) {
     let now_ms = HOUR_MS + cluster.now.as_millis() as u64;
     cluster.kill_node(index);
     let machine = &mut cluster.machines[index];
@@ -41,20 +41,20 @@ fn restart_on_disk(cluster: &mut Cluster, index: usize, disk: &Records, recovery
     cluster.start_node(index);
 }
 
-fn restart_group(cluster: &mut Cluster, disks: &[Records; 3], recoveries: [Recovery; 3]) {
+pub fn restart_group(cluster: &mut Cluster, disks: &[Records; 3], recoveries: [Recovery; 3]) {
     (0..3).for_each(|index| cluster.kill_node(index));
     cluster.run_for(10 * TICK);
     (0..3).for_each(|index| restart_on_disk(cluster, index, &disks[index], recoveries[index]));
 }
 
-fn create_restore(cluster: &Cluster) -> Recovery {
+pub fn create_restore(cluster: &Cluster) -> Recovery {
     Recovery {
         operator_time_ms: HOUR_MS + cluster.now.as_millis() as u64,
         ..Recovery::default()
     }
 }
 
-fn create_acceptance(cluster: &Cluster) -> Recovery {
+pub fn create_acceptance(cluster: &Cluster) -> Recovery {
     Recovery {
         accepts_loss: true,
         ..create_restore(cluster)
@@ -62,14 +62,14 @@ fn create_acceptance(cluster: &Cluster) -> Recovery {
 }
 
 #[track_caller]
-fn wait_for_service(cluster: &mut Cluster) {
+pub fn wait_for_service(cluster: &mut Cluster) {
     cluster.run_until(20 * SECOND, |cluster| {
         cluster.find_leader().is_some() && cluster.are_all_voting()
     });
 }
 
 #[track_caller]
-fn assert_problem(cluster: &mut Cluster, index: usize, expected: &str) {
+pub fn assert_problem(cluster: &mut Cluster, index: usize, expected: &str) {
     let problem = cluster.get_node(index).get_problem().unwrap_or_default();
     assert!(problem.starts_with(expected), "node {index}: {problem:?}");
 }
@@ -124,7 +124,7 @@ fn accepted_loss_continues_from_the_longest_log_with_a_whole_checkpoint() {
 }
 
 /// Returns a group that has continued from older disks, and a disk of the history that it discarded.
-fn fork_history(discarded_count: u32, new_count: u32) -> (Cluster, Records) {
+pub fn fork_history(discarded_count: u32, new_count: u32) -> (Cluster, Records) {
     let (mut cluster, ..) = start_group(3, 0, &COMPACTION);
     write_values(&mut cluster, 40, "a");
     let old_disks = copy_disks(&cluster);
@@ -239,7 +239,7 @@ fn acceptance_beside_a_leader_blocks_no_later_recovery() {
 }
 
 /// Returns a group whose terms are 8 hours ahead of the clock, a backup of it, and its later disks.
-fn create_backup() -> (Cluster, [Records; 3], [Records; 3]) {
+pub fn create_backup() -> (Cluster, [Records; 3], [Records; 3]) {
     let (mut cluster, ..) = start_group(3, 0, &[]);
     write_values(&mut cluster, 2, "a");
     let mut recoveries = [Recovery::default(); 3];
@@ -341,9 +341,7 @@ fn clock_of_one_emptied_replica_raises_no_time_of_the_epoch() {
     );
 }
 
-/// A known issue: the older backup has the files of a lagging follower.
 #[test]
-#[should_panic(expected = "the group serves mixed backups")]
 fn older_backup_on_a_minority_is_refused() {
     let (mut cluster, backup, mut disks) = create_backup();
     disks[2] = backup[2].clone();

@@ -1,6 +1,7 @@
 //! Catch-up over a slow link, from a hung disk, and of many small entries.
 
 use crate::{SECOND, start_group, write_value};
+use pavane_core::ParameterValue;
 use pavane_simulation::TICK;
 use replicated_log::register::write;
 
@@ -52,5 +53,20 @@ fn chunk_has_a_bounded_number_of_small_entries() {
         let entry_count = index - std::mem::replace(&mut last_index, index);
         assert!(entry_count <= 256, "a chunk has {entry_count} entries");
         index == expected
+    });
+}
+
+/// The leader appends more than the 1,024 entries of a chunk during each sync of the follower.
+#[test]
+fn follower_with_a_slow_disk_catches_up_with_a_busy_leader() {
+    let parameters = [("catch_up_buffer_bytes", ParameterValue::Integer(64 << 10))];
+    let (mut cluster, leader, follower) = start_group(3, 0, &parameters);
+    cluster.cut_links.insert((leader, follower));
+    (0..3000).for_each(|_| write_value(&mut cluster, 0, "a"));
+    cluster.cut_links.clear();
+    cluster.machines[follower].sync_latency = 6 * SECOND;
+    cluster.run_until(40 * SECOND, |cluster| {
+        write_value(cluster, 0, "b");
+        cluster.get_replica(follower).get_last() == cluster.get_replica(leader).get_last()
     });
 }

@@ -249,6 +249,9 @@ impl Merger<'_> {
             for name in names {
                 queues.entry(name).or_default().push_back(index);
             }
+            if contains_endless_loop(statement) {
+                break;
+            }
         }
         queues
     }
@@ -273,6 +276,35 @@ impl Merger<'_> {
         let mut statements = statement.list_blocks().into_iter().flatten();
         statements.all(|statement| self.collect_names(statement, loops, names))
     }
+}
+
+/// Lists the jumps in `statement` that leave it.
+fn list_exits(statement: &Statement) -> Vec<Jump> {
+    let mut jumps = Vec::from_iter(
+        statement
+            .list_blocks()
+            .into_iter()
+            .flatten()
+            .flat_map(list_exits),
+    );
+    match *statement {
+        Statement::Jump(jump) => jumps.push(jump),
+        Statement::Loop { id, .. } => {
+            jumps.retain(|jump| ![Jump::Break(id), Jump::Continue(id)].contains(jump))
+        }
+        _ => {}
+    }
+    jumps
+}
+
+/// Returns whether `statement` has a loop that no jump leaves, so that some path never completes it.
+fn contains_endless_loop(statement: &Statement) -> bool {
+    matches!(statement, Statement::Loop { id, body } if body.iter().flat_map(list_exits).all(|jump| jump == Jump::Continue(*id)))
+        || statement
+            .list_blocks()
+            .into_iter()
+            .flatten()
+            .any(contains_endless_loop)
 }
 
 fn find_first_action(statement: &Statement) -> Option<ActionId> {

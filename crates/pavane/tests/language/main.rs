@@ -11,6 +11,7 @@ mod calls;
 mod cases;
 mod collection;
 mod compile_errors;
+mod endless_loops;
 mod flow;
 mod gathers;
 mod interruptions;

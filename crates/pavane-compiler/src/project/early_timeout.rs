@@ -259,21 +259,28 @@ pub(super) fn describe_handler(
     let statement_end = graph.nodes[graph.action_nodes[&action]].end;
     let mut signature = Signature::new(procedure);
     signature.add_code(procedure.get_duration(action)?);
-    let mut pending = BTreeSet::from([find_handler(procedure, graph, action)]);
+    let get_action = |node| {
+        graph
+            .get_action(node)
+            .filter(|&action| !procedure.is_inserted(action))
+    };
+    let (mut pending, mut nodes) = (
+        BTreeSet::from([find_handler(procedure, graph, action)]),
+        Vec::new(),
+    );
     while let Some(node) = pending.pop_first() {
         if !arm.contains(&node) {
             signature.add_text(node.to_string());
             continue;
         }
-        match graph
-            .get_action(node)
-            .filter(|&action| !procedure.is_inserted(action))
-        {
-            Some(_) if node >= statement_end => return None,
-            Some(action) => signature
+        if let Some(action) = get_action(node) {
+            if node >= statement_end {
+                return None;
+            }
+            signature
                 .add_action(action)
-                .unwrap_or_else(|| signature.add_text(node.to_string())),
-            None => {}
+                .unwrap_or_else(|| signature.add_text(node.to_string()));
+            nodes.push(node);
         }
         pending.extend(
             graph.nodes[node]
@@ -281,6 +288,20 @@ pub(super) fn describe_handler(
                 .iter()
                 .filter(|&&next| next > node),
         );
+    }
+    // An edge leads to an index in `nodes`, or else to a node outside the block.
+    let find_target = |&start: &usize| {
+        let way = std::iter::successors(Some(start), |&node| {
+            graph.nodes[node].successors.first().copied()
+        });
+        let target = way
+            .take(graph.nodes.len())
+            .find(|&node| !arm.contains(&node) || get_action(node).is_some())?;
+        Some(nodes.binary_search(&target).or(Err(target)))
+    };
+    for &node in &nodes {
+        let targets = Vec::from_iter(graph.nodes[node].successors.iter().map(find_target));
+        signature.add_text(format!("{targets:?}"));
     }
     Some(signature.parts)
 }

@@ -8,7 +8,7 @@ or a plain `move`, the node rejoined its group, and that role served none of its
 **Cause.** Three decisions asked whether the kind has a replicated role, and none whether its group can supply everything that it stores.
 
 **Fix.** A kind has unreplicated data if more than one unreplicated role beside the replicated one has durable fields, or if any has a part of a
-durable procedure. Such a node is treated as the only copy: corruption stops it, a lost disk starts no role, and `move` refuses.
+procedure that can be durable. Such a node is treated as the only copy: corruption stops it, a lost disk starts no role, and `move` refuses.
 
 | Option | Result |
 |---|---|
@@ -19,6 +19,9 @@ durable procedure. Such a node is treated as the only copy: corruption stops it,
 **Siblings.** Such a node's other roles acknowledge writes while its replica rejoins, so it records its progress then too. A node that has
 started no role now reports that it does not vote, so `restart` does not count it.
 
-**Test.** `replica_with_the_only_copy_of_some_data_never_starts_empty` in the runtime's `tests/cluster/unreplicated_data.rs`.
+The first fix read only the keyword `durable`. It now counts each procedure that a durable one or a keyed call reaches.
+
+**Tests.** `replica_with_the_only_copy_of_some_data_never_starts_empty` in the runtime's `tests/cluster/unreplicated_data.rs`, and
+`frames_of_a_durable_callee_beside_a_log_are_unreplicated_data`, which failed before that change.
 
 **Cost.** These nodes need a backup or `accept-loss` after the loss of one disk, and verify their whole log at each start.

@@ -90,9 +90,9 @@ impl NodeKind {
         is_found
     }
 
-    /// Returns whether an unreplicated role has a durable field or a part of a durable procedure. Beside
+    /// Returns whether an unreplicated role has a durable field or a part that can be durable. Beside
     /// a replicated role, the fields of one role are those of its log, which the other replicas can supply.
-    pub fn has_unreplicated_data(&self) -> bool {
+    pub fn has_unreplicated_data(&self, system: &System) -> bool {
         let (replicated, others): (Vec<_>, Vec<_>) =
             (self.programs.iter()).partition(|program| program.role.is_replicated);
         let mut role_names = BTreeSet::new();
@@ -104,7 +104,9 @@ impl NodeKind {
             });
         }
         let mut parts = others.iter().flat_map(|program| &program.parts);
-        role_names.len() > replicated.len() || parts.any(|part| part.procedure.is_durable)
+        let durable_names = system.list_durable_procedures();
+        role_names.len() > replicated.len()
+            || parts.any(|part| durable_names.contains(&part.procedure.format_name()))
     }
 
     /// Lists the parts of all roles.

@@ -72,7 +72,7 @@ impl BuildDescription {
                 .iter()
                 .any(|program| program.role.is_replicated),
             has_durable_state: kind.has_durable_fields() || !durable_procedures.is_empty(),
-            has_unreplicated_data: kind.has_unreplicated_data(),
+            has_unreplicated_data: kind.has_unreplicated_data(system),
             has_requests: triggers
                 .any(|trigger| matches!(trigger.kind, pavane_core::TriggerKind::Request(_))),
             storage: kind.describe_storage(),
@@ -232,7 +232,7 @@ mod tests {
             ["Jobs::back_off"].into()
         );
         let keyed = describe_build!(keyed);
-        assert!(keyed.has_durable_state);
+        assert!(keyed.has_durable_state && keyed.has_unreplicated_data);
         assert!(
             keyed
                 .durable_procedures
@@ -273,6 +273,33 @@ mod tests {
         assert!(
             String::from_iter(new.list_code_edits(old)).contains(r#"#[compatible_edit("LIMIT""#)
         );
+    }
+
+    mod beside_log {
+        use pavane::prelude::*;
+
+        choreography! {
+            protocol Payouts;
+            role Log[] { durable term: Cell<u64> }
+            role Ledger {}
+            role Courier[] { is_ready: bool }
+            node mixed { Log, replicated Ledger, Courier }
+            node plain { Log, replicated Ledger }
+
+            procedure deliver() at ledger: Ledger {
+                let couriers: [Courier] = ledger.(context.list_members::<Courier>());
+                wait couriers.(self.is_ready);
+            }
+
+            durable on request pay() at ledger: Ledger { call deliver() at ledger; }
+        }
+    }
+
+    #[test]
+    fn frames_of_a_durable_callee_beside_a_log_are_unreplicated_data() {
+        let describe = |kind| BuildDescription::new(&beside_log::describe_system(), &kind);
+        assert!(describe(beside_log::nodes::mixed()).has_unreplicated_data);
+        assert!(!describe(beside_log::nodes::plain()).has_unreplicated_data);
     }
 
     #[test]

@@ -27,8 +27,8 @@ choreography! {
 }
 
 pub async fn replica_with_the_only_copy_of_some_data_never_starts_empty() {
-    assert!(nodes::mixed().has_unreplicated_data());
-    assert!(!nodes::plain().has_unreplicated_data());
+    assert!(nodes::mixed().has_unreplicated_data(&describe_system()));
+    assert!(!nodes::plain().has_unreplicated_data(&describe_system()));
 
     let mut cluster = Cluster::start("", &[]).await;
     let topology = Topology::parse(

@@ -93,7 +93,7 @@ pub use signal::{Condition, Signal};
 pub use slots::Slots;
 pub use system::{HostedRole, KindInfo, NodeKind, RoleProgram, System};
 pub use system_names::Declaration;
-pub use timer::{Timer, TimerSource, Timers};
+pub use timer::{Timer, TimerSource, Timers, evaluate_early_timeout_without_effects};
 pub use timing::{Fidelity, HintValues, Timing, TimingReads, TimingSample};
 pub use watermark::Watermark;
 pub use {borsh, bytes, serde};

@@ -22,6 +22,13 @@ pub(crate) fn detect_decoded_timer<T>(run: impl FnOnce() -> T) -> (T, bool) {
     (run(), HAS_DECODED_TIMER.get())
 }
 
+/// Evaluates the duration of an early timeout. Its statement evaluates it again, or lies on another path.
+#[doc(hidden)]
+#[inline]
+pub fn evaluate_early_timeout_without_effects(compute: impl Fn() -> Duration) -> Duration {
+    compute()
+}
+
 /// One timer for each key. An `on timer` procedure starts, and disarms the key, when it expires.
 #[derive(Clone)]
 pub struct Timers<K> {

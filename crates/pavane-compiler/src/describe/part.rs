@@ -144,7 +144,9 @@ impl Writer<'_> {
                     continue;
                 }
                 Instruction::Update(_) => continue,
-                Instruction::StartTimeout(_) => ("start timeout".into(), None),
+                Instruction::StartTimeout(_) | Instruction::StartEarlyTimeout(_) => {
+                    ("start timeout".into(), None)
+                }
                 Instruction::Suspend(vertex) => match self.state_names.get(vertex) {
                     Some(name) => (format!("end step in {name}"), None),
                     None => ("end frame".into(), None),

@@ -158,10 +158,12 @@ impl PartEmitter<'_> {
                 }
             }
             Instruction::StartTimeout(action) => {
-                let duration = self
-                    .procedure
-                    .get_duration(*action)
-                    .map(|code| self.emit_value(code));
+                self.emit_timeout_start(STATEMENT_SLOT, &self.emit_duration(*action))
+            }
+            Instruction::StartEarlyTimeout(action) => {
+                // Rustc's error shows the name of the function.
+                let duration = self.emit_duration(*action);
+                let duration = code!(@duration => pavane_core::evaluate_early_timeout_without_effects(|| #duration));
                 self.emit_timeout_start(STATEMENT_SLOT, &duration)
             }
             Instruction::Suspend(vertex) => {
@@ -196,6 +198,10 @@ impl PartEmitter<'_> {
                 code!(continue #label;)
             }
         }
+    }
+
+    fn emit_duration(&self, action: ActionId) -> Option<TokenStream> {
+        Some(self.emit_value(self.procedure.get_duration(action)?))
     }
 
     /// Returns the index of the only part whose messages the timeout of `state` waits for.

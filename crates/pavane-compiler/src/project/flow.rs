@@ -20,6 +20,8 @@ pub(crate) enum Instruction {
     },
     Update(Update),
     StartTimeout(ActionId),
+    /// Starts the timeout of a later action, which evaluates its duration again.
+    StartEarlyTimeout(ActionId),
     /// Ends the step in a state, or ends the frame.
     Suspend(usize),
     /// Continues at a join.
@@ -252,7 +254,15 @@ impl Structurer<'_> {
             .copied()
             .map(Instruction::Update)
             .collect();
-        flow.extend(edge.timeout.map(Instruction::StartTimeout));
+        flow.extend(
+            edge.timeout
+                .map(|action| match &self.vertices[target].kind {
+                    VertexKind::State(state) if state.get_action() != Some(action) => {
+                        Instruction::StartEarlyTimeout(action)
+                    }
+                    _ => Instruction::StartTimeout(action),
+                }),
+        );
         if self.nodes[target].is_none() {
             flow.push(Instruction::Suspend(target));
         } else if self.heads[target] != self.heads[source] {

@@ -299,3 +299,30 @@ fn all_keys_of_a_procedure_have_one_type() {
         );
     }
 }
+
+#[test]
+fn the_duration_of_an_early_timeout_has_no_effect() {
+    let compile_with = |attribute: &str, duration: &str| {
+        compile_source(&format!(
+            "use pavane::prelude::*;
+            choreography! {{
+                protocol Backoff;
+                role Peer {{ parameter delay: Duration = Duration::ZERO }}
+                {attribute} procedure run() at a: Peer with b: Peer {{
+                    if a.(self.delay.is_zero()) {{ return; }}
+                    a.(1) -> b._: u8 timeout ({duration}) else {{ return; }}
+                }}
+            }}"
+        ))
+    };
+    let errors = compile_with("", "std::mem::take(&mut self.delay)");
+    assert!(errors.contains("E0596"), "{errors:?}");
+    assert_eq!(
+        compile_with("#[await_labels]", "std::mem::take(&mut self.delay)"),
+        ""
+    );
+    assert_eq!(
+        compile_with("", "context.draw_duration(self.delay, 2 * self.delay)"),
+        ""
+    );
+}

@@ -5,7 +5,7 @@
 //! entries only with `Fidelity::has_entries`. If it runs without its log, each step is one entry.
 
 use super::Context;
-use crate::storage::list_field_changes;
+use crate::storage::{PartialRecord, list_field_changes};
 use crate::timing::Hint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -19,6 +19,11 @@ pub(crate) struct EntryReads {
     pub range: Option<Range<u64>>,
     requested_index: Option<u64>,
     supplied: Option<Vec<Bytes>>,
+    /// The index of the next entry that the role takes, and the fragments that directly precede it.
+    #[borsh(skip)]
+    next_index: u64,
+    #[borsh(skip)]
+    partial_record: PartialRecord,
     /// Replaces the log of a replicated role that the checker runs without it.
     pub simulated_log: Option<SimulatedLog>,
 }
@@ -71,6 +76,9 @@ impl Context<'_> {
         if !self.environment.is_checked() || self.environment.fidelity.has_entries {
             let reads = &mut self.environment.entry_reads;
             (reads.requested_index, reads.supplied) = (Some(index), None);
+            if std::mem::replace(&mut reads.next_index, index) != index {
+                reads.partial_record = PartialRecord::default();
+            }
         }
     }
 
@@ -103,15 +111,25 @@ impl Context<'_> {
     }
 
     /// Takes that answer: the number of entries, which is 0 if the first is no longer stored, and
-    /// the changes that they hold for the field `name`, such as `Role.field`.
+    /// the changes that they hold for the field `name`, such as `Role.field`. A record that spans
+    /// several entries counts for the last one, if consecutive requests have read all of them.
     pub fn take_entry_changes(&mut self, name: &str) -> (u64, Vec<Bytes>) {
         let payloads = (self.environment.entry_reads.supplied.take())
             .or_else(|| self.take_simulated_entries())
             .unwrap_or_default();
-        let changes = payloads.iter().flat_map(|payload| {
-            list_field_changes(payload, name).expect("a committed entry is a record")
-        });
-        (payloads.len() as u64, changes.collect())
+        let (reads, mut changes) = (&mut self.environment.entry_reads, Vec::new());
+        reads.next_index += payloads.len() as u64;
+        let add_changes = |payload| {
+            if let Some(record) = reads.partial_record.add_entry(payload)? {
+                changes.extend(list_field_changes(&record, name)?);
+            }
+            std::io::Result::Ok(())
+        };
+        payloads
+            .iter()
+            .try_for_each(add_changes)
+            .expect("a committed entry is a record");
+        (payloads.len() as u64, changes)
     }
 }
 

@@ -26,7 +26,7 @@ pub(crate) fn split_record(record: &[u8]) -> VecDeque<Bytes> {
 
 /// The start of a record whose last fragment is still to come.
 #[derive(Debug, Default)]
-pub(super) struct PartialRecord {
+pub(crate) struct PartialRecord {
     /// The position of the first fragment.
     pub position: u64,
     pub bytes: Vec<u8>,
@@ -41,8 +41,23 @@ pub(super) enum Progress {
 }
 
 impl PartialRecord {
+    /// Adds the next entry of a log. Returns the record that takes effect with it, if any.
+    pub fn add_entry(&mut self, entry: &Bytes) -> io::Result<Option<Bytes>> {
+        let (mut partial, mut contents) =
+            (std::mem::take(self), entry.get(1..).unwrap_or_default());
+        let Ok(Section::Fragment) = Section::deserialize(&mut contents) else {
+            return Ok(Some(entry.clone()));
+        };
+        match partial.add_fragment(contents, 0)? {
+            Progress::MissingStart => {}
+            Progress::Incomplete => *self = partial,
+            Progress::Complete => return Ok(Some(partial.bytes.into())),
+        }
+        Ok(None)
+    }
+
     /// Adds the contents of a [`Section::Fragment`], which is stored at `position`.
-    pub fn add_fragment(&mut self, mut input: &[u8], position: u64) -> io::Result<Progress> {
+    pub(super) fn add_fragment(&mut self, mut input: &[u8], position: u64) -> io::Result<Progress> {
         let (offset, length) = <(usize, usize)>::deserialize(&mut input)?;
         if offset == 0 {
             (self.position, self.bytes) = (position, Vec::new());

@@ -13,7 +13,7 @@ mod routes;
 mod tests;
 mod verification;
 
-pub(crate) use fragments::split_record;
+pub(crate) use fragments::{PartialRecord, split_record};
 pub(crate) use instance::RoleInstance;
 
 use crate::codec::{create_error, read_slice, write_slice};

@@ -38,6 +38,16 @@ macro_rules! define_replica {
                     }
                 }
 
+                on request request_entries(index: u64) at store: Store {
+                    store.{ context.request_entries(index); }
+                }
+
+                /// Supplies `entries`, and returns the bytes of the changes that the role gets for them.
+                on request supply(entries: Vec<Vec<u8>>) -> usize at log: Log {
+                    log.{ context.supply_entries(entries.into_iter().map(Bytes::from).collect()); }
+                    return log.(context.take_entry_changes("Store.rows").1.iter().map(Bytes::len).sum());
+                }
+
                 on request step_down() at log: Log {
                     log.{ context.get_port_mut().stop_role(); }
                 }
@@ -156,6 +166,29 @@ fn a_replica_that_a_slow_migration_has_deposed_waits_for_that_of_its_successor()
         .unwrap()
         .start_delay_ms;
     assert!(delay_ms > 60_000, "the replica waits {delay_ms} ms");
+}
+
+#[test]
+fn a_role_reads_the_changes_of_a_split_record_with_its_last_fragment() {
+    let mut cluster = table::start_leader(&[]);
+    cluster.send_request(0, table::write::Request { length: 17 << 20 });
+    let mut cluster = sequence::start_leader(&commit_entries(&mut cluster).0);
+    let fragments = commit_entries(&mut cluster).0;
+    // The log has the end of one attempt, the start of another, and a whole one.
+    let log = [&fragments[3..], &fragments[..2], &fragments].concat();
+    let mut lengths = Vec::new();
+    for (entries, index) in log.chunks(2).zip((1..).step_by(2)) {
+        cluster.send_request(0, sequence::request_entries::Request { index });
+        let response = call_node(
+            &mut cluster,
+            sequence::supply::Request {
+                entries: entries.to_vec(),
+            },
+        );
+        lengths.push(decode::<usize>(&response).unwrap());
+    }
+    assert_eq!(lengths.pop().unwrap() >> 20, 17);
+    assert!(lengths.iter().all(|&length| length == 0), "{lengths:?}");
 }
 
 #[test]

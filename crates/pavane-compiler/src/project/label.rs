@@ -265,6 +265,7 @@ fn list_activations(procedure: &Procedure, graph: &Graph, name: NameId) -> Vec<I
             }
             _ => continue,
         };
+        let (anchor, first) = find_member_statement(&view, first).unwrap_or((anchor, first));
         // A name that acts in the statement, or just before it, already knows that it is reached.
         let holders =
             holders.get_or_insert_with(|| Holders::compute(procedure, graph, Fact::Name(name)));
@@ -306,6 +307,23 @@ fn list_activations(procedure: &Procedure, graph: &Graph, name: NameId) -> Vec<I
         activations.push(activation);
     }
     activations
+}
+
+/// Returns the position before the first statement from the node `start` on, and its node.
+fn find_next_anchor(graph: &Graph, start: usize) -> Option<(Anchor, usize)> {
+    (start..graph.nodes.len()).find_map(|node| match graph.nodes[node].kind {
+        NodeKind::LoopStart(id) => Some((Anchor::BeforeLoop(id), node)),
+        NodeKind::Action(action) => Some((Anchor::BeforeAction(action), node)),
+        _ => None,
+    })
+}
+
+/// Like [`find_next_anchor`], for the outermost statement around `node` that each member of the name
+/// decides for itself. Every name that could start the members skips that statement.
+fn find_member_statement(view: &View, node: usize) -> Option<(Anchor, usize)> {
+    let is_enclosing = |&start: &usize| matches!(view.graph.nodes[start].kind, NodeKind::PerMember { owner, end } if owner == view.name && node < end);
+    view.procedure[view.name].is_group.then_some(())?;
+    find_next_anchor(view.graph, (view.get_start()..node).find(is_enclosing)?)
 }
 
 /// Returns whether the first action from `node` at which the name blocks is a receive or a gather
@@ -351,13 +369,7 @@ fn find_foreign_choice(view: &View, binder: NameId, node: usize) -> Option<Ancho
         } else if start < choice && node < end && graph.get_action(start).is_some() {
             start = *entry.successors.iter().rfind(|&&arm| arm <= choice)?;
         } else {
-            return graph.nodes[start..]
-                .iter()
-                .find_map(|entry| match entry.kind {
-                    NodeKind::LoopStart(id) => Some(Anchor::BeforeLoop(id)),
-                    NodeKind::Action(action) => Some(Anchor::BeforeAction(action)),
-                    _ => None,
-                });
+            return Some(find_next_anchor(graph, start)?.0);
         }
     }
 }

@@ -14,6 +14,7 @@ mod compile_errors;
 mod endless_loops;
 mod flow;
 mod gathers;
+mod group_loops;
 mod interruptions;
 mod items;
 mod keys;

@@ -32,6 +32,8 @@ The same analysis found four smaller faults:
 
 **Tests.** The compiler's `timeouts.pavane` has 11 more refused programs and two accepted ones. `language/timeouts.rs` runs the accepted
 forms with a dead decider. Its earlier programs left the decider's path, so they now do the same in each arm, or moved to the fixture.
+With `check_paths` accepting every timeout, 11 of the conformance test's 30 endings failed, 8 of them loops. So did the differential test's
+`concurrent_requests_follow_the_global_program`. Its comparison of the two drivers cannot fail, since they run one projection.
 
 **Cost.** Programs with such a timeout no longer compile. No protocol, example or benchmark of this repository had an early timeout,
 and a comparison of both compilers on all of them shows no changed fingerprint. `#[await_labels]` changes the fingerprint only if

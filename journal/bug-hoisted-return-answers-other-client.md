@@ -23,5 +23,7 @@ frame ends. The host's other fields of a step are the token, the awaited groups 
 
 **Tests.** `crates/pavane/tests/language/results.rs` runs concurrent requests with `return`, `refuse` and a callee's `return`.
 `an_identical_return_moves_before_the_branch_unless_the_initiator_would_then_block` shows that other results still move.
+The random programs reach it too. With the second projection and the assertion removed, 7 of the conformance test's 30 endings failed, and both
+`endings` tests of the differential test failed at their first program, which shares a `refuse`.
 
 **Cost.** Only the affected procedures get labels and a new fingerprint. The compiler copies each procedure once.

@@ -7,7 +7,7 @@ mod source;
 #[path = "src/extension/mod.rs"]
 mod extension;
 
-use source::{FAULTY_SEEDS, PlantedBug, REGRESSION_SEEDS};
+use source::{FAULTY_SEEDS, FIRST_ENDING_SEED, PlantedBug, REGRESSION_SEEDS, TESTED_ENDING_SEEDS};
 use std::path::PathBuf;
 
 const PROGRAM_COUNT: usize = 60;
@@ -17,22 +17,40 @@ const EXTENDED_SEEDS: [u64; 14] = [
     31, 44, 61, 124, 178, 192, 238, 306, 335, 375, 378, 384, 428, 497,
 ];
 
-fn list_extended_programs() -> Vec<(u64, String)> {
-    let seeds = EXTENDED_SEEDS.into_iter().chain(extension::SMALL_SEEDS);
+fn list_valid_seeds(first_seed: u64) -> impl Iterator<Item = u64> {
+    source::list_seeds(first_seed).filter(|&seed| source::find_refusal(seed).is_none())
+}
+
+fn emit_programs(seeds: impl Iterator<Item = u64>) -> String {
+    source::emit_batch(&Vec::from_iter(
+        seeds.map(|seed| (seed, source::emit_choreography(seed))),
+    ))
+}
+
+fn emit_extended_programs(seeds: impl Iterator<Item = u64>) -> String {
     let emit_program = |seed| Some((seed, extension::emit_extended_choreography(seed)?));
-    seeds.filter_map(emit_program).collect()
+    extension::emit_extended_batch(&Vec::from_iter(seeds.filter_map(emit_program)))
 }
 
 fn main() -> std::io::Result<()> {
     println!("cargo::rerun-if-changed=src/source");
     println!("cargo::rerun-if-changed=src/extension");
     let directory = PathBuf::from(std::env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
-    let seeds = source::list_seeds(0)
-        .filter(|&seed| source::find_refusal(seed).is_none())
+    let list_ending_seeds = || {
+        list_valid_seeds(FIRST_ENDING_SEED).take_while(|seed| TESTED_ENDING_SEEDS.contains(seed))
+    };
+    let seeds = list_valid_seeds(0)
         .take(PROGRAM_COUNT)
         .chain(REGRESSION_SEEDS);
-    let programs = Vec::from_iter(seeds.map(|seed| (seed, source::emit_choreography(seed))));
-    std::fs::write(directory.join("Random.rs"), source::emit_batch(&programs))?;
+    std::fs::write(directory.join("Random.rs"), emit_programs(seeds))?;
+    std::fs::write(
+        directory.join("Endings.rs"),
+        emit_programs(list_ending_seeds()),
+    )?;
+    std::fs::write(
+        directory.join("ExtendedEndings.rs"),
+        emit_extended_programs(list_ending_seeds()),
+    )?;
     for (bug, seeds) in PlantedBug::ALL.into_iter().zip(FAULTY_SEEDS) {
         let programs = seeds
             .iter()
@@ -40,6 +58,6 @@ fn main() -> std::io::Result<()> {
         let batch = source::emit_batch(&Vec::from_iter(programs));
         std::fs::write(directory.join(format!("{bug:?}.rs")), batch)?;
     }
-    let batch = extension::emit_extended_batch(&list_extended_programs());
+    let batch = emit_extended_programs(EXTENDED_SEEDS.into_iter().chain(extension::SMALL_SEEDS));
     std::fs::write(directory.join("Extended.rs"), batch)
 }

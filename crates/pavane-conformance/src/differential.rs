@@ -8,6 +8,8 @@ use crate::peer::{DELAY, FORBIDDEN_HASH_MESSAGE, Peer, hash_entries};
 use crate::production::{Cluster, Counts, MEMBER_COUNT, Mechanism, Plan};
 use crate::pruning::{PREFIX_INVARIANT, PrunedMachine};
 use crate::services::report;
+use crate::source::FIRST_ENDING_SEED;
+use crate::subject::check_traces;
 use pavane::{Call, NodeKind, System};
 use pavane_checker::machine::Machine;
 use pavane_checker::prelude::*;
@@ -225,6 +227,21 @@ impl Subject {
         report
     }
 
+    /// Compares two concurrent requests with the global program. Both drivers run the same projection,
+    /// so they agree on its mistakes.
+    pub fn check_projection(&self) -> Result<(), String> {
+        let plan = Plan {
+            client_count: 2,
+            ..Plan::default()
+        };
+        let scenario = self.create_scenario(&plan, &Counts::default(), None);
+        check_traces(
+            &self.system,
+            &scenario.limit_timeouts(UNLIMITED).allow_deadlock(),
+        )
+        .map_err(|cause| format!("seed {}: {cause}", self.seed))
+    }
+
     fn draw_plan(&self, run_index: u64) -> Plan {
         let seed = self.seed << 16 | run_index;
         let mut random = ChaCha8Rng::seed_from_u64(!seed);
@@ -247,7 +264,9 @@ impl Subject {
                 .iter()
                 .any(|name| self.source.contains(name)),
             has_responders: self.source.contains("defer "),
-            client_count: 1 + usize::from(allows_two_clients && random.random_bool(0.25)),
+            client_count: 1 + usize::from(
+                self.seed >= FIRST_ENDING_SEED || allows_two_clients && random.random_bool(0.25),
+            ),
             has_reports: true,
             is_replicated,
             restart_count: usize::from(is_replicated || random.random())

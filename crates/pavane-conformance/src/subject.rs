@@ -25,6 +25,9 @@ const TRACED_SCHEDULE_COUNT: u64 = 20;
 
 const SIMULATED_SCHEDULE_COUNT: u64 = 32;
 
+const CONCURRENT_SCHEDULE_COUNT: u64 = 8;
+const CONCURRENT_CLIENT_COUNT: usize = 3;
+
 /// A compiled random program.
 pub struct Subject {
     seed: u64,
@@ -121,6 +124,19 @@ impl Subject {
     }
 }
 
+/// Requires the traces of random schedules of `scenario` to follow the global program.
+pub(crate) fn check_traces(system: &System, scenario: &Scenario) -> Result<(), String> {
+    let machine = SystemMachine::new(system, scenario, &[])?;
+    let options = SearchOptions {
+        schedule_count: TRACED_SCHEDULE_COUNT,
+        depth_limit: 500,
+        ..SearchOptions::default()
+    };
+    check_conformance(system, machine, &options)
+        .violation
+        .map_or(Ok(()), Err)
+}
+
 struct Comparison<'a> {
     subject: &'a Subject,
     program: Program,
@@ -143,6 +159,7 @@ impl Comparison<'_> {
         let base = &self.subject.scenario;
         let exploration = self.compare_executions("no fault", base, completion)?;
         self.compare_simulations(completion)?;
+        self.compare_concurrent_requests(completion)?;
         let found = BTreeSet::from_iter(exploration.executions.keys().map(Execution::to_behaviour));
         if exploration.is_complete
             && let Some(missing) = behaviours.complete.difference(&found).next()
@@ -225,7 +242,7 @@ impl Comparison<'_> {
                 return Err(format!("simulation {schedule}: never reclaimed: {leaks:?}"));
             }
             self.report.collected_count += cluster.counts.get(Mechanism::Collection);
-            let response = cluster.get_response();
+            let response = cluster.list_responses()[0];
             let list_records = |member| {
                 cluster
                     .get_peer(member)
@@ -251,6 +268,40 @@ impl Comparison<'_> {
         Ok(())
     }
 
+    /// Requires each of several concurrent requests to get a result that its own `return` has logged.
+    fn compare_concurrent_requests(&self, completion: Completion) -> Result<(), String> {
+        let Subject {
+            system, kind, seed, ..
+        } = self.subject;
+        let request = self.source.split("procedure ").next().unwrap_or_default();
+        for schedule in 0..CONCURRENT_SCHEDULE_COUNT {
+            let plan = Plan {
+                seed: seed * CONCURRENT_SCHEDULE_COUNT + schedule,
+                client_count: CONCURRENT_CLIENT_COUNT,
+                abandon_timeout: DELAY * 15,
+                ..Plan::default()
+            };
+            let mut cluster = Cluster::run_plan(system, std::slice::from_ref(kind), &plan);
+            let mut results = cluster.get_peer(0).list_entries();
+            results.retain(|(tag, _)| {
+                request.contains(&format!("return n0.(self.log(context, {tag},"))
+            });
+            let responses = cluster.list_responses();
+            for &response in &responses {
+                match results.iter().position(|result| Some(result.1) == response) {
+                    Some(index) => _ = results.remove(index),
+                    None if response.is_none() && completion == Completion::Prefix => {}
+                    None => {
+                        return Err(format!(
+                            "concurrent schedule {schedule}: no `return` gave {response:?} of {responses:?}"
+                        ));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Runs the check of `pavane check --conformance`, so that the random programs test it too.
     fn compare_traces(&self) -> Result<(), String> {
         let scenario = self.subject.scenario.clone().allow_deadlock();
@@ -258,15 +309,7 @@ impl Comparison<'_> {
             .allow_restarts("peer", 1, &[Disk::Intact])
             .limit_abandonments(1)
             .limit_starts("close", 1);
-        let machine = SystemMachine::new(&self.subject.system, &scenario, &[])?;
-        let options = SearchOptions {
-            schedule_count: TRACED_SCHEDULE_COUNT,
-            depth_limit: 500,
-            ..SearchOptions::default()
-        };
-        check_conformance(&self.subject.system, machine, &options)
-            .violation
-            .map_or(Ok(()), Err)
+        check_traces(&self.subject.system, &scenario)
     }
 
     fn compare_executions(

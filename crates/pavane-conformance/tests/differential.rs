@@ -30,6 +30,25 @@ fn checker_reaches_every_outcome_of_production_nodes() {
     );
 }
 
+mod endings {
+    include!(concat!(env!("OUT_DIR"), "/ExtendedEndings.rs"));
+
+    #[test]
+    fn concurrent_requests_have_outcomes_of_the_checker() {
+        for subject in list_subjects() {
+            let report = subject.compare_runs(0..2, None);
+            assert_eq!(Vec::from_iter(report.list_failures()), [""; 0]);
+        }
+    }
+
+    #[test]
+    fn concurrent_requests_follow_the_global_program() {
+        for subject in list_subjects() {
+            assert_eq!(subject.check_projection(), Ok(()));
+        }
+    }
+}
+
 /// Requires a run whose outcome of `kind` fails with `planted`, and that has no failure without it.
 #[track_caller]
 fn assert_detected(planted: PlantedDifference, kind: OutcomeKind) {

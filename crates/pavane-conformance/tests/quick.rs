@@ -30,6 +30,17 @@ mod random {
     }
 }
 
+mod endings {
+    include!(concat!(env!("OUT_DIR"), "/Endings.rs"));
+
+    #[test]
+    fn shared_results_and_early_timeouts_conform() {
+        let mut reports = super::list_reports(list_subjects());
+        reports.retain(|report| report.get_failure().is_some() || report.execution_count == 0);
+        assert!(reports.is_empty(), "{reports:#?}");
+    }
+}
+
 mod dropped_label {
     include!(concat!(env!("OUT_DIR"), "/DroppedLabel.rs"));
 

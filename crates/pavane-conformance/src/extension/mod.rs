@@ -7,7 +7,7 @@ mod features;
 #[cfg(test)]
 mod tests;
 
-use crate::source::{generate_program, print_program};
+use crate::source::{FIRST_ENDING_SEED, generate_program, print_program};
 use pavane_compiler::{Options, compile_choreography, diagnostic::Severity};
 use pavane_semantics::program::NODE_COUNT;
 use rand::{Rng, SeedableRng};
@@ -44,12 +44,14 @@ pub fn print_extended_program(seed: u64) -> String {
         last_tag: FIRST_TAG,
     };
     let site_count = source.lines().filter_map(find_acting_name).count();
-    let probability = (2.5 / site_count as f64).min(1.0);
+    // Each run of an ending has two clients, whose search a further statement makes much longer.
+    let is_ending = seed >= FIRST_ENDING_SEED;
+    let probability = (2.5 / site_count as f64).min(f64::from(!is_ending));
     let mut features = Extender {
         random: ChaCha8Rng::seed_from_u64(seed ^ 1 << 63),
         last_tag: 2 * FIRST_TAG,
     };
-    let has_features = !SMALL_SEEDS.contains(&seed);
+    let has_features = !SMALL_SEEDS.contains(&seed) && !is_ending;
     let is_symmetric = has_features && features.random.random_bool(0.35);
     let has_responders = has_features && features.random.random_bool(0.25);
     // Only the arms of a common `return` repeat a line of the request's last statement.

@@ -138,3 +138,30 @@ fn programs_use_every_form_of_the_syntax_tree() {
     }
     panic!("no valid program of {SEED_LIMIT} seeds uses {forms:#?}");
 }
+
+#[test]
+fn tested_endings_share_a_return_and_a_refusal_and_time_out_early_in_a_loop() {
+    let programs = Vec::from_iter(
+        crate::source::TESTED_ENDING_SEEDS
+            .filter(|&seed| emit_extended_choreography(seed).is_some())
+            .map(print_extended_program),
+    );
+    for keyword in ["return n0", "refuse n0"] {
+        let is_shared = |program: &String| {
+            let mut results = program.lines().rev().filter(|line| line.contains(keyword));
+            results
+                .next()
+                .is_some_and(|last| results.next() == Some(last))
+        };
+        assert!(programs.iter().any(is_shared), "no arms share `{keyword}`");
+    }
+    let has_timed_loop = |program: &String| {
+        let compilation =
+            pavane_compiler::compile_choreography(program.parse().unwrap(), Default::default());
+        ["loop {", "while "]
+            .iter()
+            .any(|keyword| program.contains(keyword))
+            && compilation.projection.to_string().contains("early timeout")
+    };
+    assert!(programs.iter().any(has_timed_loop));
+}

@@ -62,7 +62,15 @@ impl Cluster {
             let result = token.and_then(|token| self.simulation.responses.remove(&token));
             match result.map(|result| result.map_err(|refusal| refusal.kind)) {
                 None => {}
-                Some(Ok(payload)) => client.end_request(pavane::decode(&payload).ok(), &self.plan),
+                Some(Ok(payload)) => {
+                    let response = pavane::decode(&payload).ok();
+                    assert_eq!(
+                        response.is_some(),
+                        client.result.is_none(),
+                        "{payload:?} is not the result of the client's own request"
+                    );
+                    client.end_request(response, &self.plan);
+                }
                 Some(Err(RefusalKind::Overloaded | RefusalKind::Unavailable)) => {
                     self.counts.add(Mechanism::HeaderRefusal, 1);
                     client.schedule_retry(now);

@@ -245,9 +245,9 @@ impl Cluster {
         peer.expect("the node hosts the role")
     }
 
-    /// Returns the response that the first client got.
-    pub fn get_response(&self) -> Option<u32> {
-        self.clients[0].result.flatten()
+    /// Lists the response that each client got.
+    pub fn list_responses(&self) -> Vec<Option<u32>> {
+        Vec::from_iter(self.clients.iter().map(|client| client.result.flatten()))
     }
 
     /// Returns whether a request was neither answered nor refused.

@@ -24,6 +24,13 @@ pub const REGRESSION_SEEDS: [u64; 17] = [
 /// A search for programs with a site for each bug would slow down every build.
 pub const FAULTY_SEEDS: [&[u64]; 3] = [&[28, 75], &[824, 1068], &[1, 2, 3, 5, 16, 17]];
 
+/// From this seed on, a program has only bindings and local code before one of the endings that its seed selects in
+/// turn: a result that all arms share, early timeouts in arms, or an early timeout in a loop.
+pub const FIRST_ENDING_SEED: u64 = 600_000_000;
+
+/// Those of them that `cargo test` runs.
+pub const TESTED_ENDING_SEEDS: std::ops::Range<u64> = FIRST_ENDING_SEED..FIRST_ENDING_SEED + 30;
+
 /// Returns the compiler's output for `source`, or its first error.
 fn compile_source(source: &str) -> Result<Compilation, String> {
     let tokens = source

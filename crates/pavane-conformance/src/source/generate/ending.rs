@@ -25,14 +25,20 @@ fn create_send(transfer: Transfer, timeout: Option<Block>) -> Statement {
 }
 
 impl Generator {
-    /// Sometimes replaces the final `return` of `body`, and returns whether it did.
-    pub(super) fn vary_ending(&mut self, scope: &Scope, body: &mut Block) -> bool {
+    /// Replaces the final `return` of `body` with the ending at `index`, or else sometimes with a random
+    /// one. Returns whether it did.
+    pub(super) fn vary_ending(
+        &mut self,
+        scope: &Scope,
+        body: &mut Block,
+        index: Option<usize>,
+    ) -> bool {
         let peer = scope.list_peers(0, false).choose(&mut self.random).copied();
-        let Some(peer) = peer.filter(|_| self.is_varied(0.3)) else {
+        let Some(peer) = peer.filter(|_| index.is_some() || self.is_varied(0.3)) else {
             return false;
         };
         let result = body.pop().expect("the body ends with its `return`");
-        match self.select_weighted(&[2, 3, 3]) {
+        match index.unwrap_or_else(|| self.select_weighted(&[2, 3, 3])) {
             0 => {
                 self.add_common_return(peer, result, scope, body);
                 return true;

@@ -5,7 +5,7 @@ mod control;
 mod ending;
 mod template;
 
-use super::{FAULTY_SEEDS, REGRESSION_SEEDS, compile_source, print_program};
+use super::{FAULTY_SEEDS, FIRST_ENDING_SEED, REGRESSION_SEEDS, compile_source, print_program};
 use pavane_semantics::program::*;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -54,19 +54,27 @@ pub fn generate_program(seed: u64) -> Program {
         budget: 0,
         procedures: Vec::new(),
     };
-    for _ in 0..generator.select_weighted(&[5, 4, 1]) {
-        generator.add_procedure();
+    let ending_index = seed
+        .checked_sub(FIRST_ENDING_SEED)
+        .map(|index| index as usize % 3);
+    if ending_index.is_none() {
+        for _ in 0..generator.select_weighted(&[5, 4, 1]) {
+            generator.add_procedure();
+        }
     }
-    generator.budget = generator.random.random_range(4..14);
+    generator.budget = (generator.random).random_range(ending_index.map_or(4..14, |_| 0..1));
     let mut scope = create_scope(&[false], true);
     let mut body = Vec::new();
     for _ in 0..generator.random.random_range(1..4) {
         generator.add_binding(&mut scope, &mut body);
     }
+    while ending_index.is_some() && scope.list_peers(0, false).is_empty() {
+        generator.add_binding(&mut scope, &mut body);
+    }
     generator.finish_body(&mut scope, &mut body);
     let (is_durable, awaits_labels) =
         (generator.random.random_bool(0.5), !generator.is_varied(0.5));
-    let has_ending = generator.vary_ending(&scope, &mut body);
+    let has_ending = generator.vary_ending(&scope, &mut body, ending_index);
     let request = Procedure {
         group_flags: vec![false],
         has_result: true,

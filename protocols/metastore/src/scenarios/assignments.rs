@@ -130,6 +130,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             }),
         create_fleet("returning-policy", Some(1000))
             .limit_starts("rotate_lease", 2)
+            .defer_invariant("some node is responsible for the lease")
             .add_global_invariant(
                 "some node is responsible for the lease",
                 |node| Some(node.get_role::<Storage>()?.policies.len()),

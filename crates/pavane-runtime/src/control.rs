@@ -58,6 +58,9 @@ pub struct NodeDescription {
     pub certificate_history: Option<CertificateHistory>,
     /// The holder of the lock of [`ControlRequest::LockMaintenance`].
     pub maintenance_holder_id: Option<u64>,
+    /// The replicas of its group that have answered it directly since that holder took the lock.
+    #[serde(default)]
+    pub linked_replicas: Vec<String>,
 }
 
 /// Sends [`ControlRequest`]s.

@@ -110,6 +110,11 @@ pub(crate) enum Packet {
     },
     /// Concerns the link between two peers.
     Link(LinkPacket),
+    /// A `Message` within a group. The sender's stored data may name that many nodes.
+    ReplicaMessage {
+        header: Header,
+        recorded_node_count: u32,
+    },
 }
 
 /// The packets with which peers detect a broken link, and find and release a relay.

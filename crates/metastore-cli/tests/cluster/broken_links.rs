@@ -189,3 +189,41 @@ fn three_machines_commit_within_five_seconds_of_each_broken_link_as_root() {
 fn five_machines_commit_within_five_seconds_of_each_broken_link_as_root() {
     verify_each_link(5);
 }
+
+#[test]
+fn restart_and_move_refuse_the_only_replica_that_reaches_both_others() {
+    let topology = format_topology(&["127.0.0.1"; 3].map(str::to_owned));
+    let cluster = Cluster::start_topology(topology.parse().unwrap());
+    let leader = cluster.wait_for_leader("shard-0");
+    let [names, addresses] = ["name", "http_address"].map(|field| {
+        cluster.list_nodes(field, |node| {
+            node["group"] == "shard-0" && node["name"] != *leader
+        })
+    });
+    let config = Gateways::load(cluster.get_directory()).unwrap().config;
+    Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&config, &addresses[0]).await.unwrap();
+        let partition = Partition {
+            drop_to: vec![names[1].clone()],
+            ..Partition::default()
+        };
+        client.set_partition(partition).await.unwrap();
+    });
+    for action in ["restart", "move"] {
+        let output = cluster
+            .create_pavane_command(&[action, &leader])
+            .output()
+            .unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        let expected = format!("{} does not reach {}", names[0], names[1]);
+        assert!(
+            !output.status.success() && stderr.contains(&expected),
+            "{action}: {}: {stderr}",
+            output.status
+        );
+    }
+    cluster.run_pavane(&["restart", &names[0]]);
+    cluster.run_pavane(&["restart", &leader]);
+}
+#[path = "stale_manifests.rs"]
+mod stale_manifests;

@@ -133,8 +133,7 @@ impl InstallArguments {
             };
             build.verify_compatibility(&updated, survey)?;
             ensure!(
-                manifest.tls == previous.manifest.tls
-                    || previous.list_answering_nodes(survey).is_empty(),
+                manifest.tls == previous.manifest.tls || !survey.has_process(previous),
                 "nodes with and without TLS cannot connect; run `pavane cluster down` before `tls` changes"
             );
             relocation::record_new_hosts(previous, &mut manifest, &build, self.data_moved);

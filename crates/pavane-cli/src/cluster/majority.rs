@@ -18,6 +18,8 @@ use super::{Cluster, summarize_items};
 const LOCK_TTL: Duration = Duration::from_secs(10);
 const LOCK_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// The time for the pings between replicas. It exceeds that after which a stalled connection is replaced.
+const LINK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The maintenance locks of the replicas of some groups. Two majorities intersect, so while this
 /// command has a majority of each group's locks, no other command stops one of its replicas.
@@ -72,6 +74,66 @@ impl<'a> MaintenanceLocks<'a> {
 
     fn lock_expiry_time(&self) -> MutexGuard<'_, Instant> {
         self.expiry_time.lock().expect("no holder panics")
+    }
+
+    /// Verifies that the voters of each group in `reports` can elect a leader without the replica that
+    /// `is_stopping`: one of them has direct links to a majority. A relay may be about to stop too.
+    pub fn verify_links(
+        &self,
+        reports: &[NodeReport],
+        is_stopping: impl Fn(&NodeReport) -> bool,
+    ) -> Result<()> {
+        for replicas in reports.chunk_by(is_same_group) {
+            let (voters, majority) = (
+                list_remaining_voters(replicas, &is_stopping),
+                get_majority(replicas),
+            );
+            let stopping = replicas.iter().find(|replica| is_stopping(replica));
+            let Some(stopping) = stopping.filter(|_| voters.len() >= majority) else {
+                continue;
+            };
+            let mut nodes = self.list_replicas();
+            nodes.retain(|node| voters.iter().any(|voter| voter.name == node.name));
+            let deadline = Instant::now() + LINK_TIMEOUT;
+            while let Some(links) = self.find_missing_links(&nodes, &voters, majority)? {
+                ensure!(
+                    Instant::now() < deadline,
+                    "without `{}`, no replica of its group would reach a majority: {}",
+                    stopping.name,
+                    summarize_items(links.into_iter(), ", ")
+                );
+                std::thread::sleep(LOCK_RETRY_INTERVAL);
+            }
+        }
+        Ok(())
+    }
+
+    /// Describes the links that `nodes` lack to `voters`, unless one of them reaches `majority` of those.
+    fn find_missing_links(
+        &self,
+        nodes: &[&NodeEntry],
+        voters: &[&NodeReport],
+        majority: usize,
+    ) -> Result<Option<Vec<String>>> {
+        let (holder_id, ttl) = (self.holder_id, LOCK_TTL);
+        let request = ControlRequest::LockMaintenance { holder_id, ttl };
+        let mut links = Vec::new();
+        for (node, response) in nodes
+            .iter()
+            .zip(self.client.send_requests(nodes, &request)?)
+        {
+            let linked_names = response.map_or(Vec::new(), |node| node.linked_replicas);
+            let missing = Vec::from_iter(
+                (voters.iter())
+                    .filter(|voter| voter.name != node.name && !linked_names.contains(&voter.name))
+                    .map(|voter| format!("{} does not reach {}", node.name, voter.name)),
+            );
+            if voters.len() - missing.len() >= majority {
+                return Ok(None);
+            }
+            links.extend(missing);
+        }
+        Ok(Some(links))
     }
 
     /// Renews the locks, and verifies that they have been held since their acquisition. Call it
@@ -145,6 +207,19 @@ pub fn get_majority(replicas: &[NodeReport]) -> usize {
     replicas.len() / 2 + 1
 }
 
+fn list_remaining_voters(
+    replicas: &[NodeReport],
+    is_stopping: impl Fn(&NodeReport) -> bool,
+) -> Vec<&NodeReport> {
+    let leader = replicas
+        .iter()
+        .find(|replica| replica.is_leader == Some(true));
+    (replicas.iter())
+        .filter(|replica| !is_stopping(replica) && replica.counts_in_quorums())
+        .filter(|replica| leader.is_none_or(|leader| replica.follows(leader)))
+        .collect()
+}
+
 /// Verifies that each group in `reports` with a replica that `is_stopping` has a voting majority
 /// among its other replicas. A single node has no majority to lose.
 pub fn verify_majorities(
@@ -155,16 +230,8 @@ pub fn verify_majorities(
         .chunk_by(is_same_group)
         .filter(|group| group.len() > 1)
     {
-        let (stopping, others): (Vec<_>, Vec<_>) =
-            replicas.iter().partition(|replica| is_stopping(replica));
-        let leader = replicas
-            .iter()
-            .find(|replica| replica.is_leader == Some(true));
-        let voting_count = others
-            .iter()
-            .filter(|replica| replica.counts_in_quorums())
-            .filter(|replica| leader.is_none_or(|leader| replica.follows(leader)))
-            .count();
+        let stopping = Vec::from_iter(replicas.iter().filter(|replica| is_stopping(replica)));
+        let voting_count = list_remaining_voters(replicas, &is_stopping).len();
         ensure!(
             stopping.is_empty() || voting_count >= get_majority(replicas),
             "without {}, only {voting_count} of the {} replicas of group {} would vote, and its majority is {}{}",

@@ -423,14 +423,7 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
             let mut cluster = directory.open_cluster()?;
             let mut survey = Survey::run(&mut cluster)?;
             if wait && !survey.list_problems().is_empty() {
-                let nodes: Vec<_> = cluster.manifest.nodes.iter().collect();
-                start::wait_for_nodes(
-                    &cluster,
-                    &nodes,
-                    start::Goal::Serving,
-                    timeout.get_duration(),
-                    &mut [],
-                )?;
+                start::wait_for_cluster(&mut cluster, timeout.get_duration())?;
                 survey = Survey::run(&mut cluster)?;
                 survey.verify_uniformity()?;
             }
@@ -442,9 +435,10 @@ pub fn run_cluster(command: ClusterCommand) -> Result<()> {
             _ = directory.record_bootstrap(manifest.cluster_id, &manifest.bootstrapped_groups);
             status::print_status(survey, json)
         }
-        ClusterCommand::Address { node, directory } => {
-            print_line(&directory.open_cluster()?.find_nodes(&[node])?[0].address)
-        }
+        ClusterCommand::Address { node, directory } => print_line(survey::find_current_address(
+            directory.open_cluster()?,
+            node,
+        )?),
         ClusterCommand::Down(directory) => signal::stop_cluster(&directory.open_cluster()?),
         ClusterCommand::Backup { backup, directory } => {
             backup::create_backup(&directory.open_cluster()?, &backup)

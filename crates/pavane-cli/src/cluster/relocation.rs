@@ -293,6 +293,9 @@ impl MoveArguments {
         let goal = self
             .verify_move(&cluster, &survey, &names)
             .context("no node was moved")?;
+        let is_stopping =
+            |report: &NodeReport| names.contains(&report.name) && report.counts_in_quorums();
+        (locks.verify_links(&survey.reports, is_stopping)).context("no node was moved")?;
         let mut manifest = cluster.manifest.clone();
         for index in names
             .iter()

@@ -55,11 +55,13 @@ pub fn restart_nodes(
 }
 
 /// A replica that is paused or unreachable may still be voting.
+fn is_stopping_voter(report: &NodeReport, node: &NodeEntry) -> bool {
+    let is_silent = matches!(report.state, NodeState::Paused | NodeState::Unreachable);
+    report.name == node.name && (is_silent || report.counts_in_quorums())
+}
+
 fn verify_restart(reports: &[NodeReport], node: &NodeEntry) -> Result<()> {
-    verify_majorities(reports, |report| {
-        let is_silent = matches!(report.state, NodeState::Paused | NodeState::Unreachable);
-        report.name == node.name && (is_silent || report.counts_in_quorums())
-    })
+    verify_majorities(reports, |report| is_stopping_voter(report, node))
 }
 
 fn restart_node(
@@ -71,6 +73,7 @@ fn restart_node(
     let group = cluster.list_group_nodes(&[node]);
     let reports = StatusClient::new(cluster)?.query_nodes(&group)?;
     verify_restart(&reports, node)?;
+    locks.verify_links(&reports, |report| is_stopping_voter(report, node))?;
     locks.renew_locks()?;
     signal::stop_nodes(cluster, [node])?;
     let mut started = spawn_nodes(cluster, &[node])?;

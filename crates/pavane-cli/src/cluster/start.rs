@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::net::TcpListener;
 use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
@@ -14,6 +15,7 @@ use rustix::process::{Resource, getrlimit};
 
 use super::process::spawn_process;
 use super::status::{NodeReport, NodeState, StatusClient, list_problems};
+use super::survey::Survey;
 use super::{Cluster, get_executable_path, summarize_items};
 use crate::files::{create_private_directory, lock_directory};
 use crate::output::{ProgressLine, format_count, print_line};
@@ -220,15 +222,35 @@ pub fn wait_for_nodes(
     timeout: Duration,
     started: &mut [StartedNode],
 ) -> Result<()> {
-    let deadline = Instant::now() + timeout;
     let client = StatusClient::new(cluster)?;
-    let progress = ProgressLine;
-    loop {
-        let query_time = Instant::now();
+    wait_for_reports(cluster.directory.get_root(), goal, timeout, || {
         let reports = client.query_nodes(nodes)?;
         started
             .iter_mut()
             .try_for_each(|node| node.verify_running(cluster))?;
+        Ok(reports)
+    })
+}
+
+/// Waits until all nodes serve, also those that another command moves or adds meanwhile.
+pub fn wait_for_cluster(cluster: &mut Cluster, timeout: Duration) -> Result<()> {
+    let root = cluster.directory.get_root().to_owned();
+    wait_for_reports(&root, Goal::Serving, timeout, || {
+        Ok(Survey::run(cluster)?.reports)
+    })
+}
+
+fn wait_for_reports(
+    root: &Path,
+    goal: Goal,
+    timeout: Duration,
+    mut query_nodes: impl FnMut() -> Result<Vec<NodeReport>>,
+) -> Result<()> {
+    let deadline = Instant::now() + timeout;
+    let progress = ProgressLine;
+    loop {
+        let query_time = Instant::now();
+        let reports = query_nodes()?;
         let is_ready = |report: &&NodeReport| match goal {
             Goal::Answering => report.has_answered(),
             Goal::Voting => report.counts_in_quorums(),
@@ -236,17 +258,20 @@ pub fn wait_for_nodes(
         };
         let ready_count = reports.iter().filter(is_ready).count();
         let problems = list_problems(&reports);
-        if ready_count == nodes.len() && (goal != Goal::Serving || problems.is_empty()) {
+        if ready_count == reports.len() && (goal != Goal::Serving || problems.is_empty()) {
             return Ok(());
         }
         ensure!(
             Instant::now() < deadline,
             "the nodes are not ready after {} s, and are left running; their logs are in {}/logs\n  {}",
             timeout.as_secs(),
-            cluster.directory.get_root().display(),
+            root.display(),
             summarize_items(problems.into_iter(), "\n  ")
         );
-        progress.set_text(&format!("{ready_count} of {} nodes are ready", nodes.len()));
+        progress.set_text(&format!(
+            "{ready_count} of {} nodes are ready",
+            reports.len()
+        ));
         // Queries take at most half of the time, so that they do not slow a large cluster's start.
         std::thread::sleep(
             query_time

@@ -8,7 +8,7 @@ use pavane_runtime::config::{Manifest, NodeEntry};
 use pavane_runtime::control::{BuildDescription, ControlRequest, NodeDescription, Placement};
 
 use super::builds::is_refused;
-use super::status::{NodeReport, StatusClient, list_problems};
+use super::status::{NodeReport, NodeState, StatusClient, list_problems};
 use super::{Cluster, summarize_items};
 
 /// A changed placement needs one further round.
@@ -96,6 +96,20 @@ fn find_replaced_process(
          machine, copy this cluster.json there, and run `pavane cluster up`",
         node.name
     ))
+}
+
+/// Returns the address of the node called `name`. Unless it answers there, the other nodes may know a newer one.
+pub fn find_current_address(mut cluster: Cluster, name: String) -> Result<String> {
+    let names = [name];
+    let nodes = cluster.find_nodes(&names)?;
+    // A user without the client certificate still gets the stored address.
+    let reports = StatusClient::new(&cluster).and_then(|client| client.query_nodes(&nodes));
+    if reports
+        .is_ok_and(|reports| !reports[0].has_answered() && reports[0].state != NodeState::Paused)
+    {
+        Survey::run(&mut cluster)?;
+    }
+    Ok(cluster.find_nodes(&names)?[0].address.clone())
 }
 
 impl Survey {
@@ -188,6 +202,13 @@ impl Survey {
             }
         }
         Ok(reasons)
+    }
+
+    /// Returns whether a node has a process, which may be paused. That of another directory on this host
+    /// then accepts a connection, and does not answer.
+    pub fn has_process(&self, cluster: &Cluster) -> bool {
+        let mut nodes = cluster.manifest.nodes.iter().zip(&self.reports);
+        nodes.any(|(node, report)| report.is_active() || !report.is_absent && node.is_local())
     }
 
     /// Fails unless [`Self::builds`] is complete.

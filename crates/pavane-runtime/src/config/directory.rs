@@ -81,12 +81,29 @@ impl ClusterDirectory {
             return Ok(None);
         } else {
             let message = "the file is missing, but nodes/ holds data; copy it from another machine or from a backup";
-            node_paths
-                .find_map(|path| Self::new(path).load_manifest().ok())
+            self.find_newest_copy(node_paths)
                 .ok_or_else(|| ConfigError::from_message(&self.get_manifest_path(), message))?
         };
         self.merge_recorded_placements(&mut manifest);
         Ok(Some(manifest))
+    }
+
+    /// Returns the last written manifest in `node_paths`. That of a node which has since been given another
+    /// address comes after all others, since a copy of the directory can change the times.
+    fn find_newest_copy(&self, node_paths: impl Iterator<Item = PathBuf>) -> Option<Manifest> {
+        let mut copies = Vec::from_iter(node_paths.map(Self::new));
+        let mut merged = copies.iter().find_map(|copy| copy.load_manifest().ok())?;
+        self.merge_recorded_placements(&mut merged);
+        copies.sort_by_cached_key(|copy| {
+            let node = &merged.nodes[merged.find_node(copy.root.file_name()?.to_str()?)?];
+            let generation = self.load_last_generation(&node.name, merged.cluster_id);
+            let time = fs::metadata(copy.get_manifest_path()).and_then(|file| file.modified());
+            Some((generation == Some(node.generation), time.ok()))
+        });
+        copies
+            .iter()
+            .rev()
+            .find_map(|copy| copy.load_manifest().ok())
     }
 
     /// Stores a copy of `manifest` in the directory of the node called `name`.

@@ -149,14 +149,18 @@ pub(super) struct LinkChecks {
     /// The time of the next pass over `indices`, and the index at which it continues.
     pass_time: Duration,
     next_index: usize,
-    /// The time of the next pings to the other replicas, if the node has any.
-    replica_ping_time: Option<Duration>,
+    /// The time of the next pings to the other replicas and to `unannounced_indices`, if there are any.
+    periodic_ping_time: Option<Duration>,
+    /// The peers that must learn this node's placement, and have not answered a ping.
+    unannounced_indices: BTreeSet<usize>,
+    /// The other replicas that have answered directly since [`Peers::probe_replicas`].
+    linked_replicas: BTreeSet<usize>,
 }
 
 impl LinkChecks {
     pub fn new(is_replica: bool) -> Self {
         Self {
-            replica_ping_time: is_replica.then_some(PING_INTERVAL),
+            periodic_ping_time: is_replica.then_some(PING_INTERVAL),
             ..Self::default()
         }
     }
@@ -170,7 +174,7 @@ impl LinkChecks {
 
     pub fn get_next_deadline(&self) -> Option<Duration> {
         let pass_time = (!self.indices.is_empty()).then_some(self.pass_time);
-        pass_time.into_iter().chain(self.replica_ping_time).min()
+        pass_time.into_iter().chain(self.periodic_ping_time).min()
     }
 }
 
@@ -245,14 +249,45 @@ impl Peers {
         })
     }
 
+    /// Pings each node of `indices` until it answers, and has therefore accepted this node's placement.
+    pub fn announce_placement(&mut self, indices: BTreeSet<usize>) {
+        for &index in &indices {
+            self.prioritize_attempt(index, Duration::ZERO);
+        }
+        self.link_checks.unannounced_indices = indices;
+        self.link_checks.periodic_ping_time = Some(Duration::ZERO);
+    }
+
+    /// Pings the other replicas directly, and forgets their earlier answers.
+    pub fn probe_replicas(&mut self, connections: &mut Connections) {
+        self.link_checks.linked_replicas.clear();
+        self.repeat_replica_probes(connections);
+    }
+
+    /// Pings the replicas that have not answered since [`Self::probe_replicas`].
+    pub fn repeat_replica_probes(&mut self, connections: &mut Connections) {
+        for index in self.list_other_replicas() {
+            if !self.link_checks.linked_replicas.contains(&index) {
+                self.send_link_packet(connections, index, Route::Direct, LinkPacket::Ping);
+            }
+        }
+    }
+
+    /// Lists the replicas that have answered since [`Self::probe_replicas`].
+    pub fn list_linked_replicas(&self) -> impl Iterator<Item = usize> {
+        self.link_checks.linked_replicas.iter().copied()
+    }
+
     /// Runs the timers of the links.
     pub(super) fn check_links(&mut self, connections: &mut Connections, now: Duration) {
         // Followers exchange no messages, but the next election needs their links.
-        if let Some(time) = &mut self.link_checks.replica_ping_time
-            && *time <= now
+        if (self.link_checks.periodic_ping_time)
+            .take_if(|time| *time <= now)
+            .is_some()
         {
-            *time = now + PING_INTERVAL;
-            for index in self.list_other_replicas() {
+            let unannounced_indices = self.link_checks.unannounced_indices.clone();
+            for index in self.list_other_replicas().chain(unannounced_indices) {
+                self.link_checks.periodic_ping_time = Some(now + PING_INTERVAL);
                 self.record_output(connections, index);
             }
         }
@@ -472,6 +507,9 @@ impl Peers {
         packet: LinkPacket,
     ) -> Result<(), WireError> {
         let now = connections.get_time();
+        if packet == LinkPacket::Pong {
+            self.link_checks.unannounced_indices.remove(&index);
+        }
         match (packet, self.get_link(index).find_tunnel(id)) {
             // A pong takes the route of this node's packets, so that it tests both directions.
             (LinkPacket::Ping, tunnel) => {
@@ -532,6 +570,9 @@ impl Peers {
     }
 
     fn handle_direct_pong(&mut self, connections: &mut Connections, index: usize) {
+        if self.group_nodes.contains(&index) {
+            self.link_checks.linked_replicas.insert(index);
+        }
         let link = self.get_link(index);
         let querying_indices = std::mem::take(&mut link.querying_indices);
         if !link.tunnels.is_empty() {

@@ -6,14 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pavane_core::{Membership, NodeKind, System};
+use pavane_core::{Membership, NodeKind, Port, System};
 
 use super::Server;
 use crate::config::{ClusterDirectory, ConfigError, Manifest, NodeEntry};
 use crate::control::{BuildDescription, ControlRequest, NodeDescription};
 use crate::placement::{Placement, PlacementRecord};
 use crate::tls::Certificates;
-use crate::wire::Packet;
 
 pub(super) struct Deployment {
     system: System,
@@ -22,8 +21,8 @@ pub(super) struct Deployment {
     /// The manifest of the start, with all later changes of the placement.
     pub manifest: Manifest,
     pub placement: Placement,
-    /// Whether the placement record lacks the last nodes of `manifest`.
-    has_unrecorded_nodes: bool,
+    /// The number of nodes in the placement record, if the node is a replica that defers added ones.
+    confirmed_node_count: Option<usize>,
     pub build: BuildDescription,
     pub certificates: Option<Certificates>,
     /// The reason for which the node must exit.
@@ -92,7 +91,7 @@ impl Deployment {
             directory: directory.clone(),
             placement: manifest.get_placement(),
             build,
-            has_unrecorded_nodes: false,
+            confirmed_node_count: None,
             certificates: manifest.tls.then(load_certificates).transpose()?,
             manifest,
             failure: None,
@@ -106,23 +105,46 @@ impl Deployment {
             self.directory
                 .save_manifest_copy(&node.name, &self.manifest)?;
         }
-        // Another machine may have added other nodes. A replica stores nothing about them before it hears
-        // from its group, so until then its `cluster.json` can still be replaced.
-        let mut manifest = self.manifest.clone();
-        let replica_count = manifest
+        // Another machine may have added other nodes. A replica stores nothing about them before its group
+        // has a leader, so until then its `cluster.json` can still be replaced.
+        let mut others = self
+            .manifest
             .nodes
             .iter()
-            .filter(|other| other.is_same_group(node))
-            .count();
-        if replica_count > 1
+            .filter(|other| other.name != node.name);
+        if others.any(|other| other.is_same_group(node))
+            && self.build.is_replicated
             && !self.build.has_unreplicated_data
-            && let Some(record) =
-                PlacementRecord::load(&self.directory, &node.name, manifest.cluster_id)
         {
-            manifest.nodes.truncate(record.placement.get_node_count());
+            let record =
+                PlacementRecord::load(&self.directory, &node.name, self.manifest.cluster_id);
+            self.confirmed_node_count = record.map(|record| record.placement.get_node_count());
         }
-        self.has_unrecorded_nodes = manifest.nodes.len() < self.manifest.nodes.len();
+        self.save_record(node, &self.manifest)
+    }
+
+    fn save_record(&self, node: &NodeEntry, manifest: &Manifest) -> Result<(), ConfigError> {
+        let mut manifest = manifest.clone();
+        manifest
+            .nodes
+            .truncate(self.confirmed_node_count.unwrap_or(usize::MAX));
         PlacementRecord::save(&self.directory, node, &manifest)
+    }
+
+    /// Returns the number of nodes in the placement record.
+    pub fn get_recorded_node_count(&self) -> usize {
+        (self.confirmed_node_count).unwrap_or(self.manifest.nodes.len())
+    }
+
+    /// Records the first `count` nodes, which a leader of the group has had. Returns false if `node` must
+    /// exit instead.
+    pub fn confirm_nodes(&mut self, node: &NodeEntry, count: usize) -> bool {
+        let count = count.min(self.manifest.nodes.len());
+        if count > self.get_recorded_node_count() && self.failure.is_none() {
+            self.confirmed_node_count = Some(count);
+            self.failure = self.save_record(node, &self.manifest).err();
+        }
+        self.failure.is_none()
     }
 }
 
@@ -132,36 +154,19 @@ impl Server {
         self.storage.record_stop();
     }
 
-    /// Makes an added or moved node known to its group and to the first one, which tell their peers.
+    /// Makes an added or moved node known to its group, to the first one, and to the first with a node that
+    /// has never moved. They tell their peers.
     pub(super) fn announce_placement(&mut self) {
+        if self.entry.generation == 0 {
+            return;
+        }
+        let mut nodes = self.deployment.manifest.nodes.iter();
+        let unmoved_index = nodes.position(|node| node.generation == 0);
         let groups = self.membership.list_groups();
-        let indices = groups[0]
-            .nodes
-            .clone()
-            .chain(groups[self.group_index].nodes.clone());
-        for index in indices.filter(|&index| self.entry.generation > 0 && index != self.node_index)
-        {
-            // The handshake of the connection carries the placement.
-            self.peers
-                .send_packet(&mut self.connections, index, &Packet::Probe, &[]);
-        }
-    }
-
-    /// Records all nodes before the first message from another replica, whose sender `source` has accepted
-    /// the placement. Returns false if the node must exit instead.
-    pub(super) fn record_added_nodes(&mut self, source: usize) -> bool {
-        let deployment = &mut self.deployment;
-        if !deployment.has_unrecorded_nodes
-            || source == self.node_index
-            || self.membership.get_group_index(source) != self.group_index
-        {
-            return true;
-        }
-        let result =
-            PlacementRecord::save(&deployment.directory, &self.entry, &deployment.manifest);
-        deployment.has_unrecorded_nodes = result.is_err();
-        deployment.failure = deployment.failure.take().or(result.err());
-        !deployment.has_unrecorded_nodes
+        let indices = ([0, self.node_index].into_iter().chain(unmoved_index))
+            .flat_map(|index| groups[self.membership.get_group_index(index)].nodes.clone())
+            .filter(|&index| index != self.node_index);
+        self.peers.announce_placement(indices.collect());
     }
 
     /// Merges the encoded placement of a peer, and returns it.
@@ -189,8 +194,7 @@ impl Server {
             return Ok(());
         }
         let membership = create_membership(&deployment.system, &manifest)?;
-        deployment.failure =
-            PlacementRecord::save(&deployment.directory, &self.entry, &manifest).err();
+        deployment.failure = deployment.save_record(&self.entry, &manifest).err();
         if changed_indices.contains(&self.node_index) {
             let message = describe_replacement(&manifest.nodes[self.node_index]);
             deployment.failure = Some(ConfigError::from_message(
@@ -215,6 +219,9 @@ impl Server {
             .update_placement(&mut self.connections, &manifest, &changed_indices);
         deployment.placement = manifest.get_placement();
         deployment.manifest = manifest;
+        if self.node.get_port().is_some_and(Port::is_running) {
+            deployment.confirm_nodes(&self.entry, usize::MAX);
+        }
         Ok(())
     }
 
@@ -264,6 +271,10 @@ impl Server {
                 self.merge_placement(&placement)?
             }
             ControlRequest::LockMaintenance { holder_id, ttl } => {
+                match self.get_maintenance_holder_id() {
+                    None => self.peers.probe_replicas(&mut self.connections),
+                    Some(_) => self.peers.repeat_replica_probes(&mut self.connections),
+                }
                 if self.get_maintenance_holder_id().unwrap_or(holder_id) == holder_id {
                     self.deployment.maintenance_lock = (holder_id, self.now.saturating_add(ttl));
                 }
@@ -280,6 +291,9 @@ impl Server {
             certificate_history: (self.deployment.certificates.as_ref())
                 .map(Certificates::get_history),
             maintenance_holder_id: self.get_maintenance_holder_id(),
+            linked_replicas: (self.peers.list_linked_replicas())
+                .map(|index| self.deployment.manifest.nodes[index].name.clone())
+                .collect(),
         };
         Ok(serde_json::to_vec(&description)
             .expect("a description has only string and integer keys"))

@@ -69,7 +69,14 @@ impl Server {
             self.send_packet(node_index, Packet::TargetBatch { time_us }, Bytes::new());
         }
         self.metrics.sent_message_count += 1;
-        self.send_packet(node_index, Packet::Message(header), payload);
+        let packet = match self.membership.get_group_index(node_index) == self.group_index {
+            true => Packet::ReplicaMessage {
+                header,
+                recorded_node_count: self.deployment.get_recorded_node_count() as u32,
+            },
+            false => Packet::Message(header),
+        };
+        self.send_packet(node_index, packet, payload);
     }
 
     fn update_subscriber(&mut self, node_index: usize) {
@@ -105,6 +112,9 @@ impl Server {
         match leadership {
             Some(term) => tracing::info!(node = %self.entry.name, term, "started leading"),
             None => tracing::info!(node = %self.entry.name, "stopped leading"),
+        }
+        if leadership.is_some() {
+            self.deployment.confirm_nodes(&self.entry, usize::MAX);
         }
         let group_nodes = self.membership.list_groups()[self.group_index]
             .nodes
@@ -164,8 +174,18 @@ impl Server {
         payload: Bytes,
     ) -> Result<(), WireError> {
         match packet {
-            Packet::Message(_) if !self.record_added_nodes(source) => {}
             Packet::Message(header) => self.deliver_message(source, Message { header, payload }),
+            Packet::ReplicaMessage {
+                header,
+                recorded_node_count,
+            } => {
+                if self
+                    .deployment
+                    .confirm_nodes(&self.entry, recorded_node_count as usize)
+                {
+                    self.deliver_message(source, Message { header, payload });
+                }
+            }
             Packet::Probe => {
                 self.announce_leadership(source);
                 if self.leadership.is_none() {

@@ -266,6 +266,10 @@ impl Server {
                 break;
             }
         }
+        if self.deployment.failure.is_some() {
+            // The changes may name nodes that the placement record lacks.
+            return;
+        }
         // Whatever a follower could do during a sync would wait for that sync anyway.
         let is_follower = self.node.get_port().is_some() && self.leadership.is_none();
         let max_inline_bytes = if is_follower {

@@ -2,6 +2,7 @@
 //!
 //! This executable is also the node program: the tests start it with `--data-dir`.
 
+mod announcements;
 mod connections;
 mod drain;
 mod fixture;
@@ -41,6 +42,9 @@ fn main() {
     }
     // A test that is missing here is reported as dead code.
     let trials = list_trials![
+        announcements::{
+            idle_node_repeats_a_lost_announcement_of_its_address,
+        },
         connections::{
             http_follows_the_standard,
             large_http_bodies_keep_their_order,

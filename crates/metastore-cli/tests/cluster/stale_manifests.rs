@@ -1,0 +1,153 @@
+//! Commands and nodes whose `cluster.json` is stale, lost or different.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::Stdio;
+
+use serde_json::Value;
+
+use crate::placement::{Machines, OPERATOR, format_topology};
+use crate::support::{Cluster, EXECUTABLE_DIRECTORY, expect_success, wait_until};
+
+const GROUPS: &str =
+    "{ kind = 'shard', replicas = 5 }, { kind = 'sequencer', replicas = 1 }, { kind = 'gateway' }";
+
+fn run_init(cluster: &Cluster, topology: &str) -> std::process::Output {
+    let path = cluster.get_directory().join("topology.toml");
+    fs::write(&path, topology).unwrap();
+    let mut command =
+        cluster.create_pavane_command(&["init", "--executables", &EXECUTABLE_DIRECTORY]);
+    command.arg("--topology").arg(path).output().unwrap()
+}
+
+fn load_manifest(cluster: &Cluster) -> Value {
+    serde_json::from_slice(&fs::read(cluster.get_directory().join("cluster.json")).unwrap())
+        .unwrap()
+}
+
+fn count_received_messages(node: &Value) -> u64 {
+    let mut stream = TcpStream::connect(node["address"].as_str().unwrap()).unwrap();
+    stream
+        .write_all(b"GET /metrics HTTP/1.1\r\nConnection: close\r\n\r\n")
+        .unwrap();
+    let mut text = String::new();
+    stream.read_to_string(&mut text).unwrap();
+    let count = text
+        .lines()
+        .find_map(|line| line.strip_prefix("pavane_messages_received_total "));
+    count.unwrap().parse().unwrap()
+}
+
+#[test]
+fn replicas_that_elected_no_leader_with_one_list_of_added_nodes_accept_another() {
+    let cluster = Cluster::start_topology(format!("group = [{GROUPS}]").parse().unwrap());
+    cluster.run_pavane(&["down"]);
+    let initial = load_manifest(&cluster);
+    let topology = format!("group = [{GROUPS}, {{ kind = 'storage', count = 2 }}]");
+    expect_success(run_init(&cluster, &topology));
+    let mut extended = load_manifest(&cluster);
+    let save_manifest = |manifest: &Value| {
+        fs::write(
+            cluster.get_directory().join("cluster.json"),
+            manifest.to_string(),
+        )
+        .unwrap()
+    };
+    // The first pair starts with the list. In the second, one replica learns it from the other.
+    for (manifest, index) in [(&extended, 1), (&initial, 2)] {
+        save_manifest(manifest);
+        cluster.run_pavane(&["start", &format!("shard-0-{index}")]);
+        save_manifest(&extended);
+        cluster.run_pavane(&["start", "shard-0-0"]);
+        for node in [&extended["nodes"][0], &extended["nodes"][index]] {
+            let previous_count = count_received_messages(node);
+            wait_until(|| count_received_messages(node) > previous_count + 8);
+        }
+        cluster.run_pavane(&["down"]);
+    }
+    extended["nodes"].as_array_mut().unwrap()[7..].reverse();
+    save_manifest(&extended);
+    cluster.run_pavane(&["up"]);
+
+    // Now each replica may have stored the indices of the added nodes.
+    cluster.run_pavane(&["down"]);
+    extended["nodes"].as_array_mut().unwrap()[7..].reverse();
+    save_manifest(&extended);
+    for index in 0..5 {
+        let mut command = cluster.create_pavane_command(&["start", &format!("shard-0-{index}")]);
+        let stderr = String::from_utf8(command.output().unwrap().stderr).unwrap();
+        assert!(stderr.contains("does not fit the stored data"), "{stderr}");
+    }
+}
+
+#[test]
+fn tls_cannot_change_while_the_nodes_are_paused() {
+    let cluster = Cluster::start_topology(format!("group = [{GROUPS}]").parse().unwrap());
+    let topology = format!("tls = true\ngroup = [{GROUPS}]");
+    cluster.run_pavane(&["pause"]);
+    let stderr = String::from_utf8(run_init(&cluster, &topology).stderr).unwrap();
+    assert!(stderr.contains("before `tls` changes"), "{stderr}");
+    cluster.run_pavane(&["down"]);
+    expect_success(run_init(&cluster, &topology));
+}
+
+#[test]
+fn address_and_a_waiting_status_follow_a_move_in_another_directory() {
+    let machines = Machines::start("");
+    expect_success(machines.run_init(&format_topology(&[1, 2, 3, 4])));
+    machines.distribute_files("m4");
+    let get_address = |directory| machines.run_pavane(directory, "address gateway-0");
+    let old_address = get_address(OPERATOR);
+    let machine = &machines.get_fields("machine")["gateway-0"];
+    machines.run_pavane(machine.as_str().unwrap(), "kill gateway-0");
+
+    let listener = TcpListener::bind(old_address.trim()).unwrap();
+    let mut command = machines.create_command(OPERATOR, "status --wait --timeout 60");
+    let status = command
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    // The second query shows that the command waits. The handshake of a peer has a placement.
+    let is_query = |stream: &std::io::Result<TcpStream>| {
+        let mut bytes = [0; 256];
+        let length = stream.as_ref().unwrap().read(&mut bytes).unwrap_or(0);
+        length > 0 && !String::from_utf8_lossy(&bytes).contains("node_count")
+    };
+    listener.incoming().filter(is_query).take(2).for_each(drop);
+    drop(listener);
+    machines.run_pavane("m4", "move gateway-0 --to m4");
+    assert_ne!(get_address("m4"), old_address);
+    let address = get_address(OPERATOR);
+    let status = status.wait_with_output().unwrap().status;
+    assert_eq!((address, status.success()), (get_address("m4"), true));
+}
+
+#[test]
+fn lost_manifest_is_not_restored_from_a_node_that_has_left() {
+    let machines = Machines::start("runtime = { allow_fault_injection = true }\n");
+    expect_success(machines.run_init(&format_topology(&[1, 2, 3, 4])));
+    machines.distribute_files("m4");
+    // The first entry of the listing leaves.
+    let entries = fs::read_dir(machines.get_path("m1/nodes")).unwrap();
+    let mut paths = entries.map(|entry| entry.unwrap().path());
+    let path = paths
+        .find(|path| path.join("cluster.json").exists())
+        .unwrap();
+    machines.run_pavane(
+        "m4",
+        &format!("move {} --to m4", path.file_name().unwrap().display()),
+    );
+    machines.run_pavane("m1", "down");
+    machines.start_machines(&["m1"]);
+    machines.run_pavane("m1", "down");
+
+    // A copy of the directory can give the outdated file the latest time.
+    let file = fs::File::open(path.join("cluster.json")).unwrap();
+    file.set_modified(std::time::SystemTime::now()).unwrap();
+    fs::remove_file(machines.get_path("m1/cluster.json")).unwrap();
+    machines.run_pavane("m1", "up --machine m1");
+    let text = fs::read_to_string(machines.get_path("m1/cluster.json")).unwrap();
+    assert!(!text.contains("allow_fault_injection"));
+}

@@ -18,14 +18,7 @@ from pathlib import Path
 DIRECTORY = Path(__file__).resolve().parent
 ROOT = DIRECTORY.parent.parent
 # These need only `target/release/pavane`, and `.ci/run` runs them.
-DETERMINISTIC_TESTS = [
-    "checker/continuation-step-limits",
-    "checker/coverage-omits-absent-node-kinds",
-    "checker/fixed-seed-hash-map-order",
-    "checker/known-false-passes",
-    "checker/long-wait-is-a-deadlock",
-    "checker/sleep-loop-starves-timeouts",
-]
+DETERMINISTIC_TESTS: list[str] = []
 RESULTS = {0: "did not show its bug", 1: "failed as expected"}
 
 

@@ -16,12 +16,12 @@ use pavane_checker::prelude::*;
 use pavane_checker::run::check_machine;
 use pavane_checker::search::{Progress, Reductions, SearchOptions};
 use pavane_checker::system::SystemMachine;
-use pavane_checker::transitions::Transitions;
+use pavane_checker::transitions::{Transitions, Watchdog};
 use pavane_checker::violation::{Violation, ViolationKind};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -516,7 +516,8 @@ impl Subject {
             ..SearchOptions::default()
         };
         // The programs are deterministic, so no step is repeated.
-        let transitions = Transitions::with_watchdog(machine, Arc::default(), 0);
+        let watchdog = Arc::<Watchdog>::default();
+        let transitions = Transitions::with_watchdog(machine, watchdog.clone(), 0);
         let engine = match kind {
             OutcomeKind::DecoupledState => Engine::Decoupled,
             _ => Engine::Stateful,
@@ -527,12 +528,23 @@ impl Subject {
         let exploration = std::thread::scope(|scope| {
             // The end of the search drops the sender, which wakes the thread.
             let (_sender, receiver) = mpsc::channel::<()>();
+            let watchdog = &watchdog;
             scope.spawn(move || {
                 _ = receiver.recv_timeout(time_limit);
                 progress.request_stop("the time limit was reached");
+                // An engine polls that request only between states.
+                if receiver.recv_timeout(time_limit) == Err(mpsc::RecvTimeoutError::Timeout) {
+                    watchdog.cancel_calls(Duration::MAX);
+                }
             });
-            check_machine(&transitions, engine, &options)
+            catch_unwind(AssertUnwindSafe(|| {
+                check_machine(&transitions, engine, &options)
+            }))
         });
+        if watchdog.has_interrupted_call() {
+            return Verdict::Undecided;
+        }
+        let exploration = exploration.unwrap_or_else(|payload| resume_unwind(payload));
         report.state_count += exploration.state_count;
         // A counterexample is valid even after a refutation.
         let is_refuted = transitions.get_asymmetry().is_some();
@@ -557,6 +569,7 @@ impl Subject {
         }
         match exploration.counterexample.map(|found| found.violation) {
             Some(violation) if is_expected(kind, &violation) => Verdict::Reached,
+            Some(violation) if violation.kind == ViolationKind::Undecided => Verdict::Undecided,
             Some(violation) => Verdict::Failed(format!("the checker reports `{violation}`")),
             None if exploration.incomplete_reason.is_some() => Verdict::Undecided,
             None => Verdict::Failed("a complete search passes".into()),

@@ -22,7 +22,8 @@ that `pavane build` prints first, so a deployment is refused before any node sto
 Role ids are compared as hashes, not as names.
 
 Two node kinds may still serve requests of one name. The checker's monitors, linearizability and `send_after` confused those, and now compare the
-path of the request's type. A workload compares the fingerprint with that of its target. `crates/pavane-checker/tests/parity/request_names.rs` shows both.
+path of the request's type. A workload compares the fingerprint with that of its target.
+The test of a result's JSON form, and traces, decoded it as the first request of that name. `crates/pavane-checker/tests/parity/request_names.rs` shows all three.
 
 **Tests.** `crates/pavane/tests/storage/names.rs`. All five failed before the fix.
 

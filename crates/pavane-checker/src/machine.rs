@@ -192,6 +192,11 @@ pub enum MessageKind {
 }
 
 impl MessageKind {
+    /// Returns whether a client has sent the message.
+    pub fn is_request(self) -> bool {
+        matches!(self, Self::Request | Self::LateRequest)
+    }
+
     /// Returns whether a state with such a message in flight can be quiescent.
     pub fn is_optional(self) -> bool {
         matches!(self, Self::LateRequest | Self::Restore | Self::Unlimited)

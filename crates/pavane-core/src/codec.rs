@@ -16,6 +16,8 @@ impl<T: Debug + BorshSerialize + BorshDeserialize + 'static> Data for T {}
 pub trait Value: Debug {
     /// Appends the canonical encoding to `output`.
     fn encode_value(&self, output: &mut Vec<u8>);
+    /// Like [`Self::encode_value`], with an error instead of a panic if Borsh refuses the value.
+    fn try_encode_value(&self, output: &mut Vec<u8>) -> io::Result<()>;
     /// Replaces the value with the one at the start of `input`, and advances `input`.
     fn decode_value(&mut self, input: &mut &[u8]) -> io::Result<()>;
 }
@@ -23,6 +25,10 @@ pub trait Value: Debug {
 impl<T: Data> Value for T {
     fn encode_value(&self, output: &mut Vec<u8>) {
         encode_into(self, output);
+    }
+
+    fn try_encode_value(&self, output: &mut Vec<u8>) -> io::Result<()> {
+        self.serialize(output)
     }
 
     fn decode_value(&mut self, input: &mut &[u8]) -> io::Result<()> {

@@ -460,8 +460,11 @@ fn get_file_stem(scenario: &Scenario, arguments: &CheckArguments) -> String {
     let stem = changes.fold(scenario.name.clone(), |stem, change| {
         format!("{stem}.{change}")
     });
-    stem.replace(
-        |character: char| !character.is_alphanumeric() && !"-_.".contains(character),
-        "_",
-    )
+    // Distinct names must keep distinct files.
+    let escape_character =
+        |character: char| match character.is_alphanumeric() || "-_.".contains(character) {
+            true => character.to_string(),
+            false => format!("+{:x}+", u32::from(character)),
+        };
+    stem.chars().map(escape_character).collect()
 }

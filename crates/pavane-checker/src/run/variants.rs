@@ -68,7 +68,9 @@ fn list_bounds(
     if variant_count == 0 && count_permutations(machine, report) > u64::from(renaming_count) + 1 {
         bounds.push(("renamings verified for every call", renaming_count));
     }
-    if machine.get_layout().requires_progress {
+    // Only the continuation takes the steps that a budget has cut off.
+    let has_cutoffs = report.bounds.iter().any(|bound| bound.cutoff_count > 0);
+    if machine.get_layout().requires_progress || report.has_checked_quiescence && has_cutoffs {
         bounds.push(("fair schedules per state", 1));
     }
     if !machine.has_losses() && !machine.get_layout().checks_quiescence {

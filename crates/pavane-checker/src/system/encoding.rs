@@ -92,6 +92,8 @@ pub(super) enum Envelope {
     },
     /// A request whose client has given it up.
     LateRequest(ClientRequest),
+    /// A request that a node has refused, and that its client repeats until one accepts it.
+    RepeatedRequest(ClientRequest),
 }
 
 impl Envelope {
@@ -111,7 +113,7 @@ impl Envelope {
     pub fn into_message(self) -> Option<Message> {
         match self {
             Self::Message { message, .. } => Some(message),
-            Self::Request(_) | Self::LateRequest(_) | Self::Restore { .. } => None,
+            _ => None,
         }
     }
 }
@@ -271,7 +273,7 @@ impl SystemMachine {
     fn canonicalize_envelope(&self, mut envelope: Envelope) -> Envelope {
         match &mut envelope {
             Envelope::Message { message, .. } => self.canonicalize_message(message),
-            Envelope::Request(_) | Envelope::LateRequest(_) => {}
+            Envelope::Request(_) | Envelope::LateRequest(_) | Envelope::RepeatedRequest(_) => {}
             Envelope::Restore { node, disk } => {
                 let index = node.get_node_index().expect("a disk belongs to a node");
                 *disk = self.canonicalize_disk(index, disk);

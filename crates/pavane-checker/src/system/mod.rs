@@ -2,6 +2,7 @@
 
 pub(crate) mod bounds;
 mod channels;
+mod clients;
 mod describe;
 mod encoding;
 mod failover;
@@ -397,7 +398,9 @@ impl Machine for SystemMachine {
                         .filter(|_| is_remote && !is_once),
                 }
             }
-            Envelope::Request(request) => create(MessageKind::Request, list_targets(&request)),
+            Envelope::Request(request) | Envelope::RepeatedRequest(request) => {
+                create(MessageKind::Request, list_targets(&request))
+            }
             Envelope::LateRequest(request) => {
                 create(MessageKind::LateRequest, list_targets(&request))
             }
@@ -464,7 +467,11 @@ impl Machine for SystemMachine {
 
     fn identify_request(&self, bytes: &[u8]) -> Option<(u32, u32)> {
         match Envelope::decode_message(bytes) {
-            Envelope::Request(request) => Some((request.client_index, request.request_index)),
+            Envelope::LateRequest(request)
+            | Envelope::Request(request)
+            | Envelope::RepeatedRequest(request) => {
+                Some((request.client_index, request.request_index))
+            }
             _ => None,
         }
     }

@@ -166,7 +166,9 @@ impl SetupRun<'_> {
         let create_violation = |name: &String| {
             Violation::new(
                 ViolationKind::Invariant,
-                format!("{name} (before the search)"),
+                format!(
+                    "{name} (before the search); if the setup establishes it, call `defer_invariant`"
+                ),
             )
         };
         let mut changes = Vec::new();

@@ -3,7 +3,7 @@
 use pavane_core::{
     Action, ActionKind, Delivery, FrameId, Member, Message, Node, Output,
     Readiness as CoreReadiness, Recovery, RecoveryId, Refusal, RefusalKind, Rejection, Timing,
-    TimingReads, encode,
+    encode,
 };
 
 use super::SystemMachine;
@@ -14,7 +14,7 @@ use super::old_disks::{encode_blank_disk, encode_disk};
 use super::plan::get_procedure_key;
 use super::repetition::Repetition;
 use super::setup::compute_setup_refusal_site;
-use super::timing::{StepResult, enumerate_outcomes, visit_timings};
+use super::timing::{StepResult, enumerate_outcomes};
 use crate::machine::{ALL_PLACEMENTS, NodeInput, Outcome, Readiness};
 use crate::scenario::{Disk, EncodedRequest, Goal, Observation, Occurrence};
 use crate::transitions::catch_panic;
@@ -129,9 +129,14 @@ impl SystemMachine {
         state: &[u8],
         input: NodeInput<'_>,
     ) -> Vec<Outcome> {
-        let mut outcomes = self.list_outcomes(index, state, input, |step, node| {
-            step.run_input(node, input)
-        });
+        let losable_request = self.find_losable_request(input);
+        let refused_request = (losable_request.as_ref())
+            .filter(|request| !self.can_accept_request(index, state, request));
+        let mut outcomes =
+            self.list_outcomes(index, state, input, |step, node| match refused_request {
+                Some(request) => step.repeat_request(request),
+                None => step.run_input(node, input),
+            });
         self.resolve_unlimited_messages(state, input, &mut outcomes);
         let count_restarts = |state: &[u8]| StateHeader::split_state(state).0.restart_count;
         if let NodeInput::Action(action) = input
@@ -151,11 +156,17 @@ impl SystemMachine {
             }
             outcomes.append(&mut failovers);
         }
-        if let Some(request) = self.find_losable_request(input) {
+        if let Some(request) = &losable_request {
             let fault_free_count = outcomes.len();
-            for disconnection in [Disconnection::BeforeRequest, Disconnection::BeforeResponse] {
+            let after_arrival = refused_request
+                .is_none()
+                .then_some(Disconnection::BeforeResponse);
+            for disconnection in [Disconnection::BeforeRequest]
+                .into_iter()
+                .chain(after_arrival)
+            {
                 outcomes.extend(self.list_outcomes(index, state, input, |step, node| {
-                    step.disconnect_client(node, &request, disconnection)
+                    step.disconnect_client(node, request, disconnection)
                 }));
             }
             for outcome in &mut outcomes[fault_free_count..] {
@@ -165,25 +176,7 @@ impl SystemMachine {
         outcomes
     }
 
-    /// Returns the request in `input`, if connections can break and a further request or a monitor
-    /// can observe that. Linearizability cannot: an unknown outcome is like a pending request.
-    fn find_losable_request(&self, input: NodeInput<'_>) -> Option<ClientRequest> {
-        let (NodeInput::Message(bytes), true) = (input, self.plan.has_losses) else {
-            return None;
-        };
-        let Envelope::Request(request) = Envelope::decode_message(bytes) else {
-            return None;
-        };
-        let client = self.scenario.clients.get(request.client_index as usize)?;
-        let has_next = client.requests.len() > request.request_index as usize + 1;
-        let mut monitors = self.scenario.monitors.iter();
-        let arrival = self.create_occurrence(&request, None);
-        let is_monitored = monitors
-            .any(|monitor| !monitor.is_linearizability && (monitor.is_interested)(&arrival));
-        (has_next || is_monitored).then_some(request)
-    }
-
-    fn create_occurrence(
+    pub(super) fn create_occurrence(
         &self,
         request: &ClientRequest,
         result: Option<Result<Vec<u8>, Refusal>>,
@@ -296,8 +289,11 @@ impl SystemMachine {
                 }
                 self.classify_core_message(node, &message)
             }),
+            Envelope::Request(request) if self.can_overtake_request(&request) => Readiness::Ready,
             // A client retries until a node accepts its request.
-            Envelope::Request(request) | Envelope::LateRequest(request) => {
+            Envelope::Request(request)
+            | Envelope::LateRequest(request)
+            | Envelope::RepeatedRequest(request) => {
                 match self.can_accept_request(index, state, &request) {
                     true => Readiness::Ready,
                     false => Readiness::Later,
@@ -311,35 +307,6 @@ impl SystemMachine {
                 }
             }
         }
-    }
-
-    /// Whether the header of its procedure accepts `request` under some timing.
-    fn can_accept_request(&self, index: usize, state: &[u8], request: &ClientRequest) -> bool {
-        let is_refused = |output: Output| match output {
-            Output::Response {
-                result: Err(refusal),
-                ..
-            } => refusal.kind != RefusalKind::Invalid,
-            _ => false,
-        };
-        let mut is_accepted = false;
-        visit_timings(|timing| {
-            if is_accepted {
-                return TimingReads::default();
-            }
-            self.modify_node(index, state, |_, node| {
-                node.set_choices(&[]);
-                node.set_timing(timing);
-                self.send_request(node, request);
-                let has_started = !node.take_observations().sites.is_empty();
-                is_accepted = has_started || !node.poll_output().is_some_and(is_refused);
-                let reads = node.get_timing_reads();
-                self.record_reads(index, reads);
-                node.set_timing(Timing::default());
-                reads
-            })
-        });
-        is_accepted
     }
 
     /// Corrects the node's classification where faults or a failover make it temporary or final.
@@ -372,7 +339,7 @@ impl SystemMachine {
         }
     }
 
-    fn send_request(&self, node: &mut Node, request: &ClientRequest) {
+    pub(super) fn send_request(&self, node: &mut Node, request: &ClientRequest) {
         let name = self.get_request(request).name;
         let index = node
             .list_requests()
@@ -480,10 +447,12 @@ impl StepBuilder<'_> {
                 self.outcome.is_partial =
                     positions.is_some_and(|before| before == list_frame_positions(node));
             }
-            Envelope::Request(request) if self.is_deposed() => {
+            Envelope::Request(request) | Envelope::RepeatedRequest(request)
+                if self.is_deposed() =>
+            {
                 self.disconnect_client(node, &request, Disconnection::BeforeResponse)
             }
-            Envelope::Request(request) => {
+            Envelope::Request(request) | Envelope::RepeatedRequest(request) => {
                 self.observe_request(&request, None);
                 self.machine.send_request(node, &request);
                 self.header.pending_requests.push(request);
@@ -496,6 +465,12 @@ impl StepBuilder<'_> {
 
     fn is_deposed(&self) -> bool {
         self.header.leadership == Leadership::Deposed
+    }
+
+    fn repeat_request(&mut self, request: &ClientRequest) {
+        let envelope = Envelope::RepeatedRequest(request.clone());
+        self.outcome.messages.push(encode(&envelope));
+        (self.outcome.notes).push("refuses it, and the client retries".to_owned());
     }
 
     /// Ends `request` with an unknown outcome as it arrives.

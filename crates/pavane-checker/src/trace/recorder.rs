@@ -172,10 +172,7 @@ impl<'a> Recorder<'a> {
         let machine = self.transitions.get_machine();
         self.execution.messages.push(Message {
             text: machine.describe_item(Item::Message(&record.bytes)),
-            is_request: matches!(
-                record.info.kind,
-                MessageKind::Request | MessageKind::LateRequest
-            ),
+            is_request: record.info.kind.is_request(),
             destinations: record.info.destinations.clone(),
             send_index,
             end: None,

@@ -20,8 +20,8 @@ pub(crate) use self::memo::Memo;
 pub use self::records::*;
 use crate::instrumentation::has_shared_statics;
 use crate::machine::{
-    GoalMask, Item, Layout, Machine, MessageKind, NodeInput, ObserverOutcome, Outcome, Readiness,
-    StateInfo, ViewPropertyKind,
+    GoalMask, Item, Layout, Machine, NodeInput, ObserverOutcome, Outcome, Readiness, StateInfo,
+    ViewPropertyKind,
 };
 use crate::symmetry::{CompletedCall, SymmetryVerifier};
 use crate::violation::{Violation, ViolationKind};
@@ -358,7 +358,9 @@ impl Transitions {
             if let (Some(verifier), Some(false)) = (verifier, is_symmetric) {
                 verifier.report_asymmetry(&*self.machine, &call);
             }
+            // A request that no procedure has started was not accepted.
             if let Cause::Message(message) = cause
+                && outcomes.iter().any(|outcome| !outcome.sites.is_empty())
                 && let Some(site) = self.find_request_site(message)
             {
                 outcomes
@@ -377,8 +379,8 @@ impl Transitions {
     }
 
     fn find_request_site(&self, message: MessageId) -> Option<u64> {
-        let message = Some(self.get_message(message))
-            .filter(|message| message.info.kind == MessageKind::Request)?;
+        let message =
+            Some(self.get_message(message)).filter(|message| message.info.kind.is_request())?;
         self.machine
             .identify_request(&message.bytes)
             .map(compute_request_site)

@@ -90,6 +90,7 @@ fn a_loop_with_sleep_starves_no_timeout_or_timer() {
         create_scenario(scan_after_timeouts::Request { row_count: 0 }),
         create_scenario(poll_until_deadline::Request {}),
         ticks.clone().require_progress(&["tick"]),
+        ticks.clone().limit_starts("tick", 1),
         ticks,
     ] {
         assert_passes(describe_system(), add_poller(scenario));
@@ -138,4 +139,14 @@ fn a_limit_of_the_continuation_is_no_verdict() {
         assert!(report.violation.is_none() && report.trace_path.is_some());
         assert!(report.to_string().contains(expected), "{report}");
     }
+}
+
+#[test]
+fn a_pass_that_needs_a_continuation_prints_its_bound() {
+    let scenario = create_scenario(scan_after_timeouts::Request { row_count: 0 });
+    let report = assert_passes(describe_system(), scenario);
+    assert!(
+        report.to_string().contains("fair schedules per state <= 1"),
+        "{report}"
+    );
 }

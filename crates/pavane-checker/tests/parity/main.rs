@@ -4,6 +4,7 @@ mod clients;
 mod collector;
 mod continuation;
 mod coverage;
+mod encodings;
 mod failover;
 mod groups;
 mod hinted_conditions;
@@ -27,6 +28,7 @@ mod starts;
 mod support;
 mod timer_responses;
 mod timing;
+mod trace_files;
 
 use pavane::System;
 use pavane::checker::prelude::*;

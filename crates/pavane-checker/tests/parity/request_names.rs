@@ -18,6 +18,10 @@ mod library {
         on request write(value: u64) -> u64 at registry: Registry {
             return registry.(value + 1);
         }
+
+        on request get() -> String at registry: Registry {
+            return registry.(String::new());
+        }
     }
 }
 
@@ -33,6 +37,10 @@ choreography! {
 
     on request write(value: u64) -> u64 at bank: Bank {
         return bank.(value);
+    }
+
+    on request get() -> u64 at bank: Bank {
+        return bank.(0);
     }
 }
 
@@ -61,6 +69,14 @@ fn a_property_sees_only_the_requests_of_its_own_type() {
             scenario.add_request("bank", write::Request { value: 1 }),
         );
     }
+}
+
+#[test]
+fn each_result_is_decoded_as_its_own_type() {
+    let scenario = create_scenario()
+        .add_request("bank", get::Request {})
+        .add_request("registry", library::get::Request {});
+    assert_passes(describe_system(), scenario);
 }
 
 #[test]

@@ -44,9 +44,18 @@ fn encode_field(field: &dyn Value) -> Vec<u8> {
     bytes
 }
 
+fn encode_named_field(name: &str, field: &dyn Value, output: &mut Vec<u8>) {
+    if let Err(error) = field.try_encode_value(output) {
+        panic!(
+            "the checker encodes every field, but the value of `{name}` has no encoding: {error}"
+        );
+    }
+}
+
 impl Verifier {
     pub fn new(name: &'static str, field: &dyn Value) -> Self {
-        let initial = encode_field(field);
+        let mut initial = Vec::new();
+        encode_named_field(name, field, &mut initial);
         Self {
             name,
             logged: initial.clone(),
@@ -91,7 +100,7 @@ impl Verifier {
     /// Verifies that decoding the encoding of `field` gives the same value.
     pub fn verify_encoding(&mut self, field: &mut dyn Value) {
         self.current.clear();
-        field.encode_value(&mut self.current);
+        encode_named_field(self.name, field, &mut self.current);
         self.text.clear();
         self.text = format_privately(field, std::mem::take(&mut self.text));
         let hash = hash_inputs(&[&self.current, self.text.as_bytes()]);
@@ -271,6 +280,10 @@ impl fmt::Debug for VerifiedField<'_> {
 impl Value for VerifiedField<'_> {
     fn encode_value(&self, output: &mut Vec<u8>) {
         self.field.encode_value(output);
+    }
+
+    fn try_encode_value(&self, output: &mut Vec<u8>) -> io::Result<()> {
+        self.field.try_encode_value(output)
     }
 
     fn decode_value(&mut self, input: &mut &[u8]) -> io::Result<()> {

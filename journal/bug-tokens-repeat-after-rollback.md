@@ -8,22 +8,29 @@
 day. Each node reads the same files and the same clock, and gets the same messages. The first cluster must serve, so the second does. Only a witness outside the rolled-back
 disks, such as a client's watermark, can tell them apart.
 
-**Fix.** Versions and tokens need not repeat, because the clock still differs from the first run. Each recovery of the sequencer but the first raises their floor to
-256 times the Unix time in milliseconds. The time is that of [a majority](bug-clock-ahead-raises-versions.md).
+**Fix.** Versions and tokens need not repeat, because the clock still differs from the first run. Each recovery of the sequencer raises their floor to
+`2048 R + 256 (S - R)`, where R is the time of the last restore, or 0, and S the start time of [a majority](bug-clock-ahead-raises-versions.md), in milliseconds.
+That includes the first start, since machines that all start afresh from the first `cluster.json` repeat it. The manual never gave the first version of a key.
 
-On one machine a wrong clock is a majority, and tokens must rise at a restore whatever the clock showed at earlier starts. At the rate of a restore, 2,048, a start with a
-clock an hour ahead would lower the tokens of any restore in that hour. At 256 the clock must be centuries ahead, and a time beyond 2109 is ignored. Counting 256 for each
-millisecond since the last restore would also protect a restored cluster. It was built and dropped, because a clock that is ahead by seven times that interval breaks the next restore.
+On one machine a wrong clock is a majority, and tokens must rise at a restore whatever the clock showed at earlier starts. Before the first restore, a clock
+would have to be centuries ahead, and a time beyond 2109 is ignored. Between two restores, seven times their distance suffices. A node therefore keeps its latest start
+time in `markers/`, which a restore leaves in place, and reports that as S after a restore. The floor rises with both R and S, so it exceeds the earlier one.
 
-**Open.**
+| Rejected | Reason |
+|---|---|
+| The higher of `2048 R` and `256 S`, as in the first version | After one restore, no recovery raised the floor again |
+| `2048 S` | A clock that is an hour ahead would lower the tokens of a restore onto new machines in that hour |
+| `restore` refuses a clock behind any earlier start | One wrong clock would block every restore |
 
-- After a restore, `accept-loss` or a recovery with a lost disk of the sequencer, the floor is already higher, so a rollback still repeats tokens.
+**What no node can know.**
+
 - Positions repeat, and the rolled-back commits are lost.
-- Machines that all start afresh from the first `cluster.json` repeat the first start, whose versions begin at 1. Raising those would change every documented first response.
-- A rollback of the sequencer alone, before any shard has stored its last cuts, can reorder their commits. That needs a majority of its disks to be rolled back within `inbox_timeout`
-  of a kill of every shard. A further sync before each acknowledgement would prevent it, at a second round for each commit.
+- If the clocks are rolled back too, or a majority's were ahead and have not been overtaken, the start has no input that differs.
+- A restore onto empty directories knows only its backup and its clock. It cannot exceed the tokens of a start, since an earlier restore, whose clocks were ahead
+  by more than seven times the distance of the two restores. That start had the inputs of a correct one at the later time, which must raise the floor.
+- Versions are below 2^53, which bounds the two rates: fewer than 256,000 commits a second on average since the rolled-back history's last recovery.
 
-**Tests.** `versions_rise_after_each_rollback_of_all_disks`, `versions_rise_at_a_restore_after_a_start_with_a_clock_that_was_ahead`, and the scenario
-`versions-after-recovery` with the mutation `recovery-keeps-the-version-floor`.
+**Tests.** `tests/simulation/rollbacks.rs` of the store, in which `versions_rise_after_each_rollback_of_a_restored_cluster` and `versions_rise_after_a_second_bootstrap`
+failed before; `start_after_a_restore_has_the_latest_time_of_all_starts`; and the scenario `versions-after-recovery` with the mutation `recovery-keeps-the-version-floor`.
 
-**Cost.** Versions jump at each cold start. Two stored types gain a field.
+**Cost.** Versions begin near 4.6e14, and jump at each cold start. Two stored types and the storage marker gain a field.

@@ -176,17 +176,10 @@ impl Sequencer {
             .join_values(|mismatch| Min(mismatch.clone()))
             .and_then(|mismatch| mismatch.0);
         if self.mismatch.is_none() && self.list_awaited_sources(context).is_empty() {
-            // The versions of a new cluster begin at 1.
-            let is_first_recovery = self.sessions.recovery_id == RecoveryId::default();
-            let start_time_ms = if is_first_recovery {
-                0
-            } else {
-                self.start_time_ms
-            };
             self.end_epoch(self.sessions.recovery_id);
             self.sessions.recovery_id = self.recovery_id;
             self.sessions.restore_time_ms = last_restore_time_ms.max(self.restore_time_ms);
-            let floor = compute_version_floor(self.sessions.restore_time_ms, start_time_ms);
+            let floor = compute_version_floor(self.sessions.restore_time_ms, self.start_time_ms);
             self.sessions.version_floor = floor.max(self.sessions.version_floor);
             self.open_claimed_sessions(accepts_loss);
             let next_version = self.sessions.version_floor + 1;

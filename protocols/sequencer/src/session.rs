@@ -11,7 +11,7 @@ use pavane::prelude::*;
 const VERSIONS_PER_MILLISECOND: u64 = 2048;
 
 /// The same between two recoveries. It is lower, so that a start with a clock that is ahead stays below
-/// the floor of every later restore.
+/// the floor of the first restore.
 const RECOVERY_VERSIONS_PER_MILLISECOND: u64 = 256;
 
 /// A clock beyond the year 2109 is wrong.
@@ -76,13 +76,14 @@ pub struct Grant {
 }
 
 /// Returns a number above the versions of every history that has ended before `restore_time_ms`, or
-/// without a restore before `start_time_ms`. After a rollback of all disks, only the clock still rises.
+/// without a later restore before `start_time_ms`. After a rollback of all disks, only the clock still rises.
 pub(crate) fn compute_version_floor(restore_time_ms: u64, start_time_ms: u64) -> u64 {
-    let recovery_floor = match start_time_ms < MAX_TIME_MS {
-        true => start_time_ms * RECOVERY_VERSIONS_PER_MILLISECOND,
+    let elapsed_ms = match start_time_ms < MAX_TIME_MS {
+        true => start_time_ms.saturating_sub(restore_time_ms),
         false => 0,
     };
-    recovery_floor.max(restore_time_ms.saturating_mul(VERSIONS_PER_MILLISECOND))
+    restore_time_ms.saturating_mul(VERSIONS_PER_MILLISECOND)
+        + elapsed_ms * RECOVERY_VERSIONS_PER_MILLISECOND
 }
 
 impl Source {
@@ -115,7 +116,7 @@ impl Source {
     }
 
     /// Returns a number above every version that was issued before the last restore, even in the part of
-    /// the history that the restore discarded. Without a restore, the same holds for the sequencer's last recovery.
+    /// the history that the restore discarded. The same holds for the sequencer's last recovery.
     pub fn get_version_floor(&self) -> u64 {
         self.session.version_floor
     }

@@ -71,13 +71,36 @@ fn versions_rise_at_a_restore_after_a_start_with_a_clock_that_was_ahead() {
     }
 }
 
-/// A known issue: the floor of the restore exceeds that of every later recovery.
 #[test]
-#[should_panic(expected = "versions repeat")]
 fn versions_rise_after_each_rollback_of_a_restored_cluster() {
     let mut cluster = Cluster::start(0, &[]);
     let disks = copy_disks(&mut cluster);
     let [earlier, later] = [1, 2]
         .map(|second| commit_after_restart(&mut cluster, &disks, NOW_MS + 1000 * second, NOW_MS));
+    assert!(earlier[1] < later[0], "versions repeat");
+}
+
+#[test]
+fn versions_rise_after_a_second_bootstrap() {
+    let mut cluster = Cluster::start(0, &[]);
+    let disks = vec![Records::new(); cluster.machines.len()];
+    let [earlier, later] =
+        [1, 2].map(|second| commit_after_restart(&mut cluster, &disks, NOW_MS + 1000 * second, 0));
+    assert!(earlier[1] < later[0], "versions repeat");
+}
+
+/// After a restore, a node reports the latest time of its earlier starts.
+#[test]
+fn versions_rise_at_a_second_restore_after_a_start_with_a_clock_that_was_ahead() {
+    let mut cluster = Cluster::start(0, &[]);
+    let disks = copy_disks(&mut cluster);
+    let [earlier, later] = [1, 2].map(|second| {
+        commit_after_restart(
+            &mut cluster,
+            &disks,
+            NOW_MS + YEAR_MS,
+            NOW_MS + 1000 * second,
+        )
+    });
     assert!(earlier[1] < later[0], "versions repeat");
 }

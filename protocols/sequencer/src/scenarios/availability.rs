@@ -64,17 +64,22 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .map_recoveries("sequencer", |restart_count, recovery| {
                 vec![pavane::Recovery {
                     start_time_ms: 1 + u64::from(restart_count),
+                    restore_time_ms: 1,
                     ..recovery
                 }]
             })
-            .add_node_invariant("each recovery but the first raises the versions", |node| {
-                let sequencer = node
-                    .get_role::<Sequencer>()
-                    .filter(|role| role.is_serving());
-                sequencer.is_none_or(|role| {
-                    (role.sessions.version_offset > 0) == (role.start_time_ms > 1)
-                })
-            })
+            .add_node_invariant(
+                "each recovery after a restore raises the versions",
+                |node| {
+                    let sequencer = node
+                        .get_role::<Sequencer>()
+                        .filter(|role| role.is_serving());
+                    sequencer.is_none_or(|role| {
+                        (role.sessions.version_offset > crate::session::compute_version_floor(1, 1))
+                            == (role.start_time_ms > 1)
+                    })
+                },
+            )
             .expect_node("the writer raises its versions", |node| {
                 node.get_role::<Source>()
                     .is_some_and(|source| source.get_version_floor() > 0)

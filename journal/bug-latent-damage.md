@@ -21,9 +21,23 @@ The first version gave it only the next rank, and the test failed in CI. A proce
 others wait about a second between two recoveries. So the damaged replica won 20 times, read its damage for the empty one each time, and
 then gave up its log. Its rank now delays it by 2 s.
 
-**What remains.** Damage that every start reads, which is all damage in a log below 32 MiB, cannot be deferred. Neither can damage that is found 20
-times in succession. On a majority, that is a refusal with the files kept, as the manual promises. Nothing finds damage that nobody reads.
+**Damage that every start reads**, which is all damage in a log below 32 MiB, cannot be deferred. Two replicas then set their logs aside, and the third was refused
+because it might lack a commit. A replica now first replays the intact batches. Each record that changes the log also holds its last position, so those after the damage
+show where the log ended, if they reach the offset in `markers/`. For a candidate with that entry, the replica votes as if it still had its log. Repairing the damaged
+record from a peer was rejected: the write-ahead logs of two replicas batch their entries differently, and hold their own terms.
 
-**Test.** `replicas_repair_old_damage_one_at_a_time_and_more_than_once` in `crates/metastore-cli/tests/cluster/damaged_logs.rs`.
+A group of two never had a majority of other replicas, so it deferred each repair 20 times, and never replaced an unreadable log. Both of its replicas have every commit, so one suffices.
 
-**Cost.** The group is without a leader for one recovery each time that the damaged replica leads and reads its damage.
+**What remains.** These cases are still refusals, with the files kept. `accept-loss` continues from the intact replica.
+
+| Case | Reason |
+|---|---|
+| The intact replica lacks an entry, or all replicas are damaged | No entry is copied out of a damaged log. That is possible, and was not built |
+| The damage is in the last record that changed the log, or in the manifest or the start of the checkpoint; or 0.4.0 wrote the log | Nothing proves the end |
+| A damaged replica restarts again before the recovery | The end is not stored, because a later copy of the directory would vouch with an old one |
+
+Nothing finds damage that nobody reads.
+
+**Tests.** `crates/metastore-cli/tests/cluster/damaged_logs.rs`, `intact_records_omit_exactly_the_damaged_batches`, and the scenario `damaged-majority-3` with its mutation.
+
+**Cost.** The group is without a leader for one recovery each time that the damaged replica leads and reads its damage. Each record of a replica has about 30 more bytes.

@@ -36,6 +36,9 @@ pub struct Recovery {
     pub id: RecoveryId,
     /// Whether the node's disk is known to be empty or possibly outdated, although the node has stored data before.
     pub has_lost_disk: bool,
+    /// If this start has set a corrupt replicated log aside, the term and index of its last entry, where
+    /// the intact records prove them.
+    pub lost_log_end: Option<(u64, u64)>,
     /// The Unix time at which an operator last restored the state or accepted its loss, or 0.
     pub operator_time_ms: u64,
     /// Like `operator_time_ms`, but a start on an emptied or copied directory also raises it.
@@ -46,7 +49,8 @@ pub struct Recovery {
     /// generation may still run. It is 0 in a replicated role.
     pub generation: u64,
     /// The Unix time of the node's start, or 0 in the checker. In a replicated role, it is the latest
-    /// time at or after which a majority of the group had started.
+    /// time at or after which a majority of the group had started. After a restore it is at least that
+    /// of each earlier start in the same data directory.
     pub start_time_ms: u64,
 }
 

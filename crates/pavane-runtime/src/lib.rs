@@ -29,6 +29,7 @@ mod network;
 mod placement;
 mod process;
 mod repair;
+mod salvage;
 mod server;
 mod storage;
 mod suspensions;

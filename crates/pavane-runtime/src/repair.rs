@@ -56,7 +56,9 @@ impl Group {
         let peers = self
             .list_replicas()
             .filter(|other| other.name != self.node.name);
-        peers.filter(is_complete).count() > self.list_replicas().count() / 2
+        let replica_count = self.list_replicas().count();
+        // Both replicas of a group of two have every commit.
+        peers.filter(is_complete).count() >= (replica_count / 2 + 1).min(replica_count - 1)
     }
 }
 

@@ -14,6 +14,7 @@ use crate::config::DiskHistory;
 use crate::log_disk::LogDisk;
 use crate::network::Waker;
 use crate::repair::Repair;
+use crate::salvage::find_log_end;
 
 /// After a longer sync the next one is never inline, so that a slow disk does not block the node.
 const SLOW_SYNC_DURATION: Duration = Duration::from_millis(20);
@@ -35,7 +36,10 @@ pub(crate) fn recover_node(
         path: path.to_owned(),
         error,
     };
-    let mut replay_log = |starts_at_checkpoint, repair: Option<&Repair>| -> Result<_, NodeError> {
+    let replay_log = |starts_at_checkpoint,
+                      repair: Option<&Repair>,
+                      history: &mut DiskHistory|
+     -> Result<_, NodeError> {
         let mut node = create_node();
         if let Some(rank) = repair.and_then(Repair::get_rank) {
             node.set_rank(rank);
@@ -68,24 +72,24 @@ pub(crate) fn recover_node(
         Ok((node, writer))
     };
     let Some(mut repair) = repair else {
-        return replay_log(false, None).map_err(|error| match error {
+        return replay_log(false, None, history).map_err(|error| match error {
             NodeError::Storage(error) if error.is_corruption() => NodeError::Corrupt(error),
             error => error,
         });
     };
     // After any failure, the replay of the whole log decides.
     if !repair.verifies_log
-        && let Ok(recovered) = replay_log(true, Some(&repair))
+        && let Ok(recovered) = replay_log(true, Some(&repair), history)
     {
         repair.schedule_restart()?;
         return Ok(recovered);
     }
     repair.record_verification();
-    let error = match replay_log(false, Some(&repair)) {
+    let error = match replay_log(false, Some(&repair), history) {
         Err(NodeError::Storage(error)) if error.is_corruption() => error,
         // A transient failure, which several machines may share, must not cost their logs.
         Err(NodeError::Storage(first)) if first.is_unreadable() => {
-            match replay_log(false, Some(&repair)) {
+            match replay_log(false, Some(&repair), history) {
                 Err(NodeError::Storage(error)) if error.to_string() == first.to_string() => {
                     if !repair.wait_for_complete_majority() {
                         return Err(NodeError::Unreadable(error));
@@ -97,9 +101,10 @@ pub(crate) fn recover_node(
         }
         result => return result,
     };
+    history.lost_log_end = find_log_end(&directory, history, create_node());
     let destination = directory.set_aside_files()?;
     tracing::error!(%error, destination = %destination.display(), "set corrupt files aside; rejoining with an empty disk");
-    replay_log(false, Some(&repair))
+    replay_log(false, Some(&repair), history)
 }
 
 struct Append {
@@ -187,7 +192,12 @@ impl Storage {
             Some(append) => append.write_record(&self.writer)?,
             None => match self.completions.try_recv() {
                 Ok(result) => result?,
-                Err(mpsc::TryRecvError::Empty) => return self.update_history().map(|()| None),
+                Err(mpsc::TryRecvError::Empty) => {
+                    if let Ok(mut writer) = self.writer.try_lock() {
+                        writer.poll_failure()?;
+                    }
+                    return self.update_history().map(|()| None);
+                }
                 Err(mpsc::TryRecvError::Disconnected) => return Err(NodeError::Panicked),
             },
         };

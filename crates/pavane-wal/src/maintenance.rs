@@ -175,6 +175,14 @@ impl Maintenance {
             .send(command);
     }
 
+    /// Returns the failure with which the thread has exited, if it has. A prepared segment may precede it.
+    pub fn poll_failure(&self) -> Result<()> {
+        while self.thread.as_ref().is_some_and(JoinHandle::is_finished) {
+            self.take_segment(true)?;
+        }
+        Ok(())
+    }
+
     /// Returns the prepared segment, or the failure of any command.
     pub fn take_segment(&self, should_wait: bool) -> Result<Option<Segment>> {
         let received = if should_wait {

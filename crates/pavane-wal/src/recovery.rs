@@ -227,6 +227,52 @@ impl Recovery {
         }
     }
 
+    /// Continues at the next valid batch that follows the records so far. Returns whether there is one.
+    fn skip_damage(&mut self) -> Result<bool> {
+        loop {
+            if let Some(scan) = &mut self.scan {
+                let end_sector_index = scan.blocks.segment.sector_count;
+                for sector_index in scan.next_sector_index..end_sector_index {
+                    if let (BlockState::Valid { header, .. }, _) =
+                        scan.blocks.read_block(sector_index, end_sector_index)?
+                        && header.first_sector_index == sector_index
+                        && header.offset > self.index.end_offset
+                    {
+                        (self.index.end_offset, scan.next_sector_index) =
+                            (header.offset, sector_index);
+                        return Ok(true);
+                    }
+                }
+            }
+            if self.next_sequence >= self.manifest.end_sequence {
+                return Ok(false);
+            }
+            self.scan = self.open_scan(self.next_sequence).ok();
+            self.next_sequence += 1;
+        }
+    }
+
+    /// Iterates over the records of a corrupt log, and omits the damaged batches. It ends with an error
+    /// if no valid batch follows a damaged one.
+    pub fn iter_intact_records(self) -> impl Iterator<Item = Result<(u64, Bytes)>> {
+        let mut remaining = Some(self);
+        std::iter::from_fn(move || {
+            let mut recovery = remaining.take()?;
+            let result = recovery.read_intact_record().transpose()?;
+            remaining = result.is_ok().then_some(recovery);
+            Some(result)
+        })
+    }
+
+    fn read_intact_record(&mut self) -> Result<Option<(u64, Bytes)>> {
+        loop {
+            match self.read_record() {
+                Err(error) if error.is_corruption() && self.skip_damage()? => {}
+                result => return result,
+            }
+        }
+    }
+
     /// Verifies the records that were not read, drops a torn tail and opens the log for appending.
     pub fn finish(mut self) -> Result<Writer> {
         while self.load_batch()? {}

@@ -154,6 +154,15 @@ impl Writer {
         self.reader.clone()
     }
 
+    /// Returns the failure of the background thread, which finds deleted files while nothing is appended.
+    pub fn poll_failure(&mut self) -> Result<()> {
+        if let Some(cause) = self.failure.clone() {
+            return Err(Error::Poisoned { cause });
+        }
+        (self.maintenance.poll_failure())
+            .inspect_err(|error| self.failure = Some(error.to_string()))
+    }
+
     /// Appends `records` at `offset`, which must be the end of the log, and returns the new end
     /// offset once they are durable.
     ///
@@ -161,9 +170,7 @@ impl Writer {
     /// prefix of `records`, each whole. After a failed write or sync, every later call fails: the
     /// kernel may have dropped the data, so a retry that succeeds would prove nothing.
     pub fn append(&mut self, offset: u64, mut records: &[impl AsRef<[u8]>]) -> Result<u64> {
-        if let Some(cause) = self.failure.clone() {
-            return Err(Error::Poisoned { cause });
-        }
+        self.poll_failure()?;
         let end_offset = self.get_end_offset();
         if offset != end_offset {
             return Err(Error::WrongOffset { offset, end_offset });

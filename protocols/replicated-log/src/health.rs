@@ -377,6 +377,10 @@ impl Leader {
             .round_trips
             .add_sample(convert_to_microseconds(round_trip));
         if health.is_leader {
+            // A follower takes no sample while a sync blocks it, so it would seem faster after a shared stall.
+            if !is_answered {
+                (health.syncs, health.round_trips) = Default::default();
+            }
             let faster_count = health.count_reports(|report| health.is_slower_leader_than(report));
             // Silent followers may have stalled since their reports.
             let is_slow = is_answered && 2 * faster_count > health.reports.len();

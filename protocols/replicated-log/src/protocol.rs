@@ -31,6 +31,10 @@ choreography! {
         durable term: Cell<Term>,
         /// The term and payload of each entry.
         durable log: SpillSequence<Term>,
+        /// The last entry of `log`. Each record that changes it holds it whole, so it outlasts damage of earlier ones.
+        durable log_end: Cell<Position>,
+        /// [`Recovery::lost_log_end`] of this node, until it is voting.
+        lost_log_end: Option<Position>,
         /// The index before the role's checkpoint, if `log` was kept from an earlier one. A rebuild starts after it.
         durable rebuild_base: Cell<u64>,
         /// Whether the node started with an empty or outdated disk, and has not been voting since.

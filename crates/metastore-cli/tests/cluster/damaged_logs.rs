@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use metastore::{Write, read_log};
 use metastore_cli::StoreClient;
@@ -30,20 +30,30 @@ fn list_segments(cluster: &Cluster, name: &str) -> Vec<PathBuf> {
     paths
 }
 
-/// Flips a bit in the value of commit `number`, in the log of the node called `name`.
-fn damage_value(cluster: &Cluster, name: &str, number: u64) {
+/// Returns the path, position and value of a byte of commit `number`, in the log of the node called `name`.
+fn find_value(cluster: &Cluster, name: &str, number: u64) -> Option<(PathBuf, usize, u8)> {
     let pattern = &create_value(number)[..256];
-    let find_value = |path: PathBuf| {
+    let search_segment = |path: PathBuf| {
         let bytes = fs::read(&path).ok()?;
         let index = bytes
             .chunks(512)
             .position(|sector| sector.windows(256).take(8).any(|window| window == pattern))?;
         Some((path, index * 512 + 100, bytes[index * 512 + 100]))
     };
-    let (path, position, byte) = list_segments(cluster, name)
+    list_segments(cluster, name)
         .into_iter()
-        .find_map(find_value)
-        .unwrap();
+        .find_map(search_segment)
+}
+
+/// A read at offset 0 of the link's target fails with EIO, since no process maps that address.
+fn make_manifest_unreadable(node_path: &Path) {
+    fs::remove_file(node_path.join("manifest")).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", node_path.join("manifest")).unwrap();
+}
+
+/// Flips a bit at the result of [`find_value`].
+fn damage_value(cluster: &Cluster, name: &str, number: u64) {
+    let (path, position, byte) = find_value(cluster, name, number).unwrap();
     let file = File::options().write(true).open(path).unwrap();
     file.write_all_at(&[byte ^ 1], position as u64).unwrap();
     file.sync_all().unwrap();
@@ -108,10 +118,8 @@ async fn unreadable_log_is_set_aside_only_while_the_other_replicas_run() {
     commit_value(&client, 1).await;
     let names = ["shard-0-0", "shard-0-1"].map(str::to_owned);
     cluster.apply_action("kill", &names);
-    // A read at offset 0 of this file fails with EIO, since no process maps that address.
     let path = get_node_path(&cluster, &names[0]);
-    fs::remove_file(path.join("manifest")).unwrap();
-    std::os::unix::fs::symlink("/proc/self/mem", path.join("manifest")).unwrap();
+    make_manifest_unreadable(&path);
 
     let output = cluster
         .create_pavane_command(&["start", &names[0]])
@@ -123,4 +131,76 @@ async fn unreadable_log_is_set_aside_only_while_the_other_replicas_run() {
     cluster.run_pavane(&["up"]);
     assert!(path.join("corrupt-1").exists());
     verify_log_entry(&client, 1).await;
+}
+
+const SHARD_REPLICAS: [&str; 3] = ["shard-0-0", "shard-0-1", "shard-0-2"];
+
+/// Commits three values, and waits until the shard's running replicas have synced them.
+async fn replicate_values(cluster: &Cluster, client: &StoreClient, names: &[String]) {
+    for number in 1..=3 {
+        commit_value(client, number).await;
+    }
+    wait_until(|| {
+        names
+            .iter()
+            .all(|name| find_value(cluster, name, 3).is_some())
+    });
+}
+
+#[tokio::test]
+async fn majority_with_damaged_logs_recovers_from_a_current_replica() {
+    let cluster = start_cluster();
+    let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
+    wait_until(|| cluster.wait_for_leader("shard-0") == names[0]);
+    replicate_values(&cluster, &client, &names).await;
+    // The leader's log ends last.
+    cluster.apply_action("kill", &names[1..]);
+    damage_value(&cluster, &names[1], 1);
+    damage_value(&cluster, &names[2], 2);
+    cluster.run_pavane(&["up"]);
+    for name in &names[1..] {
+        assert!(get_node_path(&cluster, name).join("corrupt-1").exists());
+    }
+    for number in 1..=3 {
+        verify_log_entry(&client, number).await;
+    }
+}
+
+#[tokio::test]
+async fn majority_with_damaged_logs_refuses_a_replica_that_missed_a_commit() {
+    let cluster = start_cluster();
+    let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
+    cluster.apply_action("kill", &names[2..]);
+    replicate_values(&cluster, &client, &names[..2]).await;
+    cluster.apply_action("kill", &names[..2]);
+    damage_value(&cluster, &names[0], 1);
+    damage_value(&cluster, &names[1], 2);
+    let output = cluster
+        .create_pavane_command(&["up", "--timeout", "8"])
+        .output()
+        .unwrap();
+    assert!(!output.status.success(), "the shard serves");
+}
+
+#[tokio::test]
+async fn replica_of_a_group_of_two_replaces_an_unreadable_log() {
+    let topology = "group = [{ kind = 'shard', replicas = 2 }, { kind = 'sequencer', replicas = 1 }, { kind = 'gateway' }]";
+    let cluster = Cluster::start_topology(topology.parse().unwrap());
+    let client = cluster.create_client();
+    commit_value(&client, 1).await;
+    cluster.apply_action("kill", &[SHARD_REPLICAS[0].to_owned()]);
+    make_manifest_unreadable(&get_node_path(&cluster, SHARD_REPLICAS[0]));
+    cluster.run_pavane(&["up"]);
+    verify_log_entry(&client, 1).await;
+}
+
+#[test]
+fn idle_replica_exits_when_its_segments_are_deleted() {
+    let cluster = start_cluster();
+    let name = SHARD_REPLICAS[2];
+    for path in list_segments(&cluster, name) {
+        fs::remove_file(path).unwrap();
+    }
+    let directory = File::open(get_node_path(&cluster, name)).unwrap();
+    wait_until(|| directory.try_lock().is_ok());
 }

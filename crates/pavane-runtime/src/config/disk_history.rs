@@ -43,6 +43,8 @@ pub(crate) struct DiskHistory {
     /// replaced remains the current one, and the restore applies to each start.
     is_restore_pending: bool,
     announcer: Option<Announcer>,
+    /// See [`Recovery::lost_log_end`].
+    pub lost_log_end: Option<(u64, u64)>,
 }
 
 fn read_start_stamp(path: &Path) -> Option<u64> {
@@ -128,7 +130,9 @@ impl DiskHistory {
                 restore_time_ms: restore.time_ms.max(last_restore_time_ms),
                 start_stamp: None,
                 has_voted: saved_marker.is_some_and(|marker| marker.has_voted),
+                max_start_time_ms: saved_marker.map_or(0, |marker| marker.max_start_time_ms),
             },
+            lost_log_end: None,
             saved_marker,
             expects_data,
             accepts_loss,
@@ -154,6 +158,8 @@ impl DiskHistory {
         if let Some(announcer) = &mut self.announcer {
             announcer.save_certificates()?;
         }
+        let now_ms = get_unix_time_ms();
+        self.marker.max_start_time_ms = now_ms.max(self.marker.max_start_time_ms);
         let is_log_empty = end_offset == 0;
         self.is_restore_pending &= !is_log_empty;
         let has_lost_disk = match is_log_empty {
@@ -192,7 +198,13 @@ impl DiskHistory {
         Ok(Recovery {
             id: Default::default(),
             generation: self.node.generation,
-            start_time_ms: get_unix_time_ms(),
+            // A restore discards the counters that an earlier start has derived from a clock that was ahead.
+            start_time_ms: if self.is_restored {
+                self.marker.max_start_time_ms
+            } else {
+                now_ms
+            },
+            lost_log_end: self.lost_log_end,
             has_lost_disk,
             operator_time_ms: self.restore_times.operator_time_ms,
             restore_time_ms,
@@ -205,9 +217,15 @@ impl DiskHistory {
         self.has_unreplicated_data
     }
 
-    /// Returns whether this replica has not voted since a start with an empty or outdated log.
+    /// Returns whether a log that ends at `end_offset` has every entry that this replica has acknowledged.
+    pub fn is_current(&self, end_offset: u64) -> bool {
+        !self.is_incomplete && self.progress.is_current(end_offset)
+    }
+
+    /// Returns whether this replica has not voted since a start with an empty or outdated log, whose loss
+    /// is not accepted.
     pub fn is_incomplete(&self) -> bool {
-        self.is_incomplete
+        self.is_incomplete && !self.accepts_loss
     }
 
     /// Records that the log is synced up to `end_offset`. Call it before an output depends on that.
@@ -306,6 +324,30 @@ mod tests {
         let topology = Topology::parse("[[group]]\nkind = 'a'\nreplicas = 3", "a.toml".as_ref());
         let manifest = directory.apply_topology(&topology.unwrap()).unwrap();
         (directory, manifest)
+    }
+
+    #[test]
+    fn start_after_a_restore_has_the_latest_time_of_all_starts() {
+        let temporary = tempfile::tempdir().unwrap();
+        let (directory, manifest) = create_cluster(temporary.path());
+        let node = &manifest.nodes[0];
+        let load_history = || DiskHistory::load(&directory, node, &manifest, true, false).unwrap();
+        let future_ms = 2 * get_unix_time_ms();
+        let mut history = load_history();
+        history.marker.max_start_time_ms = future_ms;
+        history.record_start(100).unwrap();
+        drop(history);
+        assert!(load_history().record_start(100).unwrap().start_time_ms < future_ms);
+
+        let restore = RestoreMarker {
+            time_ms: get_unix_time_ms(),
+            ..RestoreMarker::default()
+        };
+        directory.save_restore_marker(&node.name, restore).unwrap();
+        assert_eq!(
+            load_history().record_start(100).unwrap().start_time_ms,
+            future_ms
+        );
     }
 
     #[test]

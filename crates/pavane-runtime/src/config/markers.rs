@@ -34,6 +34,9 @@ pub struct StorageMarker {
     /// Whether the node has ever voted, which implies that its group was bootstrapped.
     #[serde(default)]
     pub has_voted: bool,
+    /// The latest Unix time at which the node has started.
+    #[serde(default)]
+    pub max_start_time_ms: u64,
 }
 
 /// States that an operator has restored a node's directory, or has accepted it as it is.
@@ -80,6 +83,7 @@ impl ClusterDirectory {
             restore_time_ms: 0,
             start_stamp: None,
             has_voted: true,
+            max_start_time_ms: 0,
         }))
     }
 

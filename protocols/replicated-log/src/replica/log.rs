@@ -55,6 +55,7 @@ impl Replica {
         self.log.reset(base.index);
         self.log.push(base.term, Bytes::new());
         self.dropped_term_ends.set(term_ends.take_prefix(base));
+        self.log_end.set(base);
         self.has_verified_checkpoint = false;
     }
 
@@ -106,6 +107,7 @@ impl Replica {
                 );
                 self.log.truncate(index);
                 self.log.push(term, payload);
+                self.log_end.set(Position { term, index });
             }
         }
     }

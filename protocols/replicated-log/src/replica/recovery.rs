@@ -1,7 +1,7 @@
 //! Starting a group from its disks alone.
 
 use crate::Replica;
-use crate::messages::{Ballot, DiskReport, Epoch, RecoveryProposal};
+use crate::messages::{Ballot, DiskReport, Epoch, Position, RecoveryProposal};
 use crate::replica::RestoreStage;
 use pavane::prelude::*;
 
@@ -12,6 +12,7 @@ impl Replica {
         self.operator_time_ms = recovery.operator_time_ms;
         self.start_time_ms = recovery.start_time_ms;
         self.accepts_loss = recovery.accepts_loss;
+        self.lost_log_end = (recovery.lost_log_end).map(|(term, index)| Position { term, index });
         if recovery.has_lost_disk {
             self.has_lost_log.set(true);
         }
@@ -76,9 +77,10 @@ impl Replica {
             |is_selected: bool| is_selected.then_some((member, ())).into_iter().collect();
         let is_incomplete = self.is_log_incomplete(context);
         let is_restored = self.get_restore_stage() == RestoreStage::Restored;
+        let is_covered = (self.lost_log_end).is_some_and(|end| end <= proposal.request.ballot.last);
         let start_time = (self.start_time_ms > 0).then_some((member, self.start_time_ms));
         DiskReport {
-            incomplete_replicas: select_self(is_incomplete && !self.accepts_loss),
+            incomplete_replicas: select_self(is_incomplete && !is_covered && !self.accepts_loss),
             lagging_replicas: select_self(
                 is_restored && !is_incomplete && !self.matches_leader(proposal.commit),
             ),

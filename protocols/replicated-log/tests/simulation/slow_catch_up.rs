@@ -70,3 +70,18 @@ fn follower_with_a_slow_disk_catches_up_with_a_busy_leader() {
         cluster.get_replica(follower).get_last() == cluster.get_replica(leader).get_last()
     });
 }
+
+#[test]
+fn follower_catches_up_while_large_commits_compact_the_log() {
+    let (mut cluster, leader, follower) = start_group(3, 0, &[]);
+    let value = "x".repeat(4 << 20);
+    cluster.cut_links.insert((leader, follower));
+    (0..20).for_each(|key| write_value(&mut cluster, key % 2, &value));
+    cluster.cut_links.clear();
+    assert!(cluster.get_replica(leader).get_base() > cluster.get_replica(follower).get_last());
+    cluster.machines[follower].sync_latency = 20 * TICK;
+    cluster.run_until(500 * TICK, |cluster| {
+        write_value(cluster, 0, &value);
+        cluster.get_replica(follower).get_last() == cluster.get_replica(leader).get_last()
+    });
+}

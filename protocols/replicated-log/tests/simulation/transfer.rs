@@ -364,3 +364,26 @@ fn failover_is_fast_and_the_replica_of_rank_zero_leads_again() {
         assert_value(&mut cluster, 1, "a");
     }
 }
+
+/// A follower syncs on its event loop, so it takes no sample during the stall.
+#[test]
+fn stall_that_blocks_the_followers_causes_no_transfer() {
+    for stall_ms in (6000..=10_000).step_by(500) {
+        let mut cluster = start_ranked_group(3);
+        let duration = stall_ms * TICK;
+        (0..3).for_each(|index| cluster.machines[index].sync_latency = duration);
+        send_write(&mut cluster, 0);
+        cluster.run_until(SECOND, |cluster| {
+            cluster
+                .machines
+                .iter()
+                .all(|machine| machine.has_unsynced_writes())
+        });
+        (0..3).for_each(|index| cluster.machines[index].sync_latency = 2 * TICK);
+        (1..3).for_each(|index| cluster.machines[index].is_paused = true);
+        cluster.run_for(duration);
+        (1..3).for_each(|index| cluster.machines[index].is_paused = false);
+        cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.find_leader(), Some((1, 0)), "after {stall_ms} ms");
+    }
+}

@@ -23,6 +23,7 @@ mod stored_code;
 mod stored_frames;
 mod suspension;
 mod triggers;
+mod uptime;
 mod verification;
 mod waiters;
 
@@ -109,6 +110,7 @@ pub(crate) struct Host {
     /// The encoded durable frames, which `start` loads.
     stored_frames: StoredFrames,
     stored_code: StoredCode,
+    uptime: uptime::Uptime,
     collector: collector::Collector,
     triggers: Vec<triggers::Trigger>,
     tasks: VecDeque<step::Task>,
@@ -124,6 +126,7 @@ struct AllFields<'a> {
     role: &'a mut RoleFields,
     stored_frames: &'a mut StoredFrames,
     stored_code: &'a mut StoredCode,
+    uptime: &'a mut uptime::Uptime,
     channels: &'a mut channels::Channels,
 }
 
@@ -132,9 +135,10 @@ impl DurableFields for AllFields<'_> {
         self.role.state.visit_durable(visit);
         self.stored_frames.visit_durable(visit);
         self.channels.visit_durable(visit);
-        // The checker runs one build.
+        // The checker runs one build, and has no clock.
         if self.get_schema().is_some() {
             visit("Node.frames.code", &mut self.stored_code.rows);
+            visit("Node.frames.uptime", &mut self.uptime.stored_us);
         }
     }
 
@@ -143,6 +147,7 @@ impl DurableFields for AllFields<'_> {
         self.role.state.reset_fields(state);
         *self.stored_frames = StoredFrames::default();
         *self.stored_code = StoredCode::default();
+        *self.uptime = Default::default();
         *self.channels = Default::default();
     }
 
@@ -178,6 +183,7 @@ impl Host {
             entries: Entries::default(),
             stored_frames: StoredFrames::default(),
             stored_code: StoredCode::default(),
+            uptime: Default::default(),
             collector: Default::default(),
             tasks: VecDeque::new(),
             held: Default::default(),
@@ -196,6 +202,7 @@ impl Host {
             role,
             stored_frames,
             stored_code,
+            uptime,
             services,
             storage,
             ..
@@ -206,6 +213,7 @@ impl Host {
                 role,
                 stored_frames,
                 stored_code,
+                uptime,
                 channels: &mut services.channels,
             },
         )
@@ -266,9 +274,13 @@ impl Host {
         if !volatile_fields.is_empty() {
             self.restore_defaults(|name, _| volatile_fields.iter().any(|listed| listed == name));
         }
-        self.load_stored_frames(surroundings)?;
+        self.uptime.start(surroundings.environment.read_clock());
+        let outdated_slots = self.load_stored_frames(surroundings)?;
         (self.services.channels).verify_versions(&self.get_program().parts)?;
         self.verify_stored_instances(surroundings)?;
+        outdated_slots
+            .into_iter()
+            .for_each(|slot| self.store_frame(surroundings, slot));
         // The conditions may read volatile fields that the `on start` procedures rebuild.
         let slots = self.entries.slots.iter();
         let handles = Vec::from_iter(slots.map(|(slot, _)| self.entries.get_handle(slot)));

@@ -93,6 +93,7 @@ impl Host {
             self.fire_due_triggers(surroundings),
             self.retransmit_if_due(surroundings),
             self.run_collector(surroundings),
+            self.record_uptime_if_due(surroundings),
             self.sweep_responders_if_due(surroundings.environment.now),
         ];
         self.run_woken_frames(surroundings);
@@ -176,6 +177,20 @@ impl Host {
             }
         }
         next_deadline
+    }
+
+    fn record_uptime_if_due(&mut self, surroundings: &Surroundings) -> Duration {
+        let (now, is_stopping) = (
+            surroundings.environment.now,
+            surroundings.environment.hints.is_stopping,
+        );
+        self.uptime.now = now;
+        let time = self.uptime.get_record_time(is_stopping);
+        if time <= now {
+            self.uptime.record_time(!self.stored_frames.is_empty());
+            self.has_stepped = true;
+        }
+        time
     }
 
     fn retransmit_if_due(&mut self, surroundings: &mut Surroundings) -> Duration {

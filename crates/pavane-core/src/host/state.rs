@@ -8,8 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::{io, time::Duration};
 
 /// Version 1 lacks the lineage after the [`SavedEntry`]. Version 3 omits the mailbox, which has rows of
-/// its own, and the callers of a keyed instance, whose links name it.
-const FRAME_FORMAT_VERSION: u8 = 3;
+/// its own, and the callers of a keyed instance, whose links name it. Version 4 has the deadlines of timeouts
+/// as uptimes, in place of their durations.
+const FRAME_FORMAT_VERSION: u8 = 4;
 
 /// The callers and callees of a frame, by id. Those that have ended are omitted.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -38,7 +39,7 @@ pub(super) struct SavedEntry {
     part: PartId,
     frame: Option<Vec<u8>>,
     wait: Wait,
-    /// Slots and durations in microseconds. A resumed timeout runs for its whole duration again.
+    /// Slots, and durations or deadlines in microseconds.
     timeouts: Vec<(u8, u64)>,
     mailbox: Vec<Message>,
     links: SavedLinks,
@@ -100,10 +101,18 @@ impl Host {
         if entry.id.is_durable() {
             let is_canonical = surroundings.environment.is_checked();
             // The client's connection does not survive a restart.
-            let saved = SavedEntry {
+            let mut saved = SavedEntry {
                 token: None,
                 ..SavedEntry::new_stored(&self.entries, entry, is_canonical)
             };
+            for (saved, timeout) in saved
+                .timeouts
+                .iter_mut()
+                .zip(&entry.timeouts)
+                .filter(|_| !is_canonical)
+            {
+                saved.1 = self.uptime.save_deadline(timeout.deadline);
+            }
             let (procedure, lineage) = (entry.part.procedure.name, entry.get_lineage());
             let bytes = encode(&(FRAME_FORMAT_VERSION, procedure, saved, lineage));
             (self.stored_frames).insert(&self.entries, slot, bytes, is_canonical);
@@ -112,8 +121,12 @@ impl Host {
         }
     }
 
-    pub(super) fn load_stored_frames(&mut self, surroundings: &mut Surroundings) -> io::Result<()> {
-        let mut restored = Vec::new();
+    /// Returns the slots of the frames that were stored with durations, and must be stored again.
+    pub(super) fn load_stored_frames(
+        &mut self,
+        surroundings: &mut Surroundings,
+    ) -> io::Result<Vec<usize>> {
+        let (mut restored, mut outdated_slots) = (Vec::new(), Vec::new());
         for bytes in self.stored_frames.list_frames() {
             let mut input = bytes.as_slice();
             let (version, procedure) = <(u8, String)>::deserialize(&mut input)?;
@@ -136,6 +149,10 @@ impl Host {
             if saved.key.is_some() {
                 saved.links.parents.clear();
             }
+            let has_durations = version < 4 && !saved.timeouts.is_empty();
+            for (_, deadline_us) in saved.timeouts.iter_mut().filter(|_| !has_durations) {
+                *deadline_us = self.uptime.restore_deadline(*deadline_us);
+            }
             let entry = self.restore_entry(surroundings, saved).map_err(|error| {
                 create_error(format!(
                     "cannot resume a stored instance of procedure `{procedure}`: {error}; start the previous build and stop it gracefully, which drains its durable instances; or, if version 0.1.0 or 0.2.0 stored it and its source is unchanged, put `#[resume_legacy_frames]` before the procedure"
@@ -145,6 +162,7 @@ impl Host {
             // The flag is not stored.
             self.entries.slots[entry.0].needs_tombstone = true;
             self.entries.add_pending_call(entry.0);
+            outdated_slots.extend(has_durations.then_some(entry.0));
             restored.push(entry);
         }
         self.restore_links(&mut restored);
@@ -160,7 +178,7 @@ impl Host {
                 self.entries.slots[slot].parents.push(caller);
             }
         }
-        Ok(())
+        Ok(outdated_slots)
     }
 
     /// Encodes what `entry` references apart from its stored frame.

@@ -11,6 +11,7 @@ mod calls;
 mod cases;
 mod collection;
 mod compile_errors;
+mod durable_timeouts;
 mod endless_loops;
 mod flow;
 mod gathers;

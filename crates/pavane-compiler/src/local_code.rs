@@ -57,6 +57,20 @@ pub(crate) fn dereference_variables(expression: &Expr, variables: &[Ident]) -> (
     (expression, opaque)
 }
 
+/// Makes the free identifiers in `items` resolve to items. Generated code keeps local variables with
+/// those identifiers in scope for longer than the choreography does.
+pub(crate) fn resolve_as_items(expression: &Expr, items: Vec<(Ident, Usage)>) -> Expr {
+    let mut expression = expression.clone();
+    if !items.is_empty() {
+        Visitor {
+            items,
+            ..Visitor::default()
+        }
+        .visit_expr_mut(&mut expression);
+    }
+    expression
+}
+
 /// Lists the identifiers of `pattern` that are constants or else variables, each with whether it
 /// is mutable.
 fn list_pattern_idents(pattern: &Pat, is_constant: bool) -> Vec<(Ident, bool)> {
@@ -97,6 +111,7 @@ pub(crate) fn list_constants(pattern: &Pat) -> impl Iterator<Item = Ident> {
 struct Visitor {
     analysis: Analysis,
     dereferenced: Vec<Ident>,
+    items: Vec<(Ident, Usage)>,
     bound: Vec<Ident>,
     /// The indices in `bound` of the variables of refutable patterns that nothing has used yet.
     unused_indices: Vec<usize>,
@@ -148,6 +163,23 @@ impl Visitor {
             self.analysis.identifiers.push((ident.clone(), usage));
         }
         is_free
+    }
+
+    /// Like [`Self::add_identifier`], if `path` is one identifier. Returns it if it is free.
+    fn add_path(&mut self, path: &mut syn::ExprPath, usage: Usage) -> Option<Ident> {
+        let ident = path
+            .path
+            .get_ident()
+            .filter(|_| path.qself.is_none())?
+            .clone();
+        self.add_identifier(&ident, usage).then_some(())?;
+        if self.items.contains(&(ident.clone(), usage)) {
+            // This hygiene hides the user's local variables, but no item.
+            path.path.segments[0]
+                .ident
+                .set_span(Span::mixed_site().located_at(ident.span()));
+        }
+        Some(ident)
     }
 
     fn add_escape(&mut self, span: Span, keyword: &'static str) {
@@ -297,19 +329,16 @@ impl VisitMut for Visitor {
     fn visit_expr_mut(&mut self, expression: &mut Expr) {
         match expression {
             Expr::Path(path) => {
-                if let Some(ident) = path.path.get_ident().filter(|_| path.qself.is_none())
-                    && self.add_identifier(ident, Usage::Value)
-                    && self.dereferenced.contains(ident)
+                if let Some(ident) = self.add_path(path, Usage::Value)
+                    && self.dereferenced.contains(&ident)
                 {
                     let span = Span::call_site().located_at(ident.span());
                     *expression = syn::parse_quote_spanned!(span=> (*#ident));
                 }
             }
             Expr::Call(call) => {
-                match &*call.func {
-                    Expr::Path(path) if let Some(ident) = path.path.get_ident() => {
-                        self.add_identifier(ident, Usage::Callee);
-                    }
+                match &mut *call.func {
+                    Expr::Path(path) => _ = self.add_path(path, Usage::Callee),
                     _ => self.visit_expr_mut(&mut call.func),
                 }
                 call.args

@@ -66,7 +66,8 @@ pub enum Delivery {
     /// The receiver has stored a sequenced message, but its mailbox is too long. The sending frame
     /// pauses until a retransmission is acknowledged. The message has no payload.
     Deferral(Box<SequenceNumber>),
-    /// A loop that skips the receiving frame still runs. The message has no payload.
+    /// A loop that skips the receiving frame still runs. The message has no payload, and its iteration is the
+    /// number of names that have passed it on.
     Keepalive,
 }
 

@@ -99,6 +99,17 @@ pub trait Frame: Debug + 'static {
         false
     }
 
+    /// Returns whether the frame is blocked in a loop in which it acts.
+    fn is_in_loop(&self) -> bool {
+        false
+    }
+
+    /// Lists the names that the frame still addresses, with their parts, except those that act in each
+    /// iteration of its loop.
+    fn list_skipped_names(&self) -> Vec<(PartId, crate::Name)> {
+        Vec::new()
+    }
+
     /// Evaluates the frame's `wait` condition, or whether an enclosing `scope` has failed.
     fn get_condition(&self, _role: &dyn Any, _context: &Context) -> Condition {
         Condition::Never

@@ -2,7 +2,7 @@
 
 use super::Checker;
 use crate::ast::{Binding, Declaration};
-use crate::local_code::{Usage, analyze_code};
+use crate::local_code::{Usage, analyze_code, resolve_as_items};
 use crate::program::{Code, Name, NameId, Procedure, Variable, VariableId};
 use std::collections::HashMap;
 use syn::{Expr, Ident, Pat};
@@ -159,16 +159,20 @@ impl Checker<'_> {
                 self.report_arm_binding(&ident);
             }
         }
-        let (mut variables, mut names) = (Vec::new(), Vec::new());
+        let (mut variables, mut names, mut items) = (Vec::new(), Vec::new(), Vec::new());
         for (ident, usage) in analysis.identifiers {
             if let Some(variable) = self.scopes.find_variable(&ident, Some(name)) {
                 variables.push(variable);
-            } else if let Some(other) = self.scopes.find_name(&ident) {
-                names.extend((usage != Usage::Callee).then_some(other));
+            } else if let Some(other) = self.scopes.find_name(&ident)
+                && usage != Usage::Callee
+            {
+                names.push(other);
             } else if let Some(variable) = self.scopes.find_variable(&ident, None)
                 && usage == Usage::Value
             {
                 self.report_foreign_variable(&ident, variable, name);
+            } else if self.scopes.symbols.contains_key(&ident) && usage != Usage::Opaque {
+                items.push((ident, usage));
             }
         }
         variables.sort();
@@ -177,7 +181,7 @@ impl Checker<'_> {
         names.dedup();
         self.log.used_variables.extend(&variables);
         Code {
-            expression: expression.clone(),
+            expression: resolve_as_items(expression, items),
             variables,
             names,
         }

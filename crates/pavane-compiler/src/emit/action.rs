@@ -3,7 +3,7 @@
 use super::naming::{PartEmitter, emit_payload};
 use crate::local_code::list_constants;
 use crate::program::{
-    ActionId, ActionKind, Code, Effect, NameId, Pattern, Quorum, RegionId, RegionKind, VariableId,
+    ActionId, ActionKind, Code, Effect, Pattern, Quorum, RegionId, RegionKind, VariableId,
     list_counts,
 };
 use crate::project::{Fact, Flow, Local, VertexKind};
@@ -71,15 +71,13 @@ impl PartEmitter<'_> {
             ActionKind::Par(bodies) => self.emit_par(vertex, action, bodies),
             ActionKind::Spawn { path, arguments } => {
                 let child = self.emit_child(vertex, path, 0, code!(()), arguments);
-                code!({ #child #context.spawn(part, child); })
+                code!({ #child #context.spawn(__part, __child); })
             }
             ActionKind::Arm { .. } => {
                 let counters = self.graph.list_advanced_counters(self.procedure, action);
                 let indices = counters.into_iter().map(|id| self.get_index_ident(id));
                 let marks = self.emit_simple_action(action);
-                let names = self.graph.list_skipped_names(self.procedure, action);
-                let keepalives = names.into_iter().map(|name| self.emit_keepalive(name));
-                return code!(#(#indices = #indices.wrapping_add(1);)* #(#keepalives)* #marks);
+                return code!(#(#indices = #indices.wrapping_add(1);)* #marks);
             }
             _ => return self.emit_simple_action(action),
         };
@@ -88,15 +86,6 @@ impl PartEmitter<'_> {
         let patterns = self.procedure[action].kind.list_patterns();
         let constants = patterns.into_iter().flat_map(list_constants);
         code!(#({ #[allow(unused_imports)] use #constants as _; })* #marks #statements)
-    }
-
-    fn emit_keepalive(&self, name: NameId) -> TokenStream {
-        let (context, receiver) = (&self.context, self.emit_fact(Fact::Name(name)));
-        let part = &self.get_part_items(self.part.body, name).id_constant;
-        match self.procedure.is_group_for(name, self.part.name) {
-            true => code!(#context.keep_names_alive(#part, #receiver.list_names());),
-            false => code!(#context.keep_names_alive(#part, [#receiver]);),
-        }
     }
 
     /// Returns the code of an action that neither branches, blocks nor creates a frame.
@@ -118,7 +107,7 @@ impl PartEmitter<'_> {
                     false => (code!(pavane_core::Member), code!(bind)),
                 };
                 let value = self.emit_value(value);
-                code!(let #ident = { let value: #ty = #value; #context.#function(value, #ordinal, #indices) };)
+                code!(let #ident = { let __value: #ty = #value; #context.#function(__value, #ordinal, #indices) };)
             }
             ActionKind::Send { value: None, .. } => return self.emit_send(action),
             ActionKind::Send { .. } => self.emit_send(action),
@@ -136,7 +125,7 @@ impl PartEmitter<'_> {
 
     pub(super) fn emit_timeout_start(&self, slot: u8, duration: &impl ToTokens) -> TokenStream {
         let context = &self.context;
-        code!({ let duration: ::core::time::Duration = #duration; #context.start_timeout(#slot, duration); })
+        code!({ let __duration: ::core::time::Duration = #duration; #context.start_timeout(#slot, __duration); })
     }
 
     pub(super) fn emit_region_exit(&self, region: RegionId) -> TokenStream {
@@ -162,20 +151,20 @@ impl PartEmitter<'_> {
                 code! {
                     #members
                     #declaration = {
-                        let mut options: ::std::vec::Vec<#ty> = #expression;
-                        options.swap_remove(#context.choose(options.len()))
+                        let mut __options: ::std::vec::Vec<#ty> = #expression;
+                        __options.swap_remove(#context.choose(__options.len()))
                     };
                 }
             }
             Effect::Emit => {
                 let value = self.emit_reference(code, None);
-                let call = code!(@expression => #context.emit(value));
+                let call = code!(@expression => #context.emit(__value));
                 code!({ #value #call; })
             }
             Effect::Return => {
                 let value =
                     self.emit_reference(code, Some(self.procedure.header.result.to_token_stream()));
-                code!({ #value #context.verify_value(value); #context.set_result(value); })
+                code!({ #value #context.verify_value(__value); #context.set_result(__value); })
             }
             Effect::Defer => {
                 let result = self.procedure.header.result.as_ref();
@@ -183,7 +172,7 @@ impl PartEmitter<'_> {
                 code!({ #members #context.defer_response::<#result>().pass_to(#expression); })
             }
             Effect::Refuse => {
-                code!({ #members let refusal: pavane_core::Refusal = #expression; #context.refuse(refusal); })
+                code!({ #members let __refusal: pavane_core::Refusal = #expression; #context.refuse(__refusal); })
             }
         }
     }
@@ -243,7 +232,7 @@ impl PartEmitter<'_> {
             .map(|fact| code!(&#fact));
         let payload = emit_payload(
             if value.is_some() {
-                code!(@ty => value)
+                code!(@ty => __value)
             } else {
                 code!(&())
             },
@@ -259,7 +248,7 @@ impl PartEmitter<'_> {
             .procedure
             .is_group_for(message.receiver, self.part.name);
         let mut send = match member {
-            Some(_) => code!(@ty => #context.send(receiver, #part, #index, #indices, #payload);),
+            Some(_) => code!(@ty => #context.send(__receiver, #part, #index, #indices, #payload);),
             None if is_group => {
                 code!(@ty => #context.multicast(&#receiver, #part, #index, #indices, #payload);)
             }
@@ -268,10 +257,10 @@ impl PartEmitter<'_> {
         let Some(value) = value else {
             return send;
         };
-        send = code!(@ty => #context.verify_value(value); #send);
+        send = code!(@ty => #context.verify_value(__value); #send);
         if *is_optional {
             ty = code!(::core::option::Option<#ty>);
-            send = code!(if let ::core::option::Option::Some(value) = value { #send });
+            send = code!(if let ::core::option::Option::Some(__value) = __value { #send });
         }
         let Some(member) = member else {
             let value = self.emit_reference(value, Some(ty));
@@ -286,7 +275,7 @@ impl PartEmitter<'_> {
             },
             Some(ty),
         );
-        code!(#members for receiver in #receiver.list_names() { let #member = receiver.member; #value #send })
+        code!(#members for __receiver in #receiver.list_names() { let #member = __receiver.member; #value #send })
     }
 
     pub(super) fn emit_gather_start(&self, action: ActionId) -> TokenStream {

@@ -66,7 +66,7 @@ impl PartEmitter<'_> {
         quote_spanned! {span=>
             const _: () = ::core::assert!(<#protocol as pavane_core::Protocol>::INFO.contains_protocol(#path::PROTOCOL), #protocol_message);
             const _: () = ::core::assert!(<#role as pavane_core::Role>::INFO.contains_role(#path::#role_constant), #message);
-            let (part, child) = #path::#function(#names, #(#values),*);
+            let (__part, __child) = #path::#function(#names, #(#values),*);
         }
     }
 
@@ -143,18 +143,18 @@ impl PartEmitter<'_> {
                 let probe = super::keys::get_probe_ident(action);
                 let (value, encoding) = (
                     self.emit_reference(key, None),
-                    code!(@key.expression => #path::encode_key(value, &#probe)),
+                    code!(@key.expression => #path::encode_key(__value, &#probe)),
                 );
                 code!({
                     #assertion
-                    let key = { #value #encoding };
+                    let __key = { #value #encoding };
                     #child
-                    #context.call_keyed(part, child, &key);
+                    #context.call_keyed(__part, __child, &__key);
                 })
             }
             None => {
                 let site = get_site(self.part.name);
-                code!({ #(#notes)* #child #context.call(part, child, #site, #indices, 0); })
+                code!({ #(#notes)* #child #context.call(__part, __child, #site, #indices, 0); })
             }
         }
     }

@@ -119,9 +119,9 @@ impl PartEmitter<'_> {
         match is_place(expression) {
             true => {
                 let reference = code!(@expression => &#expression);
-                code!(#members let value: &#ty = #reference;)
+                code!(#members let __value: &#ty = #reference;)
             }
-            false => code!(#members let value: #ty = #expression; let value = &value;),
+            false => code!(#members let __value: #ty = #expression; let __value = &__value;),
         }
     }
 }

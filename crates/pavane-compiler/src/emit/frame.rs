@@ -57,7 +57,8 @@ impl PartEmitter<'_> {
         });
         let lint_levels = self.list_lint_levels();
         let (classify, gather) = (self.emit_classify(), self.emit_gather_status());
-        let has_passed_call = self.emit_has_passed_call();
+        let (has_passed_call, keepalive) =
+            (self.emit_has_passed_call(), self.emit_keepalive_methods());
         let ((encode, decode), info) = (self.emit_codec(), self.emit_info(trigger, describe_keys));
         code! {
             #[derive(Debug)]
@@ -87,6 +88,7 @@ impl PartEmitter<'_> {
 
                 #classify
                 #has_passed_call
+                #keepalive
                 #condition
                 #failed_scope
                 #update_variables

@@ -1,7 +1,8 @@
 //! Projections to Rust, against the contract in `pavane-core`'s `program` module.
 //!
 //! The user's tokens keep their spans, so rustc reports errors in local code at the user's line.
-//! Generated locals have mixed-site hygiene and cannot collide with the user's variables.
+//! Generated locals have mixed-site hygiene and cannot collide with the user's variables. Hygiene does not
+//! hide constants, so those that hold the user's values also have the prefix `__`.
 
 /// Like `quote!`, with the hygiene of `macro_rules!`. With `@location =>`, rustc reports errors in
 /// the generated tokens at the user's tokens `location`.
@@ -20,6 +21,7 @@ mod classify;
 mod expression;
 mod frame;
 mod json;
+mod keepalive;
 mod keys;
 mod naming;
 mod outside_code;
@@ -75,8 +77,16 @@ pub(crate) fn emit_choreography(
         .iter()
         .filter(|path| path.segments.len() > 1);
 
+    let mut item_names = naming::ItemNames::default();
     let emitters = projections.iter_mut().map(|projection| {
-        ProcedureEmitter::new(name, projection, &type_checks, &outside_code, is_broadcast)
+        ProcedureEmitter::new(
+            name,
+            projection,
+            &type_checks,
+            &outside_code,
+            &mut item_names,
+            is_broadcast,
+        )
     });
     let emitters: Vec<_> = emitters.collect();
     let procedures = emitters.iter().map(ProcedureEmitter::emit_procedure);

@@ -5,7 +5,7 @@ use crate::program::{ActionKind, BodyId, LoopId, MessageId, NameId, Procedure, l
 use crate::project::{Fact, Graph, Local, Part, Projection, State, list_results};
 use proc_macro2::{Span, TokenStream};
 use quote::ToTokens;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use syn::Ident;
 use syn::ext::IdentExt;
 
@@ -59,25 +59,37 @@ pub(super) struct PartItems {
     pub id_constant: Ident,
 }
 
+/// The texts after which the generated items of one block are named, without case and underscores.
+#[derive(Default)]
+pub(super) struct ItemNames(HashSet<String>);
+
+impl ItemNames {
+    /// Returns `base`, with a suffix if another text would give the same identifiers.
+    pub fn allocate_text(&mut self, base: &str) -> String {
+        let mut texts = std::iter::once(base.to_owned())
+            .chain((2..).map(|count| format!("{base}_part_{count}")));
+        let text = texts.find(|text| self.0.insert(text.replace('_', "").to_ascii_lowercase()));
+        text.expect("the suffixes do not end")
+    }
+}
+
 /// Names the items of each part after its procedure and name.
-pub(super) fn name_parts(projection: &Projection) -> Vec<PartItems> {
+pub(super) fn name_parts(projection: &Projection, names: &mut ItemNames) -> Vec<PartItems> {
     let procedure = &projection.procedure;
-    let mut counts = HashMap::<_, usize>::new();
     let name_part = |part: &Part| {
         let (procedure, name) = (
             procedure.header.name.unraw(),
             procedure[part.name].ident.unraw(),
         );
-        let mut text = format!("{procedure}_at_{name}");
-        let count = counts.entry(convert_to_pascal_case(&text)).or_default();
-        *count += 1;
-        if *count > 1 {
-            text += &format!("_part_{count}");
-        }
+        let text = names.allocate_text(&format!("{procedure}_at_{name}"));
         PartItems {
             frame_type: create_ident(&convert_to_pascal_case(&text)),
             info_static: create_ident(&text.to_ascii_uppercase()),
-            id_constant: create_ident(&format!("{}_ID", text.to_ascii_uppercase())),
+            id_constant: create_ident(
+                &names
+                    .allocate_text(&format!("{text}_id"))
+                    .to_ascii_uppercase(),
+            ),
         }
     };
     projection.parts.iter().map(name_part).collect()

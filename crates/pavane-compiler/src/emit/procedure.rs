@@ -1,11 +1,12 @@
 //! The static description of a procedure, its trigger, and its interface to clients and callers.
 
-use super::naming::{PartEmitter, PartItems, create_ident, emit_tuple, name_parts};
+use super::naming::{ItemNames, PartEmitter, PartItems, create_ident, emit_tuple, name_parts};
 use super::outside_code::OutsideCodeEmitter;
 use super::schema::emit_schema_hash;
 use super::type_check::{TypeChecks, emit_public_field, has_derived_encoding};
 use super::{emit_documented, emit_in_child_module};
 use crate::ast::{self, Trigger};
+use crate::local_code::{Usage, resolve_as_items};
 use crate::program::{Action, ActionKind, Call, ExternalCallees, NameId, Procedure, Statement};
 use crate::project::{
     Fact, Local, Projection, can_hold_removed_timeout, describe_conflict, describe_first_timeout,
@@ -214,6 +215,7 @@ impl<'a> ProcedureEmitter<'a> {
         projection: &'a mut Projection,
         type_checks: &TypeChecks,
         outside_code: &OutsideCodeEmitter,
+        item_names: &mut ItemNames,
         is_broadcast: bool,
     ) -> Self {
         // The schema covers the user's spelling of each type.
@@ -225,8 +227,12 @@ impl<'a> ProcedureEmitter<'a> {
         let names = (0..procedure.names.len()).map(NameId);
         Self {
             projection,
-            parts: name_parts(projection),
-            info_static: create_ident(&format!("{}_PROCEDURE_INFO", name.to_ascii_uppercase())),
+            parts: name_parts(projection, item_names),
+            info_static: create_ident(
+                &item_names
+                    .allocate_text(&format!("{name}_procedure_info"))
+                    .to_ascii_uppercase(),
+            ),
             repeated_names: names
                 .filter(|&name| !idents.insert(&procedure[name].ident))
                 .collect(),
@@ -462,6 +468,7 @@ impl PartEmitter<'_> {
                 return code!(|_, _| #default);
             };
             let (name, initiator) = (create_ident(name), &self.procedure[self.part.name].ident);
+            let expression = resolve_as_items(expression, vec![(initiator.clone(), Usage::Callee)]);
             methods.push(HeaderMethod {
                 signature: code!(fn #name(&#role, #[allow(unused_variables)] #context: &pavane_core::Context) -> #ty),
                 body: code!(#[allow(unused_variables)] let #initiator = #context.get_member(); #expression),

@@ -241,7 +241,7 @@ impl PartEmitter<'_> {
                     let ident = self.get_ident(local);
                     code!(#context.verify_value(&#ident))
                 });
-                code!({ let results = &#results; #context.set_result(results); })
+                code!({ let __results = &#results; #context.set_result(__results); })
             });
             return code!(#results return ::core::result::Result::Ok(pavane_core::Wait::Done););
         }
@@ -361,7 +361,7 @@ impl PartEmitter<'_> {
         {
             let (replies, binding) = self.emit_accumulator(*variable);
             // An early timeout also ends a gather that needs no reply.
-            let expiry = code!(@self.procedure[*message].ty => let #binding = { let mut replies = #replies; if !replies.is_met() { replies.expire(); } replies };);
+            let expiry = code!(@self.procedure[*message].ty => let #binding = { let mut __replies = #replies; if !__replies.is_met() { __replies.expire(); } __replies };);
             step.prologue.extend(expiry);
         }
     }
@@ -379,7 +379,7 @@ impl PartEmitter<'_> {
         let point = &self.projection.points[message];
         let (index, ty) = (point.index, self.emit_payload_type(*message));
         step.wake = code!(pavane_core::Wake::Message { point: #index, payload, .. });
-        step.decoding = code!(@self.procedure[*message].ty => let message: #ty = pavane_core::decode(payload).map_err(|error| (error,))?;);
+        step.decoding = code!(@self.procedure[*message].ty => let __message: #ty = pavane_core::decode(payload).map_err(|__error| (__error,))?;);
         let value = variable.map_or(code!(_), |id| self.emit_binding(Local::Variable(id)));
         let pattern = emit_payload(
             value,
@@ -393,7 +393,7 @@ impl PartEmitter<'_> {
             .as_ref()
             .map(|guard| self.emit_value(guard))
             .map(|guard| code!(@guard => if !#guard { #retry }));
-        step.prologue = code!(let #pattern = message; #guard);
+        step.prologue = code!(let #pattern = __message; #guard);
     }
 
     fn emit_accumulator(&self, variable: crate::program::VariableId) -> (syn::Ident, TokenStream) {
@@ -418,15 +418,14 @@ impl PartEmitter<'_> {
         let (index, ty) = (point.index, &self.procedure[*message].ty);
         let sender = (!point.is_join).then(|| code!(sender,));
         step.wake = code!(pavane_core::Wake::Message { point: #index, #sender payload, .. });
-        step.decoding =
-            code!(@ty => let reply: #ty = pavane_core::decode(payload).map_err(|error| (error,))?;);
+        step.decoding = code!(@ty => let __reply: #ty = pavane_core::decode(payload).map_err(|__error| (__error,))?;);
         let ((replies, binding), retry) = (self.emit_accumulator(*variable), &step.retry);
         let (is_complete, marks) = (self.emit_gather_test(action), self.emit_site_marks(action));
         let context = &self.context;
         let order_check = (self.emit_predicates(&replies, list_predicates(thresholds)))
             .map(|predicate| code!(#context.check_reply_order(&#replies, #predicate);));
         step.prologue = code! {@ty =>
-            let #binding = { let mut replies = #replies; replies.add_reply(#sender reply); replies };
+            let #binding = { let mut __replies = #replies; __replies.add_reply(#sender __reply); __replies };
             if !#is_complete { #order_check #retry }
             #marks
         };
@@ -451,7 +450,7 @@ impl PartEmitter<'_> {
         let tests = thresholds.iter().filter_map(|threshold| {
             let count = match &threshold.pattern {
                 Some(pattern) => {
-                    code!(#replies.count_values(|reply| ::core::matches!(*reply, #pattern)))
+                    code!(#replies.count_values(|__reply| ::core::matches!(*__reply, #pattern)))
                 }
                 None => code!(#replies.len()),
             };
@@ -479,10 +478,9 @@ impl PartEmitter<'_> {
                     let path = &call.path;
                     let ty = self.procedure[result].ty.as_ref().map(|ty| code!(: #ty));
                     let binding = self.emit_binding(Local::Variable(result));
-                    let value =
-                        code!(@path => #path::decode_result(payload).map_err(|error| (error,))?);
-                    step.decoding = code!(let result #ty = #value;);
-                    step.prologue = code!(let #binding = result;);
+                    let value = code!(@path => #path::decode_result(payload).map_err(|__error| (__error,))?);
+                    step.decoding = code!(let __result #ty = #value;);
+                    step.prologue = code!(let #binding = __result;);
                 }
             }
             ActionKind::Par(bodies) => {
@@ -497,7 +495,7 @@ impl PartEmitter<'_> {
                 let (branches, retry) = ((0..=u8::MAX).take(bodies.len()), &step.retry);
                 step.prologue = code! {
                     match branch {
-                        #(#branches => #results = ::core::option::Option::Some(pavane_core::decode(payload).map_err(|error| (error,))?),)*
+                        #(#branches => #results = ::core::option::Option::Some(pavane_core::decode(payload).map_err(|__error| (__error,))?),)*
                         _ => ::core::unreachable!("the `par` has no block {}", branch),
                     }
                     if #(#results.is_none())||* { #retry }

@@ -51,7 +51,7 @@ pub(crate) struct Node {
 pub(crate) struct Loop {
     pub start: usize,
     pub end: usize,
-    parent: Option<LoopId>,
+    pub parent: Option<LoopId>,
     /// The nodes from which the next iteration is reachable.
     cycle: BTreeSet<usize>,
     /// The names that are bound outside and act on the cycle. Each counts the iterations.
@@ -199,7 +199,7 @@ impl Graph {
             .collect()
     }
 
-    /// Lists the names that the arm `action` may skip, and that must not be abandoned meanwhile.
+    /// Lists the names that the arm `action` may skip, whose bindings its name keeps for their keepalives.
     pub fn list_skipped_names(&self, procedure: &Procedure, action: ActionId) -> Vec<NameId> {
         let (node, decider) = (self.action_nodes[&action], procedure[action].name);
         let loops = self.list_numbered_loops(node, decider);

@@ -129,19 +129,6 @@ impl Context<'_> {
             .send_message(Message { header, payload }, self.environment);
     }
 
-    /// Postpones the abandonment of `names`, which run `part`, because a loop that skips them advances.
-    pub fn keep_names_alive(&mut self, part: PartId, names: impl IntoIterator<Item = Name>) {
-        let (part, effects) = (
-            self.part.procedure.get_wire_id(part),
-            &mut self.services.effects,
-        );
-        let is_same =
-            |effect: &Effect| matches!(effect, Effect::KeepAlive(other, _) if *other == part);
-        if !self.frame.is_durable() && !effects.iter().any(is_same) {
-            effects.push(Effect::KeepAlive(part, Vec::from_iter(names)));
-        }
-    }
-
     /// Arms the frame's timeout `slot` (below 255), replacing an earlier one.
     pub fn start_timeout(&mut self, slot: u8, duration: Duration) {
         if self.environment.is_tracing {

@@ -1,5 +1,6 @@
 //! What a frame and its running calls and `par` blocks exchange before they return.
 
+use super::entry::Handle;
 use super::{Host, Surroundings};
 use crate::Wake;
 
@@ -25,6 +26,18 @@ impl Host {
             (_, Some(scope)) => Wake::ScopeFailed(scope),
             (_, None) => return wake,
         };
+        for &handle in self.list_descendants(slot)[1..].iter().rev() {
+            if let Some(slot) = self.entries.resolve_handle(handle) {
+                self.run_frame(surroundings, slot, Wake::Abandon)
+                    .expect("only a payload can fail to decode");
+            }
+        }
+        self.entries.slots[slot].children.clear();
+        wake
+    }
+
+    /// Lists the frame at `slot` and the frames that it owns, outermost first.
+    pub(super) fn list_descendants(&self, slot: usize) -> Vec<Handle> {
         let mut descendants = vec![self.entries.get_handle(slot)];
         let mut index = 0;
         while let Some(&handle) = descendants.get(index) {
@@ -39,14 +52,7 @@ impl Host {
             }
             index += 1;
         }
-        for &handle in descendants[1..].iter().rev() {
-            if let Some(slot) = self.entries.resolve_handle(handle) {
-                self.run_frame(surroundings, slot, Wake::Abandon)
-                    .expect("only a payload can fail to decode");
-            }
-        }
-        self.entries.slots[slot].children.clear();
-        wake
+        descendants
     }
 
     /// Copies the variables of the `par` block at `slot` to the frames that declared them.

@@ -110,7 +110,7 @@ impl Host {
             Delivery::SequencedWithLineage(sequenced) => (**sequenced).clone(),
             Delivery::Sequenced(number) => (**number, Lineage::UNKNOWN),
             Delivery::Keepalive => {
-                self.handle_keepalive(surroundings, message.header.frame);
+                self.handle_keepalive(surroundings, &message.header);
                 return Ok(());
             }
             _ => return self.deliver_message(surroundings, part, message, None),

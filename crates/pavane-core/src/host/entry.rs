@@ -39,8 +39,6 @@ pub(super) struct Extras {
     pub mailbox: Vec<Message>,
     pub key: Option<Vec<u8>>,
     pub lineage: Lineage,
-    /// The time of the last keepalive to each part that a loop of this frame skips.
-    pub keepalive_times: BTreeMap<crate::PartId, Duration>,
     /// The outermost caller, while the entry counts in [`Entries::count_pending_calls`].
     pending_root: Option<FrameId>,
 }
@@ -55,6 +53,8 @@ pub(super) struct Entry {
     /// In the order of arming.
     pub timeouts: SmallVec<[Timeout; 1]>,
     pub abandon_deadline: Duration,
+    /// The time of the last keepalives that the frame sent, or else of its first step.
+    pub keepalive_time: Duration,
     /// The time of the last step, in whole seconds. Only status reports read it.
     pub step_time_seconds: u32,
     /// The frames that called this one. Only a keyed instance has several.
@@ -89,6 +89,7 @@ impl Entry {
             wait,
             timeouts: SmallVec::new(),
             abandon_deadline: Duration::MAX,
+            keepalive_time: Duration::MAX,
             step_time_seconds: 0,
             parents: SmallVec::new(),
             children: SmallVec::new(),
@@ -297,7 +298,11 @@ impl Entries {
     /// in its first step, or receives no messages, never pays for that.
     pub fn make_addressable(&mut self, slot: usize) {
         let entry = &mut self.slots[slot];
-        let has_no_input = entry.part.points.is_empty() && !entry.is_tombstone();
+        let takes_keepalives = entry.wait == Wait::Children
+            && entry.part.procedure.has_several_names
+            && !entry.id.is_durable();
+        let has_no_input =
+            entry.part.points.is_empty() && !entry.is_tombstone() && !takes_keepalives;
         if has_no_input || std::mem::replace(&mut entry.is_addressable, true) {
             return;
         }

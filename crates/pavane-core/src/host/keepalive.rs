@@ -1,59 +1,98 @@
-//! Keeps a volatile name from being abandoned while a loop skips it, and so sends it no label.
+//! Keeps volatile names from being abandoned while they wait for a loop that sends them nothing.
+//!
+//! A frame in a loop, and its callers, send keepalives to the names that they still address. A receiver
+//! passes one on to its own names, which may wait for it in turn.
 
 use super::{Host, Surroundings};
-use crate::{Delivery, FrameId, Header, Iteration, Message, Name, PartId};
+use crate::{Delivery, Header, Iteration, Message, Name, Output, PartId};
+use std::time::Duration;
 
-/// A keepalive is sent at most this often per `abandon_timeout`.
+/// A frame sends keepalives at most this often per `abandon_timeout`.
 const KEEPALIVES_PER_TIMEOUT: u32 = 8;
 
+/// The number of names that pass one keepalive on. Names that wait for each other must not do so for ever.
+const MAX_HOP_COUNT: u64 = 16;
+
 impl Host {
-    /// Sends a keepalive to `names`, which run `part`, if the frame at `slot` has sent none recently.
-    pub(super) fn send_keepalives(
-        &mut self,
-        surroundings: &Surroundings,
-        slot: usize,
-        part: PartId,
-        names: &[Name],
-    ) {
+    /// Must follow each step after which the volatile frame at `slot` blocks.
+    #[inline]
+    pub(super) fn send_keepalives_if_due(&mut self, surroundings: &Surroundings, slot: usize) {
         let now = surroundings.environment.now;
         let entry = &mut self.entries.slots[slot];
-        // The loop began in this step or in the previous one.
-        let start_time = match entry.step_time_seconds {
-            0 => now,
-            seconds => std::time::Duration::from_secs(seconds.into()),
-        };
-        let time = entry
-            .get_extras()
-            .keepalive_times
-            .entry(part)
-            .or_insert(start_time);
-        if now.saturating_sub(*time) <= self.settings.abandon_timeout / KEEPALIVES_PER_TIMEOUT {
-            return;
-        }
-        *time = now;
-        for name in names {
-            let header = Header {
-                sender: self.services.member,
-                receiver: name.member,
-                part,
-                frame: name.frame,
-                point: 0,
-                iteration: Iteration::default(),
-                delivery: Delivery::Keepalive,
-            };
-            let payload = bytes::Bytes::new();
-            self.services
-                .send_message(Message { header, payload }, surroundings.environment);
+        entry.keepalive_time = entry.keepalive_time.min(now);
+        if self.is_keepalive_due(slot, now) {
+            self.send_loop_keepalives(slot, now);
         }
     }
 
-    pub(super) fn handle_keepalive(&mut self, surroundings: &Surroundings, frame: FrameId) {
-        if let Some(slot) = self.entries.find_slot(frame) {
-            let now = surroundings.environment.now;
+    #[inline]
+    fn is_keepalive_due(&self, slot: usize, now: Duration) -> bool {
+        now.saturating_sub(self.entries.slots[slot].keepalive_time)
+            > self.settings.abandon_timeout / KEEPALIVES_PER_TIMEOUT
+    }
+
+    #[cold]
+    fn send_loop_keepalives(&mut self, slot: usize, now: Duration) {
+        let entry = &mut self.entries.slots[slot];
+        if entry.frame.as_ref().is_some_and(|frame| frame.is_in_loop()) {
+            entry.keepalive_time = now;
+            for caller in Vec::from_iter(self.list_callers(slot)) {
+                self.send_keepalives(caller, 0);
+            }
+        }
+    }
+
+    fn send_keepalives(&mut self, slot: usize, hop_count: u64) {
+        let entry = &self.entries.slots[slot];
+        let names = entry
+            .frame
+            .iter()
+            .flat_map(|frame| frame.list_skipped_names());
+        let create_message = |(part, name): (PartId, Name)| {
+            let header = Header {
+                sender: self.services.member,
+                receiver: name.member,
+                part: entry.part.procedure.get_wire_id(part),
+                frame: name.frame,
+                point: 0,
+                iteration: Iteration(smallvec::smallvec![hop_count]),
+                delivery: Delivery::Keepalive,
+            };
+            Output::Message(Message {
+                header,
+                payload: bytes::Bytes::new(),
+            })
+        };
+        self.services.outputs.extend(names.map(create_message));
+    }
+
+    /// Restarts the `abandon_timeout` of the frame with `header`, and of its calls.
+    pub(super) fn handle_keepalive(&mut self, surroundings: &Surroundings, header: &Header) {
+        let Some(slot) = self
+            .entries
+            .find_slot(header.frame)
+            .filter(|_| !header.frame.is_durable())
+        else {
+            return;
+        };
+        let now = surroundings.environment.now;
+        let handles = self.list_descendants(slot).into_iter();
+        let mut slots =
+            Vec::from_iter(handles.filter_map(|handle| self.entries.resolve_handle(handle)));
+        for &slot in &slots {
             let deadline = &mut self.entries.slots[slot].abandon_deadline;
             *deadline = now
                 .saturating_add(self.settings.abandon_timeout)
                 .max(*deadline);
+        }
+        if let [hop_count @ ..MAX_HOP_COUNT] = header.iteration[..]
+            && self.is_keepalive_due(slot, now)
+        {
+            self.entries.slots[slot].keepalive_time = now;
+            slots.extend(self.list_callers(slot).skip(1));
+            slots
+                .into_iter()
+                .for_each(|slot| self.send_keepalives(slot, hop_count + 1));
         }
     }
 }

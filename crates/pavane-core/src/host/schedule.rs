@@ -14,6 +14,8 @@ const TIMER_BATCH_SIZE: usize = 256;
 const TIMEOUT_BATCH_SIZE: usize = 1024;
 /// The number of frames that one drain of the queue runs beyond those that were queued at its start.
 const WAKE_CHAIN_LIMIT: usize = 256;
+/// The number of steps of one drain of the queue, and of the frames that continue after a `yield` in one round.
+const STEP_BATCH_SIZE: usize = 4096;
 /// The number of queued frames whose entries are loaded ahead.
 const PREFETCH_DISTANCE: usize = 6;
 
@@ -29,10 +31,10 @@ impl Host {
 
     fn drain_ready_queue(&mut self, surroundings: &mut Surroundings) {
         // The frames before these indices in the queue have had their entries, and states, prefetched.
-        let (mut entry_count, mut state_count) = (0, 0);
+        let (mut entry_count, mut state_count, mut step_count) = (0, 0, 0);
         for _ in 0..self.services.waiters.ready.len() + WAKE_CHAIN_LIMIT {
             let (ready, slots) = (&mut self.services.waiters.ready, &self.entries.slots);
-            if ready.is_empty() {
+            if ready.is_empty() || step_count == STEP_BATCH_SIZE {
                 return;
             }
             while entry_count < ready.len().min(PREFETCH_DISTANCE) {
@@ -53,6 +55,7 @@ impl Host {
             }
             if self.register_condition(surroundings, slot) {
                 self.wake_frame(surroundings, slot, Wake::Condition);
+                step_count += 1;
                 continue;
             }
             let entry = &self.entries.slots[slot];
@@ -62,6 +65,7 @@ impl Host {
                 .position(|message| entry.classify(message) == Readiness::Ready)
             {
                 self.consume_buffered_message(surroundings, slot, index);
+                step_count += 1;
             }
         }
     }
@@ -74,7 +78,9 @@ impl Host {
         self.note_changes();
         self.clear_idle_backlog();
         self.apply_resolutions(surroundings);
-        for slot in std::mem::take(&mut self.services.waiters.yielded) {
+        let yielded = &mut self.services.waiters.yielded;
+        let later_slots = yielded.split_off(yielded.len().min(STEP_BATCH_SIZE));
+        for slot in std::mem::replace(yielded, later_slots) {
             if self
                 .entries
                 .slots
@@ -86,7 +92,11 @@ impl Host {
             }
         }
         let waiters = &mut self.services.waiters;
-        waiters.ready.extend(&waiters.polled);
+        // A queue that takes several rounds would otherwise grow in each of them.
+        let has_backlog = waiters.ready.len() > waiters.polled.len().max(STEP_BATCH_SIZE);
+        if !has_backlog {
+            waiters.ready.extend(&waiters.polled);
+        }
         self.run_woken_frames(surroundings);
         let deadlines = [
             self.fire_expired_timeouts(surroundings),
@@ -100,7 +110,12 @@ impl Host {
         if surroundings.environment.hints.is_stopping {
             self.prepare_for_stop();
         }
-        if self.has_stepped || !self.services.waiters.ready.is_empty() {
+        let waiters = &self.services.waiters;
+        if self.has_stepped
+            || has_backlog
+            || !waiters.ready.is_empty()
+            || !waiters.yielded.is_empty()
+        {
             surroundings.environment.now
         } else {
             deadlines.into_iter().fold(Duration::MAX, Duration::min)

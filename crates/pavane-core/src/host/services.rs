@@ -30,7 +30,6 @@ pub(crate) enum Effect {
         frame: Box<dyn Frame>,
     },
     PublishVariables(Vec<u8>),
-    KeepAlive(PartId, Vec<crate::Name>),
 }
 
 /// What a step of a durable frame passes on to its messages and children.

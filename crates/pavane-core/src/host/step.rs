@@ -280,6 +280,8 @@ impl Host {
             );
             if surroundings.environment.is_checked() {
                 self.entries.slots[slot].verify_frame();
+            } else if !self.entries.slots[slot].id.is_durable() {
+                self.send_keepalives_if_due(surroundings, slot);
             }
             self.block_frame(surroundings, slot);
             self.store_frame(surroundings, slot);
@@ -316,9 +318,6 @@ impl Host {
             }
             Effect::CancelTimeout(slot) => entry.timeouts.retain(|timeout| timeout.slot != slot),
             Effect::Interruption => entry.needs_tombstone |= entry.part.has_unbounded_input,
-            Effect::KeepAlive(part, names) => {
-                self.send_keepalives(surroundings, slot, part, &names)
-            }
             Effect::PublishVariables(payload) => {
                 self.publish_variables(surroundings, slot, payload)
             }

@@ -187,7 +187,7 @@ impl Host {
         }
     }
 
-    fn list_callers(&self, slot: usize) -> impl Iterator<Item = usize> {
+    pub(super) fn list_callers(&self, slot: usize) -> impl Iterator<Item = usize> {
         std::iter::successors(Some(slot), |&slot| self.entries.find_caller(slot))
     }
 

@@ -224,7 +224,9 @@ impl Node {
                 .parts
                 .get(&header.part)
                 .ok_or_else(|| self.describe_unknown_part(header.part))?;
-            if usize::from(header.point) >= part.points.len() {
+            if usize::from(header.point) >= part.points.len()
+                && header.delivery != Delivery::Keepalive
+            {
                 let cause = io::Error::other(format!("point {} is out of range", header.point));
                 return Err(Rejection::Malformed {
                     procedure: part.procedure.name,

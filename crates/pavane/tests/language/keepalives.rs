@@ -1,0 +1,92 @@
+//! A running loop keeps alive the names that wait for its end.
+
+use crate::case::*;
+use crate::cluster::{ABANDON_TIMEOUT, Cluster};
+use pavane::__private::Delivery;
+
+const ITERATION_COUNT: u32 = 90;
+
+choreography! {
+    protocol Scans;
+    use role crate::case::Peer;
+    node peer { Peer }
+
+    on request scan() at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        while b.(self.value < ITERATION_COUNT) { sleep b.(DELAY); b.{ self.value += 1; } }
+        b.(()) -> a._: ();
+    }
+
+    procedure run_loop() at a: Peer {
+        while a.(self.value < ITERATION_COUNT) { sleep a.(DELAY); a.{ self.value += 1; } }
+    }
+
+    procedure report() at a: Peer with b: Peer { a.(()) -> b._: (); }
+
+    on request scan_in_calls() at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        call run_loop() at b;
+        call report() at b with a;
+    }
+
+    on request scan_behind_relay(is_sent: bool) at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        a.(is_sent) -> b.is_sent: bool;
+        let c: Peer = b.(get_peer(context, 2));
+        b.(is_sent) -> c.is_sent: bool;
+        call run_loop() at c;
+        c.(is_sent.then_some(()))? -> b._: ();
+        b.(()) -> c._: ();
+        c.(()) -> b._: ();
+        b.(()) -> a._: ();
+    }
+
+    /// `a` acts in each iteration, and waits for a message that is withheld.
+    on request miss_iteration() at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        loop { sleep b.(DELAY); b.(None)? -> a._: (); }
+    }
+}
+
+/// Returns whether each response to `request` is a result, and the number of keepalives.
+fn run_request(request: impl pavane::Call) -> (Vec<bool>, u64) {
+    let mut cluster = Cluster::start(describe_system(), nodes::peer(), 3);
+    cluster.send_request(0, request);
+    let count = std::cell::Cell::new(0);
+    for _ in 0..5 * ABANDON_TIMEOUT.as_secs() {
+        cluster.deliver_messages(|message| {
+            count.update(|count| count + u64::from(message.header.delivery == Delivery::Keepalive));
+            true
+        });
+        cluster.advance_time(DELAY);
+    }
+    (
+        cluster.responses.iter().map(Result::is_ok).collect(),
+        count.get(),
+    )
+}
+
+#[test]
+fn a_loop_keeps_alive_a_name_that_acts_only_after_it() {
+    let (responses, keepalive_count) = run_request(scan::Request {});
+    assert_eq!(responses, [true]);
+    assert!(keepalive_count <= 3 * 8, "{keepalive_count}");
+}
+
+#[test]
+fn a_keepalive_passes_through_calls_and_waiting_names() {
+    assert_eq!(run_request(scan_in_calls::Request {}).0, [true]);
+    assert_eq!(
+        run_request(scan_behind_relay::Request { is_sent: true }).0,
+        [true]
+    );
+}
+
+#[test]
+fn a_name_whose_message_is_lost_is_still_abandoned() {
+    assert_eq!(
+        run_request(scan_behind_relay::Request { is_sent: false }).0,
+        [false]
+    );
+    assert_eq!(run_request(miss_iteration::Request {}), (vec![false], 0));
+}

@@ -109,7 +109,15 @@ static PROCEDURE: ProcedureInfo = ProcedureInfo {
     region_sites: &[],
     region_callees: &[],
     has_returns: false,
-    accepts_legacy_ids: false,
+    outside_code: pavane_core::OutsideCode {
+        items: &[],
+        constants: &[],
+        compatible_edits: &[],
+    },
+    is_never_shed: false,
+    has_several_names: true,
+    callees: &[],
+    has_only_plain_receives: false,
     sites: &[SiteInfo {
         kind: SiteKind::Statement,
         line: line!(),
@@ -128,6 +136,7 @@ const fn create_empty_part<R: Role>(name: &'static str) -> PartInfo {
         trigger: None,
         create: None,
         decode: |_| Err(io::Error::other("a handler's frame is never stored")),
+        describe_keys: None,
     }
 }
 

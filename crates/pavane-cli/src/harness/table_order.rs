@@ -67,14 +67,14 @@ fn split_at_tables(code: &str) -> impl Iterator<Item = (&str, &str)> {
     })
 }
 
-/// Lists the generic functions of `mir` that iterate over a value of a type parameter, if it has
-/// such a table.
+/// Lists the generic functions of `mir` that iterate over a value of a type parameter, themselves or
+/// through each other, if it has such a table.
 pub(super) fn list_generic_consumers(mir: &str) -> Vec<&str> {
     if split_at_tables(mir).next().is_none() {
         return Vec::new();
     }
     let is_parameter = |text: &str| {
-        let text = text.trim_start_matches('&');
+        let text = text.trim_start_matches('&').trim_start_matches("mut ");
         text.starts_with("impl IntoIterator") || text.chars().all(is_identifier_character)
     };
     let iterates_parameter = |line: &str| {
@@ -87,10 +87,32 @@ pub(super) fn list_generic_consumers(mir: &str) -> Vec<&str> {
             .chain(receiver);
         types.any(|(text, _)| is_parameter(text))
     };
-    (mir.split("\nfn "))
-        .filter(|function| function.lines().any(iterates_parameter))
-        .filter_map(|function| function.split('(').next()?.rsplit("::").next())
-        .collect()
+    let mut consumers = Vec::new();
+    loop {
+        let passes_parameter = |line: &str| {
+            let calls = line
+                .match_indices("::<")
+                .map(|(offset, _)| line.split_at(offset));
+            calls
+                .filter(|(path, _)| {
+                    consumers.contains(&path.rsplit([':', ' ']).next().unwrap_or_default())
+                })
+                .filter_map(|(_, rest)| rest.strip_suffix(split_type_arguments(rest)?.1))
+                .flat_map(|arguments| arguments["::<".len()..arguments.len() - 1].split(", "))
+                .any(is_parameter)
+        };
+        let further = Vec::from_iter(mir.split("\nfn ").filter_map(|function| {
+            let name = function.split('(').next()?.rsplit("::").next()?;
+            let mut lines = function.lines();
+            (!consumers.contains(&name)
+                && lines.any(|line| iterates_parameter(line) || passes_parameter(line)))
+            .then_some(name)
+        }));
+        if further.is_empty() {
+            return consumers;
+        }
+        consumers.extend(further);
+    }
 }
 
 /// Returns whether the line `code` iterates over such a table, or passes it to one of `generic_consumers`.
@@ -121,7 +143,7 @@ mod tests {
     use super::*;
 
     /// Statements, and whether each depends on the order of a table with a custom hasher.
-    const CASES: [(&str, bool); 17] = [
+    const CASES: [(&str, bool); 19] = [
         ("map.keys().next()", true),
         ("map.retain(|_, _| true)", true),
         ("for _ in map {}", true),
@@ -133,6 +155,8 @@ mod tests {
         ("Some(set).map(HashSet::iter)", true),
         ("get_first(0, set)", true),
         ("list_items(set)", true),
+        ("count_items(set)", true),
+        ("keep_value(set)", false),
         ("map.get(&1)", false),
         ("map.entry(1).or_default().iter()", false),
         ("map.extend([(1, vec![1])])", false),
@@ -146,6 +170,9 @@ mod tests {
         let mut source = "use std::collections::{HashMap, HashSet};
             type Hasher = std::hash::BuildHasherDefault<std::hash::DefaultHasher>;
             fn get_first<U, T: IntoIterator>(_: U, items: T) -> Option<T::Item> { items.into_iter().next() }
+            fn count_items<I: IntoIterator>(items: I) -> usize { select_item(items).iter().count() }
+            fn select_item<I: IntoIterator>(items: I) -> Option<I::Item> { get_first((), items) }
+            fn keep_value<T>(value: T) -> T { get_first((), [0]); value }
             fn list_items<T>(items: impl IntoIterator<Item = T>) -> Vec<T> { Vec::from_iter(items) }"
             .to_owned();
         for (index, (statement, _)) in CASES.iter().enumerate() {

@@ -28,7 +28,8 @@ pub struct Placement {
 }
 
 impl Placement {
-    pub(crate) fn get_node_count(&self) -> usize {
+    /// Returns the number of nodes.
+    pub fn get_node_count(&self) -> usize {
         self.node_count
     }
 

@@ -18,7 +18,11 @@ fn run_init(cluster: &Cluster, topology: &str) -> std::process::Output {
     fs::write(&path, topology).unwrap();
     let mut command =
         cluster.create_pavane_command(&["init", "--executables", &EXECUTABLE_DIRECTORY]);
-    command.arg("--topology").arg(path).output().unwrap()
+    command
+        .args(["--data-moved", "--topology"])
+        .arg(path)
+        .output()
+        .unwrap()
 }
 
 fn load_manifest(cluster: &Cluster) -> Value {
@@ -82,12 +86,21 @@ fn replicas_that_elected_no_leader_with_one_list_of_added_nodes_accept_another()
 }
 
 #[test]
-fn tls_cannot_change_while_the_nodes_are_paused() {
-    let cluster = Cluster::start_topology(format!("group = [{GROUPS}]").parse().unwrap());
-    let topology = format!("tls = true\ngroup = [{GROUPS}]");
+fn tls_and_addresses_cannot_change_while_the_nodes_are_paused() {
+    let groups = GROUPS.replace("replicas = 5", "replicas = 1");
+    let cluster = Cluster::start_topology(format!("group = [{groups}]").parse().unwrap());
+    let topology = format!("tls = true\ngroup = [{groups}]");
     cluster.run_pavane(&["pause"]);
     let stderr = String::from_utf8(run_init(&cluster, &topology).stderr).unwrap();
     assert!(stderr.contains("before `tls` changes"), "{stderr}");
+    let machine = "machine = [{ name = 'a', host = '127.0.0.2' }]";
+    let output = run_init(&cluster, &format!("{machine}\ngroup = [{groups}]"));
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        stderr.contains("but it runs at"),
+        "{}: {stderr}",
+        output.status
+    );
     cluster.run_pavane(&["down"]);
     expect_success(run_init(&cluster, &topology));
 }
@@ -150,4 +163,55 @@ fn lost_manifest_is_not_restored_from_a_node_that_has_left() {
     machines.run_pavane("m1", "up --machine m1");
     let text = fs::read_to_string(machines.get_path("m1/cluster.json")).unwrap();
     assert!(!text.contains("allow_fault_injection"));
+}
+
+#[test]
+fn moves_that_a_restore_has_discarded_are_not_repeated() {
+    let names = ["m1", "m2", "m3"];
+    let machines = Machines::start("");
+    let get_backup_path = |name| machines.get_path(&format!("backup-{name}"));
+    for name in names {
+        machines.run_pavane(name, "down");
+    }
+    for name in names {
+        machines.run_pavane(name, &format!("backup {}", get_backup_path(name).display()));
+    }
+    machines.start_machines(&names);
+    let topology = format_topology(&[1, 2, 3, 4]);
+    expect_success(machines.run_init(&topology));
+    machines.distribute_files("m4");
+    machines.run_pavane("m4", "replace m3 --to m4");
+    expect_success(machines.run_init(&topology));
+
+    for name in ["m4", "m1", "m2", "m3"] {
+        machines.run_pavane(name, "down");
+    }
+    for name in names {
+        fs::remove_dir_all(machines.get_path(name)).unwrap();
+        machines.run_pavane(
+            name,
+            &format!("restore {}", get_backup_path(name).display()),
+        );
+    }
+    let expected = "no running node knows";
+    let expect_refused_growth = || {
+        let output = machines.run_init(&topology.replace("count = 1", "count = 2"));
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        assert!(stderr.contains(expected), "{}: {stderr}", output.status);
+    };
+    for name in names {
+        machines.run_pavane(name, &format!("up --machine {name}"));
+        expect_refused_growth();
+    }
+    machines.run_pavane("m1", "status --wait");
+    for arguments in ["replace m3 --to m4", "up --machine m4"] {
+        machines.expect_refusal("m4", arguments, expected);
+    }
+    fs::copy(
+        machines.get_path("m1/cluster.json"),
+        machines.get_path("operator/cluster.json"),
+    )
+    .unwrap();
+    machines.run_pavane(OPERATOR, "status --wait");
+    machines.verify_keys();
 }

@@ -119,7 +119,7 @@ fn verify_new_addresses(
     }
     for (report, old) in reports.iter().zip(&previous.nodes) {
         ensure!(
-            !report.is_active() || !changed_names.contains(&report.name),
+            !changed_names.contains(&report.name) || !report.has_process(old),
             "the topology gives node `{}` another address, but it runs at {}; first run `pavane cluster down` on its machine",
             report.name,
             old.address
@@ -144,6 +144,7 @@ pub fn apply_new_addresses(
     if changed_nodes.is_empty() && added_nodes.is_empty() {
         return super::certificates::cover_new_hosts(previous, manifest, build);
     }
+    survey.verify_known_moves()?;
     run_with_maintenance_locks(
         previous,
         survey,
@@ -253,6 +254,8 @@ impl MoveArguments {
     ) -> Result<()> {
         let (mut cluster, timeout) = (self.directory.open_cluster()?, self.timeout.get_duration());
         let survey = Survey::run(&mut cluster)?;
+        survey.verify_agreement()?;
+        survey.verify_known_moves()?;
         let nodes = select_nodes(&cluster)?;
         if nodes.is_empty() {
             return self.complete_earlier_move(&cluster, &survey);

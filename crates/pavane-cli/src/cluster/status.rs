@@ -150,6 +150,11 @@ impl NodeReport {
         self.has_answered() || self.has_tls_error || self.has_other_wire_version()
     }
 
+    /// Whether `node` has a process, which may be paused. On this host, only a closed port shows that it has none.
+    pub fn has_process(&self, node: &NodeEntry) -> bool {
+        self.is_active() || self.state == NodeState::Paused || !self.is_absent && node.is_local()
+    }
+
     /// A node whose roles report no voting status counts while it answers.
     pub fn counts_in_quorums(&self) -> bool {
         self.has_answered() && self.is_voting != Some(false)

@@ -23,6 +23,8 @@ pub struct Survey {
     /// The reasons for which those builds cannot work together.
     pub incompatibilities: BTreeSet<String>,
     conflicts: Vec<String>,
+    /// Describes a new address in the manifest of which no running node knows.
+    unknown_move: Option<String>,
     /// The reason for which `builds` lacks a build that runs.
     description_error: Option<String>,
 }
@@ -98,6 +100,44 @@ fn find_replaced_process(
     ))
 }
 
+/// Lists the nodes whose generation in `manifest` exceeds that in all of `descriptions`, each with the latter.
+fn list_unknown_moves<'a>(
+    manifest: &'a Manifest,
+    descriptions: &[(&NodeEntry, NodeDescription)],
+) -> Vec<(&'a NodeEntry, u64)> {
+    let find_unknown_move = |(index, node): (usize, &'a NodeEntry)| {
+        let placements = descriptions.iter().map(|(_, node)| &node.placement);
+        let known_generation = placements
+            .filter(|placement| index < placement.get_node_count())
+            .map(|placement| placement.get_generation(index))
+            .max()?;
+        (known_generation < node.generation).then_some((node, known_generation))
+    };
+    manifest
+        .nodes
+        .iter()
+        .enumerate()
+        .filter_map(find_unknown_move)
+        .collect()
+}
+
+/// A move that empties a replica is made known to a majority of its group. So if the group serves without
+/// knowing of it, it has been undone.
+fn is_discarded_move(node: &NodeEntry, known_generation: u64, reports: &[NodeReport]) -> bool {
+    let mut replicas = reports.iter().filter(|report| report.group == node.group);
+    node.group.is_some()
+        && node.min_data_generation > known_generation.max(node.data_move_generation)
+        && replicas.any(|replica| replica.state == NodeState::Serving)
+}
+
+fn describe_unknown_move(node: &NodeEntry) -> String {
+    format!(
+        "this directory has moved node {} to {}, of which no running node knows, as after the restore of an earlier backup; \
+         replace its cluster.json with one from a machine that serves. A machine that was not restored needs an empty directory",
+        node.name, node.address
+    )
+}
+
 /// Returns the address of the node called `name`. Unless it answers there, the other nodes may know a newer one.
 pub fn find_current_address(mut cluster: Cluster, name: String) -> Result<String> {
     let names = [name];
@@ -122,6 +162,12 @@ impl Survey {
             let (descriptions, description_error) = describe_deployments(&client, &nodes, &reports);
             let mut manifest = cluster.manifest.clone();
             let (mut builds, mut conflicts) = (Vec::new(), Vec::new());
+            let moves = list_unknown_moves(&cluster.manifest, &descriptions);
+            let unknown_move = moves.first().map(|(node, _)| describe_unknown_move(node));
+            let discarded_move = (moves.iter())
+                .find(|(node, generation)| is_discarded_move(node, *generation, &reports))
+                .filter(|_| description_error.is_none());
+            conflicts.extend(discarded_move.map(|(node, _)| describe_unknown_move(node)));
             for (node, description) in descriptions {
                 if let Err(cause) = manifest.merge_placement(&description.placement) {
                     conflicts.push(format!(
@@ -148,6 +194,7 @@ impl Survey {
                     builds,
                     incompatibilities: BTreeSet::new(),
                     conflicts,
+                    unknown_move,
                     description_error,
                 };
                 let builds = survey.builds.iter().map(|(build, _)| build);
@@ -204,11 +251,20 @@ impl Survey {
         Ok(reasons)
     }
 
-    /// Returns whether a node has a process, which may be paused. That of another directory on this host
-    /// then accepts a connection, and does not answer.
+    /// Returns whether a node has a process, which may be paused.
     pub fn has_process(&self, cluster: &Cluster) -> bool {
         let mut nodes = cluster.manifest.nodes.iter().zip(&self.reports);
-        nodes.any(|(node, report)| report.is_active() || !report.is_absent && node.is_local())
+        nodes.any(|(node, report)| report.has_process(node))
+    }
+
+    /// Fails if sending this directory's placement to the running nodes would move one without any check.
+    pub fn verify_known_moves(&self) -> Result<()> {
+        match &self.unknown_move {
+            Some(message) => bail!(
+                "{message}. If the change was made while the cluster was down, start that node first"
+            ),
+            None => Ok(()),
+        }
     }
 
     /// Fails unless [`Self::builds`] is complete.

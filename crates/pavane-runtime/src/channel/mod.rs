@@ -124,13 +124,7 @@ impl Channel {
     /// Call [`Self::keep_input`] afterwards. All connections of a thread should share `buffer`,
     /// which then stays in the processor's cache.
     pub fn read_input(&mut self, buffer: &mut Vec<u8>) -> io::Result<ReadState> {
-        buffer.clear();
-        if self.unconsumed.len() > READ_BYTES {
-            std::mem::swap(buffer, &mut self.unconsumed);
-        } else {
-            buffer.extend_from_slice(&self.unconsumed);
-        }
-        self.unconsumed = Vec::new();
+        self.take_input(buffer);
         let start = buffer.len();
         buffer.reserve(READ_BYTES);
         // Unlike `read`, this call passes no file system layer.
@@ -157,6 +151,17 @@ impl Channel {
             }
         }
         Ok(state)
+    }
+
+    /// Like [`Self::read_input`], without the read.
+    pub(crate) fn take_input(&mut self, buffer: &mut Vec<u8>) {
+        buffer.clear();
+        if self.unconsumed.len() > READ_BYTES {
+            std::mem::swap(buffer, &mut self.unconsumed);
+        } else {
+            buffer.extend_from_slice(&self.unconsumed);
+        }
+        self.unconsumed = Vec::new();
     }
 
     /// Keeps what follows the first `consumed_bytes` of `buffer` for the next read.

@@ -30,6 +30,8 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const HEDGE_INTERVAL: Duration = Duration::from_millis(100);
 /// The same while the backlog holds only packets about links.
 const SLOW_HEDGE_INTERVAL: Duration = Duration::from_secs(1);
+/// The new attempts of one turn, and its hedges. With TLS, a socket takes about 0.3 ms.
+const MAX_SOCKETS_PER_TURN: usize = 8;
 /// For this long after the node starts, the backlog of a peer that has never been connected
 /// survives failed attempts, so that the order in which a cluster starts loses no message.
 const STARTUP_PERIOD: Duration = Duration::from_secs(30);
@@ -72,6 +74,14 @@ pub(super) struct Peer {
 }
 
 impl Peer {
+    /// Returns whether the peer may have answered, and this node has had no time to read it.
+    pub fn has_unread_input(&self, connections: &mut Connections) -> bool {
+        let mut ids = (self.connecting_ids.iter())
+            .chain(&self.incoming)
+            .chain(&self.outgoing);
+        ids.any(|&id| connections.is_read_queued(id))
+    }
+
     /// Takes the backlog for a connection that is established.
     pub fn take_backlog(&mut self) -> Vec<u8> {
         (self.has_connected, self.has_priority) = (true, false);
@@ -305,9 +315,13 @@ impl Peers {
         let due: Vec<_> = self
             .attempts
             .extract_if(.., |attempt| attempt.0 <= now)
+            .take(MAX_SOCKETS_PER_TURN)
             .collect();
         for (_, index) in due {
             let peer = self.peers.entry(index).or_default();
+            if !peer.has_connected && peer.retry_interval.is_zero() {
+                peer.link.record_first_attempt(now);
+            }
             if let Some(address) = peer.untried_addresses.pop() {
                 self.open_connection(connections, index, address, now);
                 continue;
@@ -321,10 +335,16 @@ impl Peers {
                 (self.resolver).request_resolution(index, &self.addresses[index], now);
             }
         }
-        for (_, index, address) in
-            Vec::from_iter(self.hedges.extract_if(.., |hedge| hedge.0 <= now))
-        {
+        for (_, index, address) in Vec::from_iter(
+            self.hedges
+                .extract_if(.., |hedge| hedge.0 <= now)
+                .take(MAX_SOCKETS_PER_TURN),
+        ) {
             let peer = self.peers.entry(index).or_default();
+            if peer.has_unread_input(connections) {
+                self.hedges.push((now + HEDGE_INTERVAL, index, address));
+                continue;
+            }
             self.abandoned_ids.extend(peer.connecting_ids.drain(1..));
             self.open_connection(connections, index, address, now);
         }
@@ -615,6 +635,24 @@ mod tests {
             run_turn(&mut peers, &mut connections, start_time.elapsed());
         }
         listener.accept().unwrap();
+    }
+
+    #[test]
+    fn one_turn_opens_a_bounded_number_of_sockets() {
+        let (_, mut connections) = begin_attempt(Vec::new());
+        let listener = TcpListener::bind(ANY_PORT).unwrap();
+        let topology = Topology::parse("[[group]]\nkind = 'a'\ncount = 33", "a.toml".as_ref());
+        let mut manifest = Manifest::resolve_topology(&topology.unwrap(), None).unwrap();
+        for node in &mut manifest.nodes {
+            node.address = listener.local_addr().unwrap().to_string();
+        }
+        let mut peers = Peers::new(&manifest, 0, 0..1, None, Waker::new().unwrap());
+        (1..33).for_each(|index| peers.send_packet(&mut connections, index, &Packet::Probe, &[]));
+        let counts = [(); 5].map(|()| {
+            peers.connect_peers(&mut connections, Duration::ZERO);
+            connections.get_count()
+        });
+        assert_eq!(counts, [8, 16, 24, 32, 32]);
     }
 
     #[test]

@@ -126,6 +126,11 @@ impl Link {
         self.has_handshake_delay = false;
     }
 
+    /// Restarts the time of a ping that has waited for this node's first attempt to connect.
+    pub fn record_first_attempt(&mut self, now: Duration) {
+        self.ping_time = self.ping_time.and(Some(now));
+    }
+
     /// Records that the peer's host has accepted a direct connection, whose TLS handshake follows.
     pub fn record_handshake_start(&mut self, now: Duration) {
         if self.ping_time.is_some()
@@ -328,8 +333,12 @@ impl Peers {
     }
 
     fn continue_search(&mut self, connections: &mut Connections, index: usize, now: Duration) {
-        let link = &mut self.peers.entry(index).or_default().link;
-        if link.ping_time.is_none_or(|time| now < time + PONG_TIMEOUT) {
+        let peer = self.peers.entry(index).or_default();
+        let is_own_delay = peer.link.tunnels.is_empty()
+            && self.drop_from.is_empty()
+            && peer.has_unread_input(connections);
+        let link = &mut peer.link;
+        if is_own_delay || link.ping_time.is_none_or(|time| now < time + PONG_TIMEOUT) {
             return;
         }
         if now >= link.send_time + SEARCH_TIMEOUT {

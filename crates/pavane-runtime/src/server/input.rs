@@ -15,9 +15,11 @@ use crate::wire::{
 };
 
 /// The time for which one turn reads. The rest waits, so that timers and flushes stay on time.
-const READ_BUDGET: Duration = Duration::from_millis(4);
+pub(super) const READ_BUDGET: Duration = Duration::from_millis(4);
 /// The time for which a turn that has spent `READ_BUDGET` still starts queued requests.
 const MIN_START_BUDGET: Duration = Duration::from_micros(500);
+/// The failed peers of one turn. The router examines all its routes for each.
+const MAX_FAILURES_PER_TURN: usize = 256;
 /// The first byte of a TLS handshake record.
 const TLS_HANDSHAKE_BYTE: u8 = 22;
 
@@ -70,6 +72,9 @@ impl Server {
         let state = if connection.http.as_deref().is_some_and(Session::has_request) {
             buffer.clear();
             ReadState::Pending
+        } else if std::mem::take(&mut connection.has_deferred_input) {
+            connection.channel.take_input(buffer);
+            ReadState::Pending
         } else {
             connection.channel.read_input(buffer)?
         };
@@ -84,6 +89,8 @@ impl Server {
         let has_output = connection.channel.has_output();
         if connection.is_paused {
             // Reading resumes after a flush.
+        } else if connection.has_deferred_input {
+            self.connections.queue_read(id);
         } else if state != ReadState::Closed {
             if state == ReadState::Pending || connection.is_input_closed {
                 self.connections.queue_read(id);
@@ -307,7 +314,10 @@ impl Server {
             self.peers
                 .handle_closure(&mut self.connections, closure, self.now);
         }
-        while let Some(index) = self.peers.take_failed_peer() {
+        for _ in 0..MAX_FAILURES_PER_TURN {
+            let Some(index) = self.peers.take_failed_peer() else {
+                break;
+            };
             // A restarted peer has no route, and would probe every replica unless it is told again.
             if let Some(subscriber) = self.subscribers.get_mut(&index) {
                 *subscriber = Default::default();

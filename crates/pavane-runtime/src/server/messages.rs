@@ -10,6 +10,9 @@ use super::router::RouterOutput;
 use crate::network::Announcement;
 use crate::wire::{MAX_PAYLOAD_BYTES, Packet, WireError};
 
+/// The packets to itself that a node delivers in one round.
+const MAX_LOCAL_PACKET_COUNT: usize = 4096;
+
 /// What a node has been told of this node's replicated role.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Subscriber {
@@ -157,7 +160,7 @@ impl Server {
     }
 
     pub(super) fn deliver_local_packets(&mut self) {
-        for _ in 0..self.local_packets.len() {
+        for _ in 0..self.local_packets.len().min(MAX_LOCAL_PACKET_COUNT) {
             let (packet, payload) = self
                 .local_packets
                 .pop_front()

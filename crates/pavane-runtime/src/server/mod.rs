@@ -41,6 +41,8 @@ use router::Router;
 
 /// The rounds of local messages in one turn. The bound keeps a node that always has work responsive.
 const MAX_ROUND_COUNT: usize = 16;
+/// The outputs of one dispatch. The end of a stall, or of a term, can release a million at once.
+const MAX_OUTPUT_COUNT: usize = 64 << 10;
 /// The time for which a graceful stop waits for client requests, which may depend on nodes that
 /// have already stopped.
 const REQUEST_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -99,6 +101,8 @@ pub(crate) struct Server {
     pub events: Option<broadcast::Sender<Event>>,
     /// The packets from this node to itself.
     local_packets: VecDeque<(Packet, Bytes)>,
+    /// Whether the last dispatch has ended at `MAX_OUTPUT_COUNT`.
+    has_outputs: bool,
     /// The term in which this node was last seen to lead.
     leadership: Option<u64>,
     /// The nodes that are told when this node starts or stops leading, by index.
@@ -158,6 +162,9 @@ impl Server {
         if self.events.is_some() && self.deployment.failure.is_none() {
             // The application gets the event of each step that is stored.
             self.storage.sync_changes(&mut self.node)?;
+            self.has_outputs = true;
+        }
+        while self.has_outputs {
             self.dispatch_outputs();
         }
         self.clients
@@ -262,10 +269,11 @@ impl Server {
             self.node.run_ready();
             self.dispatch_outputs();
             self.run_router();
-            if self.local_packets.is_empty() {
+            if self.local_packets.is_empty() || self.has_outputs {
                 break;
             }
         }
+        self.clients.continue_interruption(&mut self.connections);
         if self.deployment.failure.is_some() {
             // The changes may name nodes that the placement record lacks.
             return;
@@ -287,7 +295,12 @@ impl Server {
 
     fn dispatch_outputs(&mut self) {
         self.update_leadership();
-        while let Some(output) = self.node.poll_output() {
+        self.has_outputs = true;
+        for _ in 0..MAX_OUTPUT_COUNT {
+            let Some(output) = self.node.poll_output() else {
+                self.has_outputs = false;
+                break;
+            };
             match output {
                 Output::Message(message) => self.send_message(message),
                 Output::Response { token, result } => self.clients.queue_response(token, result),
@@ -302,15 +315,17 @@ impl Server {
         }
         self.clients.send_responses(&mut self.connections, self.now);
         if let Some(cause) = self.node.take_interruption() {
-            self.clients
-                .interrupt_requests(&mut self.connections, cause);
+            self.clients.start_interruption(cause, self.now);
         }
     }
 
     fn get_next_deadline(&self) -> Option<Duration> {
         let deadlines = [
-            (!self.local_packets.is_empty() || self.storage.has_inline_record())
-                .then_some(Duration::ZERO),
+            (!self.local_packets.is_empty()
+                || self.storage.has_inline_record()
+                || self.has_outputs
+                || self.clients.is_interrupting())
+            .then_some(Duration::ZERO),
             self.node.get_next_deadline(),
             self.router.get_next_deadline(),
             self.clients.admission.get_next_deadline(),

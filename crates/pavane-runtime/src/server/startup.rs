@@ -140,6 +140,7 @@ impl Server {
             metrics,
             events: None,
             local_packets: Default::default(),
+            has_outputs: false,
             leadership: None,
             subscribers: Default::default(),
             rounds: Default::default(),

@@ -13,6 +13,7 @@ mod protocol;
 mod relays;
 mod requests;
 mod transport;
+mod turns;
 mod unreplicated_data;
 
 use libtest_mimic::{Arguments, Trial};
@@ -107,6 +108,10 @@ fn main() {
             messages_follow_the_leader,
             leader_announces_itself_to_a_restarted_peer,
             message_to_a_former_leader_reaches_its_successor,
+        },
+        turns::{
+            pipelined_status_requests_take_many_turns,
+            more_responses_than_one_dispatch_takes_all_arrive,
         },
         unreplicated_data::{replica_with_the_only_copy_of_some_data_never_starts_empty},
     ];

@@ -10,6 +10,11 @@ use std::time::Duration;
 const UNPACED_OUTPUT_BYTES: usize = 128 << 10;
 /// The same for a replica beyond the majority, where holding also saves syncs.
 const MAX_HELD_OUTPUT_BYTES: usize = 1 << 20;
+/// The cost of the writes to paced peers, and again to clients, after which the rest wait for the next turn.
+/// A write costs its length, from that of a system call up to that of a socket's buffer.
+const MAX_FLUSH_BYTES: usize = 32 << 20;
+const MIN_WRITE_BYTES: usize = 16 << 10;
+const MAX_WRITE_BYTES: usize = 4 << 20;
 
 impl Connections {
     /// Flushes the urgent connections, and the paced ones if their interval has passed.
@@ -44,7 +49,7 @@ impl Connections {
     }
 
     /// Flushes the paced peers, or else the clients, which are due from `due_time` on. Returns whether
-    /// it flushed one for that reason.
+    /// it flushed one for that reason, and left none.
     fn flush_paced_connections(
         &mut self,
         is_peer: bool,
@@ -52,6 +57,7 @@ impl Connections {
         ignore_holds: bool,
     ) -> bool {
         let (is_due, mut has_flushed) = (self.now >= due_time, false);
+        let (mut flushed_bytes, mut is_complete) = (0, true);
         let mut ids = std::mem::take(&mut self.unflushed);
         ids.retain(|&id| {
             let Some(connection) = find_slot(&mut self.slots, id)
@@ -77,13 +83,19 @@ impl Connections {
                 }
                 return true;
             }
+            if flushed_bytes >= MAX_FLUSH_BYTES && !ignore_holds {
+                (self.flush_deadline, is_complete) = (Some(self.now), false);
+                return true;
+            }
+            flushed_bytes +=
+                (connection.channel.get_queued_bytes()).clamp(MIN_WRITE_BYTES, MAX_WRITE_BYTES);
             self.pacer.record_call();
             has_flushed |= is_due;
             self.flush_connection(id);
             false
         });
         self.unflushed = ids;
-        has_flushed
+        has_flushed && is_complete
     }
 
     fn flush_urgent_connections(&mut self, ignore_pacing: bool) {

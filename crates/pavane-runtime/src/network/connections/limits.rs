@@ -30,6 +30,7 @@ const MIN_CONNECTION_LIMIT: usize = 16;
 /// The least time between two counts of the process's descriptors.
 const DESCRIPTOR_COUNT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_ACCEPTS_PER_TURN: usize = 64;
+const MAX_EXPIRIES_PER_TURN: usize = 256;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The clients without a request are evicted first once they exceed the client count divided by this.
 const NEW_CLIENT_DIVISOR: usize = 4;
@@ -379,7 +380,12 @@ impl Connections {
                     .get_deadline()
                     .is_some_and(|deadline| deadline <= now)
         });
-        for id in Vec::from_iter(expired.map(|(id, _)| id)) {
+        let ids = Vec::from_iter(expired.map(|(id, _)| id).take(MAX_EXPIRIES_PER_TURN));
+        let interval = match ids.len() {
+            MAX_EXPIRIES_PER_TURN => Duration::ZERO,
+            _ => EXPIRY_INTERVAL,
+        };
+        for id in ids {
             let Connection {
                 protocol, usage, ..
             } = &self.slots[id.key as usize];
@@ -397,7 +403,7 @@ impl Connections {
             .slots
             .iter()
             .filter_map(|(_, slot)| slot.get_deadline());
-        self.limits.expiry_time = deadlines.min().map(|time| time.max(now + EXPIRY_INTERVAL));
+        self.limits.expiry_time = deadlines.min().map(|time| time.max(now + interval));
     }
 }
 

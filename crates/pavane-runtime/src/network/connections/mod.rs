@@ -73,6 +73,8 @@ pub(crate) struct Connection {
     pub http: Option<Box<Session>>,
     /// Whether the current read has completed a request.
     pub has_new_request: bool,
+    /// Whether the last read has left complete requests in the channel, for lack of time.
+    pub has_deferred_input: bool,
     usage: Usage,
     /// Its index in the admission's table, from its first request on.
     pub client_index: Option<usize>,
@@ -236,6 +238,11 @@ impl Connections {
         Some(&mut connection.channel)
     }
 
+    /// Returns whether `id` has input, or the result of its connect, that this node has yet to read.
+    pub fn is_read_queued(&mut self, id: ConnectionId) -> bool {
+        (self.find_connection(id)).is_some_and(|connection| connection.is_read_queued)
+    }
+
     /// Makes [`Self::take_readable`] return `id`.
     pub fn queue_read(&mut self, id: ConnectionId) {
         if let Some(connection) = find_slot(&mut self.slots, id) {
@@ -318,6 +325,7 @@ impl Connections {
             http: None,
             client_index: None,
             has_new_request: false,
+            has_deferred_input: false,
             watermark: Watermark::default(),
             usage: Usage::default(),
             pending_count: 0,

@@ -10,6 +10,7 @@ use crate::network::{ConnectionId, Waker};
 
 /// Shorter input is converted on the event loop.
 pub(super) const MIN_INPUT_BYTES: usize = 64 << 10;
+pub(super) const MAX_RESULTS_PER_TURN: usize = 4;
 /// No conversion is queued while those that wait have this much input.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
 

@@ -13,6 +13,7 @@ use self::admission::{Admission, Decision};
 use self::converter::{Conversion, Converter};
 use self::routes::{format_result, send_json_result};
 use super::Server;
+use super::input::READ_BUDGET;
 use super::metrics::ProcedureMetrics;
 use crate::config::Settings;
 use crate::network::http::HttpError;
@@ -33,6 +34,14 @@ const BYTES_PER_CLOCK_READ: usize = 32 << 10;
 const REQUEST_OVERHEAD_BYTES: usize = 1 << 10;
 /// The length, tag and id of a response packet.
 const RESPONSE_HEADER_BYTES: usize = 13;
+const MAX_INTERRUPTIONS_PER_TURN: usize = 16 << 10;
+
+/// The requests that ran at `time`, and have yet to be refused.
+struct Interruption {
+    cause: &'static str,
+    time: Duration,
+    tokens: Vec<usize>,
+}
 
 #[derive(Clone, Copy)]
 enum ReplyFormat {
@@ -67,6 +76,7 @@ pub(super) struct Clients {
     /// The running requests with their clients' indices, by the token that the node returns with the response.
     pending: Slots<(usize, Request)>,
     pending_bytes: usize,
+    interruption: Option<Interruption>,
     responses: Vec<(u64, Result<Response, Refusal>)>,
     /// What the responses that are queued from now on carry.
     pub watermark: Watermark,
@@ -92,6 +102,7 @@ impl Clients {
             procedures: requests.iter().map(create_procedure).collect(),
             pending: Slots::default(),
             pending_bytes: 0,
+            interruption: None,
             responses: Vec::new(),
             watermark: Watermark::default(),
             admission: Admission::new(requests.len(), settings.max_queue_delay),
@@ -278,17 +289,52 @@ impl Clients {
         }
     }
 
-    /// Refuses the running requests. They keep their tokens and their share of the limits until they end.
-    pub fn interrupt_requests(&mut self, connections: &mut Connections, cause: &str) {
-        for (_, request) in self.pending.values_mut() {
-            let refusal = Refusal::new(RefusalKind::Unknown, cause);
-            self.procedures[request.procedure_index].send_result(
-                connections,
-                request.destination,
-                Err(refusal),
-            );
-            request.destination.format = ReplyFormat::Discarded;
+    /// Makes [`Self::continue_interruption`] refuse the requests that have started by `now`.
+    pub fn start_interruption(&mut self, cause: &'static str, now: Duration) {
+        let running = (self.pending.iter()).filter(|(_, (_, request))| {
+            !matches!(request.destination.format, ReplyFormat::Discarded)
+        });
+        let tokens = running.map(|(token, _)| token).collect();
+        self.interruption = Some(Interruption {
+            cause,
+            time: now,
+            tokens,
+        });
+    }
+
+    pub fn is_interrupting(&self) -> bool {
+        self.interruption.is_some()
+    }
+
+    /// Refuses some interrupted requests. They keep their tokens and their share of the limits until they end.
+    pub fn continue_interruption(&mut self, connections: &mut Connections) {
+        let Some(Interruption {
+            cause,
+            time,
+            tokens,
+        }) = &mut self.interruption
+        else {
+            return;
+        };
+        for token in tokens.drain(tokens.len().saturating_sub(MAX_INTERRUPTIONS_PER_TURN)..) {
+            // A later request may have the token by now.
+            if self
+                .pending
+                .get(token)
+                .is_some_and(|(_, request)| request.arrival_time <= *time)
+            {
+                let request = &mut self.pending[token].1;
+                let refusal = Refusal::new(RefusalKind::Unknown, *cause);
+                self.procedures[request.procedure_index].send_result(
+                    connections,
+                    request.destination,
+                    Err(refusal),
+                );
+                request.destination.format = ReplyFormat::Discarded;
+            }
         }
+        self.interruption
+            .take_if(|interruption| interruption.tokens.is_empty());
     }
 
     pub fn refuse_pending_requests(&mut self, connections: &mut Connections, now: Duration) {
@@ -523,6 +569,14 @@ impl Server {
                             .as_ref())
                         .map_err(Refusal::clone),
                     );
+                    // A status examines every frame, and one read can hold thousands of these requests.
+                    if !rest.is_empty()
+                        && self.start_time.elapsed() > self.now + READ_BUDGET
+                        && let Some(connection) = self.connections.find_connection(connection)
+                    {
+                        (connection.has_deferred_input, connection.has_new_request) = (true, true);
+                        break;
+                    }
                 }
                 _ => return Err(WireError::Unexpected),
             }

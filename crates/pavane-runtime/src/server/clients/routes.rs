@@ -138,7 +138,10 @@ impl Server {
 
     /// Continues the requests whose parameters or results have been converted.
     pub(in crate::server) fn handle_conversions(&mut self) {
-        while let Some((conversion, result)) = self.clients.converter.take_result() {
+        for _ in 0..converter::MAX_RESULTS_PER_TURN {
+            let Some((conversion, result)) = self.clients.converter.take_result() else {
+                return;
+            };
             let (id, index) = (conversion.connection, conversion.procedure_index);
             if let (true, Ok(payload)) = (conversion.is_request, &result) {
                 if let Some(connection) = self.connections.find_connection(id) {
@@ -155,6 +158,7 @@ impl Server {
                 send_json_result(&mut self.connections, id, result, conversion.watermark);
             }
         }
+        self.control.waker.wake_loop();
     }
 
     fn find_route(&self, path: &str) -> Result<Route, HttpError> {

@@ -24,6 +24,8 @@ pub struct Port {
     last_batch_bytes: usize,
     pub(crate) is_start_pending: bool,
     pub(crate) is_paused: bool,
+    /// Why the role takes no step in this term. The log sees it as running, and transfers it.
+    pub(crate) start_refusal: Option<String>,
     pub(crate) batch_counts: BatchCounts,
 }
 
@@ -36,6 +38,7 @@ impl Port {
             last_batch_bytes: 0,
             is_start_pending: false,
             is_paused: false,
+            start_refusal: None,
             batch_counts: BatchCounts::default(),
         }
     }
@@ -165,7 +168,7 @@ impl Port {
 
     /// Returns what the running role last passed to `Context::set_problem`.
     pub fn get_problem(&self) -> Option<&str> {
-        self.host.services.problem.as_deref()
+        (self.start_refusal.as_deref()).or(self.host.services.problem.as_deref())
     }
 
     /// Stops the role, if it runs, and drops its frames and held outputs. If it has uncommitted
@@ -176,6 +179,7 @@ impl Port {
         }
         self.host.invalidate_decoded_state();
         (self.is_start_pending, self.is_paused) = (false, false);
+        self.start_refusal = None;
         let has_uncommitted_changes = self.host.has_unstored_changes();
         self.host.stop();
         if has_uncommitted_changes {

@@ -20,6 +20,8 @@ pub struct MachinePressure {
 pub(crate) struct Hints {
     pub rank: Option<u32>,
     pub is_stopping: bool,
+    /// Whether this build lacked a stored procedure when the node was last elected.
+    pub is_outdated: bool,
     pub busy_time: Duration,
     /// When the node last started a write.
     pub write_time: Duration,
@@ -74,9 +76,10 @@ impl Context<'_> {
         groups[self.environment.group_index].nodes.len()
     }
 
-    /// Whether this process was asked to stop.
+    /// Whether this process was asked to stop, or must be replaced by another build before it leads.
     pub fn is_stopping(&self) -> bool {
-        self.read_flag(Hint::Stopping, self.environment.hints.is_stopping)
+        let hints = &self.environment.hints;
+        self.read_flag(Hint::Stopping, hints.is_stopping || hints.is_outdated)
     }
 
     /// Whether the connection to `member`, a node of this group, has failed since its last message.

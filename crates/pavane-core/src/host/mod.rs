@@ -23,6 +23,7 @@ mod stored_code;
 mod stored_frames;
 mod suspension;
 mod triggers;
+mod unknown_procedures;
 mod uptime;
 mod verification;
 mod waiters;

@@ -122,6 +122,18 @@ impl Host {
     }
 
     /// Returns the slots of the frames that were stored with durations, and must be stored again.
+    /// Returns the procedure of a stored frame that has not ended, if this build lacks it.
+    pub(super) fn find_unknown_frame(&self) -> Option<String> {
+        self.stored_frames
+            .list_frames()
+            .into_iter()
+            .find_map(|bytes| {
+                let (_, procedure, saved) =
+                    <(u8, String, SavedEntry)>::deserialize(&mut &bytes[..]).ok()?;
+                (saved.wait != Wait::Done && !self.has_procedure(saved.part)).then_some(procedure)
+            })
+    }
+
     pub(super) fn load_stored_frames(
         &mut self,
         surroundings: &mut Surroundings,
@@ -141,8 +153,11 @@ impl Host {
             };
             // A graceful stop does not wait for tombstones, so they may belong to another version.
             if saved.wait == Wait::Done && self.find_part(saved.part).is_none() {
-                self.stored_frames.remove(&saved.id);
-                self.has_stepped = true;
+                // A later leader may have the procedure, and get a late message for the frame.
+                if self.has_procedure(saved.part) || !self.get_program().role.is_replicated {
+                    self.stored_frames.remove(&saved.id);
+                    self.has_stepped = true;
+                }
                 continue;
             }
             (saved.mailbox).extend(self.stored_frames.list_messages(saved.id)?);

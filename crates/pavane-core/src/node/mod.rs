@@ -140,7 +140,12 @@ impl Node {
 
     /// Like [`Self::count_hosts`], without a paused replicated role.
     fn count_active_hosts(&self) -> usize {
-        self.hosts.len() + usize::from(self.port.as_ref().is_some_and(|port| !port.is_paused))
+        self.hosts.len()
+            + usize::from(
+                self.port
+                    .as_ref()
+                    .is_some_and(|port| !port.is_paused && port.start_refusal.is_none()),
+            )
     }
 
     fn list_hosts(&self) -> impl Iterator<Item = &Host> {
@@ -187,16 +192,27 @@ impl Node {
             .as_mut()
             .is_some_and(|port| std::mem::take(&mut port.is_start_pending))
         {
-            let (host, mut surroundings) = self.get_host(self.hosts.len());
-            host.start(&mut surroundings)
-                .unwrap_or_else(|error| panic!("cannot start the replicated role: {error}"));
-            host.services.recovery = None;
+            self.start_replicated_role();
         }
         if self.environment.is_checked() {
             self.settle_state();
         }
         self.production.next_deadline = Duration::ZERO;
         result
+    }
+
+    fn start_replicated_role(&mut self) {
+        let port = self.port.as_mut().expect("a port has started the role");
+        if !self.environment.is_checked() {
+            port.start_refusal = port.host.describe_unknown_procedure();
+            self.environment.hints.is_outdated = port.start_refusal.is_some();
+        }
+        if port.start_refusal.is_none() {
+            let (host, mut surroundings) = self.get_host(self.hosts.len());
+            host.start(&mut surroundings)
+                .unwrap_or_else(|error| panic!("cannot start the replicated role: {error}"));
+            host.services.recovery = None;
+        }
     }
 
     /// Returns the host and the part to which `message` is addressed. Acknowledgements and the
@@ -342,7 +358,8 @@ impl Node {
 
     /// Returns the term in which this node runs its group's replicated role.
     pub fn get_leadership(&self) -> Option<u64> {
-        self.port.as_ref()?.get_term()
+        let port = self.port.as_ref()?;
+        port.get_term().filter(|_| port.start_refusal.is_none())
     }
 
     /// Returns the replicated role of this node.

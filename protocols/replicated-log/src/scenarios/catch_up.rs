@@ -44,7 +44,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .expect_views(
                 "a restarted leader copies its last entry from a follower",
                 |node| {
-                    let replica = node.get_role::<Replica>().filter(|replica| !replica.is_elected)?;
+                    let replica = node.get_role::<Replica>().filter(|replica| !replica.is_elected && *replica.term == 1)?;
                     Some(replica.commit_index > 0 && replica.epoch.term == 0)
                 },
                 |views: &[bool]| views.len() == 2 && views.contains(&true),

@@ -111,6 +111,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_announced_write("rolled-back-majority")
             .allow_restarts_per_node(KIND, 1, &[Disk::Old])
             .add_global_invariant("no majority of older disks votes", get_witness_view, |views| count_outdated_voters(views) <= 1)
+            .expect_node("an announcement outlasts a restart", |node| {
+                node.get_role::<Replica>().is_some_and(|replica| !replica.is_voting() && !replica.stored_commits.is_empty())
+            })
             .expect_views("one older disk votes", get_witness_view, |views| count_outdated_voters(views) == 1),
         restore_disks(create_lossy_scenario("backup-during-announcements", 2), &[Disk::Intact])
             .add_request(KIND, create_write(0))

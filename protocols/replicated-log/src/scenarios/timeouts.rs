@@ -3,7 +3,7 @@
 use super::bounds::{Bounds, NONE, create_scenario, enable_timers};
 use crate::register::Register;
 use crate::replica::CatchUp;
-use crate::{Leader, Replica};
+use crate::{Elected, Leader, Replica};
 use pavane::checker::prelude::*;
 
 fn can_leader_step_down(node: &NodeView) -> bool {
@@ -42,6 +42,40 @@ pub fn list_scenarios() -> Vec<Scenario> {
             },
         )
         .limit_timeouts(1),
+        create_scenario(
+            "recovery-timeout",
+            3,
+            Bounds {
+                recoveries: 1,
+                ..NONE
+            },
+        )
+        .limit_timeouts(1)
+        .add_pair_invariant(
+            "every replica has voted for the winner of a recovery",
+            |node| {
+                node.get_role::<Replica>()
+                    .map(|replica| (replica.is_elected, *replica.term))
+            },
+            |winner, voter| !winner.0 || winner.1 <= voter.1,
+        ),
+        create_scenario(
+            "late-victory",
+            1,
+            Bounds {
+                elections: 2,
+                ..election
+            },
+        )
+        .add_event_monitor(
+            "the terms of a leader rise",
+            |last_term: &mut u64, event: &Elected| match std::mem::replace(last_term, event.term)
+                < event.term
+            {
+                true => Ok(()),
+                false => Err(format!("term {} begins after a later one", event.term)),
+            },
+        ),
         enable_timers(create_scenario("isolated-leader", 3, NONE))
             .limit_starts("detect_stall", 2)
             .expect_node("the leader steps down", has_stepped_down)

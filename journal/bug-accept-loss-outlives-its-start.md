@@ -23,7 +23,8 @@ sequencer's own guard compared `restore_time_ms`, which every emptied replica ra
   also those without any file left, and no longer those that have moved away. Ignoring the marker of every other generation was
   rejected, since a changed port or a restore onto new hosts would then void it.
 
-**Tests.** The scenarios `emptied-after-acceptance-3` and `partly-accepted-loss-3` of the log, and `loss-after-acceptance` of the sequencer,
+**Tests.** `replica_that_has_served_since_its_acceptance_accepts_no_later_loss` in the log's simulation has the first trigger.
+The scenarios `emptied-after-acceptance-3` and `partly-accepted-loss-3` of the log, and `loss-after-acceptance` of the sequencer,
 each with a mutation that restores the old rule. `replica_that_returns_to_a_machine_inherits_no_accepted_loss` and
 `accepted_loss_covers_moved_replicas_and_those_that_left_no_file` are in `crates/metastore-cli/tests/cluster/moved_nodes.rs`.
 

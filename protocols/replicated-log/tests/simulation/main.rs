@@ -1,6 +1,7 @@
 //! What the checker cannot see: how long recovery takes, and that timers cause no needless
 //! election. All times are simulated.
 
+mod accepted_losses;
 mod broken_link;
 mod catch_up;
 mod cluster;

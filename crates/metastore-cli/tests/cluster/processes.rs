@@ -46,13 +46,18 @@ fn pid_of_another_namespace_is_not_signalled_and_an_empty_pid_file_hides_no_node
     let get_pid_path = |name| cluster.get_directory().join(format!("pids/{name}.pid"));
     fs::write(get_pid_path("shard-0-0"), unrelated.id().to_string()).unwrap();
     fs::write(get_pid_path("shard-0-1"), i32::MAX.to_string()).unwrap();
-    fs::write(get_pid_path("shard-0-2"), "").unwrap();
     let output = cluster.create_pavane_command(&["down"]).output().unwrap();
     let exit_status = unrelated.try_wait().unwrap();
     unrelated.kill().unwrap();
     unrelated.wait().unwrap();
     assert_eq!(exit_status, None);
     assert_eq!(expect_success(output), "Stopped 8 nodes\n");
+    assert_eq!(list_nodes_in_state(&cluster, "stopped").len(), 8);
+
+    // This needs another `down`: one that fails on the empty file sends no signal at all.
+    cluster.run_pavane(&["up"]);
+    fs::write(get_pid_path("shard-0-2"), "").unwrap();
+    assert_eq!(cluster.run_pavane(&["down"]), "Stopped 8 nodes\n");
     assert_eq!(list_nodes_in_state(&cluster, "stopped").len(), 8);
 }
 

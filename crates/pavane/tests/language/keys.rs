@@ -18,7 +18,7 @@ choreography! {
     }
 
     procedure write() at server: Server {
-        call load() at server key (1);
+        call load() at server key (1_u64);
         server.{ self.write_count += 1; }
     }
 
@@ -30,6 +30,8 @@ choreography! {
         call load() at server key (id);
         assert server.(id != 13);
     }
+
+    on request load_by_literal() at server: Server { call load() at server key (1); }
 
     on request finish_load(is_owner: bool) at server: Server {
         server.{ (self.is_owner, self.is_loaded) = (is_owner, true); }
@@ -51,7 +53,7 @@ fn start_cluster() -> Cluster {
 fn a_literal_key_joins_the_instance_of_an_equal_variable() {
     let mut cluster = start_cluster();
     cluster.send_request(0, load_by_id::Request { id: 1 });
-    cluster.send_request(0, write_as_owner::Request {});
+    cluster.send_request(0, load_by_literal::Request {});
     assert_eq!(cluster.nodes[0].get_role::<Server>().unwrap().load_count, 1);
 }
 

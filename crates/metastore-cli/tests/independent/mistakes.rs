@@ -38,15 +38,17 @@ fn check_mistake(make_mistake: impl FnOnce(&Cluster)) {
 }
 
 /// Applies `actions` to two of five replicas at once, while a third is dead. If both stopped, the
-/// group would wait for the dead one.
-fn apply_concurrent_actions(cluster: &Cluster, actions: [&str; 2]) {
-    let mut followers = cluster.query_status(&["--wait"]);
-    followers.retain(|node| node.kind == "shard" && node.is_leader == Some(false));
-    let dead_node = &followers[2];
+/// group would wait for the dead one. `leader_index` is the leader's index among these three and the other two.
+fn apply_concurrent_actions(cluster: &Cluster, actions: [&str; 2], leader_index: usize) {
+    let mut replicas = cluster.query_status(&["--wait"]);
+    replicas.retain(|node| node.kind == "shard");
+    replicas.sort_by_key(|node| node.is_leader != Some(true));
+    replicas.swap(0, leader_index);
+    let dead_node = &replicas[2];
     cluster.apply_action("kill", [dead_node]);
     let listener = TcpListener::bind(dead_node.http_address).unwrap();
     listener.set_nonblocking(true).unwrap();
-    let mut children = Vec::from_iter(followers.iter().zip(actions).map(|(node, action)| {
+    let mut children = Vec::from_iter(replicas.iter().zip(actions).map(|(node, action)| {
         let mut command = cluster.create_command(action);
         command.arg(&node.name).stdout(Stdio::null());
         command.stderr(Stdio::piped()).spawn().unwrap()
@@ -73,9 +75,12 @@ fn apply_concurrent_actions(cluster: &Cluster, actions: [&str; 2]) {
 #[test]
 fn concurrent_commands_keep_the_voting_majority() {
     check_mistake(|cluster| {
-        apply_concurrent_actions(cluster, ["restart", "restart"]);
-        cluster.apply_action("up", []);
-        apply_concurrent_actions(cluster, ["restart", "move"]);
+        for actions in [["restart", "restart"], ["restart", "move"]] {
+            for leader_index in [0, 4] {
+                cluster.apply_action("up", []);
+                apply_concurrent_actions(cluster, actions, leader_index);
+            }
+        }
     });
 }
 

@@ -10,8 +10,11 @@ passed the comparison and was misread.
 **Fix.** No durable field counts as confirmed. If a source file of a local crate is newer than the old executable, the deployment is refused until
 the crate declares `opens-legacy-data`. No other evidence exists: both readings decode, and the projection in the executable has no fields.
 
-**Siblings.** A field of a plain type, such as `Cell<u32>`, was not compared at all, and now counts too. Without `bin/` nothing is compared.
+**Siblings.** A field of a plain type, such as `Cell<u32>`, was not compared at all, and now counts too. Without `bin/` nothing was compared.
+A `cluster.json` of version 1 now shows that such a build is missing, and every stored definition counts as changed. A node's executable refuses that
+manifest, so copying it into `bin/` skips nothing. An embedded node has no old executable and no command, and still takes its types as unchanged.
 
-**Test.** `an_executable_without_schemas_cannot_confirm_the_type_of_a_field` in `crates/pavane/tests/storage/migrations.rs`, which failed before the fix.
+**Test.** `an_executable_without_schemas_cannot_confirm_the_type_of_a_field` in `crates/pavane/tests/storage/migrations.rs`, which failed before the fix,
+and the command's `data_without_a_schema_is_refused_if_its_executables_are_missing`.
 
 **Cost.** An upgrade from those releases with edited or freshly checked out sources needs that line in `Cargo.toml`.

@@ -17,7 +17,8 @@ pub const CRATE_LIST_PREFIX: &str = "pavane-compared-crates:";
 pub const METADATA_KEY: &str = "opens-legacy-data";
 
 /// Fails unless the executable at `new_path` reads the data of the one at `old_path` as it was written.
-pub fn verify_legacy_upgrade(old_path: &Path, new_path: &Path) -> Result<()> {
+/// Without `old_path`, nothing shows that a stored definition is unchanged.
+pub fn verify_legacy_upgrade(old_path: Option<&Path>, new_path: &Path) -> Result<()> {
     let bytes = read_bytes(new_path)?;
     let text = String::from_utf8_lossy(&bytes);
     let list = text
@@ -29,12 +30,15 @@ pub fn verify_legacy_upgrade(old_path: &Path, new_path: &Path) -> Result<()> {
     let mut command = Command::new(new_path);
     let output = command
         .arg("--compare-legacy-build")
-        .arg(old_path)
+        .arg(old_path.unwrap_or(Path::new("/dev/null")))
         .output()?;
     let mut differences: Vec<LegacyDifference> =
         serde_json::from_slice(&output.stdout).with_context(|| format!("{command:?} failed"))?;
     // `pavane build` gives an executable the modification time of the newest source of those crates.
-    let has_newer_source = new_path.metadata()?.modified()? >= old_path.metadata()?.modified()?;
+    let has_newer_source = match old_path {
+        Some(path) => new_path.metadata()?.modified()? >= path.metadata()?.modified()?,
+        None => true,
+    };
     differences.retain(|difference| {
         (difference.is_certain || has_newer_source)
             && (difference.crate_name.as_ref())
@@ -49,7 +53,10 @@ pub fn verify_legacy_upgrade(old_path: &Path, new_path: &Path) -> Result<()> {
         "{} is a build of Pavane 0.1.0 or 0.2.0, whose data has no schema, and the new build could misread it, so nothing was changed:\n  {}\n\
          First deploy these definitions as that build had them, and change them in a later deployment. If they are \
          unchanged, put `{METADATA_KEY} = true` under `[package.metadata.pavane]` in Cargo.toml",
-        old_path.display(),
+        old_path.map_or(
+            "the executable that is missing from bin/".to_owned(),
+            |path| path.display().to_string()
+        ),
         Vec::from_iter(differences.iter().map(describe_difference)).join("\n  ")
     );
     Ok(())

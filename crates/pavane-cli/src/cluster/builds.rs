@@ -134,7 +134,9 @@ impl Build {
         for kind in self.descriptions.keys() {
             let old_path = installed.directory.join(kind);
             if old_path.exists() && !installed.descriptions.contains_key(kind) {
-                verify_legacy_upgrade(&old_path, &self.directory.join(kind))?;
+                verify_legacy_upgrade(Some(&old_path), &self.directory.join(kind))?;
+            } else if cluster.directory.has_legacy_manifest() {
+                verify_legacy_upgrade(None, &self.directory.join(kind))?;
             }
         }
         for (running, _) in &survey.builds {

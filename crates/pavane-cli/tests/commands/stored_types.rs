@@ -62,6 +62,36 @@ fn a_changed_durable_struct_opens_correctly_or_is_refused() {
     );
 }
 
+#[test]
+fn data_without_a_schema_is_refused_if_its_executables_are_missing() {
+    let project = Project::create("missing-executables");
+    project.run_pavane(
+        "cluster init --topology topologies/local.toml --data-dir data",
+        0,
+    );
+    // Versions 0.1.0 and 0.2.0 wrote this version.
+    let path = project.directory.join("data/cluster.json");
+    let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    manifest["version"] = 1.into();
+    fs::write(path, manifest.to_string()).unwrap();
+
+    let expected = "`Backup.stored` may have changed";
+    assert_contains(&project.run_pavane(UP, 2).stderr, expected);
+    let mut node = Command::new(project.directory.join("data/bin/primary"));
+    node.args(["--node", "primary-0", "--data-dir"])
+        .arg(project.directory.join("data"));
+    assert_contains(
+        &run_command(&mut node, 1).stderr,
+        "first run `pavane cluster init`",
+    );
+    fs::remove_dir_all(project.directory.join("data/bin")).unwrap();
+    assert_contains(&project.run_pavane(UP, 2).stderr, expected);
+
+    let declaration = "[package.metadata.pavane]\nopens-legacy-data = true\n\n[dependencies]";
+    project.replace_text("Cargo.toml", "[dependencies]", declaration);
+    project.run_pavane(UP, 0);
+}
+
 const REPLICAS: [&str; 3] = ["shard-0-0", "shard-0-1", "shard-0-2"];
 
 impl Project {

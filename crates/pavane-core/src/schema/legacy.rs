@@ -114,7 +114,7 @@ fn compare_procedure(
     let is_same = statements
         .all(|statement| !statement.contains("...") && text.contains(statement))
         && parts.all(|part| text.contains(part));
-    (!is_same && text.contains(&prefix)).then(|| LegacyDifference {
+    (text.is_empty() || !is_same && text.contains(&prefix)).then(|| LegacyDifference {
         subject: format!("procedure `{}`", procedure.name),
         crate_name: None,
         is_certain,
@@ -123,6 +123,7 @@ fn compare_procedure(
 
 impl NodeKind {
     /// Lists what this kind stores and `executable`, a node of 0.1.0 or 0.2.0, may have stored differently.
+    /// An empty one stands for a missing file.
     pub fn list_legacy_differences(
         &self,
         system: &System,

@@ -5,6 +5,7 @@ mod directory;
 mod disk_history;
 mod file_id;
 mod former_address;
+mod legacy_directory;
 mod manifest;
 mod markers;
 mod pending_restore;

@@ -12,7 +12,7 @@ are a compile error unless the type has the attribute.
 
 That leaves the types that derive serde's traits without the macro. Comparing the input with the serialized request covers any type, but aliases
 and omitted defaults would give false refusals. So the node tests each field that the serialized request lacks: it is unknown if six values of
-different kinds all give the same request. Of the fields with the same keys around them it tests the first, and at most 64 in all.
+different kinds all give the same request. Of the fields with the same keys around them it tests the first, and at most 128 in all.
 
 **Siblings.** All of serde's representations are tested.
 

@@ -10,13 +10,13 @@ use serde_json::{Value, json};
 use std::collections::BTreeMap;
 
 /// Each test parses the request again.
-const MAX_TESTED_FIELD_COUNT: usize = 64;
+const MAX_TESTED_FIELD_COUNT: usize = 128;
 
-/// Only the first of the fields with one shape is tested, so the length of an array adds no tests.
+/// Only the first of the fields with one shape is tested, so the length of an array or a map adds no tests.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Shape<'a> {
-    /// The keys that lead to the field, and its own.
-    keys: Vec<&'a str>,
+    key: &'a str,
+    depth: usize,
     /// The keys that its object serializes, which distinguish variants.
     serialized_keys: Vec<&'a String>,
     is_null: bool,
@@ -42,13 +42,12 @@ fn collect_missing_fields<'a>(
     }
     for (key, value) in input.as_object().into_iter().flatten() {
         path.push(Segment::Key(key));
-        if output.get(key).is_none() && fields.len() < MAX_TESTED_FIELD_COUNT {
-            let keys = path.iter().filter_map(|segment| match *segment {
-                Segment::Key(key) => Some(key),
-                Segment::Index(_) => None,
-            });
+        // Below an alias, each key of a map is missing too, and must leave room for other fields.
+        let limit = MAX_TESTED_FIELD_COUNT / (1 + usize::from(output.is_null()));
+        if output.get(key).is_none() && fields.len() < limit {
             let shape = Shape {
-                keys: keys.collect(),
+                key,
+                depth: path.len(),
                 serialized_keys: output
                     .as_object()
                     .into_iter()

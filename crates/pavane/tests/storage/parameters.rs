@@ -75,7 +75,24 @@ choreography! {
 
     on request select(_filter: Filter) at server: Server {}
 
+    on request write_map(_operations: std::collections::BTreeMap<String, Derived>) at server: Server {}
+
     on request write(_operations: Vec<Derived>) at server: Server {}
+}
+
+#[test]
+fn an_unknown_field_is_refused_after_many_entries_with_an_alias() {
+    let entries = String::from_iter(
+        (0..200).map(|index| format!(r#""{index}": {{"kind": "Set", "expected": 1}},"#)),
+    );
+    let json =
+        format!(r#"{{"_operations": {{{entries} "last": {{"kind": "Set", "if_vlaue": 1}}}}}}"#);
+    let error =
+        (RequestInfo::of::<write_map::Request>().parse_json_request)(json.as_bytes()).unwrap_err();
+    assert_eq!(
+        error.to_string(),
+        "unknown field `_operations.last.if_vlaue`"
+    );
 }
 
 #[test]

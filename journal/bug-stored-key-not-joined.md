@@ -9,10 +9,11 @@ the first call. After an upgrade with the same source, that call started a secon
 
 **Fix.** A role stores a hash of the key type of each procedure. A build with another one refuses a stored instance, and a rolling restart.
 A key without a stored type is kept if it decodes as the key type. Otherwise its integer literals, alone or in a tuple, are read as `i32` and
-converted. If that gives no key or several, it is refused. Two stored instances can then have one key, and a call joins either.
+converted. A value that does not fit, or that may be a large `u32`, is no reading; a second tester found that the first fix converted those too.
+If that gives no key or several, it is refused. Two stored instances can then have one key, and a call joins either.
 
-Only rustc knows the type of `key (id)` after `if let Some(id) = ...`. A second method therefore contains the steps without running them,
-and each keyed call in them constrains the type of a probe.
+Only rustc knows the type of `key (id)` after `if let Some(id) = ...`. The method with the steps can therefore be called without running one,
+and each keyed call in it constrains the type of a probe.
 
 | Rejected | Reason |
 |---|---|
@@ -25,5 +26,5 @@ and each keyed call in them constrains the type of a probe.
 
 **Tests.** `crates/pavane/tests/language/stored_keys.rs`, of which four failed before the fix. Its logs were written by version 0.4.0.
 
-**Cost.** One row for each durable procedure. Rustc checks the steps of a part with a keyed call twice. A change to another type of the same size, in the
+**Cost.** One row for each durable procedure. A change to another type of the same size, in the
 very build that upgrades from 0.4.0, leaves no evidence.

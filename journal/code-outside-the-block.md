@@ -21,6 +21,17 @@ rolling restart. `#[compatible_edit]` gives one version of an item the hash of a
 | One hash in the fingerprint | It refuses all frames of 0.4.0, stops volatile messages too, and cannot name the edited function. |
 | An attribute that accepts the stored hash | The new build would store its own, so an old replica or a rollback would refuse the data. |
 
+A second model then tested this fix, and found these faults in it. Each is fixed.
+
+| Fault | Fix |
+|---|---|
+| A callee that had no frame yet was not compared | A role stores the hashes of all callees too, with their fingerprints |
+| Exchanged bodies of two functions of one name, a changed `use`, an overridden default method, a constant in a format string and two constants of one name kept every hash | The order, the import, the overriding types, format strings and the constant's path count |
+| A generic variant or struct in capitals, or a constant that a macro defines in local code, no longer compiled | Only a name that the crate defines or imports as a constant is evaluated |
+| An `impl` in local code beside a keyed call no longer compiled | The steps are generated once |
+
+It also found that a constant of another crate is missed inside a macro's arguments or as `Type::CONSTANT`. That is open: outside its statement, such a path may have no type.
+
 **What no check decides.** Whether two builds give a value the same meaning is the equivalence of programs, so some harmless edits are refused.
 A macro sees neither types nor the sources of other crates. It misses their functions, and calls without a name, such as `==`. Covering those means refusing every
 update of a dependency, and that of Pavane too. Frames of 0.4.0 have no hashes. A volatile message between two builds is not compared either: that would end rolling restarts.
@@ -50,4 +61,5 @@ timeout. The hash alone would also refuse edits that change nothing, so it appli
 **Tests.** `crates/pavane/tests/language/logged_values.rs`. `the_changes_of_the_largest_values_are_refused` failed before the fix.
 
 **Cost.** A value up to 256 KiB is encoded once for each record that changes it, at the writer and, above 4 KiB, at each reader.
+The tester measured that SIGTERM of a leader with a value of 48 MB stops writes for 0.6 to 1.1 s, against 0.1 to 0.4 s in version 0.4.0.
 The new items belong to record format 4.

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use syn::ext::IdentExt;
 use syn::{Attribute, Expr, Ident, ImplItem, Item, TraitItem, Type, UseTree};
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 /// The methods of the standard library that call a method of the user, with that method.
 const FORWARDING_METHODS: [(&str, &str); 4] = [
@@ -49,6 +49,9 @@ struct Definition {
 pub(crate) struct CrateIndex {
     module_files: Vec<PathBuf>,
     by_ident: HashMap<String, Vec<Definition>>,
+    /// The `use` items, which count only where they select one of several definitions.
+    imports: HashMap<String, Vec<Definition>>,
+    struct_names: BTreeSet<String>,
 }
 
 thread_local! {
@@ -66,6 +69,15 @@ fn collect_references(tokens: TokenStream, references: &mut References) {
     for (index, token) in tokens.iter().enumerate() {
         match token {
             TokenTree::Group(group) => collect_references(group.stream(), references),
+            // It may be a format string.
+            TokenTree::Literal(literal) => {
+                let text = literal.to_string();
+                let names = text
+                    .split('{')
+                    .skip(1)
+                    .filter_map(|rest| rest.split(['}', ':']).next());
+                references.extend(names.map(|name| (Prefix::Nothing, name.to_owned())));
+            }
             TokenTree::Ident(ident) => {
                 let prefix =
                     match [index.wrapping_sub(2), index.wrapping_sub(1), index + 1].map(get_mark) {
@@ -197,7 +209,8 @@ impl CrateIndex {
                 ident, ty, expr, ..
             }) => self.add_constant(module, "", ident, ty, expr),
             Item::Macro(item) => self.add_macro(module, item),
-            Item::Use(item) => self.add_aliases(module, &item.tree),
+            Item::Use(item) => self.add_imports(module, &[], &item.tree),
+            Item::Struct(item) => _ = self.struct_names.insert(item.ident.to_string()),
             Item::Impl(block) if !is_test_code(&block.attrs) => {
                 let ty = format_tokens(&block.self_ty);
                 let owner = match &block.trait_ {
@@ -258,18 +271,45 @@ impl CrateIndex {
         }
     }
 
-    fn add_aliases(&mut self, module: usize, tree: &UseTree) {
+    fn add_imports(&mut self, module: usize, prefix: &[&Ident], tree: &UseTree) {
         match tree {
-            UseTree::Path(path) => self.add_aliases(module, &path.tree),
+            UseTree::Path(path) => {
+                self.add_imports(module, &[prefix, &[&path.ident]].concat(), &path.tree)
+            }
             UseTree::Group(group) => group
                 .items
                 .iter()
-                .for_each(|tree| self.add_aliases(module, tree)),
+                .for_each(|tree| self.add_imports(module, prefix, tree)),
+            // It is a variant.
+            _ if prefix
+                .last()
+                .is_some_and(|parent| parent.to_string().starts_with(char::is_uppercase)) => {}
             UseTree::Rename(syn::UseRename { ident, rename, .. }) if rename != "_" => {
-                self.add_definition(module, "", rename, quote!(::#ident))
+                self.add_definition(module, "", rename, quote!(#(::#prefix)* ::#ident))
+            }
+            UseTree::Name(syn::UseName { ident }) => {
+                let import = Definition {
+                    name: format!("use {ident}"),
+                    module,
+                    is_associated: false,
+                    hash: xxh3_64(format_tokens(&quote!(#(#prefix)::*)).as_bytes()),
+                    references: References::new(),
+                };
+                self.imports
+                    .entry(ident.unraw().to_string())
+                    .or_default()
+                    .push(import);
             }
             _ => {}
         }
+    }
+
+    /// Returns whether `path`, which ends in capitals, names a constant. A generic variant or struct would
+    /// have no type outside its statement.
+    pub fn is_constant(&self, path: &str) -> bool {
+        let name = path.rsplit("::").next().unwrap_or(path);
+        !self.struct_names.contains(name)
+            && (name != path || self.by_ident.contains_key(name) || self.imports.contains_key(name))
     }
 
     fn add_constant(&mut self, module: usize, owner: &str, ident: &Ident, ty: &Type, value: &Expr) {
@@ -307,6 +347,14 @@ impl CrateIndex {
         let is_local = |definition: &&Definition| definition.module == module;
         if *prefix == Prefix::Nothing && definitions.iter().any(is_local) {
             definitions.retain(is_local);
+        } else if *prefix == Prefix::Nothing && definitions.len() > 1 {
+            definitions.extend(
+                self.imports
+                    .get(ident)
+                    .into_iter()
+                    .flatten()
+                    .filter(is_local),
+            );
         }
         definitions
     }
@@ -355,15 +403,24 @@ impl CrateIndex {
     fn hash_items<'a>(&'a self, mut pending: Vec<&'a Definition>) -> BTreeMap<&'a str, u32> {
         let mut visited = BTreeSet::new();
         while let Some(item) = pending.pop() {
-            if visited.insert((item.name.as_str(), item.hash, item.module)) {
+            if visited.insert((item.name.as_str(), item.module, item.hash)) {
                 pending.extend(self.resolve_references(item.module, &item.references));
             }
         }
         // A name has no module, so that an item can move.
-        let mut hashes = BTreeMap::<_, u32>::new();
-        for (name, hash, _) in visited {
+        let mut hashes = BTreeMap::<&str, u32>::new();
+        for &(name, _, hash) in &visited {
             let sum = hashes.entry(name).or_default();
-            *sum = sum.wrapping_add(hash as u32);
+            *sum = sum.rotate_left(5).wrapping_add(hash as u32);
+        }
+        // An `impl` that overrides a default method changes what that method covers.
+        for (name, ..) in visited {
+            let method = name
+                .rsplit_once(" as ")
+                .map(|pair| pair.1.replace(">::", "::"));
+            if let Some(hash) = method.and_then(|method| hashes.get_mut(method.as_str())) {
+                *hash ^= xxh3_64(name.as_bytes()) as u32;
+            }
         }
         hashes
     }
@@ -402,5 +459,51 @@ mod tests {
             "yes",
         ];
         assert_eq!(Vec::from_iter(hashes.into_keys()), expected);
+    }
+
+    #[test]
+    fn an_edit_that_selects_other_code_changes_a_hash_that_both_builds_have() {
+        let hash_source = |source: String| {
+            let directory = tempfile::tempdir().unwrap();
+            let file = directory.path().canonicalize().unwrap().join("lib.rs");
+            std::fs::write(&file, source).unwrap();
+            let index = CrateIndex::find_crate(&file);
+            let hashes = index
+                .hash_reachable_items(&file, quote!(read()))
+                .into_iter();
+            BTreeMap::from_iter(hashes.map(|(name, hash)| (name.to_owned(), hash)))
+        };
+        let modules = "mod a { fn get() { 1 } } mod b { fn get() { 2 } }";
+        for (common, old, new) in [
+            (
+                "fn read() { a::get() - b::get() }",
+                modules,
+                "mod a { fn get() { 2 } } mod b { fn get() { 1 } }",
+            ),
+            (
+                modules,
+                "use a::get; fn read() { get() }",
+                "use b::get; fn read() { get() }",
+            ),
+            (
+                "trait T { fn get(&self) {} } fn read() { S.get() }",
+                "impl T for S {}",
+                "impl T for S { fn get(&self) { 1 } }",
+            ),
+            (
+                r#"fn read() { format!("{CODE}") }"#,
+                "const CODE: u8 = 1;",
+                "const CODE: u8 = 2;",
+            ),
+        ] {
+            let [previous, current] =
+                [old, new].map(|text| hash_source(format!("{common} {text}")));
+            assert!(
+                previous
+                    .iter()
+                    .any(|(name, hash)| current.get(name).is_some_and(|other| other != hash)),
+                "{new}"
+            );
+        }
     }
 }

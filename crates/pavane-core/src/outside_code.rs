@@ -1,5 +1,6 @@
 //! The functions and constants outside a `choreography!` block that give stored values their meaning.
 
+use crate::ProcedureInfo;
 use borsh::BorshSerialize;
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64;
@@ -15,8 +16,10 @@ type ConstantHasher = fn() -> Option<u32>;
 pub struct OutsideCode {
     /// The name and the hash of the source of each item of the crate that the code can reach.
     pub items: &'static [(&'static str, u32)],
-    /// The constants of any crate that the block names. A value counts instead of the source.
+    /// The constants of any crate that the block names, each as `value of PATH`.
     pub constants: &'static [(&'static str, ConstantHasher)],
+    /// The procedures that the code calls or spawns, and so can pass a stored value to.
+    pub callees: &'static [fn() -> &'static ProcedureInfo],
     /// The name, `from` and `to` of each `#[compatible_edit]`.
     pub compatible_edits: &'static [(&'static str, u32, u32)],
 }
@@ -42,6 +45,29 @@ impl OutsideCode {
             .chain(values)
             .map(undo_edits)
             .collect()
+    }
+}
+
+impl ProcedureInfo {
+    /// Lists the procedure, and those that it calls or spawns at any depth.
+    pub fn list_readers(&'static self) -> Vec<&'static Self> {
+        let (mut procedures, mut pending) = (Vec::<&Self>::new(), vec![self]);
+        while let Some(procedure) = pending.pop() {
+            if !procedures
+                .iter()
+                .any(|&listed| std::ptr::eq(listed, procedure))
+            {
+                procedures.push(procedure);
+                pending.extend(
+                    procedure
+                        .outside_code
+                        .callees
+                        .iter()
+                        .map(|get_info| get_info()),
+                );
+            }
+        }
+        procedures
     }
 }
 

@@ -30,7 +30,7 @@ pub struct BuildDescription {
     /// Those of them whose frames can be stored.
     #[serde(default)]
     durable_procedures: BTreeSet<String>,
-    /// For each of those, the code outside its block that reads its variables.
+    /// For each of those and of their callees, the code outside its block that reads its variables.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     outside_code: BTreeMap<String, CodeHashes>,
     /// By callee, the hash of the key type of the keyed calls.
@@ -56,9 +56,17 @@ impl BuildDescription {
             let name = part.procedure.format_name();
             let is_shared = part.procedure.has_several_names || !part.points.is_empty();
             let is_stored = durable_procedures.contains(&name);
-            outside_code.extend(
-                is_stored.then(|| (name.clone(), part.procedure.outside_code.compute_hashes())),
-            );
+            for procedure in part
+                .procedure
+                .list_readers()
+                .into_iter()
+                .filter(|_| is_stored)
+            {
+                outside_code.insert(
+                    procedure.format_name(),
+                    procedure.outside_code.compute_hashes(),
+                );
+            }
             *hosted_procedures.entry(name).or_default() |= is_stored || is_shared;
         }
         durable_procedures.retain(|name| hosted_procedures.contains_key(name));
@@ -103,12 +111,14 @@ impl BuildDescription {
             .collect()
     }
 
-    /// Describes each durable procedure that `previous` has with the same fingerprint, and reads with other code.
+    /// Describes each otherwise compatible procedure that reads stored values with other code than in `previous`.
     pub fn list_code_edits<'a>(&'a self, previous: &'a Self) -> impl Iterator<Item = String> {
         self.outside_code.iter().filter_map(|(name, hashes)| {
             let cause = describe_edits(previous.outside_code.get(name)?, hashes)?;
-            (self.fingerprints.get(name) == previous.fingerprints.get(name))
-                .then(|| format!("durable procedure `{name}`: {cause}"))
+            (!self
+                .list_incompatible_procedures(previous)
+                .contains(name.as_str()))
+            .then(|| format!("procedure `{name}`: {cause}"))
         })
     }
 
@@ -252,7 +262,7 @@ mod tests {
                     protocol Jobs;
                     role Worker {}
                     node worker { Worker }
-                    durable on request run(count: u32) at worker: Worker { wait worker.(count < LIMIT); }
+                    durable on request run(count: u32) at worker: Worker { wait worker.(count < self::LIMIT); }
                 }
             }
         };
@@ -271,7 +281,8 @@ mod tests {
         let (old, new) = (describe_build!(low_limit), describe_build!(high_limit));
         assert_eq!(old.list_code_edits(old).count(), 0);
         assert!(
-            String::from_iter(new.list_code_edits(old)).contains(r#"#[compatible_edit("LIMIT""#)
+            String::from_iter(new.list_code_edits(old))
+                .contains(r#"#[compatible_edit("value of self::LIMIT""#)
         );
     }
 

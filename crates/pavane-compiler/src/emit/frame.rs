@@ -14,7 +14,7 @@ impl PartEmitter<'_> {
         let role_type = &self.procedure[self.part.name].role;
         let steps_trait = create_ident(&format!("{frame_type}Steps"));
         let mut methods = vec![self.emit_step_method()];
-        let describe_keys = self.emit_key_method(&mut methods[0]).map(|method| {
+        let describe_keys = self.emit_key_method(&steps_trait, &mut methods[0]).map(|method| {
             methods.push(method);
             code!(|role, key_types| {
                 let role = role.downcast_mut().expect("the role of the part");

@@ -1,7 +1,7 @@
 //! Describes the types of the keys of a part's calls.
 //!
 //! Only rustc knows such a type, and only inside the step that makes the call. The describing method
-//! therefore contains the steps too, without running them, and each call constrains the type of a probe.
+//! therefore contains the steps, and runs one only if it gets their arguments. Each call constrains the type of a probe.
 
 use super::naming::{PartEmitter, create_ident};
 use super::procedure::HeaderMethod;
@@ -36,7 +36,7 @@ fn list_literal_indices(key: &Expr) -> Vec<usize> {
         Expr::Tuple(tuple) => Vec::from_iter(
             (0..tuple.elems.len()).filter(|&index| is_untyped_integer(&tuple.elems[index])),
         ),
-        _ => Vec::new(),
+        _ => Vec::from_iter(is_untyped_integer(key).then_some(0)),
     }
 }
 
@@ -57,14 +57,17 @@ impl PartEmitter<'_> {
         calls.collect()
     }
 
-    /// Declares the probes in `step`. Returns the method behind `PartInfo::describe_keys`, if there are any.
-    pub(super) fn emit_key_method(&self, step: &mut HeaderMethod) -> Option<HeaderMethod> {
+    /// If the part has keyed calls, returns the method behind `PartInfo::describe_keys`, and lets `step` call it.
+    pub(super) fn emit_key_method(
+        &self,
+        steps_trait: &Ident,
+        step: &mut HeaderMethod,
+    ) -> Option<HeaderMethod> {
         let calls = Some(self.list_keyed_calls()).filter(|calls| !calls.is_empty())?;
         let probes = calls.keys().copied().map(get_probe_ident);
         let declarations =
             code!(#(let #probes = pavane_core::KeyProbe(::core::marker::PhantomData);)*);
         let steps = std::mem::take(&mut step.body);
-        step.body = code!(#declarations #steps);
         let descriptions = calls.iter().map(|(&action, (call, key))| {
             let (probe, path, indices) = (get_probe_ident(action), &call.path, list_literal_indices(key));
             code! {
@@ -75,6 +78,7 @@ impl PartEmitter<'_> {
             }
         });
         let (role, context, frame_type) = (&self.role, &self.context, &self.items.frame_type);
+        step.body = code!(<Self as #steps_trait>::describe_keys(#role, ::core::option::Option::Some((frame, #context, wake)), &mut ::std::vec::Vec::new()));
         Some(HeaderMethod {
             signature: code! {
                 fn describe_keys(

@@ -2,8 +2,7 @@
 
 use crate::ast::{Choreography, Field, FieldKind};
 use crate::crate_index::CrateIndex;
-use crate::local_code::list_constants;
-use crate::program::{ActionKind, Effect, Procedure, RegionKind, get_last_ident};
+use crate::program::{ActionKind, Call, Effect, Procedure, RegionKind, get_last_ident};
 use crate::project::hash_tokens;
 use crate::source_text::format_tokens;
 use proc_macro2::TokenStream;
@@ -32,49 +31,57 @@ fn parse_edit(input: ParseStream) -> syn::Result<TokenStream> {
     Ok(code!((#name, #previous_hash, #hash)))
 }
 
-/// References to the constants of modules that local code names, by their last identifier.
+/// References to the constants of modules that local code names, by their paths.
 #[derive(Default)]
 struct Constants {
     references: BTreeMap<String, TokenStream>,
-    /// Whether the code has an item or an attribute, so that a path may not resolve outside it.
+    /// Whether the code may define an item or has an attribute, so that a path may not resolve outside it.
     has_local_paths: bool,
 }
 
 impl Constants {
-    fn add_path(&mut self, path: &Path, reference: TokenStream) {
+    fn add_path(&mut self, path: &Path) {
         let name = get_last_ident(path).to_string();
         let mut modules = path.segments.iter().rev().skip(1);
         if super::schema::is_constant_name(&name)
             && name.starts_with(char::is_uppercase)
             && modules.all(|segment| segment.ident.to_string().starts_with(char::is_lowercase))
         {
-            self.references.insert(name, reference);
+            self.references.insert(format_tokens(path), code!(&#path));
         }
     }
 }
 
 impl VisitMut for Constants {
-    fn visit_expr_mut(&mut self, expression: &mut Expr) {
-        match expression {
-            Expr::Path(path) if path.qself.is_none() => self.add_path(&path.path, code!(&#path)),
-            Expr::Call(call) if matches!(*call.func, Expr::Path(_)) => call
-                .args
-                .iter_mut()
-                .for_each(|argument| self.visit_expr_mut(argument)),
-            _ => visit_mut::visit_expr_mut(self, expression),
+    fn visit_expr_path_mut(&mut self, path: &mut syn::ExprPath) {
+        if path.qself.is_none() {
+            self.add_path(&path.path);
         }
+    }
+
+    fn visit_expr_call_mut(&mut self, call: &mut syn::ExprCall) {
+        let function = Some(&mut *call.func).filter(|function| !matches!(function, Expr::Path(_)));
+        function
+            .into_iter()
+            .chain(&mut call.args)
+            .for_each(|expression| self.visit_expr_mut(expression));
+    }
+
+    fn visit_pat_ident_mut(&mut self, pattern: &mut syn::PatIdent) {
+        self.add_path(&pattern.ident.clone().into());
+        visit_mut::visit_pat_ident_mut(self, pattern);
     }
 
     fn visit_item_mut(&mut self, _: &mut syn::Item) {
         self.has_local_paths = true;
     }
 
-    fn visit_attribute_mut(&mut self, _: &mut syn::Attribute) {
+    fn visit_stmt_macro_mut(&mut self, _: &mut syn::StmtMacro) {
         self.has_local_paths = true;
     }
 
-    fn visit_pat_ident_mut(&mut self, pattern: &mut syn::PatIdent) {
-        self.has_local_paths |= super::schema::is_constant_name(&pattern.ident.to_string());
+    fn visit_attribute_mut(&mut self, _: &mut syn::Attribute) {
+        self.has_local_paths = true;
     }
 }
 
@@ -125,7 +132,7 @@ impl OutsideCodeEmitter {
 
     /// Covers the code that reads a variable. A stored value has the same effect as long as that code
     /// is the same, whatever has become of the code that computed it.
-    pub fn emit_for_procedure(&self, procedure: &Procedure) -> TokenStream {
+    pub fn emit_for_procedure(&self, procedure: &Procedure, fingerprint: u64) -> TokenStream {
         let (mut codes, mut patterns) = (Vec::new(), Vec::new());
         for action in &procedure.actions {
             let mut own_codes = action.kind.list_code();
@@ -150,7 +157,7 @@ impl OutsideCodeEmitter {
         );
         let (mut tokens, mut constants) = (TokenStream::new(), Constants::default());
         if !procedure.can_be_durable() {
-            return self.emit_description(None, &constants);
+            return self.emit_description(None, &constants, &[]);
         }
         for code in codes {
             let (mut expression, mut found) = (code.expression.clone(), Constants::default());
@@ -164,23 +171,28 @@ impl OutsideCodeEmitter {
             tokens.extend(quote!(#expression;));
         }
         for pattern in patterns {
-            for ident in list_constants(pattern) {
-                // If it is not in scope, rustc reports this import and that of the step as one error.
-                let reference = code!({ use #ident as PatternConstant; &PatternConstant });
-                constants.add_path(&ident.into(), reference);
-            }
+            constants.visit_pat_mut(&mut pattern.clone());
             tokens.extend(quote!(#pattern;));
         }
-        let variables = procedure.variables.iter().map(|variable| &variable.ident);
-        for ident in variables.chain(procedure.names.iter().map(|name| &name.ident)) {
-            constants.references.remove(&ident.to_string());
-        }
+        let index = self.file.as_deref().map(CrateIndex::find_crate);
+        constants
+            .references
+            .retain(|path, _| index.as_ref().is_some_and(|index| index.is_constant(path)));
         let items = self.emit_items(|index, file| index.hash_reachable_items(file, tokens));
+        // No stored frame has the fingerprint of a callee that has not started.
         let (name, hash) = (
             format!("procedure {}", procedure.header.name),
-            hash_local_blocks(procedure),
+            hash_local_blocks(procedure) ^ fingerprint as u32,
         );
-        self.emit_description(Some(code!((#name, #hash), #items)), &constants)
+        let callees = Vec::from_iter(procedure.actions.iter().filter_map(
+            |action| match &action.kind {
+                ActionKind::Call(Call { path, index: 0, .. }) | ActionKind::Spawn { path, .. } => {
+                    Some(path)
+                }
+                _ => None,
+            },
+        ));
+        self.emit_description(Some(code!((#name, #hash), #items)), &constants, &callees)
     }
 
     /// Covers `apply_change`, if `field` may be a `Logged`.
@@ -191,7 +203,7 @@ impl OutsideCodeEmitter {
         let ty = format_tokens(&super::schema::list_arguments(&field.ty).first());
         (field.kind == FieldKind::Durable && !is_other_container).then(|| {
             let items = self.emit_items(|index, file| index.hash_replay_code(file, &ty));
-            self.emit_description(items, &Constants::default())
+            self.emit_description(items, &Constants::default(), &[])
         })
     }
 
@@ -209,9 +221,17 @@ impl OutsideCodeEmitter {
         )
     }
 
-    fn emit_description(&self, items: Option<TokenStream>, constants: &Constants) -> TokenStream {
+    fn emit_description(
+        &self,
+        items: Option<TokenStream>,
+        constants: &Constants,
+        callees: &[&Path],
+    ) -> TokenStream {
         let (names, references, edits) = (
-            constants.references.keys(),
+            constants
+                .references
+                .keys()
+                .map(|path| format!("value of {path}")),
             constants.references.values(),
             &self.edits,
         );
@@ -223,6 +243,7 @@ impl OutsideCodeEmitter {
                     use ::pavane::__private::OpaqueConstant as _;
                     ::pavane::__private::ConstantProbe(#references).hash_value()
                 })),*],
+                callees: &[#(#callees::get_info),*],
                 compatible_edits: &[#(#edits),*],
             }
         }

@@ -240,7 +240,7 @@ impl<'a> ProcedureEmitter<'a> {
             can_hold_removed_timeout: can_hold_removed_timeout(procedure),
             protocol,
             schema,
-            outside_code: outside_code.emit_for_procedure(procedure),
+            outside_code: outside_code.emit_for_procedure(procedure, projection.fingerprint),
         }
     }
 
@@ -414,13 +414,18 @@ impl<'a> ProcedureEmitter<'a> {
                 Some(code!(<Key: pavane_core::borsh::BorshSerialize + ?::core::marker::Sized>)),
             ),
         };
-        let qualified_name = format!("{}::{}", self.protocol, name.unraw());
+        let (qualified_name, info) = (
+            format!("{}::{}", self.protocol, name.unraw()),
+            &self.info_static,
+        );
         code! {
             #[doc(hidden)]
             #[allow(private_interfaces, clippy::too_many_arguments, clippy::ptr_arg)]
             impl #name {
                 pub const PROTOCOL: &'static str = #protocol;
                 pub const QUALIFIED_NAME: &'static str = #qualified_name;
+
+                pub fn get_info() -> &'static pavane_core::ProcedureInfo { &#info }
 
                 #(#participants)*
 

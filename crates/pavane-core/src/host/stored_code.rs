@@ -3,7 +3,9 @@
 
 use super::{Host, Surroundings};
 use crate::codec::create_error;
-use crate::{CodeHashes, KeyType, PartId, PartInfo, Table, decode, describe_edits, encode};
+use crate::{
+    CodeHashes, KeyType, PartId, PartInfo, ProcedureInfo, Table, decode, describe_edits, encode,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeSet;
 use std::io;
@@ -19,8 +21,8 @@ pub(super) struct StoredCode {
     /// By `Protocol::procedure` or `Role.field`. Version 0.4.0 and earlier ones stored none.
     pub rows: Table<String, CodeRow>,
     key_types: Vec<KeyType>,
-    /// The parts whose procedure has the row of this build.
-    recorded_parts: BTreeSet<PartId>,
+    /// The procedures that have the row of this build.
+    recorded_procedures: BTreeSet<*const ProcedureInfo>,
     /// The rows of the `Logged` fields, until the first record takes them.
     field_rows: Vec<(String, CodeRow)>,
 }
@@ -36,15 +38,15 @@ impl StoredCode {
         }
     }
 
-    fn list_key_types(&self, part: &PartInfo) -> impl Iterator<Item = &KeyType> {
-        let name = part.procedure.format_name();
+    fn list_key_types(&self, procedure: &ProcedureInfo) -> impl Iterator<Item = &KeyType> {
+        let name = procedure.format_name();
         self.key_types.iter().filter(move |ty| ty.callee == name)
     }
 
-    fn create_row(&self, part: &PartInfo) -> CodeRow {
+    fn create_row(&self, procedure: &ProcedureInfo) -> CodeRow {
         CodeRow {
-            hashes: part.procedure.outside_code.compute_hashes(),
-            key_type: self.list_key_types(part).next().map(KeyType::get_hash),
+            hashes: procedure.outside_code.compute_hashes(),
+            key_type: self.list_key_types(procedure).next().map(KeyType::get_hash),
         }
     }
 
@@ -56,10 +58,10 @@ impl StoredCode {
     }
 
     /// Returns the one key of this build that equals `stored_key`, which was stored without its type.
-    fn convert_untyped_key(&self, part: &PartInfo, stored_key: &[u8]) -> Option<Vec<u8>> {
+    fn convert_untyped_key(&self, procedure: &ProcedureInfo, stored_key: &[u8]) -> Option<Vec<u8>> {
         let (id, bytes): (PartId, Vec<u8>) = decode(stored_key).ok()?;
         let list_readings = |has_literals| {
-            let types = self.list_key_types(part);
+            let types = self.list_key_types(procedure);
             BTreeSet::from_iter(types.filter_map(|ty| ty.convert_untyped_key(&bytes, has_literals)))
         };
         let mut readings = [false, true].into_iter().map(list_readings);
@@ -70,19 +72,28 @@ impl StoredCode {
     }
 }
 
-fn refuse_procedure(part: &PartInfo, cause: &str) -> io::Error {
+fn refuse_procedure(procedure: &ProcedureInfo, cause: &str) -> io::Error {
     create_error(format!(
-        "cannot resume a stored instance of procedure `{}`: {cause}; or start the previous build on all nodes, and stop it once none has `has_durable_work` in its status",
-        part.procedure.format_name()
+        "cannot resume a stored instance that runs procedure `{}`: {cause}; or start the previous build on all nodes, and stop it once none has `has_durable_work` in its status",
+        procedure.format_name()
     ))
 }
 
 impl Host {
-    /// Stores the row of the procedure of `part`, which may leave a durable frame or message.
+    /// Stores the rows for the procedure of `part`, which may leave a durable frame or message.
     pub(super) fn record_procedure(&mut self, part: &PartInfo) {
         let code = &mut self.stored_code;
-        if self.role.state.schema.is_some() && code.recorded_parts.insert(part.id) {
-            code.set_row(part.procedure.format_name(), code.create_row(part));
+        if self.role.state.schema.is_none()
+            || code
+                .recorded_procedures
+                .contains(&std::ptr::from_ref(part.procedure))
+        {
+            return;
+        }
+        for procedure in part.procedure.list_readers() {
+            if code.recorded_procedures.insert(procedure) {
+                code.set_row(procedure.format_name(), code.create_row(procedure));
+            }
         }
     }
 
@@ -140,21 +151,26 @@ impl Host {
         let ids =
             BTreeSet::from_iter(frame_parts.chain(self.services.channels.list_addressed_parts()));
         let code = &mut self.stored_code;
-        code.recorded_parts.clear();
-        for part in &self.role.program.parts {
-            if !ids.iter().any(|id| id.has_same_procedure(part.id)) {
+        code.recorded_procedures.clear();
+        let parts = self
+            .role
+            .program
+            .parts
+            .iter()
+            .filter(|part| ids.iter().any(|id| id.has_same_procedure(part.id)));
+        for procedure in parts.flat_map(|part| part.procedure.list_readers()) {
+            if !code.recorded_procedures.insert(procedure) {
                 continue;
             }
-            let name = part.procedure.format_name();
-            let (mut row, current) = (code.get_row(&name), code.create_row(part));
+            let name = procedure.format_name();
+            let (mut row, current) = (code.get_row(&name), code.create_row(procedure));
             if let Some(cause) = describe_edits(&row.hashes, &current.hashes) {
-                return Err(refuse_procedure(part, &cause));
+                return Err(refuse_procedure(procedure, &cause));
             }
             // A later build may again use what this one does not.
             row.hashes.extend(current.hashes);
             row.key_type = current.key_type.or(row.key_type);
             code.set_row(name, row);
-            code.recorded_parts.insert(part.id);
             self.has_stepped = true;
         }
         for (slot, key) in converted_keys {
@@ -169,15 +185,16 @@ impl Host {
         let (code, mut converted_keys) = (&self.stored_code, Vec::new());
         for (slot, entry) in self.entries.slots.iter() {
             if let Some(key) = entry.get_key()
-                && let Some(ty) = code.list_key_types(entry.part).next()
+                && let Some(ty) = code.list_key_types(entry.part.procedure).next()
             {
                 let row = code.rows.get(ty.callee);
                 let current_key = match row.and_then(|row| row.key_type) {
                     Some(hash) => (hash == ty.get_hash()).then(|| key.clone()),
-                    None => code.convert_untyped_key(entry.part, key),
+                    None => code.convert_untyped_key(entry.part.procedure, key),
                 };
                 let cause = "its key type has changed, so no call would join it; restore that type";
-                let current_key = current_key.ok_or_else(|| refuse_procedure(entry.part, cause))?;
+                let current_key =
+                    current_key.ok_or_else(|| refuse_procedure(entry.part.procedure, cause))?;
                 converted_keys.extend((current_key != *key).then_some((slot, current_key)));
             }
         }

@@ -50,7 +50,7 @@ pub struct KeyType {
     pub callee: &'static str,
     /// The description of the type.
     pub hasher: SchemaHasher,
-    /// If the key is a tuple, the indices of the integer literals without a suffix in it.
+    /// The indices of the integer literals without a suffix in a tuple, or 0 if the key is such a literal.
     pub literal_indices: &'static [usize],
 }
 
@@ -76,11 +76,16 @@ impl KeyType {
             };
         let mut output = Vec::new();
         for (index, &element) in elements.iter().enumerate() {
-            if let Some((_, byte_count)) = parse_integer(&graph.nodes[element])
+            if let Some((is_signed, byte_count)) = parse_integer(&graph.nodes[element])
                 && has_literals
                 && literal_indices.contains(&index)
             {
                 let literal = i128::from(i32::deserialize(&mut input).ok()?);
+                // Unless this call has a literal, a negative value may be a `u32` that the build casts.
+                let is_sign_known =
+                    literal >= 0 || is_signed && self.literal_indices.contains(&index);
+                let excess_bits = literal >> (8 * byte_count.min(8) - usize::from(is_signed));
+                (is_sign_known && matches!(excess_bits, -1 | 0)).then_some(())?;
                 output.extend(&literal.to_le_bytes()[..byte_count]);
             } else if let Some(rest) = skip_value(graph, element, input) {
                 output.extend(input.split_off(..input.len() - rest.ok()?.len())?);
@@ -111,5 +116,31 @@ impl NodeKind {
     /// Lists the type of the key of each keyed call that the kind makes.
     pub fn list_key_types(&self) -> impl Iterator<Item = KeyType> {
         self.programs.iter().flat_map(RoleProgram::list_key_types)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encode;
+
+    fn convert_key<T: Schema>(stored: i32, literal_indices: &'static [usize]) -> Option<Vec<u8>> {
+        let mut hasher = SchemaHasher::default();
+        hasher.add_type::<T>();
+        KeyType {
+            callee: "",
+            hasher,
+            literal_indices,
+        }
+        .convert_untyped_key(&encode(&stored), true)
+    }
+
+    #[test]
+    fn untyped_key_is_converted_only_if_its_value_is_certain() {
+        assert_eq!(convert_key::<u64>(7, &[]), Some(encode(&7_u64)));
+        assert_eq!(convert_key::<i64>(-1, &[0]), Some(encode(&-1_i64)));
+        assert_eq!(convert_key::<i64>(-1, &[]), None);
+        assert_eq!(convert_key::<u64>(-1, &[0]), None);
+        assert_eq!(convert_key::<u8>(256, &[0]), None);
     }
 }

@@ -47,3 +47,48 @@ fn items_may_have_the_identifiers_of_names_and_of_ended_variables() {
     cluster.deliver_messages(|_| true);
     assert_eq!(cluster.responses, [Ok(pavane::encode(&21_111_u32).into())]);
 }
+
+#[allow(clippy::upper_case_acronyms)]
+mod capitals {
+    use crate::case::*;
+    use Token::EOF;
+
+    #[derive(PartialEq)]
+    enum Token<T> {
+        EOF,
+        Number(T),
+    }
+
+    struct ID<T>(T);
+
+    macro_rules! define_constant {
+        ($name:ident) => {
+            const $name: u32 = 1;
+        };
+    }
+
+    choreography! {
+        protocol Capitals;
+        use role crate::case::Peer;
+        node peer { Peer }
+
+        procedure get(number: u32) -> u32 at a: Peer {
+            let id: u32 = a.([number].map(ID)[0].0 + u32::from(Token::Number(number) == EOF));
+            return a.({ define_constant!(LOCAL); id + LOCAL });
+        }
+
+        #[allow(non_local_definitions)]
+        on request run() -> u32 at a: Peer {
+            a.{ impl ID<u32> { const FIRST: u32 = 4; } }
+            let number: u32 = call get(ID::FIRST) at a key (0);
+            return a.(number);
+        }
+    }
+}
+
+#[test]
+fn generic_constructors_in_capitals_and_items_in_local_code_compile() {
+    let mut cluster = Cluster::start(capitals::describe_system(), capitals::nodes::peer(), 1);
+    cluster.send_request(0, capitals::run::Request {});
+    assert_eq!(cluster.responses, [Ok(pavane::encode(&5_u32).into())]);
+}

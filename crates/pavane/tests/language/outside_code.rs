@@ -52,6 +52,12 @@ macro_rules! define_local_block {
 
                 durable on request finish(decision: u64) at server: Server {
                     wait server.(self.has_committed);
+                    call forward(decision) at server;
+                }
+
+                procedure forward(decision: u64) at server: Server { spawn apply(decision) at server; }
+
+                procedure apply(decision: u64) at server: Server {
                     server.{ self.has_committed = decision == $code; }
                 }
             }
@@ -63,7 +69,7 @@ define_local_block!(old_block, 1);
 define_local_block!(new_block, 2);
 
 #[test]
-fn an_edit_of_local_code_that_reads_a_variable_refuses_a_stored_frame() {
+fn an_edit_of_local_code_in_a_later_callee_refuses_a_stored_frame() {
     let mut cluster = Cluster::start(old_block::describe_system(), old_block::nodes::server(), 1);
     cluster.send_request(0, old_block::finish::Request { decision: 1 });
     let result = Cluster::recover(
@@ -72,7 +78,7 @@ fn an_edit_of_local_code_that_reads_a_variable_refuses_a_stored_frame() {
         cluster.logs,
     );
     let error = result.err().expect("the build must refuse").to_string();
-    assert!(error.contains(r#"("procedure finish", from"#), "{error}");
+    assert!(error.contains(r#"("procedure apply", from"#), "{error}");
 }
 
 macro_rules! define_decisions {

@@ -4,6 +4,7 @@ use pavane_core::{Node, Recovery, encode};
 
 use super::SystemMachine;
 use super::encoding::StateHeader;
+use super::outcomes::OutcomeIndex;
 use crate::machine::Outcome;
 use crate::scenario::Disk;
 
@@ -25,10 +26,10 @@ pub(super) fn enumerate_recoveries(
     mut run: impl FnMut(usize) -> (Vec<Outcome>, Vec<Recovery>),
 ) -> Vec<Outcome> {
     let (mut outcomes, recoveries) = run(0);
-    let mut notes = Vec::new();
+    let (mut notes, mut outcome_index) = (Vec::new(), OutcomeIndex::default());
     for (index, recovery) in recoveries.iter().enumerate().skip(1) {
         for outcome in run(index).0 {
-            if !outcomes.contains(&outcome) {
+            if !outcome_index.has_outcome(&outcomes, &outcome) {
                 notes.push((outcomes.len(), format!("starts with {recovery:?}")));
                 outcomes.push(outcome);
             }

@@ -1,6 +1,6 @@
 //! Runs a step with each recovery, timing and sequence of choices under which a node can take it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pavane_core::{ActionKind, HintValues, Node, Timing, encode};
 use xxhash_rust::xxh3::xxh3_128;
@@ -10,6 +10,44 @@ use super::old_disks::enumerate_recoveries;
 use super::steps::{NodeAction, StepBuilder};
 use super::timing::enumerate_outcomes;
 use crate::machine::{NodeInput, Outcome};
+
+fn hash_effect(outcome: &Outcome) -> u128 {
+    xxh3_128(&encode(&(
+        &outcome.state,
+        &outcome.messages,
+        &outcome.events,
+        outcome.goals,
+    )))
+}
+
+/// An index of a growing list of outcomes. A step can have too many to compare each pair.
+#[derive(Default)]
+pub(super) struct OutcomeIndex {
+    positions: BTreeMap<(u128, Vec<String>), Vec<usize>>,
+    indexed_count: usize,
+}
+
+impl OutcomeIndex {
+    /// Lists the positions in `outcomes` of those that can equal `outcome`, in order.
+    pub fn list_candidates(&mut self, outcomes: &[Outcome], outcome: &Outcome) -> &[usize] {
+        let create_key = |outcome: &Outcome| (hash_effect(outcome), outcome.notes.clone());
+        for (position, other) in outcomes.iter().enumerate().skip(self.indexed_count) {
+            self.positions
+                .entry(create_key(other))
+                .or_default()
+                .push(position);
+        }
+        self.indexed_count = outcomes.len();
+        self.positions
+            .get(&create_key(outcome))
+            .map_or(&[], Vec::as_slice)
+    }
+
+    pub fn has_outcome(&mut self, outcomes: &[Outcome], outcome: &Outcome) -> bool {
+        let mut positions = self.list_candidates(outcomes, outcome).iter();
+        positions.any(|&position| outcomes[position] == *outcome)
+    }
+}
 
 impl SystemMachine {
     /// Lists the outcomes of `run`, which handles `input`.
@@ -39,12 +77,7 @@ impl SystemMachine {
                     return (Some(outcome), option_counts, reads);
                 };
                 // Most timings repeat an effect, whose condition need not be evaluated again.
-                let effect = xxh3_128(&encode(&(
-                    &outcome.state,
-                    &outcome.messages,
-                    &outcome.events,
-                    outcome.goals,
-                )));
+                let effect = hash_effect(&outcome);
                 let is_possible = timing == Timing::default()
                     || possible_effects.contains(&effect)
                     || self.is_enabled_with(index, state, action, hints);

@@ -11,6 +11,7 @@ use super::describe::get_site_id;
 use super::encoding::{ClientRequest, Envelope, StateHeader, Transmission};
 use super::failover::{DeposedLeader, Leadership};
 use super::old_disks::{encode_blank_disk, encode_disk};
+use super::outcomes::OutcomeIndex;
 use super::plan::get_procedure_key;
 use super::repetition::Repetition;
 use super::setup::compute_setup_refusal_site;
@@ -148,7 +149,8 @@ impl SystemMachine {
                 step.keeps_recovery = true;
                 step.run_action(node, action);
             });
-            failovers.retain(|outcome| !outcomes.contains(outcome));
+            let mut outcome_index = OutcomeIndex::default();
+            failovers.retain(|outcome| !outcome_index.has_outcome(&outcomes, outcome));
             for outcome in &mut failovers {
                 outcome
                     .notes

@@ -3,6 +3,7 @@
 use pavane_core::{HintValues, Node, Timing, TimingReads, TimingSample};
 
 use super::SystemMachine;
+use super::outcomes::OutcomeIndex;
 use super::steps::NodeAction;
 use crate::machine::{ALL_PLACEMENTS, Outcome, PlacementMask};
 use crate::violation::{Violation, ViolationKind};
@@ -79,6 +80,7 @@ fn enumerate_choices(
 /// Returns the distinct outcomes of `run` under all timings.
 fn enumerate_timings(mut run: impl FnMut(Timing) -> (Vec<Outcome>, TimingReads)) -> Vec<Outcome> {
     let (mut outcomes, mut notes) = (Vec::new(), Vec::new());
+    let mut outcome_index = OutcomeIndex::default();
     visit_timings(|timing| {
         let (results, reads) = run(timing);
         if timing == Timing::default() {
@@ -87,12 +89,13 @@ fn enumerate_timings(mut run: impl FnMut(Timing) -> (Vec<Outcome>, TimingReads))
         }
         for mut outcome in results {
             let excluded_placements = outcome.excluded_placements;
-            let is_equal = |other: &&mut Outcome| {
-                outcome.excluded_placements = other.excluded_placements;
-                **other == outcome
+            let mut positions = outcome_index.list_candidates(&outcomes, &outcome).iter();
+            let is_equal = |&&position: &&usize| {
+                outcome.excluded_placements = outcomes[position].excluded_placements;
+                outcomes[position] == outcome
             };
-            if let Some(other) = outcomes.iter_mut().find(is_equal) {
-                other.excluded_placements &= excluded_placements;
+            if let Some(&position) = positions.find(is_equal) {
+                outcomes[position].excluded_placements &= excluded_placements;
             } else {
                 outcome.excluded_placements = excluded_placements;
                 let Timing {

@@ -20,8 +20,11 @@ precedes all messages, a replaced process is refused, and a moved replica is rea
 | Open a tunnel without asking first | Each attempt to a paused node would leave a handshake in its listen queue |
 | Close a tunnel at once when the link works | A false suspicion would lose messages without any fault |
 
-The first version also searched during a TLS handshake. When 665 storage nodes connected to all shards at once, the handshakes took over 500 ms, and
-the searches added connections. A handshake now gets 2 s more.
+On 1,000 nodes the first version had 49,000 descriptors instead of 31,000, after a burst in which the gateways connected to 665 storage nodes. Giving a TLS handshake
+2 s more did not change that. The gateways' [long turns](bounded-steps-runtime.md) are the likely cause, so a node no longer searches while it has unread input of the peer.
+
+A tester found that a paused relay to a moved replica was not replaced: the replica opened a new tunnel, and its peer, which writes only to its own, kept the old one. The peer now
+answers each such tunnel with one of its own. A flag on the answer keeps two moved replicas from answering each other for ever.
 
 **Siblings.** The link between two followers carries no messages, so replicas ping each other. A connection attempt to a node's former address
 continued after its move; it now ends. The fault suite cuts pairs of nodes on purpose, and passes `drop_relayed` to keep those faults.

@@ -107,6 +107,8 @@ pub(crate) enum Packet {
         peers: PeerPair,
         relay: u32,
         address: String,
+        /// Whether it answers a tunnel of a moved replica.
+        is_reply: bool,
     },
     /// Concerns the link between two peers.
     Link(LinkPacket),

@@ -359,7 +359,7 @@ impl Peers {
             false => now + PING_INTERVAL,
         };
         if let Some(relay_index) = search.relay_index.take() {
-            return self.open_tunnel(connections, index, relay_index);
+            return self.open_tunnel(connections, index, relay_index, false);
         }
         for candidate in search.take_candidates() {
             let (route, query) = (self.select_route(candidate), index as u32);
@@ -376,7 +376,13 @@ impl Peers {
         }
     }
 
-    fn open_tunnel(&mut self, connections: &mut Connections, index: usize, relay_index: usize) {
+    fn open_tunnel(
+        &mut self,
+        connections: &mut Connections,
+        index: usize,
+        relay_index: usize,
+        is_reply: bool,
+    ) {
         let Ok(id) = self.open_hop(connections, relay_index, Protocol::Peer(index)) else {
             return;
         };
@@ -388,6 +394,7 @@ impl Peers {
             },
             relay: relay_index as u32,
             address: self.addresses[index].to_string(),
+            is_reply,
         };
         if let Some(channel) = connections.prepare_output(id) {
             channel.get_output().extend_from_slice(&PREAMBLE);
@@ -434,6 +441,7 @@ impl Peers {
         id: ConnectionId,
         index: usize,
         relay_index: usize,
+        is_reply: bool,
     ) {
         Self::adopt_socket(connections, id, Protocol::Peer(index));
         let accepts_output = !self.moved_replicas.contains(&index);
@@ -451,8 +459,9 @@ impl Peers {
         });
         if accepts_output {
             self.switch_to_tunnel(connections, index, id);
-        } else if !(self.get_link(index).tunnels.iter()).any(|tunnel| tunnel.is_outgoing) {
-            self.open_tunnel(connections, index, relay_index);
+        } else if !is_reply {
+            // The replica hears nothing on this node's current route, even if that is a tunnel.
+            self.open_tunnel(connections, index, relay_index, true);
         }
     }
 

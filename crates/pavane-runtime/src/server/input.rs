@@ -219,9 +219,12 @@ impl Server {
                 // The destination verifies the handshake.
                 return Ok(0);
             }
-            Packet::TunnelHello { peers, relay, .. } => {
-                self.accept_peer(id, peers, Some(relay), payload)?
-            }
+            Packet::TunnelHello {
+                peers,
+                relay,
+                is_reply,
+                ..
+            } => self.accept_peer(id, peers, Some((relay, is_reply)), payload)?,
             _ => {
                 let response = self.handle_control_request(payload)?;
                 if let Some(channel) = self.connections.prepare_output(id) {
@@ -237,7 +240,7 @@ impl Server {
         &mut self,
         id: ConnectionId,
         pair: PeerPair,
-        relay: Option<u32>,
+        tunnel: Option<(u32, bool)>,
         placement_json: &[u8],
     ) -> Result<(), String> {
         let (source, destination) = (pair.source as usize, pair.destination as usize);
@@ -260,10 +263,10 @@ impl Server {
             Err(format!(
                 "the connecting process of node `{source_name}` was replaced"
             ))
-        } else if let Some(relay) = relay {
+        } else if let Some((relay, is_reply)) = tunnel {
             let relay_index = (self.peers.verify_third_node(relay, source))
                 .map_err(|_| format!("node index {relay} is not a relay of `{name}`"))?;
-            (self.peers).accept_tunnel(&mut self.connections, id, source, relay_index);
+            (self.peers).accept_tunnel(&mut self.connections, id, source, relay_index, is_reply);
             Ok(())
         } else {
             self.peers.accept_peer(&mut self.connections, id, source);

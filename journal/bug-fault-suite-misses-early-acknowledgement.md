@@ -20,5 +20,6 @@ so an idle one had time to store it. The power now fails after the first put if 
 
 **Cost.** CI builds the store's nodes twice more.
 
-**Still open.** At 6962e3f, under a load of 29 to 95, 19 of the 21 runs detected their mutation. `read-without-a-majority-round`, at which `DeposedLeader`
-is aimed, passed with the seeds 1 and 2. The cause is not known. CI does not run that mutation on real processes.
+**A third miss.** At 6962e3f, two of three seeds missed `read-without-a-majority-round`. Its fault, `DeposedLeader`, ran once in a run. Repeated alone on the mutant, 3 of 24
+got no answer from any deposed leader. The likely cause is a timer that expires in the pause and writes at its end, such as that of a lease: the reads then wait behind an uncommitted batch.
+The fault now runs five times, and the later faults keep their random numbers.

@@ -18,6 +18,8 @@ pub use disk::DiskFault;
 
 /// The most groups whose disks are copied or damaged at once, and that most other faults affect.
 const MAX_TARGET_GROUP_COUNT: usize = 4;
+/// A deposed leader answers no read if one of its timers writes first, as for the expiry of a lease.
+const DEPOSITION_COUNT: usize = 5;
 
 /// Unless stated, the targets of a fault are a minority, usually with the leader, of several groups.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -160,7 +162,7 @@ impl<'a> Nemesis<'a> {
                 self.require_failover();
                 self.heal_partition(&partition);
             }
-            Fault::DeposedLeader => self.run_deposed_leader(&nodes),
+            Fault::DeposedLeader => self.repeat_deposed_leader(&nodes),
             Fault::MajorityPartition => self.run_majority_partition(&targets),
             Fault::Kill | Fault::OldDisk | Fault::EmptyDisk | Fault::CorruptDisk => {
                 self.run_restart(fault, &targets);
@@ -192,6 +194,18 @@ impl<'a> Nemesis<'a> {
         self.commit_on_all_shards();
         self.run_probes(Client::read_at_all_gateways);
         self.run_probes(|probe, _| probe.read_random_log_page());
+    }
+
+    /// The repetitions have their own random numbers, so their count does not affect the later faults.
+    fn repeat_deposed_leader(&mut self, nodes: &[Node]) {
+        self.run_deposed_leader(nodes);
+        let own_random = StdRng::seed_from_u64(!self.run.settings.seed);
+        let random = std::mem::replace(&mut self.random, own_random);
+        for _ in 1..DEPOSITION_COUNT {
+            self.commit_on_all_shards();
+            self.run_deposed_leader(&self.run.cluster.query_status(&["--wait"]));
+        }
+        self.random = random;
     }
 
     /// Returns up to [`MAX_TARGET_GROUP_COUNT`] of the groups of `nodes`, in random order.

@@ -331,13 +331,17 @@ class _Transfer:
         self.start_time = min(self.start_time, self.progress_time)
         self.byte_count += MIN_TRANSFER_BYTES
 
+    def finish_request(self) -> None:
+        self.start_time, self.progress_time, self.byte_count = math.inf, -math.inf, 0
+
 
 class _OpenAttempts:
     """Keeps the attempts of one call from competing for a slow link."""
 
-    def __init__(self) -> None:
+    def __init__(self, gateway_count: int) -> None:
         self.transfers: set[_Transfer] = set()
-        self._is_link_slow = False
+        self._gateway_count = gateway_count
+        self._slow_count = 0
 
     def limit_attempts(self, now: float) -> bool:
         """Return whether a further attempt may start. Of slow transfers, one continues."""
@@ -347,9 +351,11 @@ class _OpenAttempts:
             return True
         leader = max(progressing, key=lambda one: (not one.is_cancelled, one.byte_count))
         for transfer in transfers - {leader}:
-            if transfer.start_time < limit:
-                transfer.is_cancelled = self._is_link_slow = True
-        return len(transfers) == 1 and not self._is_link_slow
+            if transfer.start_time < limit and not transfer.is_cancelled:
+                transfer.is_cancelled = True
+                self._slow_count += 1
+        open_count = sum(not transfer.is_cancelled for transfer in transfers)
+        return open_count < 2 and open_count + self._slow_count < self._gateway_count
 
 
 def _is_remote(address: str) -> bool:
@@ -663,7 +669,7 @@ class MetastoreClient:
         with process.lock:
             call, targets = balancer.start_call(duplication, time.monotonic())
 
-        open_attempts = _OpenAttempts()
+        open_attempts = _OpenAttempts(len(balancer.gateways))
 
         def run_attempt(gateway: _Gateway, transfer: _Transfer) -> None:
             try:
@@ -672,7 +678,7 @@ class MetastoreClient:
             except ValueError as error:
                 response = _Response(None, f"malformed response: {error}")
             open_attempts.transfers.remove(transfer)
-            if transfer.is_cancelled:
+            if transfer.is_cancelled and response.status is None:
                 return
             with process.lock:
                 balancer.record_status(call, gateway, response.status, time.monotonic())
@@ -787,7 +793,12 @@ class MetastoreClient:
                 for start in range(0, len(request), MIN_TRANSFER_BYTES):
                     if start:
                         transfer.record_chunk()
+                    if start == MIN_TRANSFER_BYTES and hasattr(socket, "TCP_NOTSENT_LOWAT"):
+                        # The socket's buffer would otherwise hide that the link is slow.
+                        option = socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT
+                        connection.sock.setsockopt(*option, MIN_TRANSFER_BYTES)
                     connection.send(request[start : start + MIN_TRANSFER_BYTES])
+                transfer.finish_request()
                 with http.client.HTTPResponse(connection.sock) as response:
                     response.begin()
                     # `begin` takes the end of the stream for the end of the headers.

@@ -1,5 +1,6 @@
 """Tests the client against mock gateways, and under signals and forks. It needs no cluster."""
 
+import itertools
 import multiprocessing
 import os
 import signal
@@ -130,6 +131,31 @@ class GatewayFaultTest(unittest.TestCase):
         client = self.create_client(self.start_gateway(respond), self.start_gateway(respond))
         self.assertEqual(len(client.call_procedure("scan", {})), len(body) - 2)
         self.assertLess(sum(chunk_sizes), 1.5 * len(body))
+
+    def test_two_slow_gateways_do_not_keep_a_call_from_a_third(self) -> None:
+        body, indices, completed = b'"%s"' % (b"v" * 3_000_000), itertools.count(), []
+
+        def respond(output: BufferedIOBase) -> None:
+            index = next(indices)
+            output.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % len(body))
+            for start in range(0, len(body) - 1, 8192):
+                time.sleep(0.05 if index < 2 else 0)
+                output.write(body[start : min(start + 8192, len(body) - 1)])
+            completed.append(index)
+            output.write(body[-1:])
+
+        addresses = [self.start_gateway(respond) for _ in range(3)]
+        self.create_client(*addresses).call_procedure("scan", {})
+        self.assertGreaterEqual(completed[0], 2)
+
+    def test_late_answer_to_a_large_request_is_taken(self) -> None:
+        def respond(output: BufferedIOBase) -> None:
+            time.sleep(7)
+            output.write(format_response(200))
+
+        client = MetastoreClient([self.start_gateway(respond)], None, 30, TIMEOUT_SECONDS)
+        self.assertEqual(self.enterContext(closing(client)).commit_writes({"k": "v" * 20_000}), 7)
+        self.assertLessEqual(len(self.bodies), 2)
 
     def test_descendant_with_the_same_process_id_opens_its_own_connection(self) -> None:
         client = self.create_client(self.start_constant_gateway(200))

@@ -370,6 +370,7 @@ impl StoreClient {
         let mut other_kinds = BTreeSet::new();
         while Instant::now() < deadline {
             let allows_attempt = open_attempts.limit_attempts(
+                pool.connections.len(),
                 |gateway| lock_mutex(&pool.connections[gateway]).get_transfer(),
                 |gateway| *lock_mutex(&pool.connections[gateway]) = Connection::default(),
             );

@@ -20,7 +20,8 @@ pub fn is_progressing(transfer: &Transfer) -> bool {
 #[derive(Default)]
 pub struct OpenAttempts {
     attempts: Vec<(usize, AbortHandle)>,
-    is_link_slow: bool,
+    /// The attempts that were ended for being slow.
+    slow_count: usize,
 }
 
 impl OpenAttempts {
@@ -38,10 +39,11 @@ impl OpenAttempts {
         }
     }
 
-    /// Returns whether the call may start a further attempt. One transfer gets one hedge, since only its
-    /// gateway may be slow. If that is slow too, only the leading transfer continues.
+    /// Returns whether the call may start a further attempt. A transfer gets one hedge at a time, and one
+    /// for each other gateway, since only some may be slow. Of two slow transfers, the leading one continues.
     pub fn limit_attempts(
         &mut self,
+        gateway_count: usize,
         get_transfer: impl Fn(usize) -> Option<Transfer>,
         close_connection: impl Fn(usize),
     ) -> bool {
@@ -59,10 +61,10 @@ impl OpenAttempts {
             if is_slow {
                 handle.abort();
                 close_connection(*gateway);
-                self.is_link_slow = true;
+                self.slow_count += 1;
             }
             !is_slow
         });
-        self.attempts.len() < 2 && !self.is_link_slow
+        self.attempts.len() < 2 && self.slow_count + 1 < gateway_count
     }
 }

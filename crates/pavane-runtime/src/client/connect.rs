@@ -84,6 +84,8 @@ impl ClientConfig {
     pub(crate) async fn open_transport(&self, address: &str) -> io::Result<Box<dyn Stream>> {
         let socket = tokio::net::TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
+        // The socket's buffer would otherwise hide the progress of a large request.
+        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(super::driver::WRITE_BYTES as u32)?;
         Ok(match &self.tls {
             Some(config) => Box::new(
                 tokio_rustls::TlsConnector::from(config.clone())

@@ -16,7 +16,7 @@ use crate::wire::{MAX_FIELD_BYTES, MAX_REQUEST_BYTES};
 /// Requests are refused while this many bytes wait for a node that does not read.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 const READ_BYTES: usize = 16 << 10;
-const WRITE_BYTES: usize = 64 << 10;
+pub(super) const WRITE_BYTES: usize = 32 << 10;
 
 pub(super) type ResponseResult = Result<(Vec<u8>, Watermark), ClientError>;
 pub(super) type ResponseReceiver = oneshot::Receiver<ResponseResult>;
@@ -64,7 +64,7 @@ impl Shared {
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state
             .lock()
-            .expect("every request has a Borsh encoding")
+            .expect("the encoding of a request does not panic")
     }
 
     pub fn is_closed(&self) -> bool {
@@ -81,16 +81,24 @@ impl Shared {
     }
 
     /// Queues the packet that `encode` appends for the given id.
-    pub fn queue_request(&self, encode: impl FnOnce(&mut Vec<u8>, u64)) -> ResponseReceiver {
+    pub fn queue_request(
+        &self,
+        encode: impl FnOnce(&mut Vec<u8>, u64) -> io::Result<()>,
+    ) -> ResponseReceiver {
         let (sender, receiver) = oneshot::channel();
         let state = &mut *self.lock_state();
         let start = state.output.len();
-        encode(&mut state.output, state.pending.vacant_key() as u64);
+        let result = encode(&mut state.output, state.pending.vacant_key() as u64);
         let length = state.output.len() - start;
         let refusal = if let Some(reason) = &state.close_reason {
             Refusal::new(
                 RefusalKind::Unavailable,
                 format!("the connection is closed: {reason}"),
+            )
+        } else if let Err(error) = result {
+            Refusal::new(
+                RefusalKind::Invalid,
+                format!("the request has no encoding: {error}"),
             )
         } else if length > MAX_REQUEST_BYTES + MAX_FIELD_BYTES {
             Refusal::new(

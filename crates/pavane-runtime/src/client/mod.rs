@@ -97,7 +97,13 @@ impl Client {
         &self,
         request: &C,
     ) -> impl Future<Output = Result<C::Response, ClientError>> + Send + use<C> {
-        let response = self.send_packet(|output, id| codec::encode_request(output, id, request));
+        let response = self.send_packet(|output, id| {
+            let mut result = Ok(());
+            codec::encode_request_with::<C>(output, id, |output| {
+                result = borsh::to_writer(output, request)
+            });
+            result
+        });
         async { pavane_core::decode(&response.await?.0).map_err(ClientError::MalformedResponse) }
     }
 
@@ -119,6 +125,7 @@ impl Client {
     ) -> Result<(Vec<u8>, Watermark), ClientError> {
         let response = self.send_packet(|output, id| {
             codec::encode_request_with::<C>(output, id, |output| output.extend_from_slice(request));
+            Ok(())
         });
         response.await
     }
@@ -156,13 +163,19 @@ impl Client {
     ) -> Result<R, ClientError> {
         let json = serde_json::to_vec(request).expect("an admin request has only string keys");
         let (response, _) = self
-            .send_packet(|output, id| encode_packet(output, &Packet::Admin { id }, &json))
+            .send_packet(|output, id| {
+                encode_packet(output, &Packet::Admin { id }, &json);
+                Ok(())
+            })
             .await?;
         serde_json::from_slice(&response)
             .map_err(|error| ClientError::MalformedResponse(error.into()))
     }
 
-    fn send_packet<F: FnOnce(&mut Vec<u8>, u64)>(&self, encode: F) -> ResponseFuture {
+    fn send_packet<F: FnOnce(&mut Vec<u8>, u64) -> io::Result<()>>(
+        &self,
+        encode: F,
+    ) -> ResponseFuture {
         ResponseFuture {
             receiver: self.connection.shared.queue_request(encode),
             _connection: self.connection.clone(),
@@ -206,4 +219,35 @@ pub async fn query_status(config: &ClientConfig, address: &str) -> Result<NodeSt
                 error,
             })
         })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(
+        Debug, borsh::BorshSerialize, borsh::BorshDeserialize, serde::Serialize, serde::Deserialize,
+    )]
+    struct SetMean(f64);
+
+    impl Call for SetMean {
+        type Response = ();
+        const NAME: &'static str = "set_mean";
+
+        fn get_fingerprint() -> u64 {
+            0
+        }
+    }
+
+    #[tokio::test]
+    async fn request_without_an_encoding_is_refused_and_keeps_the_connection() {
+        let (shared, driver) = (Arc::default(), tokio::spawn(async {}).abort_handle());
+        let connection = Arc::new(Connection { shared, driver });
+        let client = Client { connection };
+        let result = client.call(&SetMean(f64::NAN)).await;
+        assert!(
+            matches!(result, Err(ClientError::Refused(refusal)) if refusal.message.contains("NaN"))
+        );
+        assert!(!client.is_closed());
+    }
 }

@@ -76,7 +76,7 @@ pub use program::{
 pub use recovery::{Recovery, RecoveryId};
 pub use request::{
     Call, Refusal, RefusalKind, RequestInfo, decode_request, deserialize_no_fields,
-    deserialize_other_fields,
+    deserialize_other_fields, serialize_present_value,
 };
 pub use responder::Responder;
 pub use role::{

@@ -95,6 +95,18 @@ pub fn deserialize_other_fields<'de, D: Deserializer<'de>, T: DeserializeOwned>(
     result.map_err(D::Error::custom)
 }
 
+/// Serializes a field that is omitted if it is `None`, and whose `null` is therefore unambiguous.
+#[doc(hidden)]
+pub fn serialize_present_value<S: serde::Serializer>(
+    value: &Option<impl Serialize>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    match value {
+        Some(value) => value.serialize(serializer),
+        None => serializer.serialize_none(),
+    }
+}
+
 /// The stack that decoding the parameters of a request may use. A node has up to 32 times as much,
 /// for the code that later encodes, formats or drops the value.
 const MAX_DECODING_STACK_BYTES: usize = 32 << 20;

@@ -19,6 +19,25 @@ fn has_option(attributes: &[Attribute], names: &[&str]) -> bool {
     )
 }
 
+/// Lets `field` be `Some` of a `null`, if its `None` is omitted.
+fn allow_present_null(field: &mut Field) {
+    let omits_none = |attribute: &Attribute| {
+        attribute
+            .to_token_stream()
+            .to_string()
+            .contains("Option::is_none\"")
+    };
+    if field.attrs.iter().any(omits_none)
+        && !has_option(
+            &field.attrs,
+            &["with", "serialize_with", "bound", "flatten"],
+        )
+    {
+        let function = "::pavane::__private::serialize_present_value";
+        (field.attrs).push(parse_quote!(#[serde(serialize_with = #function)]));
+    }
+}
+
 /// Returns `item` with the `serde` attributes that refuse unknown fields in it.
 pub fn deny_unknown_fields(item: TokenStream) -> TokenStream {
     let Ok(mut input) = syn::parse2::<DeriveInput>(item.clone()) else {
@@ -30,6 +49,10 @@ pub fn deny_unknown_fields(item: TokenStream) -> TokenStream {
     let (mut has_flattened, mut errors) = (false, TokenStream::new());
     let is_generic = input.generics.type_params().next().is_some();
     let mut add_flattened = |fields: &mut Fields| {
+        // Serde infers no bound for a field with `serialize_with`.
+        if !is_generic {
+            fields.iter_mut().for_each(allow_present_null);
+        }
         let is_flattened = |field: &&mut Field| has_option(&field.attrs, &["flatten"]);
         let mut flattened = Vec::from_iter(fields.iter_mut().filter(is_flattened));
         has_flattened |= !flattened.is_empty();

@@ -7,6 +7,7 @@ use super::state::SavedEntry;
 use super::{Host, Surroundings};
 use crate::responder::list_responders;
 use crate::{BootNonce, Field, Output, PartId, Refusal, RefusalKind, encode};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::{collections::BTreeSet, time::Duration};
 
 /// The part and the instance counter of each request.
@@ -92,7 +93,10 @@ impl Host {
         let mut scan_value = |encode_value: &dyn Fn(&mut Vec<u8>)| {
             if !requests.is_empty() {
                 let mut bytes = Vec::new();
-                encode_value(&mut bytes);
+                // A volatile value may have no encoding, such as a NaN. It may then hold any responder.
+                if catch_unwind(AssertUnwindSafe(|| encode_value(&mut bytes))).is_err() {
+                    requests.clear();
+                }
                 for request in list_responders(&bytes, &origin) {
                     requests.remove(&request);
                 }

@@ -131,10 +131,14 @@ impl Host {
 
     pub(super) fn start_triggers(&mut self, surroundings: &mut Surroundings) {
         for index in 0..self.triggers.len() {
-            match self.triggers[index].info.kind {
-                TriggerKind::Start => self.fire_trigger(surroundings, index, &[]),
-                TriggerKind::Periodic(period) => self.delay_trigger(surroundings, index, period),
-                _ => {}
+            if let TriggerKind::Start = self.triggers[index].info.kind {
+                self.fire_trigger(surroundings, index, &[]);
+            }
+        }
+        // A period may read a field that an `on start` procedure sets.
+        for index in 0..self.triggers.len() {
+            if let TriggerKind::Periodic(period) = self.triggers[index].info.kind {
+                self.delay_trigger(surroundings, index, period);
             }
         }
     }

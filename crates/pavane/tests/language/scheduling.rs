@@ -1,7 +1,7 @@
 //! When a production node runs a frame: deadlines, restarts, and the work of one turn.
 
 use crate::case::*;
-use crate::cluster::Cluster;
+use crate::cluster::{ABANDON_TIMEOUT, Cluster};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -21,6 +21,10 @@ choreography! {
         durable job_ids: Table<u32, ()>,
         readiness_by_id: BTreeMap<u32, bool>,
         timer: Timer,
+        sweep_seconds: u64,
+        sweep_count: u32,
+        mean: f64,
+        responders: Vec<Responder<()>>,
     }
     node server { Server }
 
@@ -54,6 +58,15 @@ choreography! {
         server.{ self.job_ids.insert(id, ()); self.readiness_by_id.insert(id, false); }
         wait server.(self.readiness_by_id[&id]);
         server.{ self.job_ids.remove(&id); }
+    }
+
+    on timer sweep at server: Server every (Duration::from_secs(self.sweep_seconds)) { server.{ self.sweep_count += 1; } }
+
+    on start set_period at server: Server { server.{ self.sweep_seconds = 3600; } }
+
+    on request watch_mean() at server: Server {
+        server.{ self.mean = f64::NAN; }
+        defer server.(|responder| self.responders.push(responder));
     }
 
     on start index_jobs at server: Server {
@@ -113,4 +126,19 @@ fn a_restart_evaluates_conditions_after_on_start() {
         Vec::from_iter(get_server(&mut cluster).job_ids.keys()),
         [&2]
     );
+}
+
+#[test]
+fn the_first_period_of_a_timer_is_evaluated_after_on_start() {
+    let mut cluster = start_cluster();
+    cluster.advance_time(DELAY);
+    assert_eq!(get_server(&mut cluster).sweep_count, 0);
+}
+
+#[test]
+fn a_deferred_request_outlasts_a_field_without_an_encoding() {
+    let mut cluster = start_cluster();
+    cluster.send_request(0, watch_mean::Request {});
+    cluster.run_for(2 * ABANDON_TIMEOUT);
+    assert!(cluster.responses.is_empty());
 }

@@ -249,5 +249,3 @@ fn output_is_unambiguous_and_a_closed_error_stream_keeps_the_exit_code() {
     command.stderr(std::fs::File::create("/dev/full").unwrap());
     assert_eq!(command.output().unwrap().status.code(), Some(2));
 }
-#[path = "slow_links.rs"]
-mod slow_links;

@@ -32,6 +32,9 @@ pub struct BackupIndex {
     /// Those of the nodes' files. A backup of release 0.3.0 has none.
     #[serde(default)]
     pub checksums: Checksums,
+    /// Whether no node of the machine was running, so that `manifest` may lack the moves of other nodes.
+    #[serde(default)]
+    pub was_stopped: bool,
 }
 
 pub fn get_unix_time_ms() -> Result<u64> {
@@ -60,6 +63,25 @@ pub fn verify_not_backup(directory: &ClusterDirectory) -> Result<()> {
     Ok(())
 }
 
+/// Lists the machines of the nodes that have their current directory here.
+fn list_hosted_machines(cluster: &Cluster) -> BTreeSet<&Option<String>> {
+    let cluster_id = cluster.manifest.cluster_id;
+    let nodes = (cluster.manifest.nodes.iter())
+        .filter(|node| cluster.directory.has_current_directory(node, cluster_id));
+    nodes.map(|node| &node.machine).collect()
+}
+
+/// Returns whether the directory of `node` is a link to a disk of another machine, as in a copy of that
+/// machine's data directory.
+pub fn has_copied_link(cluster: &Cluster, node: &NodeEntry) -> bool {
+    let path = cluster.directory.get_node_directory(&node.name);
+    if !path.is_symlink() || path.exists() {
+        return false;
+    }
+    let machines = list_hosted_machines(cluster);
+    !machines.is_empty() && !machines.contains(&node.machine)
+}
+
 /// Lists the replicas of each group that have stored data in the directory of `cluster`, even if it is now
 /// missing, and that have not moved away since.
 pub fn list_stored_groups(cluster: &Cluster) -> Result<Vec<Vec<(&NodeEntry, StorageMarker)>>> {
@@ -67,15 +89,14 @@ pub fn list_stored_groups(cluster: &Cluster) -> Result<Vec<Vec<(&NodeEntry, Stor
         directory,
         manifest,
     } = cluster;
-    let nodes = (manifest.nodes.iter())
-        .filter(|node| directory.has_current_directory(node, manifest.cluster_id));
-    let machines = BTreeSet::from_iter(nodes.map(|node| &node.machine));
+    let machines = list_hosted_machines(cluster);
     let mut groups = Vec::new();
     for replicas in manifest.list_groups() {
         let mut group = Vec::new();
         // A moved node leaves its marker behind.
         for node in (replicas.iter())
             .filter(|node| node.generation == 0 || machines.contains(&node.machine))
+            .filter(|node| !has_copied_link(cluster, node))
         {
             group.extend(
                 directory
@@ -209,6 +230,7 @@ pub fn create_backup(cluster: &Cluster, backup_path: &Path) -> Result<()> {
         time_ms: get_unix_time_ms()?,
         node_names: copies.into_keys().map(String::from).collect(),
         checksums,
+        was_stopped: running.is_empty(),
         manifest: serde_json::to_value(manifest)?,
     };
     let index_path = backup_path.join(INDEX_NAME);

@@ -8,8 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use pavane_runtime::config::{ClusterDirectory, ClusterId, Manifest, NodeEntry, RestoreMarker};
 
 use super::backup::{
-    BackupIndex, INSTALLED_DIRECTORIES, get_unix_time_ms, list_stored_groups, load_index,
-    verify_not_backup,
+    BackupIndex, INSTALLED_DIRECTORIES, get_unix_time_ms, has_copied_link, list_stored_groups,
+    load_index, verify_not_backup,
 };
 use super::directory_copy::{Checksums, DirectoryCopy};
 use super::node_exchange::{NodeExchange, REPLACED_PREFIX, STAGING_NAME};
@@ -57,18 +57,32 @@ fn describe_other_cluster(saved: &Manifest, cluster_id: ClusterId, root: &Path) 
     )
 }
 
-fn verify_same_cluster(current: &Manifest, saved: &Manifest, root: &Path) -> Result<()> {
+fn verify_same_cluster(
+    current: &Manifest,
+    saved: &Manifest,
+    directory: &ClusterDirectory,
+    index: &BackupIndex,
+) -> Result<()> {
+    let root = directory.get_root();
     ensure!(
         current.cluster_id == saved.cluster_id,
         describe_other_cluster(saved, current.cluster_id, root)
     );
     let root = root.display();
     for saved_node in &saved.nodes {
+        // A stopped machine may have missed a move. The node's new machine can tell whether it preceded the backup.
+        let is_missed_move = |node: &NodeEntry| {
+            index.was_stopped
+                && node.generation > saved_node.generation
+                && !directory.has_current_directory(node, current.cluster_id)
+        };
         let node = current
             .find_node(&saved_node.name)
             .map(|index| &current.nodes[index]);
         ensure!(
-            node.is_some_and(|node| node.generation == saved_node.generation),
+            node.is_some_and(
+                |node| node.generation == saved_node.generation || is_missed_move(node)
+            ),
             "node `{}` has another placement in {root} than in the backup; restore it to an empty --data-dir on every machine",
             saved_node.name
         );
@@ -84,6 +98,7 @@ fn has_entries(directory: &Path) -> bool {
 fn find_current_manifest(
     directory: &ClusterDirectory,
     saved: &Manifest,
+    index: &BackupIndex,
 ) -> Result<Option<Manifest>> {
     let root = directory.get_root();
     let manifest = match directory.find_manifest() {
@@ -91,7 +106,7 @@ fn find_current_manifest(
         result => result?,
     };
     if let Some(manifest) = manifest {
-        verify_same_cluster(&manifest, saved, root)?;
+        verify_same_cluster(&manifest, saved, directory, index)?;
         return Ok(Some(manifest));
     }
     for entry in fs::read_dir(root.join("markers")).into_iter().flatten() {
@@ -214,7 +229,7 @@ fn list_hosted_nodes(cluster: &Cluster) -> Result<Vec<&NodeEntry>> {
         manifest,
     } = cluster;
     let (mut nodes, mut machines) = (Vec::new(), BTreeSet::new());
-    for node in &manifest.nodes {
+    for node in (manifest.nodes.iter()).filter(|node| !has_copied_link(cluster, node)) {
         let has_run_here = directory.get_node_directory(&node.name).exists()
             || directory.load_storage_marker(&node.name)?.is_some();
         // A translated address is not local.
@@ -222,10 +237,11 @@ fn list_hosted_nodes(cluster: &Cluster) -> Result<Vec<&NodeEntry>> {
             || has_run_here && node.generation == 0
             || directory.has_current_directory(node, manifest.cluster_id);
         nodes.extend(is_hosted.then_some(node));
-        machines.extend((is_hosted && has_run_here).then_some(&node.machine));
+        machines.extend((has_run_here && node.is_local()).then_some(&node.machine));
     }
     // Several machines may share this host and have a directory each.
-    nodes.retain(|node| machines.is_empty() || machines.contains(&node.machine));
+    nodes
+        .retain(|node| machines.is_empty() || machines.contains(&node.machine) || !node.is_local());
     Ok(nodes)
 }
 
@@ -292,7 +308,8 @@ impl OfflineArguments {
         let saved_node_count = saved_manifest.nodes.len();
         let written_names = saved_manifest.bootstrapped_groups.clone();
         let cluster = Cluster {
-            manifest: find_current_manifest(&directory, &saved_manifest)?.unwrap_or(saved_manifest),
+            manifest: find_current_manifest(&directory, &saved_manifest, &index)?
+                .unwrap_or(saved_manifest),
             directory,
         };
 
@@ -384,5 +401,28 @@ impl OfflineArguments {
         print_line(
             "The next start continues without the data that is lost. Run this on every machine, then `pavane cluster up`",
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pavane_runtime::config::Topology;
+
+    use super::*;
+
+    #[test]
+    fn copy_of_the_directory_of_another_host_has_the_local_nodes() {
+        let text = "group = [{ kind = 'shard', replicas = 2 }]\n\
+                    machine = [{ name = 'a', host = '127.0.0.2' }, { name = 'b', host = '127.0.0.1' }]";
+        let topology = Topology::parse(text, "test.toml".as_ref()).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let mut cluster = Cluster {
+            directory: ClusterDirectory::new(directory.path()),
+            manifest: Manifest::resolve_topology(&topology, None).unwrap(),
+        };
+        cluster.manifest.nodes[0].address = "192.0.2.1:1".to_owned();
+        fs::create_dir_all(cluster.directory.get_node_directory("shard-0-0")).unwrap();
+        let nodes = list_hosted_nodes(&cluster).unwrap();
+        assert!(nodes.iter().any(|node| node.name == "shard-0-1"));
     }
 }

@@ -65,6 +65,20 @@ fn write_start_file(path: &Path) -> io::Result<()> {
         .write_all(get_unix_time_ms().to_string().as_bytes())
 }
 
+fn sync_files(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        // The log may delete a segment meanwhile.
+        match path.is_file().then(|| File::open(&path)) {
+            Some(Err(error)) if error.kind() == io::ErrorKind::NotFound => {}
+            Some(file) => file?.sync_all()?,
+            None => {}
+        }
+    }
+    File::open(directory)?.sync_all()?;
+    File::open(directory.join(".."))?.sync_all()
+}
+
 pub(super) fn get_unix_time_ms() -> u64 {
     SystemTime::UNIX_EPOCH
         .elapsed()
@@ -161,6 +175,11 @@ impl DiskHistory {
         let now_ms = get_unix_time_ms();
         self.marker.max_start_time_ms = now_ms.max(self.marker.max_start_time_ms);
         let is_log_empty = end_offset == 0;
+        // The log syncs only its last segments, and a tool such as `rsync` syncs nothing.
+        if !is_log_empty && (self.is_copy || self.saved_marker.is_none()) {
+            let path = self.get_path(".");
+            sync_files(&path).map_err(|error| ConfigError::from_io(&path, error))?;
+        }
         self.is_restore_pending &= !is_log_empty;
         let has_lost_disk = match is_log_empty {
             true => self.expects_data,
@@ -226,6 +245,15 @@ impl DiskHistory {
     /// is not accepted.
     pub fn is_incomplete(&self) -> bool {
         self.is_incomplete && !self.accepts_loss
+    }
+
+    /// Returns whether the node has returned without its data to a directory that it had left behind.
+    pub fn is_left_behind(&self) -> bool {
+        let min_generation = self.node.min_data_generation;
+        !self.is_restored
+            && min_generation > self.node.data_move_generation
+            && (self.progress.get_directory_generation())
+                .is_some_and(|generation| generation < min_generation)
     }
 
     /// Records that the log is synced up to `end_offset`. Call it before an output depends on that.
@@ -323,6 +351,7 @@ mod tests {
         let directory = ClusterDirectory::new(path);
         let topology = Topology::parse("[[group]]\nkind = 'a'\nreplicas = 3", "a.toml".as_ref());
         let manifest = directory.apply_topology(&topology.unwrap()).unwrap();
+        fs::create_dir_all(directory.get_node_directory(&manifest.nodes[0].name)).unwrap();
         (directory, manifest)
     }
 
@@ -416,5 +445,30 @@ mod tests {
             let recovery = load_history().record_start(100).unwrap();
             assert_eq!(recovery.has_lost_disk, expects_loss);
         }
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn copied_files_outlast_a_power_loss_after_the_start_as_root() {
+        let temporary = tempfile::tempdir().unwrap();
+        let run_script = |script| {
+            let mut command = std::process::Command::new("sh");
+            let output = command
+                .args(["-ec", script])
+                .current_dir(&temporary)
+                .output()
+                .unwrap();
+            assert!(output.status.success(), "{output:?}");
+            output.stdout
+        };
+        run_script("mkdir disk; mkfs.ext4 -q image 8M; mount -o loop image disk");
+        let (directory, manifest) = create_cluster(&temporary.path().join("disk/data"));
+        run_script("mkdir -p disk/data/nodes/a-0-0; echo copied > disk/data/nodes/a-0-0/segment");
+        let history = DiskHistory::load(&directory, &manifest.nodes[0], &manifest, true, false);
+        history.unwrap().record_start(100).unwrap();
+        let segment = run_script(
+            "cp image crashed; umount disk; mount -o loop crashed disk; cat disk/data/nodes/a-0-0/segment || true; umount disk",
+        );
+        assert_eq!(segment, b"copied\n");
     }
 }

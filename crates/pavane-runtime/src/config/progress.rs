@@ -90,6 +90,10 @@ impl RecordName {
     }
 }
 
+fn read_modification_time(path: &Path) -> Option<SystemTime> {
+    fs::metadata(path).and_then(|file| file.modified()).ok()
+}
+
 fn read_boot_id() -> Option<u64> {
     let text = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
     Some(Recovery::derive_id(&text))
@@ -131,11 +135,19 @@ impl Progress {
             .collect();
         record_names.sort_unstable();
         // A crash during a start can leave an incomplete file after the previous one.
-        let record = record_names.iter().rev().find_map(|name| {
+        let records = record_names.iter().rev().filter_map(|name| {
             let path = name.get_path(&record_directory);
             let record: ProgressRecord = borsh::from_slice(&fs::read(&path).ok()?).ok()?;
             ((1..=RECORD_VERSION).contains(&record.version) && record.cluster_id == cluster_id.0)
                 .then_some((path, record))
+        });
+        // After a return to release 0.4.0, which sees no renamed record, the latest one has a lower name.
+        let record = records.reduce(|latest, (path, record)| {
+            let is_later = record.version == 1
+                && latest.1.version > 1
+                && record.record_file_id == read_record_id(&path, 1)
+                && read_modification_time(&path) > read_modification_time(&latest.0);
+            if is_later { (path, record) } else { latest }
         });
         // A damaged file matches no record, so the disk counts as lost.
         let unknown_lineage = Lineage {
@@ -158,6 +170,10 @@ impl Progress {
         })
     }
 
+    pub fn get_directory_generation(&self) -> Option<u64> {
+        self.directory_generation
+    }
+
     pub fn get_restore_times(&self) -> RestoreTimes {
         self.lineage.restore_times
     }
@@ -168,8 +184,7 @@ impl Progress {
         let restore_time = SystemTime::UNIX_EPOCH + Duration::from_millis(restore_time_ms);
         if self.lacks_lineage() {
             self.record.take_if(|(path, _)| {
-                (fs::metadata(path).and_then(|file| file.modified()))
-                    .is_ok_and(|time| time < restore_time)
+                read_modification_time(path).is_some_and(|time| time < restore_time)
             });
         }
     }
@@ -345,5 +360,48 @@ impl Progress {
 impl Drop for Progress {
     fn drop(&mut self) {
         self.record_stop();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::Topology;
+
+    #[test]
+    fn later_record_of_release_0_4_0_outranks_a_renamed_one() {
+        for (is_later, expected) in [(true, true), (false, false)] {
+            let temporary = tempfile::tempdir().unwrap();
+            let directory = ClusterDirectory::new(temporary.path());
+            let topology = Topology::parse("[[group]]\nkind = 'a'", "a.toml".as_ref());
+            let manifest = directory.apply_topology(&topology.unwrap()).unwrap();
+            let load_progress =
+                || Progress::load(&directory, &manifest.nodes[0], manifest.cluster_id).unwrap();
+            for _ in 0..2 {
+                load_progress()
+                    .begin_recording(200, RestoreTimes::default())
+                    .unwrap();
+            }
+
+            // That release sees no renamed record, and renames none.
+            let mut progress = load_progress();
+            (progress.record, progress.record_names) = (None, Vec::new());
+            progress
+                .begin_recording(100, RestoreTimes::default())
+                .unwrap();
+            let record_id = read_record_id(&progress.record.as_ref().unwrap().0, 1);
+            progress
+                .update_record(false, |record| {
+                    (record.version, record.record_file_id) = (1, record_id)
+                })
+                .unwrap();
+            let time = match is_later {
+                true => SystemTime::now() + RENAME_INTERVAL,
+                false => SystemTime::UNIX_EPOCH,
+            };
+            progress.file.take().unwrap().set_modified(time).unwrap();
+
+            assert_eq!(load_progress().is_current(100), expected);
+        }
     }
 }

@@ -5,8 +5,8 @@ A test is `AREA/NAME/run.py` beside this file. It exits with 1 while its bug exi
 does not, and with 2 after an error of its own. With `--control` it omits the trigger.
 
 Build first: `cargo build --release && target/release/pavane build -p metastore`. Some tests need root,
-iproute2, nftables or openssl. The exit code is 1 if a deterministic test does not show its bug, or if
-the README's known issues and these tests differ. The other tests depend on a race or on load.
+iproute2, nftables or openssl. The exit code is 1 if a test ends with an error, or if the README's
+known issues and these tests differ. A test that depends on a race or on load can miss its bug.
 """
 
 import argparse
@@ -17,8 +17,6 @@ from pathlib import Path
 
 DIRECTORY = Path(__file__).resolve().parent
 ROOT = DIRECTORY.parent.parent
-# These need only `target/release/pavane`, and `.ci/run` runs them.
-DETERMINISTIC_TESTS: list[str] = []
 RESULTS = {0: "did not show its bug", 1: "failed as expected"}
 
 
@@ -27,7 +25,7 @@ def list_tests() -> list[str]:
 
 
 def run_test(name: str) -> bool:
-    """Returns false if the test is deterministic and has not shown its bug."""
+    """Returns false if the test has ended with an error."""
     command = [sys.executable, "-B", str(DIRECTORY / name / "run.py")]
     process = subprocess.run(
         command, cwd=ROOT, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
@@ -35,22 +33,24 @@ def run_test(name: str) -> bool:
     print(f"{name}: {RESULTS.get(process.returncode, 'ended with an error')}", flush=True)
     if process.returncode != 1:
         print(process.stdout, flush=True)
-    return process.returncode == 1 or name not in DETERMINISTIC_TESTS
+    return process.returncode in RESULTS
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("prefixes", nargs="*", help="AREA or AREA/NAME; the default is all")
-    parser.add_argument("--deterministic", action="store_true", help="runs only those tests")
+    parser.add_argument("--list", action="store_true", help="only prints their names")
     arguments = parser.parse_args()
     readme = (ROOT / "README.md").read_text(encoding="utf-8")
     listed_names = set(re.findall(r"\(tests/known-bugs/([\w-]+/[\w-]+)\)", readme))
     if difference := listed_names ^ set(list_tests()):
         sys.exit(f"either README.md or {DIRECTORY} lacks: {', '.join(sorted(difference))}")
-    names = DETERMINISTIC_TESTS if arguments.deterministic else list_tests()
-    names = [name for name in names if name.startswith(tuple(arguments.prefixes or [""]))]
+    names = [name for name in list_tests() if name.startswith(tuple(arguments.prefixes or [""]))]
     if not names:
         parser.error(f"no test starts with any of {arguments.prefixes}")
+    if arguments.list:
+        print(*names, sep="\n")
+        return 0
     return int(not all([run_test(name) for name in names]))
 
 

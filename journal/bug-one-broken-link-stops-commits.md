@@ -22,6 +22,8 @@ precedes all messages, a replaced process is refused, and a moved replica is rea
 
 On 1,000 nodes the first version had 49,000 descriptors instead of 31,000, after a burst in which the gateways connected to 665 storage nodes. Giving a TLS handshake
 2 s more did not change that. The gateways' [long turns](bounded-steps-runtime.md) are the likely cause, so a node no longer searches while it has unread input of the peer.
+One run on an overloaded machine then still had 43,000. Before that change, the slowest commit with a dead zone took 0.53 s against 0.37 s without relays, and with two paused
+leaders 0.56 s against 0.37 s. Neither fault opened a tunnel. These are single runs on a shared machine with 32 cores.
 
 A tester found that a paused relay to a moved replica was not replaced: the replica opened a new tunnel, and its peer, which writes only to its own, kept the old one. The peer now
 answers each such tunnel with one of its own. A flag on the answer keeps two moved replicas from answering each other for ever.

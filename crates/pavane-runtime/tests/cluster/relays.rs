@@ -138,24 +138,24 @@ pub async fn moved_replica_is_reached_through_a_tunnel_to_its_address() {
     let index = cluster.manifest.find_node(REPLICAS[1]).unwrap();
     cluster.manifest.move_node(index, None).unwrap();
     cluster.directory.save_manifest(&cluster.manifest).unwrap();
-    // The moved replica pings first, and so is the first to notice a failure.
     for name in [REPLICAS[1], REPLICAS[2], FRONT, BACK] {
         cluster.start_node(name).await;
     }
     let moved = cluster.connect_client(REPLICAS[1]).await;
-    wait_until(async || moved.get_status().await.unwrap().uptime_seconds > 0.4).await;
     cluster.start_node(REPLICAS[0]).await;
     let first = cluster.connect_client(REPLICAS[0]).await;
     set_partition(&first, &[REPLICAS[1]], &[REPLICAS[1]]).await;
-    let mut paused_names = Vec::new();
+    let mut failed_names = Vec::new();
     for _ in 0..3 {
         wait_until(async || {
             let relay = find_relay(&first, REPLICAS[1]).await;
-            let Some(name) = relay.filter(|name| !paused_names.contains(name)) else {
+            let Some(name) = relay.filter(|name| !failed_names.contains(name)) else {
                 return false;
             };
-            cluster.pause_node(&name);
-            paused_names.push(name);
+            // Only the moved replica notices this failure of the relay.
+            failed_names.push(name);
+            let names = Vec::from_iter(failed_names.iter().map(String::as_str));
+            set_partition(&moved, &[], &names).await;
             true
         })
         .await;

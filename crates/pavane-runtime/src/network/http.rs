@@ -20,7 +20,8 @@ use hyper::server::conn::http1;
 use hyper::{HeaderMap, StatusCode};
 use pavane_core::{Refusal, RefusalKind};
 
-use crate::wire::MAX_REQUEST_BYTES;
+/// JSON takes up to six bytes for one byte of a string. The encoded request has its own limit.
+const MAX_BODY_BYTES: usize = 64 << 20;
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
 pub(crate) const JSON_CONTENT_TYPE: &str = "application/json";
@@ -169,10 +170,10 @@ impl SharedBuffers {
         validate_headers(headers)?;
         loop {
             let received_bytes = self.0.borrow().body.len() as u64;
-            if body.size_hint().lower().saturating_add(received_bytes) > MAX_REQUEST_BYTES as u64 {
+            if body.size_hint().lower().saturating_add(received_bytes) > MAX_BODY_BYTES as u64 {
                 return Err(HttpError::new(
                     StatusCode::PAYLOAD_TOO_LARGE,
-                    format!("the request body exceeds the limit of {MAX_REQUEST_BYTES} bytes"),
+                    format!("the request body exceeds the limit of {MAX_BODY_BYTES} bytes"),
                 ));
             }
             let Some(frame) = body.frame().await else {
@@ -346,6 +347,19 @@ mod tests {
     }
 
     #[test]
+    fn body_may_have_six_bytes_for_each_byte_of_ten_thousand_long_keys() {
+        let length = 10_000 * (6 * 1024 + 4);
+        let input = format!(
+            "POST / HTTP/1.1\r\nContent-Length: {length}\r\n\r\n{}",
+            "a".repeat(length)
+        );
+        let (mut session, mut output) = (Session::new(), Vec::new());
+        let mut chunks = input.as_bytes().chunks(1 << 16);
+        let request = chunks.find_map(|chunk| session.receive_request(chunk, &mut output));
+        assert_eq!(request.unwrap().body().len(), length);
+    }
+
+    #[test]
     fn pipelined_request_is_complete_after_the_previous_response() {
         let (mut session, mut output) = (Session::new(), Vec::new());
         let mut input = [PLAIN, CHUNKED].concat().repeat(500);
@@ -361,14 +375,14 @@ mod tests {
     fn invalid_requests_get_their_status_codes_and_causes() {
         let long_header = format!("A: {}\r\n\r\n", "a".repeat(2 * MAX_HEAD_BYTES));
         let chunked = "Transfer-Encoding: chunked\r\n\r\n";
-        let long_chunk = format!("{chunked}2000000\r\n{}", "a".repeat(MAX_REQUEST_BYTES + 1));
+        let long_chunk = format!("{chunked}8000000\r\n{}", "a".repeat(MAX_BODY_BYTES + 1));
         for (rest, expected_status) in [
             ("Content-Length: -1\r\n\r\n", "400"),
             ("Content-Length: +1\r\n\r\na", "400"),
             ("Content-Length: 1\r\nContent-Length: 2\r\n\r\n", "400"),
             (&format!("{chunked}1\r\nabcd"), "400"),
             ("Origin: null\r\n\r\n", "403"),
-            ("Content-Length: 16777217\r\n\r\n", "413"),
+            ("Content-Length: 67108865\r\n\r\n", "413"),
             (&long_chunk, "413"),
             (&long_header, "431"),
             ("Transfer-Encoding: gzip, chunked\r\n\r\n", "501"),

@@ -220,12 +220,8 @@ impl Clients {
             .as_ref()
             .ok()
             .map(|(payload, _)| (latency, payload.len()));
-        self.admission.complete_request(
-            client_index,
-            request.procedure_index,
-            request.byte_count,
-            success,
-        );
+        self.admission
+            .complete_request(client_index, request, success);
         let procedure = &mut self.procedures[request.procedure_index];
         procedure.metrics.durations.record_duration(latency);
         let connection = connections.find_connection(request.destination.connection);
@@ -463,6 +459,7 @@ impl Server {
             procedure_index,
             byte_count: payload.len(),
             arrival_time: self.clients.arrival_time,
+            update_count: 0,
         };
         match admission.add_request(client_index, request, payload) {
             Some(Decision::Start) => self.start_request(client_index, request, payload),
@@ -501,6 +498,7 @@ impl Server {
     fn start_request(&mut self, client_index: usize, mut request: Request, payload: &[u8]) {
         let procedure_index = request.procedure_index;
         let clients = &mut self.clients;
+        request.update_count = clients.admission.get_update_count();
         let (pending_count, byte_count) = (clients.pending.len(), payload.len());
         let refusal = if byte_count > MAX_REQUEST_BYTES {
             Refusal::new(
@@ -532,7 +530,7 @@ impl Server {
         };
         clients
             .admission
-            .complete_request(client_index, procedure_index, byte_count, None);
+            .complete_request(client_index, request, None);
         clients.procedures[procedure_index].send_result(
             &mut self.connections,
             request.destination,

@@ -30,6 +30,8 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 const RATE_LIMIT_INTERVAL: Duration = Duration::from_millis(2);
 /// The windows of all active connections hold at least this cost.
 const MIN_TOTAL_WINDOW: u64 = 1024;
+/// A running request leaves the windows at this multiple of the mean latency, or at `max_queue_delay` if that is later.
+const OVERTAKEN_FACTOR: u32 = 4;
 /// A queue is overload once it has stood for this multiple of `max_queue_delay`.
 const GRACE_FACTOR: u32 = 15;
 /// Queues below this fraction of their recent mean are draining within 10 s, which spends no grace.
@@ -70,6 +72,8 @@ pub(in crate::server) struct Request<T> {
     pub procedure_index: usize,
     pub byte_count: usize,
     pub arrival_time: Duration,
+    /// [`Admission::get_update_count`] when it started.
+    pub update_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,11 +83,25 @@ pub(in crate::server) enum Decision {
     Shed,
 }
 
+/// The running requests of one client that started between the same two updates.
+#[derive(Default)]
+struct RequestGroup {
+    update_count: u64,
+    start_time: Duration,
+    count: u64,
+    cost: u64,
+    byte_count: usize,
+}
+
 struct Client<T> {
     queue: VecDeque<Request<T>>,
     /// The parameters of the requests in `queue`.
     payloads: BytesMut,
+    /// The running requests that count toward the windows, from the oldest, and their cost.
+    groups: VecDeque<RequestGroup>,
     running_cost: u64,
+    /// The other running requests.
+    overtaken_count: u64,
     /// The decayed cost and number of its requests.
     recent_cost: f32,
     recent_count: f32,
@@ -141,6 +159,9 @@ pub(in crate::server) struct Admission<T> {
     baseline_latency: Option<Duration>,
     turn_time: Duration,
     update_time: Duration,
+    update_count: u64,
+    /// The latency of all requests.
+    latency: MeanLatency,
     /// When a request last succeeded, or none was running.
     progress_time: Duration,
     /// When a request was last seen to have waited for `max_queue_delay`, and for how long that has held.
@@ -181,6 +202,8 @@ impl<T: Copy> Admission<T> {
             baseline_latency: None,
             turn_time: Duration::ZERO,
             update_time: Duration::ZERO,
+            update_count: 0,
+            latency: MeanLatency::default(),
             progress_time: Duration::ZERO,
             congestion_time: Duration::ZERO,
             congestion_duration: Duration::ZERO,
@@ -198,7 +221,9 @@ impl<T: Copy> Admission<T> {
         self.clients.insert(Client {
             queue: VecDeque::new(),
             payloads: BytesMut::new(),
+            groups: VecDeque::new(),
             running_cost: 0,
+            overtaken_count: 0,
             recent_cost: 0.0,
             recent_count: 0.0,
             is_greedy: false,
@@ -213,6 +238,10 @@ impl<T: Copy> Admission<T> {
     pub fn close_client(&mut self, client_index: usize) {
         self.clients[client_index].is_closed = true;
         self.is_runnable |= !self.rotation.is_empty();
+    }
+
+    pub fn get_update_count(&self) -> u64 {
+        self.update_count
     }
 
     pub fn get_queued_count(&self) -> usize {
@@ -270,6 +299,17 @@ impl<T: Copy> Admission<T> {
         let (cost, client) = (compute_cost(byte_count), &mut self.clients[client_index]);
         self.surge_limiter
             .record_start(client.process_index, byte_count);
+        if (client.groups.back()).is_none_or(|group| group.update_count < self.update_count) {
+            client.groups.push_back(RequestGroup {
+                update_count: self.update_count,
+                start_time: self.turn_time,
+                ..RequestGroup::default()
+            });
+        }
+        let group = client.groups.back_mut().expect("a group was added");
+        group.count += 1;
+        group.cost += cost;
+        group.byte_count += byte_count;
         client.running_cost += cost;
         self.running_cost += cost;
         self.greedy_running_cost += if client.is_greedy { cost } else { 0 };
@@ -400,21 +440,41 @@ impl<T: Copy> Admission<T> {
     pub fn complete_request(
         &mut self,
         client_index: usize,
-        procedure_index: usize,
-        byte_count: usize,
+        Request {
+            procedure_index,
+            byte_count,
+            update_count,
+            ..
+        }: Request<T>,
         success: Option<(Duration, usize)>,
     ) {
         let (cost, client) = (compute_cost(byte_count), &mut self.clients[client_index]);
         self.window.peak_cost = self.window.peak_cost.max(client.running_cost);
-        self.surge_limiter
-            .record_end(client.process_index, byte_count);
-        client.running_cost -= cost;
         self.running_cost -= cost;
         self.is_runnable |= self.queued_count > 0;
-        if client.is_greedy {
-            let window = &mut self.greedy_window;
-            window.peak_cost = window.peak_cost.max(self.greedy_running_cost);
-            self.greedy_running_cost -= cost;
+        match client
+            .groups
+            .iter()
+            .rposition(|group| group.update_count == update_count)
+        {
+            None => client.overtaken_count -= 1,
+            Some(index) => {
+                let group = &mut client.groups[index];
+                group.count -= 1;
+                group.cost -= cost;
+                group.byte_count -= byte_count;
+                if group.count == 0 {
+                    client.groups.remove(index);
+                }
+                self.surge_limiter
+                    .record_end(client.process_index, 1, byte_count);
+                client.running_cost -= cost;
+                if client.is_greedy {
+                    let window = &mut self.greedy_window;
+                    window.peak_cost = window.peak_cost.max(self.greedy_running_cost);
+                    self.greedy_running_cost -= cost;
+                }
+            }
         }
         // Refusals say nothing about queues: they are immediate, or wait for a group that is down.
         let Some((latency, result_bytes)) = success else {
@@ -428,6 +488,7 @@ impl<T: Copy> Admission<T> {
         procedure.min_latency_micros = procedure.min_latency_micros.min(micros);
         self.excess_latency
             .record_latency(micros - procedure.min_latency_micros);
+        self.latency.record_latency(micros);
         if client.is_protected() {
             self.protected_latency.record_latency(micros);
         }
@@ -443,11 +504,15 @@ impl<T: Copy> Admission<T> {
             return;
         }
         self.update_time = now;
+        self.update_count += 1;
+        self.exempt_overtaken_requests(now);
         self.is_runnable |= self.queued_count > 0;
         let excess_latency = self.excess_latency.take_mean();
         self.update_congestion(now, elapsed, excess_latency.is_some());
         self.clients.retain(|_, client| {
-            let is_used = !client.is_closed || client.running_cost > 0 || !client.queue.is_empty();
+            let is_used = !client.is_closed
+                || client.running_cost + client.overtaken_count > 0
+                || !client.queue.is_empty();
             if !is_used {
                 self.surge_limiter.remove_connection(client.process_index);
             }
@@ -474,6 +539,26 @@ impl<T: Copy> Admission<T> {
             let decay = if client.is_active() { decay } else { 0.0 };
             client.recent_cost *= decay;
             client.recent_count *= decay;
+        }
+    }
+
+    /// Removes the requests from the windows that are far older than those that now succeed. They wait for
+    /// something that is down, and load nothing.
+    fn exempt_overtaken_requests(&mut self, now: Duration) {
+        let Some(latency) = self.latency.take_mean() else {
+            return;
+        };
+        let max_age = (latency * OVERTAKEN_FACTOR)
+            .max(self.max_queue_delay)
+            .saturating_add(UPDATE_INTERVAL);
+        for (_, client) in &mut self.clients {
+            let is_overtaken = |group: &mut RequestGroup| now - group.start_time > max_age;
+            while let Some(group) = client.groups.pop_front_if(is_overtaken) {
+                client.running_cost -= group.cost;
+                client.overtaken_count += group.count;
+                self.surge_limiter
+                    .record_end(client.process_index, group.count, group.byte_count);
+            }
         }
     }
 

@@ -149,8 +149,9 @@ impl SurgeLimiter {
     }
 
     #[inline]
-    pub fn record_end(&mut self, index: usize, byte_count: usize) {
-        add_requests(&mut self.processes[index].running_load, -1.0, byte_count);
+    pub fn record_end(&mut self, index: usize, count: u64, total_bytes: usize) {
+        let load = &mut self.processes[index].running_load;
+        *load = [load[0] - count as f64, load[1] - total_bytes as f64];
     }
 
     #[inline]

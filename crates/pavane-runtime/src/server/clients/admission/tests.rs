@@ -29,6 +29,9 @@ struct Simulation {
     service_millis: u64,
     /// The length of each client's requests. Each `BYTES_PER_WORK` take the capacity of one more request.
     byte_counts: Vec<usize>,
+    /// Every fourth request of this client never ends.
+    stalled_client: Option<usize>,
+    start_count: u64,
     /// The client, request and start time of the running requests.
     service: VecDeque<(usize, Request<()>, Duration)>,
 }
@@ -44,6 +47,8 @@ impl Simulation {
             now: Duration::ZERO,
             service_millis: SERVICE_MILLIS,
             byte_counts: vec![0; client_count],
+            stalled_client: None,
+            start_count: 0,
             service: VecDeque::new(),
         }
     }
@@ -83,6 +88,7 @@ impl Simulation {
                         procedure_index,
                         byte_count: payload.len(),
                         arrival_time: now,
+                        update_count: 0,
                     };
                     let decision = admission.add_request(index, request, &payload);
                     decisions.extend(decision.map(|decision| (index, request, decision)));
@@ -91,9 +97,13 @@ impl Simulation {
             decisions.extend(std::iter::from_fn(|| {
                 admission.take_request(now, &mut Vec::new())
             }));
-            for (index, request, decision) in decisions {
+            for (index, mut request, decision) in decisions {
+                request.update_count = admission.get_update_count();
                 if decision == Decision::Start {
-                    self.service.push_back((index, request, now));
+                    self.start_count += 1;
+                    if self.stalled_client != Some(index) || !self.start_count.is_multiple_of(4) {
+                        self.service.push_back((index, request, now));
+                    }
                 } else {
                     assert_ne!(request.procedure_index, RENEWAL_INDEX);
                     outcomes[index].shed_count += 1;
@@ -108,12 +118,7 @@ impl Simulation {
                     break;
                 };
                 work += 1 + request.byte_count / BYTES_PER_WORK;
-                admission.complete_request(
-                    index,
-                    request.procedure_index,
-                    request.byte_count,
-                    Some((now - start_time, 0)),
-                );
+                admission.complete_request(index, request, Some((now - start_time, 0)));
                 outcomes[index].latencies.push(now - request.arrival_time);
             }
         }
@@ -169,6 +174,21 @@ fn flood_gets_the_spare_capacity_without_delaying_others() {
     );
     assert!(outcomes[3].latencies.len() > 3000 * CAPACITY * 9 / 10);
     assert_eq!(simulation.admission.count_greedy_clients(), 1);
+}
+
+#[test]
+fn requests_that_wait_for_a_stopped_group_do_not_fill_a_window() {
+    let mut simulation = Simulation::new(4);
+    simulation.run_steps(5000, &[12, 1, 1, 1], 0..0);
+    (simulation.stalled_client, simulation.service_millis) = (Some(0), 12);
+    for _ in 0..4 {
+        let outcomes = simulation.run_steps(3000, &[12, 1, 1, 1], 0..0);
+        let completed_count = outcomes[0].latencies.len();
+        assert!(
+            completed_count > 26_000,
+            "{completed_count} of 27,000 completed"
+        );
+    }
 }
 
 /// Returns the outcomes of a process with 8 requests a step, and then those of each connection of
@@ -249,6 +269,7 @@ fn turn_that_ends_with_the_last_queued_request_leaves_no_deadline() {
         procedure_index: 0,
         byte_count: 0,
         arrival_time: Duration::ZERO,
+        update_count: 0,
     };
     admission.begin_read(false);
     assert_eq!(admission.add_request(0, request, &[]), None);
@@ -271,7 +292,7 @@ fn closed_clients_release_their_queues_and_slots() {
         assert_eq!(decision, Decision::Shed);
     }
     for (index, request, _) in simulation.service {
-        admission.complete_request(index, request.procedure_index, 0, None);
+        admission.complete_request(index, request, None);
     }
     admission.update_limits(now + UPDATE_INTERVAL);
     assert_eq!((admission.clients.len(), admission.queued_bytes), (0, 0));

@@ -29,9 +29,13 @@ of the runtime about shards would put the store into the runtime.
 ## Tests and cost
 
 Three tests of `stalled_shards` in the store's simulation failed before the fix. A stall of one shard that lasts beyond about 2.5 s, or up to 6 s with
-64 shards, now causes refusals where it used to build a backlog. The shipped clients retry them. Lease requests have no share.
+64 shards, now causes refusals where it used to build a backlog. The shipped clients retry them. [bounded-steps-store.md](bounded-steps-store.md) lists all shares.
 
-## Still open
+## The windows of admission
 
-The last row of the table is not fixed. Its script, `dead-shard-fills-greedy-window` in `tests/known-bugs`, measured about 850 of 9,000 commits a
-second on the healthy shards after the fix.
+That fix left the last row of the table: 2,048 requests had started before the probes knew, and held the window for 14 s. A running request now leaves all
+windows once it is older than `max_queue_delay` and four times the mean latency of those that succeed. A fixed age was rejected, because it would
+open the windows in a real overload or a stall of everything.
+
+`requests_that_wait_for_a_stopped_group_do_not_fill_a_window` in the runtime completed 6,276 of 27,000 requests before this change. The requests for one slow
+shard no longer hold back those for the others, and only the gateway's shares limit them.

@@ -12,9 +12,10 @@ visible commit on one shard. Without such a commit it decoded the whole queue, o
 Each element holds the count and the transaction position that a frontier needs to include it and all earlier ones. Both only grow, so a
 binary search finds the first element that a read must decode. Two further queues of offsets would do the same with more memory.
 
-A read still decodes everything that was written after its cut. If a shard takes a long backlog of commits between a query's cut and
-its arrival, that can again be most of the queue. An index by key would bound this, at a cost to every write, and was not built.
+A read still decoded everything that was written after its cut, which after a pause of the sequencer is again most of the queue. If 16,384 or more
+elements follow its cut, a read now indexes one block of 8,192 by key, uses the existing indices, and counts toward the turn's `step_weight_limit`. A scan
+restores only the keys up to the end of its page. An index of all writes would slow every put, and a limit alone would let the waiting reads grow ever more expensive.
 
-## Test and cost
+## Tests and cost
 
-`undo::tests::a_read_skips_every_element_before_the_first_invisible_one`. An element has the same size as before.
+The tests of `undo`, and `a_turn_takes_few_queries_whose_cuts_precede_many_writes` in the store's simulation, which failed before the second fix. The run on the fleet was not repeated.

@@ -42,3 +42,13 @@ Tests: `a_policy_that_returns_before_its_acknowledgement_is_kept`, and the scena
 ## `global_log_first_position` showed only the log in memory: confirmed
 
 The gauge was 259 while `read_log` began at 1. It now has the value that `read_log` reports. The test is `the_gauge_of_the_first_position_includes_the_log_on_disk` in archive.rs.
+
+## 1,507 leases were not acquired within 120 s: not reproduced
+
+It was seen once, and no data was kept. [An abandoned transfer](bug-transfer-abandoned-in-outage.md), [an acquisition that preceded a release](bug-reassignment-misses-moving-lease.md)
+and [a late release](bug-late-duplicate-releases-leases.md) each have that symptom, and are fixed. Which of them it was is unknown.
+
+## Three leases did not expire after a cold restart: not reproduced
+
+It was seen once, on a mutant of the log ([contention.md](contention.md#the-leases-that-did-not-expire)). A second reading of the timers, the waits for locks
+and the abort floor found no cause, and no new run was made. A restored part below the abort floor, which was the one suspect, is aborted by `abort_parts_below_floor` at each start.

@@ -10,6 +10,7 @@ const EXPIRY_CLIENT_ID: &str = "!expiry";
 
 /// The answer to the renewal of some leases.
 #[pavane::data]
+#[derive(Default)]
 pub(crate) struct Renewal {
     /// Those whose token is not current, in order.
     pub stale_leases: Vec<Lease>,
@@ -65,15 +66,40 @@ impl Grantor {
         }
     }
 
-    /// Restarts the timers of the `leases` whose token is current. Returns `None` unless the shard serves.
-    pub(crate) fn renew_leases(&mut self, leases: &[Lease], context: &Context) -> Option<Renewal> {
+    /// Moves `step_weight_limit` of `leases` into `earlier`, if there are more. Returns whether it did.
+    pub(crate) fn renew_last_leases(
+        &mut self,
+        leases: &mut Vec<Lease>,
+        earlier: &mut Renewal,
+        context: &Context,
+    ) -> bool {
+        let length = leases
+            .len()
+            .saturating_sub(self.participant.step_weight_limit.max(1));
+        if length > 0
+            && let Some(renewal) =
+                self.renew_leases(&leases[length..], &Renewal::default(), context)
+        {
+            leases.truncate(length);
+            earlier.stale_leases.extend(renewal.stale_leases);
+            earlier.required_count = earlier.required_count.max(renewal.required_count);
+            return true;
+        }
+        false
+    }
+
+    /// Restarts the timers of the `leases` whose token is current. Returns the answer for them and for
+    /// `earlier`, or `None` unless the shard serves.
+    pub(crate) fn renew_leases(
+        &mut self,
+        leases: &[Lease],
+        earlier: &Renewal,
+        context: &Context,
+    ) -> Option<Renewal> {
         if !self.participant.source.is_serving() {
             return None;
         }
-        let mut renewal = Renewal {
-            stale_leases: Vec::new(),
-            required_count: 0,
-        };
+        let mut renewal = earlier.clone();
         for (key, token) in leases {
             let is_current =
                 (self.participant.get_newest(key)).is_some_and(|(_, version)| version == *token);

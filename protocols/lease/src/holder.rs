@@ -18,7 +18,7 @@ pub struct Grant {
     pub shard: Member,
     /// The fencing token.
     pub token: u64,
-    /// The position of the commit that granted it.
+    /// The position of the commit that granted it, or 0 if its outcome had expired.
     pub position: u64,
     /// [`crate::Terms::ttl_ms`].
     pub ttl_ms: u64,
@@ -112,7 +112,20 @@ impl Holder {
         Some(outcomes[coordinator])
     }
 
-    pub(crate) fn add_grant(&mut self, grant: Grant, context: &mut Context) {
+    /// Takes `grant` back if its transfer has expired without an effect.
+    pub(crate) fn restore_grant(
+        &mut self,
+        grant: Option<Grant>,
+        outcome: Outcome,
+        context: &mut Context,
+    ) {
+        if let Some(grant) = grant.filter(|_| outcome == Outcome::Expired) {
+            self.add_grant(grant, context);
+        }
+    }
+
+    /// Starts to renew `grant`, unless it holds that token or a later one.
+    pub fn add_grant(&mut self, grant: Grant, context: &mut Context) {
         if self
             .grants
             .get(&grant.key)

@@ -20,7 +20,7 @@ use holder::Cycle;
 use pavane::prelude::*;
 use relay::{Confirmation, Lease, OpenRound, Renewals, Round};
 use std::collections::{BTreeMap, BTreeSet};
-use two_phase_commit::{Action, Attempt, Blocker, Failures, Key, Outcome, Waiter};
+use two_phase_commit::{Action, Attempt, Blocker, Failures, Item, Key, Outcome, Waiter};
 
 choreography! {
     protocol Leasing;
@@ -70,8 +70,10 @@ choreography! {
         counters: HolderCounters,
         /// The longest wait for a coordinator.
         parameter coordinator_timeout: Duration = Duration::from_secs(3),
-        /// The number of attempts of one commit.
+        /// The number of attempts after which a commit starts again at the preferred coordinator.
         parameter coordinator_limit: u32 = 8,
+        /// Ends the commit instead, which bounds a search. The holder may then not know of a lease that it has.
+        parameter abandons_transfers: pavane::ScenarioFlag = pavane::ScenarioFlag(false),
     }
 
     // Expiry and renewal, at the shard of the lease.
@@ -114,17 +116,23 @@ choreography! {
 
     /// Restarts the timers of `leases`. Returns those whose token is not current, or `None` after a timeout.
     procedure confirm_leases(leases: Vec<Lease>) -> Option<Vec<Lease>> at grantor: Grantor {
-        let mut renewal: Option<Renewal> = grantor.(self.renew_leases(&leases, context));
+        let mut leases: Vec<Lease> = grantor.(leases);
+        let mut earlier: Renewal = grantor.(Renewal::default());
+        while grantor.(self.renew_last_leases(&mut leases, &mut earlier, context)) {
+            sleep grantor.(Duration::from_micros(1));
+        }
+        let mut renewal: Option<Renewal> = grantor.(self.renew_leases(&leases, &earlier, context));
         while grantor.(renewal.is_none() || !self.can_answer(&renewal).is_ready()) {
             wait grantor.(self.can_answer(&renewal)) timeout (self.participant.wait_timeout) else {
                 return grantor.(None);
             }
-            grantor.{ renewal = renewal.take().or_else(|| self.renew_leases(&leases, context)); }
+            grantor.{ renewal = renewal.take().or_else(|| self.renew_leases(&leases, &earlier, context)); }
         }
         return grantor.(renewal.map(|renewal| renewal.stale_leases));
     }
 
     /// Extends a lease. Returns whether `token` is current, or `None` if the retries run out.
+    #[never_shed]
     procedure renew(shard: Member, key: Key, token: u64) -> Option<bool> at coordinator: Coordinator {
         let mut failures: Failures = coordinator.(Failures::default());
         while coordinator.(self.can_attempt(failures)) {
@@ -144,6 +152,7 @@ choreography! {
     }
 
     /// Sends each shard the renewals that arrive within `delay_ms`. Holders repeat those that are lost.
+    #[never_shed]
     procedure run_round(delay_ms: u64) at relay: Relay {
         sleep relay.(Duration::from_millis(delay_ms));
         let round: OpenRound = relay.(self.open_rounds.remove(&delay_ms).expect("the caller opened it"));
@@ -161,15 +170,17 @@ choreography! {
 
     // The holder, which reaches the shard through a coordinator.
 
-    /// Commits `transfer` through the preferred coordinator, and through more of them while no outcome comes.
+    /// Commits `transfer` through the preferred coordinator, and through more of them until it has an outcome.
     procedure submit_transfer(shard: Member, transfer: Transfer) -> Outcome at holder: Holder {
         let mut attempt_count: u32 = holder.(0);
-        while holder.(attempt_count < self.coordinator_limit) {
+        while holder.(!self.abandons_transfers.0 || attempt_count < self.coordinator_limit) {
+            holder.{ attempt_count %= self.coordinator_limit.max(1); }
             let coordinators: [Coordinator] = holder.(self.select_coordinators(attempt_count, context));
-            holder.((shard, Attempt::new(transfer.to_commit(), Action::Apply)))
-                -> coordinators.request: (Member, Attempt);
-            let outcome: Outcome =
-                call two_phase_commit::commit_on_shard(request.0, request.1) at coordinators;
+            holder.((shard, transfer.clone()))
+                -> coordinators.request: (Member, Transfer)
+                // Otherwise the attempts for a stopped shard would fill the coordinator with frames.
+                when (!self.subscriber.contact.stalled_members.contains(request.0));
+            let outcome: Outcome = call commit_transfer(request.0, request.1) at coordinators;
             coordinators.(outcome) -> holder.outcomes: Outcome
                 until any or timeout (self.get_transfer_timeout(&transfer, attempt_count));
             if let Some(outcome) = holder.(self.accept_outcome(outcomes.into_map())) {
@@ -178,6 +189,15 @@ choreography! {
             holder.{ attempt_count += 1; }
         }
         return holder.(Outcome::Unknown);
+    }
+
+    /// Returns [`Outcome::Expired`] only if `transfer` has not taken effect, and its token is still current.
+    procedure commit_transfer(shard: Member, transfer: Transfer) -> Outcome at coordinator: Coordinator {
+        let outcome: Outcome =
+            call two_phase_commit::commit_on_shard(shard, Attempt::new(transfer.to_commit(), Action::Apply)) at coordinator;
+        if coordinator.(outcome != Outcome::Expired) { return coordinator.(outcome); }
+        let item: Option<Item> = call two_phase_commit::read_key(shard, transfer.key.clone()) at coordinator;
+        return coordinator.(item.map_or(Outcome::Unknown, |item| transfer.infer_outcome(&item)));
     }
 
     /// Acquires a free lease on `shard`, and returns whether it did.
@@ -194,26 +214,28 @@ choreography! {
     }
 
     /// Moves a lease to `recipient` in one commit, so that it is never free, and passes it the new
-    /// token. Returns whether it did; the holder gives the lease up either way.
-    procedure hand_off(shard: Member, transfer: Transfer, recipient: Member) -> bool at holder: Holder {
+    /// token. Returns that grant, if there is one.
+    procedure hand_off(shard: Member, transfer: Transfer, recipient: Member) -> Option<Grant> at holder: Holder {
         holder.{ self.departing_grants.extend(self.grants.remove_entry(&transfer.key)); }
         let outcome: Outcome = call submit_transfer(shard, transfer) at holder;
-        holder.{ self.departing_grants.remove(&transfer.key); }
+        holder.{ let grant = self.departing_grants.remove(&transfer.key); self.restore_grant(grant, outcome, context); }
         if let Some(grant) = holder.(Grant::from_outcome(shard, &transfer, outcome)) {
+            let grant: Grant = holder.(grant);
             let successor: Holder = holder.(recipient);
             holder.(grant) -> successor.grant: Grant;
             successor.{ self.add_grant(grant, context); }
             holder.{ self.counters.handoff_count += 1; }
-            return holder.(true);
+            return holder.(Some(grant));
         }
-        holder.{ self.counters.loss_count += 1; }
-        return holder.(false);
+        holder.{ self.counters.loss_count += u64::from(outcome != Outcome::Expired); }
+        return holder.(None);
     }
 
     /// Frees a lease before it expires.
     procedure release(shard: Member, transfer: Transfer) -> Outcome at holder: Holder {
-        holder.{ self.grants.remove(&transfer.key); }
+        let grant: Option<Grant> = holder.(self.grants.remove(&transfer.key));
         let outcome: Outcome = call submit_transfer(shard, transfer) at holder;
+        holder.{ self.restore_grant(grant, outcome, context); }
         return holder.(outcome);
     }
 
@@ -229,6 +251,7 @@ choreography! {
     }
 
     /// Sends the unconfirmed renewals of a cycle to the next coordinators. A late answer still counts.
+    #[never_shed]
     procedure send_renewals(ttl_ms: u64) at holder: Holder {
         let relays: [Relay] = holder.(self.begin_attempt(ttl_ms, context));
         holder.(self.list_renewals(ttl_ms)) -> relays.renewals: Renewals;

@@ -1,6 +1,6 @@
 //! How a lease is stored: as a key whose version is its fencing token.
 
-use two_phase_commit::{ByteString, ClientId, Commit, Condition, Key, Value, Write};
+use two_phase_commit::{ByteString, ClientId, Commit, Condition, Item, Key, Outcome, Value, Write};
 
 /// The keys of all leases start with this.
 pub const LEASE_PREFIX: &str = "!lease/";
@@ -53,6 +53,20 @@ pub struct Transfer {
 }
 
 impl Transfer {
+    /// Returns what the lease's `item` shows of this transfer, once no attempt can take effect any more.
+    pub(crate) fn infer_outcome(&self, item: &Item) -> Outcome {
+        match item.version {
+            version if version == self.token => Outcome::Expired,
+            Some(version) if item.value == self.terms.as_ref().map(Terms::to_value) => {
+                Outcome::Committed {
+                    position: 0,
+                    version,
+                }
+            }
+            _ => Outcome::Conflict,
+        }
+    }
+
     /// Returns the commit that performs the transfer. Its version is the new token.
     pub fn to_commit(&self) -> Commit {
         Commit {

@@ -4,11 +4,13 @@
 //! probes show which shards are stalled, any shard may take most of the capacity; after that, a stalled
 //! one gets a small share.
 
+use crate::limits::{MAX_KEY_BYTES, validate_key};
 use crate::query::{Query, ShardQuery};
+use crate::routing::find_shard_index;
 use crate::{Gateway, Shard};
 use pavane::prelude::*;
 use sequencer::Sequencer;
-use two_phase_commit::Commit;
+use two_phase_commit::{Commit, Key};
 
 /// A shard takes requests while it has fewer than this multiple of the gateway's free capacity
 /// (dynamic thresholds; Choudhury and Hahne, 1998). With `n` shards down, `1 / (1 + 8n)` of the
@@ -16,6 +18,13 @@ use two_phase_commit::Commit;
 const SHARE_FACTOR: usize = 8;
 /// The node's limit on the parameters of its running requests.
 const BYTE_LIMIT: usize = 256 << 20;
+/// The bytes of reads and lease requests count this many times, which gives a shard a quarter of the free ones.
+const READ_BYTE_FACTOR: usize = 32;
+/// A request that avoids one of the full shards is admitted while this fraction of the capacity is free. The
+/// others may be full only of the requests that they share with it.
+const RESERVE_DIVISOR: usize = 12;
+/// The lease requests may have this fraction of `instance_limit` in addition.
+const LEASE_DIVISOR: usize = 3;
 /// The commits, and the reads, that the stalled shards share while others serve. Both together stay below
 /// the least window that a node's admission gives a connection.
 const STALLED_SHARE: usize = 512;
@@ -31,9 +40,15 @@ const STALLED_PAGE_DIVISOR: usize = 8;
 pub(crate) enum Kind {
     /// With its size.
     Commit(usize),
-    /// It is served without the sequencer.
-    KeyRead,
-    SnapshotRead,
+    /// With its size. It is served without the sequencer.
+    KeyRead(usize),
+    /// With its size.
+    SnapshotRead(usize),
+}
+
+/// Returns about the size of the request of a read of `keys`.
+pub(crate) fn count_read_bytes(keys: &[Key]) -> usize {
+    keys.iter().map(|key| key.len() + 4).sum()
 }
 
 /// Returns about the size of the request of `commit`.
@@ -47,6 +62,24 @@ pub(crate) fn count_request_bytes(commit: &Commit) -> usize {
 struct Load {
     count: usize,
     byte_count: usize,
+}
+
+/// The limits of one [`Backlog`].
+#[derive(Clone, Copy)]
+struct Capacity {
+    count: usize,
+    /// The part of `count` that the stalled shards share.
+    stalled_count: usize,
+    byte_factor: usize,
+    free_bytes: usize,
+}
+
+fn refuse_as_overloaded(load: Load, shard_index: usize) -> Refusal {
+    let message = format!(
+        "{} requests wait for the shard at index {shard_index}",
+        load.count
+    );
+    Refusal::new(RefusalKind::Overloaded, message)
 }
 
 /// The requests of one kind that are in progress.
@@ -68,14 +101,23 @@ impl Backlog {
     }
 
     #[inline]
-    fn exceeds_free_capacity(&self, load: Load, request_limit: usize) -> bool {
-        let free_count = request_limit.saturating_sub(self.total.count);
+    fn exceeds_free_capacity(&self, load: Load, capacity: Capacity) -> bool {
+        let free_count = capacity.count.saturating_sub(self.total.count);
         load.count >= free_count.saturating_mul(SHARE_FACTOR)
-            || load.byte_count >= BYTE_LIMIT.saturating_sub(self.total.byte_count) * SHARE_FACTOR
+            || load.byte_count * capacity.byte_factor >= capacity.free_bytes * SHARE_FACTOR
+    }
+
+    /// Whether a request to `shard_indices` may use the capacity that the full shards have left.
+    fn can_use_reserve(&self, shard_indices: &[usize], capacity: Capacity) -> bool {
+        capacity.count.saturating_sub(self.total.count) > capacity.count / RESERVE_DIVISOR
+            && capacity.free_bytes > BYTE_LIMIT / RESERVE_DIVISOR
+            && self.loads.iter().enumerate().any(|(index, &load)| {
+                self.exceeds_free_capacity(load, capacity) && !shard_indices.contains(&index)
+            })
     }
 
     #[inline]
-    fn add_request(&mut self, shard_indices: &[usize], byte_count: usize) {
+    pub(crate) fn add_request(&mut self, shard_indices: &[usize], byte_count: usize) {
         self.total.count += 1;
         self.total.byte_count += byte_count;
         for &index in shard_indices {
@@ -102,6 +144,7 @@ impl Gateway {
     pub(crate) fn has_requests(&self) -> bool {
         !self.commit_backlog.is_empty()
             || !self.read_backlog.is_empty()
+            || !self.lease_backlog.is_empty()
             || self.other_request_count > 0
     }
 
@@ -112,36 +155,70 @@ impl Gateway {
         !stalled.is_empty() && shard_indices.iter().any(is_stalled)
     }
 
+    /// The requests of all kinds share [`BYTE_LIMIT`].
     #[inline]
-    fn is_over_share(
-        &self,
-        backlog: &Backlog,
-        kind: Kind,
-        index: usize,
-        context: &Context,
-    ) -> bool {
-        let (stalled, load) = (
-            &self.coordinator.subscriber.contact.stalled_members,
-            backlog.get_load(index),
-        );
-        let exceeds_capacity = backlog.exceeds_free_capacity(load, self.request_limit);
-        if stalled.is_empty() {
-            return exceeds_capacity;
-        }
-        let is_shard_stalled = self.has_stalled_shard(&[index], context);
-        if stalled.contains(context.get_single_member::<Sequencer>()) {
-            (is_shard_stalled || kind != Kind::KeyRead)
-                && (exceeds_capacity
-                    || load.count >= OUTAGE_SHARE
-                    || backlog.total.count >= OUTAGE_TOTAL)
-        } else {
-            // The load of another shard includes the requests that wait for both.
-            is_shard_stalled
-                && (exceeds_capacity || load.count >= STALLED_SHARE.div_ceil(stalled.len()))
+    fn create_capacity(&self, count: usize, byte_factor: usize) -> Capacity {
+        let backlogs = [
+            &self.commit_backlog,
+            &self.read_backlog,
+            &self.lease_backlog,
+        ];
+        let byte_count = backlogs
+            .iter()
+            .map(|backlog| backlog.total.byte_count)
+            .sum();
+        Capacity {
+            count,
+            stalled_count: STALLED_SHARE,
+            byte_factor,
+            free_bytes: BYTE_LIMIT.saturating_sub(byte_count),
         }
     }
 
-    /// Counts a request to the distinct shards at `shard_indices`, or refuses it.
+    fn get_instance_capacity(&self) -> Capacity {
+        Capacity {
+            count: self.instance_limit.max(1),
+            stalled_count: usize::MAX,
+            byte_factor: 0,
+            free_bytes: BYTE_LIMIT,
+        }
+    }
+
+    /// Refuses a request if one of its shards has its share of `backlog`.
+    #[inline]
+    fn verify_shares(
+        &self,
+        (backlog, capacity): (&Backlog, Capacity),
+        kind: Kind,
+        shard_indices: &[usize],
+        context: &Context,
+    ) -> Result<(), Refusal> {
+        let stalled = &self.coordinator.subscriber.contact.stalled_members;
+        for &index in shard_indices {
+            let load = backlog.get_load(index);
+            let exceeds_capacity = backlog.exceeds_free_capacity(load, capacity);
+            let is_over_share = if stalled.is_empty() {
+                exceeds_capacity && !backlog.can_use_reserve(shard_indices, capacity)
+            } else if stalled.contains(context.get_single_member::<Sequencer>()) {
+                (self.has_stalled_shard(&[index], context) || !matches!(kind, Kind::KeyRead(_)))
+                    && (exceeds_capacity
+                        || load.count >= OUTAGE_SHARE
+                        || backlog.total.count >= OUTAGE_TOTAL)
+            } else {
+                // The load of another shard includes the requests that wait for both.
+                self.has_stalled_shard(&[index], context)
+                    && (exceeds_capacity
+                        || load.count >= capacity.stalled_count.div_ceil(stalled.len()))
+            };
+            if is_over_share {
+                return Err(refuse_as_overloaded(load, index));
+            }
+        }
+        Ok(())
+    }
+
+    /// Counts a request to the distinct shards at `shard_indices`, or refuses it. A transaction and a
+    /// read at a cut also count in `instance_backlog`.
     #[inline(always)]
     pub(crate) fn admit_request(
         &mut self,
@@ -149,22 +226,58 @@ impl Gateway {
         shard_indices: &[usize],
         context: &Context,
     ) -> Result<(), Refusal> {
-        let backlog = match kind {
-            Kind::Commit(_) => &self.commit_backlog,
-            Kind::KeyRead | Kind::SnapshotRead => &self.read_backlog,
+        let (backlog, byte_factor) = match kind {
+            Kind::Commit(_) => (&self.commit_backlog, 1),
+            Kind::KeyRead(_) | Kind::SnapshotRead(_) => (&self.read_backlog, READ_BYTE_FACTOR),
         };
-        for &index in shard_indices {
-            if self.is_over_share(backlog, kind, index, context) {
-                let count = backlog.get_load(index).count;
-                let message = format!("{count} requests wait for the shard at index {index}");
-                return Err(Refusal::new(RefusalKind::Overloaded, message));
-            }
+        let capacity = self.create_capacity(self.request_limit, byte_factor);
+        self.verify_shares((backlog, capacity), kind, shard_indices, context)?;
+        if shard_indices.len() > 1 || matches!(kind, Kind::SnapshotRead(_)) {
+            let instances = (&self.instance_backlog, self.get_instance_capacity());
+            self.verify_shares(instances, kind, shard_indices, context)?;
+            self.instance_backlog.add_request(shard_indices, 0);
         }
         match kind {
             Kind::Commit(byte_count) => self.commit_backlog.add_request(shard_indices, byte_count),
-            Kind::KeyRead | Kind::SnapshotRead => self.read_backlog.add_request(shard_indices, 0),
+            Kind::KeyRead(byte_count) | Kind::SnapshotRead(byte_count) => {
+                self.read_backlog.add_request(shard_indices, byte_count)
+            }
         }
         Ok(())
+    }
+
+    /// Whether `instance_backlog` takes another retry of a request on the shard at `shard_index`.
+    pub(crate) fn can_start_retry(&self, shard_index: usize) -> bool {
+        let backlog = &self.instance_backlog;
+        !backlog.exceeds_free_capacity(backlog.get_load(shard_index), self.get_instance_capacity())
+    }
+
+    /// Counts a request for the lease `key` in `lease_backlog`, or refuses it. A stalled shard keeps its
+    /// whole share, because a renewal takes effect there even without an answer.
+    pub(crate) fn admit_lease_request(
+        &mut self,
+        key: &Key,
+        context: &Context,
+    ) -> Result<(), Refusal> {
+        validate_key(key)?;
+        self.verify_shards([key], context)?;
+        let index = find_shard_index(key, context);
+        let capacity = self.create_capacity(
+            self.instance_limit.max(1).div_ceil(LEASE_DIVISOR),
+            READ_BYTE_FACTOR,
+        );
+        let load = self.lease_backlog.get_load(index);
+        if self.lease_backlog.exceeds_free_capacity(load, capacity) {
+            return Err(refuse_as_overloaded(load, index));
+        }
+        self.lease_backlog
+            .add_request(&[index], key.len() + MAX_KEY_BYTES);
+        Ok(())
+    }
+
+    pub(crate) fn end_lease_request(&mut self, key: &Key, context: &Context) {
+        self.lease_backlog
+            .remove_request(&[find_shard_index(key, context)], key.len() + MAX_KEY_BYTES);
     }
 
     /// Whether `query` is a scan or a log read, and one of its `parts` is for a stalled shard.

@@ -15,6 +15,9 @@ use two_phase_commit::{
 /// A batch takes no more operations once it has this many, or this many bytes of keys and values.
 const MAX_OPERATION_COUNT: usize = 64;
 const MAX_BYTES: usize = 256 << 10;
+/// A batch waits while the unanswered ones of its shard have this many bytes. The shard would drop
+/// what exceeds its `backlog_bytes`.
+const MAX_UNANSWERED_BYTES: usize = 4 << 20;
 /// The reads for which a batch first allocates, and twice the commits.
 const INITIAL_CAPACITY: usize = 16;
 
@@ -52,6 +55,8 @@ pub enum Retry {
 pub struct Batches {
     /// By shard index.
     queues: Vec<VecDeque<Requests>>,
+    /// The bytes of the batches that were sent and have no reply, by shard index.
+    unanswered_bytes: Vec<usize>,
 }
 
 impl Batches {
@@ -59,6 +64,7 @@ impl Batches {
     pub(crate) fn open_batch(&mut self, shard_index: usize) -> bool {
         if shard_index >= self.queues.len() {
             self.queues.resize_with(shard_index + 1, VecDeque::new);
+            self.unanswered_bytes.resize(shard_index + 1, 0);
         }
         let queue = &mut self.queues[shard_index];
         let is_needed = queue.back().is_none_or(Requests::is_full);
@@ -116,7 +122,18 @@ impl Batches {
     /// Removes the shard's oldest batch.
     pub(crate) fn take_batch(&mut self, shard_index: usize) -> Requests {
         let requests = self.queues[shard_index].pop_front();
-        requests.expect("each instance of run_batch has a batch")
+        let requests = requests.expect("each instance of run_batch has a batch");
+        self.unanswered_bytes[shard_index] += requests.byte_count;
+        requests
+    }
+
+    pub(crate) fn can_send(&self, shard_index: usize) -> bool {
+        self.unanswered_bytes[shard_index] < MAX_UNANSWERED_BYTES
+    }
+
+    /// Follows the reply to `requests`, or its timeout.
+    pub(crate) fn end_batch(&mut self, shard_index: usize, requests: &Requests) {
+        self.unanswered_bytes[shard_index] -= requests.byte_count;
     }
 }
 
@@ -151,7 +168,7 @@ impl Gateway {
                     let value =
                         range.map(|range| &reply.values[range.start as usize..range.end as usize]);
                     let items = [(key, value, reading.version)];
-                    self.read_backlog.remove_request(&[shard_index], 0);
+                    self.read_backlog.remove_request(&[shard_index], key.len());
                     responder.respond_with_view(&items[..], context);
                 }
                 _ => requests.retries.push(Retry::Read(key.clone(), responder)),
@@ -204,11 +221,12 @@ impl Gateway {
     pub(crate) fn answer_read(
         &mut self,
         shard_index: usize,
+        key_bytes: usize,
         item: Option<Item>,
         responder: Responder<ReadResponse>,
         context: &mut Context,
     ) {
-        self.read_backlog.remove_request(&[shard_index], 0);
+        self.read_backlog.remove_request(&[shard_index], key_bytes);
         match item {
             Some(item) => responder.respond(&ReadResponse { items: vec![item] }, context),
             None => responder.refuse(refuse_as_unavailable(), context),

@@ -88,7 +88,9 @@ impl Gateway {
         let (mut items, mut retries) = (items.into_iter().flatten(), Vec::new());
         for (key, responder) in reads {
             match items.next().flatten() {
-                Some(item) => self.answer_read(shard_index, Some(item), responder, context),
+                Some(item) => {
+                    self.answer_read(shard_index, key.len(), Some(item), responder, context)
+                }
                 None => retries.push(Retry::Read(key, responder)),
             }
         }

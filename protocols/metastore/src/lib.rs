@@ -32,7 +32,7 @@ pub use scenarios::list_scenarios;
 pub use sequencer::{HistoryResponse, HistoryStatus};
 pub use two_phase_commit::{ByteString, ClientId, Condition, Item, Key, LogEntry, Value, Write};
 
-use backlog::{Backlog, count_request_bytes};
+use backlog::{Backlog, count_read_bytes, count_request_bytes};
 use batch::{Batches, Requests, Retry};
 use contended::{DelayedReads, PreparedCommits, create_query};
 use generations::Generations;
@@ -46,7 +46,7 @@ use responses::{convert_lease_outcome, convert_renewal, refuse_as_unavailable};
 use routing::{ReadRoute, Route, find_shard, plan_commit};
 use sequencer::{Snapshot, Transaction, Verdict};
 use snapshots::{Share, Snapshots};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use storage_node::{Instruction, Policy, StorageReply, Survey};
 use transactions::{RequestIds, Transactions};
 use two_phase_commit::{
@@ -83,6 +83,10 @@ choreography! {
         commit_backlog: Backlog,
         /// The same for reads.
         read_backlog: Backlog,
+        /// The same for lease requests.
+        lease_backlog: Backlog,
+        /// The same for the commits and reads that have frames of their own, and are not in a batch.
+        instance_backlog: Backlog,
         /// The scans and log reads that wait for a stalled shard.
         stalled_page_count: usize,
         /// The requests in progress that are in no backlog.
@@ -96,6 +100,8 @@ choreography! {
         /// The number of commits, and of reads, in progress at which further ones are refused.
         /// The default holds a stall of two seconds at 300,000 requests per second.
         parameter request_limit: usize = 3 << 18,
+        /// The same for those with frames of their own. Each has up to four, which count toward `frame_limit`.
+        parameter instance_limit: usize = 3 << 16,
         /// The same for scans and for log reads, whose responses can be large.
         parameter page_limit: usize = 1024,
         /// The items of a scan's first pass. A scan that finds more waits for a second one.
@@ -158,6 +164,7 @@ choreography! {
                 let mut plan: Plan = gateway.(plan_commit(commit, context));
                 let ids: RequestIds = gateway.(plan.identify_request());
                 if gateway.(!self.transactions.begin_transaction(&ids)) {
+                    gateway.{ self.instance_backlog.remove_request(&shard_indices, 0); }
                     // A retry shares the outcome of the running request with its ids and content.
                     defer gateway.(|responder| self.transactions.join_transaction(&ids, (shard_indices, byte_count, responder)));
                 }
@@ -170,6 +177,7 @@ choreography! {
                     gateway.{ self.batches.queue_part(shard_index, part); }
                 }
                 let outcome: Outcome = call two_phase_commit::commit_across_shards(plan) at gateway;
+                gateway.{ self.instance_backlog.remove_request(&shard_indices, 0); }
                 defer gateway.(|responder| self.end_transaction(&ids, (shard_indices, byte_count, responder), outcome, context));
             }
         }
@@ -187,7 +195,8 @@ choreography! {
                 let shard_indices: Vec<usize> = gateway.(indices);
                 let keys: Vec<Key> = gateway.(routed_keys);
                 let result: Result<(), Refusal> = call query_snapshot(Query::Keys(keys.clone())) at gateway;
-                gateway.{ self.read_backlog.remove_request(&shard_indices, 0); }
+                gateway.{ self.read_backlog.remove_request(&shard_indices, count_read_bytes(&keys)); }
+                gateway.{ self.instance_backlog.remove_request(&shard_indices, 0); }
                 match gateway.(self.take_answers(result, context).and_then(|answers| answers.merge_keys(&keys, context))) {
                     Ok(response) => { return gateway.(response); }
                     Err(refusal) => { refuse gateway.(refusal); }
@@ -201,6 +210,7 @@ choreography! {
     procedure run_batch(shard_index: usize) at gateway: Gateway {
         yield gateway;
         wait gateway.(context.is_batch_due(context.get_member_at::<Shard>(shard_index)));
+        wait gateway.(self.batches.can_send(shard_index) || self.has_stalled_shard(&[shard_index], context));
         let mut requests: Requests = gateway.(self.batches.take_batch(shard_index));
         let shard: Shard = gateway.(context.get_member_at::<Shard>(shard_index));
         gateway.(requests.batch) -> shard.batch: Batch;
@@ -213,10 +223,12 @@ choreography! {
         if shard.(!was_busy && self.grantor.participant.source.can_report()) { call sequencer::send_report() at shard; }
         shard.(reply) -> gateway.mut reply: BatchReply
             timeout (self.coordinator.reply_timeout) else {
+                gateway.{ self.batches.end_batch(shard_index, &requests); }
                 gateway.{ self.answer_requests((shard_index, shard), &mut requests, &mut BatchReply::default(), context); }
                 spawn retry_requests(shard_index, requests.retries) at gateway;
                 return;
             }
+        gateway.{ self.batches.end_batch(shard_index, &requests); }
         if gateway.(!reply.prepared.is_empty()) {
             let commits: PreparedCommits = gateway.(requests.take_prepared_commits(&reply));
             spawn decide_commits(shard_index, commits, std::mem::take(&mut reply.prepared)) at gateway;
@@ -263,9 +275,11 @@ choreography! {
 
     /// Runs each request by itself, because its key was locked or a message was lost.
     procedure retry_requests(shard_index: usize, retries: Vec<Retry>) at gateway: Gateway {
-        let mut retries = gateway.(retries.into_iter());
-        while let Some(retry) = gateway.(retries.next()) {
-            match gateway.(retry) {
+        let mut queue: VecDeque<Retry> = gateway.(retries.into());
+        while gateway.(!queue.is_empty()) {
+            wait gateway.(self.can_start_retry(shard_index));
+            gateway.{ self.instance_backlog.add_request(&[shard_index], 0); }
+            match gateway.(queue.pop_front().expect("the queue is not empty")) {
                 Retry::Read(key, responder) => { spawn retry_read(shard_index, key, responder) at gateway; }
                 Retry::Commit(attempt, responder) => { spawn retry_commit(shard_index, *attempt, responder) at gateway; }
             }
@@ -273,9 +287,11 @@ choreography! {
     }
 
     procedure retry_read(shard_index: usize, key: Key, responder: Responder<ReadResponse>) at gateway: Gateway {
+        let key_bytes: usize = gateway.(key.len());
         let item: Option<Item> =
             call two_phase_commit::read_key(context.get_member_at::<Shard>(shard_index), key) at gateway;
-        gateway.{ self.answer_read(shard_index, item, responder, context); }
+        gateway.{ self.instance_backlog.remove_request(&[shard_index], 0); }
+        gateway.{ self.answer_read(shard_index, key_bytes, item, responder, context); }
     }
 
     procedure retry_commit(shard_index: usize, attempt: Attempt, responder: Responder<CommitResponse>)
@@ -284,6 +300,7 @@ choreography! {
         let byte_count: usize = gateway.(count_request_bytes(&attempt.commit));
         let outcome: Outcome =
             call two_phase_commit::commit_on_shard(context.get_member_at::<Shard>(shard_index), attempt) at gateway;
+        gateway.{ self.instance_backlog.remove_request(&[shard_index], 0); }
         gateway.{ self.answer_commit(&[shard_index], byte_count, outcome, responder, context); }
     }
 
@@ -534,26 +551,24 @@ choreography! {
 
     /// Validates and commits a change of a lease.
     procedure transfer_lease(transfer: Transfer) -> Result<LeaseResponse, Refusal> at gateway: Gateway {
-        if let Err(refusal) = gateway.(validate_transfer(&transfer).and(self.verify_shards([&transfer.key], context))) {
+        if let Err(refusal) = gateway.(validate_transfer(&transfer).and_then(|()| self.admit_lease_request(&transfer.key, context))) {
             return gateway.(Err(refusal));
         }
         let attempt: Attempt = gateway.(Attempt::new(transfer.to_commit(), Action::Apply));
-        gateway.{ self.other_request_count += 1; }
         let outcome: Outcome =
             call two_phase_commit::commit_on_shard(find_shard(&transfer.key, context), attempt) at gateway;
-        gateway.{ self.other_request_count -= 1; }
+        gateway.{ self.end_lease_request(&transfer.key, context); }
         return gateway.(convert_lease_outcome(outcome, transfer.terms.is_none()));
     }
 
     /// Restarts the time to live of the lease `name`, if `token` is current. The token stays.
     on request renew_lease(name: Key, token: u64) -> LeaseResponse at gateway: Gateway {
         let key: Key = gateway.(get_lease_key(&name));
-        if let Err(refusal) = gateway.(validate_key(&key).and(self.verify_shards([&key], context))) {
+        if let Err(refusal) = gateway.(self.admit_lease_request(&key, context)) {
             refuse gateway.(refusal);
         }
-        gateway.{ self.other_request_count += 1; }
         let is_current: Option<bool> = call lease::renew(find_shard(&key, context), key, token) at gateway;
-        gateway.{ self.other_request_count -= 1; }
+        gateway.{ self.end_lease_request(&key, context); }
         match gateway.(convert_renewal(is_current, token)) {
             Ok(response) => { return gateway.(response); }
             Err(refusal) => { refuse gateway.(refusal); }
@@ -563,12 +578,11 @@ choreography! {
     /// Returns the holder and token of the lease `name`, or `None` if it is free.
     on request get_lease(name: Key) -> Option<LeaseDescription> at gateway: Gateway {
         let key: Key = gateway.(get_lease_key(&name));
-        if let Err(refusal) = gateway.(validate_key(&key).and(self.verify_shards([&key], context))) {
+        if let Err(refusal) = gateway.(self.admit_lease_request(&key, context)) {
             refuse gateway.(refusal);
         }
-        gateway.{ self.other_request_count += 1; }
         let item: Option<Item> = call two_phase_commit::read_key(find_shard(&key, context), key) at gateway;
-        gateway.{ self.other_request_count -= 1; }
+        gateway.{ self.end_lease_request(&key, context); }
         match gateway.(item) {
             Some(item) => { return gateway.(LeaseDescription::from_item(&item)); }
             None => { refuse gateway.(refuse_as_unavailable()); }

@@ -296,8 +296,13 @@ impl Shard {
         (self.grantor.participant).can_request_log(from..from + length as u64)
     }
 
-    /// Holds unless the answer may be large, and must wait for `reply_bytes_per_second`.
+    /// Holds unless the answer may be large, and must wait for `reply_bytes_per_second`, or takes long to
+    /// restore, and must wait for the next turn.
     pub(crate) fn can_answer(&self, part: &ShardQuery) -> Condition {
+        let can_read = self.grantor.participant.can_read_at(&part.frontier);
+        if !can_read.is_ready() && !matches!(part.query, Query::Log { .. }) {
+            return can_read;
+        }
         if part.byte_limit <= MIN_SHARD_BYTES && part.extension.is_none() {
             return Condition::Ready;
         }
@@ -337,11 +342,11 @@ impl Shard {
         Some(answer)
     }
 
-    fn read_answer(&self, part: &ShardQuery) -> Option<Answer> {
+    fn read_answer(&mut self, part: &ShardQuery) -> Option<Answer> {
         if !self.has_reached(part).is_ready() {
             return None;
         }
-        let participant = &self.grantor.participant;
+        let participant = &mut self.grantor.participant;
         let get_limit = |length| PageLimit {
             length,
             byte_count: part.byte_limit,

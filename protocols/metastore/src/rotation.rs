@@ -2,9 +2,10 @@
 
 use crate::generations::{self, Generations};
 use crate::routing::find_shard;
-use crate::storage_node::{PASS_ATTEMPT_COUNT, Policy, Rotation, get_successor};
+use crate::storage_node::{PASS_ATTEMPT_COUNT, PassedPolicy, Rotation, get_successor};
+use lease::Grant;
 use pavane::prelude::*;
-use two_phase_commit::Key;
+use two_phase_commit::{Item, Key};
 
 choreography! {
     protocol LeaseRotation;
@@ -26,21 +27,32 @@ choreography! {
         }
     }
 
-    /// Makes the next storage node responsible for a lease, or tells it that the lease is released. Until
-    /// it confirms, this one stays responsible, and acquires the lease again if it expires.
-    procedure pass_policy(key: Key) at storage: Storage {
+    /// Makes `recipient` responsible for a lease, or tells it that the lease is released. Until it confirms,
+    /// this node stays responsible. After a handoff, each later attempt repeats the `grant`.
+    procedure pass_policy(key: Key, recipient: Member, grant: Option<Grant>) at storage: Storage {
         let mut attempt_count: u32 = storage.(0);
-        while storage.(attempt_count < PASS_ATTEMPT_COUNT) {
+        while storage.(self.can_pass(attempt_count, &grant)) {
             storage.{ attempt_count += 1; }
-            let successor: Storage = storage.(get_successor(context));
-            let policy: Option<Policy> = storage.(self.begin_passing(&key));
-            storage.((key.clone(), policy)) -> successor.lease: (Key, Option<Policy>);
-            successor.{ self.receive_policy(lease.0, lease.1, context); }
+            let successor: Storage = storage.(recipient);
+            storage.(self.begin_passing(&key, attempt_count, &grant)) -> successor.passed: PassedPolicy;
+            successor.{ self.receive_policy(passed, context); }
             successor.(()) -> storage._: () timeout (self.holder.coordinator_timeout / PASS_ATTEMPT_COUNT) else { continue; }
             storage.{ self.remove_passed_policy(&key); }
             return;
         }
         storage.{ self.passed_keys.remove(&key); }
+    }
+
+    /// Passes the policy of a lease that it could not acquire to the storage node that holds it. The lease
+    /// may have moved there during its assignment.
+    procedure forward_policy(key: Key) at storage: Storage {
+        let gateways: [Gateway] = storage.(self.holder.select_coordinators(0, context));
+        storage.(key) -> gateways.key: Key;
+        let item: Option<Item> = call two_phase_commit::read_key(find_shard(&key, context), key) at gateways;
+        gateways.(item)? -> storage.items: Item until any or timeout (self.holder.coordinator_timeout);
+        if let Some(holder) = storage.(self.find_other_holder(&key, items.into_map(), context)) {
+            call pass_policy(key, holder, None) at storage;
+        }
     }
 
     on start watch_grants at storage: Storage {
@@ -58,14 +70,13 @@ choreography! {
         let shard: Member = storage.(find_shard(&key, context));
         match storage.(self.plan_rotation(&key, context)) {
             Rotation::Acquire(transfer) => {
-                call lease::acquire(shard, transfer) at storage;
+                let is_acquired: bool = call lease::acquire(shard, transfer) at storage;
+                if storage.(!is_acquired) { call forward_policy(key.clone()) at storage; }
             }
             Rotation::HandOff(transfer) => {
-                let is_handed_off: bool =
-                    call lease::hand_off(shard, transfer, get_successor(context)) at storage;
-                if storage.(is_handed_off) {
-                    call pass_policy(key.clone()) at storage;
-                }
+                let recipient: Member = storage.(get_successor(context));
+                let grant: Option<Grant> = call lease::hand_off(shard, transfer, recipient) at storage;
+                if storage.(grant.is_some()) { call pass_policy(key.clone(), recipient, grant) at storage; }
             }
             Rotation::Release(transfer) => {
                 call lease::release(shard, transfer) at storage;

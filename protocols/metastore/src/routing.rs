@@ -1,6 +1,6 @@
 //! Which shard holds a key.
 
-use crate::backlog::{Kind, count_request_bytes};
+use crate::backlog::{Kind, count_read_bytes, count_request_bytes};
 use crate::limits::{validate_commit, validate_keys};
 use crate::{Gateway, Shard};
 use memchr::memchr;
@@ -24,7 +24,7 @@ pub fn compute_shard_index(key: &[u8], shard_count: usize) -> usize {
     ((u128::from(hash) * shard_count as u128) >> 64) as usize
 }
 
-fn find_shard_index(key: &[u8], context: &Context) -> usize {
+pub(crate) fn find_shard_index(key: &[u8], context: &Context) -> usize {
     compute_shard_index(key, context.count_members::<Shard>())
 }
 
@@ -114,11 +114,15 @@ impl Gateway {
         self.verify_shards(&keys, context)?;
         if let [key] = &keys[..] {
             let index = find_shard_index(key, context);
-            self.admit_request(Kind::KeyRead, &[index], context)?;
+            self.admit_request(Kind::KeyRead(key.len()), &[index], context)?;
             return Ok(ReadRoute::OneKey(index, keys.swap_remove(0)));
         }
         let indices = list_shard_indices(keys.iter(), context);
-        self.admit_request(Kind::SnapshotRead, &indices, context)?;
+        self.admit_request(
+            Kind::SnapshotRead(count_read_bytes(&keys)),
+            &indices,
+            context,
+        )?;
         Ok(ReadRoute::SeveralKeys(indices, keys))
     }
 }

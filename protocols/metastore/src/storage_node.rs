@@ -7,17 +7,19 @@
 use crate::generations::Generations;
 use crate::limits::{refuse_as_invalid, validate_duration, validate_keys};
 use crate::{HolderStatistics, Storage};
-use lease::{Terms, Transfer, get_lease_key};
+use lease::{Grant, Terms, Transfer, get_lease_key};
 use pavane::prelude::*;
 use std::collections::BTreeMap;
-use two_phase_commit::Key;
+use two_phase_commit::{Item, Key};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The first acquisitions and the releases are spread over this time.
 const START_SPREAD: Duration = Duration::from_millis(200);
 /// So many leases are handed off together, and share their wakeups and packets.
 const GROUP_LENGTH: usize = 16;
-/// The attempts of `pass_policy`, which together take `coordinator_timeout`.
+/// Precedes the index of a storage node in its name as a holder.
+const HOLDER_PREFIX: &str = "storage-";
+/// The least attempts of `pass_policy`, which together take `coordinator_timeout`.
 pub(crate) const PASS_ATTEMPT_COUNT: u32 = 3;
 
 /// How a storage node treats a lease.
@@ -32,6 +34,16 @@ pub struct Policy {
     is_first: bool,
     /// The generation of its assignment.
     generation: u64,
+}
+
+/// What one storage node has for a lease that another one holds.
+#[pavane::data]
+pub(crate) struct PassedPolicy {
+    key: Key,
+    policy: Option<Policy>,
+    /// The grant of the handoff, if it may have been lost.
+    grant: Option<Grant>,
+    is_handoff: bool,
 }
 
 /// A change of the storage nodes' leases.
@@ -198,7 +210,7 @@ pub(crate) fn get_successor(context: &Context) -> Member {
 }
 
 fn format_holder_name(node: Member, context: &Context) -> String {
-    format!("storage-{}", context.get_index::<Storage>(node))
+    format!("{HOLDER_PREFIX}{}", context.get_index::<Storage>(node))
 }
 
 impl Storage {
@@ -300,18 +312,70 @@ impl Storage {
         is_current
     }
 
-    /// Takes what the previous holder of the lease `key` has for it.
-    pub(crate) fn receive_policy(&mut self, key: Key, policy: Option<Policy>, context: &Context) {
-        if let Some(policy) = policy {
-            self.add_policy(&key, policy);
+    pub(crate) fn receive_policy(&mut self, passed: PassedPolicy, context: &mut Context) {
+        let PassedPolicy {
+            key,
+            policy,
+            grant,
+            is_handoff,
+        } = passed;
+        let generation = self.policies.get(&key).map(|own| own.generation);
+        let is_newer = policy.is_some_and(|policy| {
+            self.add_policy(&key, policy) && Some(policy.generation) > generation
+        });
+        if let Some(grant) = grant {
+            self.holder.add_grant(grant, context);
         }
-        self.schedule_rotation(key, context);
+        if is_handoff {
+            self.schedule_rotation(key, context);
+        } else if is_newer {
+            self.schedule_soon(key, context);
+        }
     }
 
-    /// Returns the policy that an attempt of `pass_policy` sends.
-    pub(crate) fn begin_passing(&mut self, key: &Key) -> Option<Policy> {
+    /// Whether `pass_policy` makes another attempt. A grant is repeated until it would have expired.
+    pub(crate) fn can_pass(&self, attempt_count: u32, grant: &Option<Grant>) -> bool {
+        let ttl = Duration::from_millis(grant.as_ref().map_or(0, |grant| grant.ttl_ms));
+        attempt_count < PASS_ATTEMPT_COUNT
+            || self.holder.coordinator_timeout / PASS_ATTEMPT_COUNT * attempt_count < ttl
+    }
+
+    /// Returns the message of an attempt of `pass_policy`.
+    pub(crate) fn begin_passing(
+        &mut self,
+        key: &Key,
+        attempt_count: u32,
+        grant: &Option<Grant>,
+    ) -> PassedPolicy {
         self.passed_keys.insert(key.clone());
-        self.policies.get(key).copied()
+        PassedPolicy {
+            key: key.clone(),
+            policy: self.policies.get(key).copied(),
+            grant: grant.clone().filter(|_| attempt_count > 1),
+            is_handoff: grant.is_some(),
+        }
+    }
+
+    /// Returns the other storage node that the lease in `items` names. A free lease is acquired again soon.
+    pub(crate) fn find_other_holder(
+        &mut self,
+        key: &Key,
+        items: MemberMap<Item>,
+        context: &Context,
+    ) -> Option<Member> {
+        let Some(value) = &items[items.list_members().get_single()?].value else {
+            self.rotations.insert(key.clone(), true);
+            return None;
+        };
+        let name = Terms::parse_value(value)?.holder;
+        let index = str::from_utf8(&name)
+            .ok()?
+            .strip_prefix(HOLDER_PREFIX)?
+            .parse()
+            .ok()?;
+        let holder = (index < context.count_members::<Storage>())
+            .then(|| context.get_member_at::<Storage>(index));
+        holder.filter(|&holder| holder != context.get_member())
     }
 
     /// Keeps the policy if it or the lease has returned. So the node that received it last always has it.

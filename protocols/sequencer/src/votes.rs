@@ -8,6 +8,9 @@ use crate::{Sequencer, Source, TransactionId};
 use pavane::prelude::*;
 use std::collections::{BTreeMap, btree_map::Entry};
 
+/// The most queued votes that an abort searches.
+const MAX_SEARCHED_COUNT: usize = 1024;
+
 /// Tells the sequencer that a source has prepared its part of a transaction.
 #[pavane::data]
 #[derive(Copy)]
@@ -39,9 +42,12 @@ impl Source {
         self.is_report_due = true;
     }
 
-    /// Drops the vote for the aborted transaction `id`, unless it was sent.
+    /// Drops the vote for the aborted transaction `id`, unless it was sent or many are queued, as they are
+    /// without a session. Such a vote commits nothing.
     pub fn cancel_vote(&mut self, id: TransactionId) {
-        self.votes.retain(|vote| vote.id != id);
+        if self.votes.len() <= MAX_SEARCHED_COUNT {
+            self.votes.retain(|vote| vote.id != id);
+        }
     }
 }
 

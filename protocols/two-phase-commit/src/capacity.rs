@@ -1,17 +1,61 @@
 //! The attempts that wait until a [`Participant`] has fewer undecided parts, or has time for a large one.
 
 use crate::locks::compute_weight;
-use crate::{Commit, Participant};
+use crate::participant::Obstacle;
+use crate::{Attempt, Commit, Participant, Receipt, Reply, Waiter};
 use pavane::prelude::*;
-use sequencer::TransactionId;
+use sequencer::{Frontier, TransactionId};
 
 /// For a ticket.
 const CAPACITY_FREED: Signal = Signal::new("participant.capacity_freed");
 const TURN_ENDED: Signal = Signal::new("participant.turn_ended");
 /// The node's limit on the bytes of a turn's messages suffices for lighter attempts.
 const MIN_HEAVY_WEIGHT: usize = 256;
+/// The size of the waiting attempts. One release can apply them all, and `backlog_bytes` no longer counts them.
+const MAX_WAITING_BYTES: usize = 64 << 20;
+/// An attempt waits only if this multiple of its size is free, so large ones leave capacity for small ones.
+const WAITING_SHARE_FACTOR: usize = 4;
+/// The memory of a waiting condition or write beyond its key and value.
+const WAITING_KEY_BYTES: usize = 64;
+
+pub(crate) fn count_waiting_bytes(commit: &Commit) -> usize {
+    commit.count_bytes() + WAITING_KEY_BYTES * (commit.conditions.len() + commit.writes.len())
+}
 
 impl Participant {
+    /// Whether a further attempt of `byte_count` bytes may wait.
+    pub(crate) fn can_wait(&self, byte_count: usize) -> bool {
+        self.waiting_bytes + byte_count * WAITING_SHARE_FACTOR <= MAX_WAITING_BYTES
+    }
+
+    /// Returns the rejection of `attempt`, unless it may take effect in this step.
+    pub(crate) fn check_without_waiting(
+        &mut self,
+        attempt: &Attempt,
+        context: &mut Context,
+    ) -> Option<Receipt> {
+        if !self.can_check(&attempt.commit).is_ready() {
+            return Some(Reply::TimedOut.into());
+        }
+        match self.check_attempt(
+            attempt,
+            attempt.get_content_hash(),
+            Waiter::default(),
+            context,
+        )? {
+            Obstacle::Answered(receipt) => Some(receipt),
+            Obstacle::Blocked(_) | Obstacle::Full => Some(Reply::TimedOut.into()),
+        }
+    }
+
+    /// Holds unless many writes follow `frontier`, and this turn has taken `step_weight_limit`.
+    pub fn can_read_at(&self, frontier: &Frontier) -> Condition {
+        TURN_ENDED.until(
+            self.heavy_weight < self.step_weight_limit.max(1)
+                || !self.undo_queue.is_distant(frontier),
+        )
+    }
+
     /// Holds unless `commit` is heavy, and others have taken `step_weight_limit` in this turn of the event loop.
     pub(crate) fn can_check(&self, commit: &Commit) -> Condition {
         TURN_ENDED.until(

@@ -43,6 +43,7 @@ pub use transaction::Plan;
 pub use uncovered::Deletions;
 pub use undo::UndoQueue;
 
+use capacity::count_waiting_bytes;
 use direct::PartReply;
 use participant::{OUTCOME_MARK_COUNT, Obstacle};
 use pavane::{Watermark, prelude::*};
@@ -98,6 +99,8 @@ choreography! {
         locks: Locks,
         /// The tickets of the attempts that wait because of `prepared_weight_limit`, in their order.
         capacity_queue: BTreeSet<u64>,
+        /// The size of the attempts in `admit_attempt` that may wait.
+        waiting_bytes: usize,
         /// The weight of the heavy attempts that this turn of the event loop has checked or aborted.
         heavy_weight: usize,
         /// The commits on this shard alone that were prepared since the start.
@@ -161,7 +164,14 @@ choreography! {
     /// Waits until `attempt` may take effect, which it must do in the same step. Otherwise it returns
     /// the reply that rejects it. The attempt is handed back, so that its values are not copied.
     procedure admit_attempt(attempt: Attempt) -> (Attempt, Option<Reply>) at participant: Participant {
+        let byte_count: usize = participant.(count_waiting_bytes(&attempt.commit));
+        if participant.(!self.can_wait(byte_count)) {
+            let admission: (Attempt, Option<Reply>) = call admit_without_waiting(attempt) at participant;
+            return participant.(admission);
+        }
+        participant.{ self.waiting_bytes += byte_count; }
         wait participant.(self.source.can_serve()) timeout (self.wait_timeout) else {
+            participant.{ self.waiting_bytes -= byte_count; }
             return participant.((attempt, Some(Reply::TimedOut)));
         }
         participant.{ self.shorten_earlier_attempt(&attempt, context); }
@@ -199,12 +209,23 @@ choreography! {
                 }
             }
         }
-        participant.{ self.locks.remove_waiter(&attempt, waiter, context); }
+        participant.{ self.locks.remove_waiter(&attempt, waiter, context); self.waiting_bytes -= byte_count; }
         if let Some(receipt) = participant.(rejection) {
             let reply: Reply = call await_position(receipt) at participant;
             return participant.((attempt, Some(reply)));
         }
         return participant.((attempt, None));
+    }
+
+    /// Like `admit_attempt`. An attempt that would have to wait drops its keys and values, and times out.
+    procedure admit_without_waiting(attempt: Attempt) -> (Attempt, Option<Reply>) at participant: Participant {
+        let rejection: Option<Receipt> = participant.(self.check_without_waiting(&attempt, context));
+        if participant.(rejection.is_none()) { return participant.((attempt, None)); }
+        let receipt: Receipt = participant.(rejection.expect("the attempt is rejected"));
+        let rejected: Attempt = participant.(Attempt { commit: attempt.commit.clone_ids(), ..attempt });
+        if participant.(receipt.reply == Reply::TimedOut) { sleep participant.(self.wait_timeout); }
+        let reply: Reply = call await_position(receipt) at participant;
+        return participant.((rejected, Some(reply)));
     }
 
     /// Returns the reply of `receipt` once the entries that it reveals have positions.

@@ -9,7 +9,7 @@ use crate::claims::Claims;
 use crate::{Attempt, Commit, Key};
 use pavane::prelude::*;
 use sequencer::TransactionId;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// For the id of a holder.
@@ -345,8 +345,15 @@ impl Locks {
                 is_older: is_part,
             })
         };
+        // A commit may name one key 10,000 times.
+        let mut seen_locks = BTreeSet::new();
         let mut blockers = iter_key_locks(&attempt.commit)
             .map(get_conflicting_lock)
+            .filter(|&lock| {
+                let is_taken = self.claims.iter_holders(lock).next().is_some()
+                    || !self.reservations.is_empty();
+                is_taken && seen_locks.insert(lock)
+            })
             .flat_map(|lock| {
                 self.iter_blocking_holders(lock, rank)
                     .chain(iter_blocking_waiters(lock))

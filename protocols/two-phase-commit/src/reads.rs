@@ -1,14 +1,16 @@
 //! The local code of a [`Participant`] for reads: of the newest value, at a cut, and of the log.
 
 use crate::participant::TRANSACTION_APPLIED;
+use crate::undo::{MAX_INDEXED_COUNT, Selection};
 use crate::{Coordinator, Item, Key, Mark, Participant, Value};
 use pavane::prelude::*;
 use sequencer::{Frontier, SessionId};
 use shard_store::Entry;
-use std::collections::BTreeSet;
 
 /// A batch of reads ends after this many bytes of values.
 const BATCH_BYTES: usize = 1 << 20;
+/// The weight of a read at a distant frontier that decodes few entries.
+const INDEXED_READ_WEIGHT: usize = 128;
 
 /// Asks for the newest values of keys on one shard, each by itself.
 #[pavane::data]
@@ -220,17 +222,36 @@ impl Participant {
         )
     }
 
+    /// Returns whether many writes follow `frontier`. Such a read indexes some, and counts toward its turn.
+    fn prepare_read(&mut self, frontier: &Frontier, key_count: usize) -> bool {
+        let is_distant = self.undo_queue.is_distant(frontier);
+        if is_distant {
+            let is_expensive =
+                self.undo_queue.build_index(frontier) || key_count > MAX_INDEXED_COUNT;
+            self.count_distant_read(is_expensive);
+        }
+        is_distant
+    }
+
+    fn count_distant_read(&mut self, is_expensive: bool) {
+        let weight = if is_expensive {
+            self.step_weight_limit
+        } else {
+            INDEXED_READ_WEIGHT
+        };
+        self.heavy_weight = self.heavy_weight.saturating_add(weight);
+    }
+
     /// Returns the items of `keys` at `frontier`, or `None` if those versions are no longer kept.
     pub fn read_keys_at(
-        &self,
+        &mut self,
         frontier: &Frontier,
         keys: &[Key],
         limit: PageLimit,
     ) -> Option<Page<Item>> {
-        let selected: BTreeSet<&[u8]> = keys.iter().map(|key| &**key).collect();
-        let restored = self
-            .undo_queue
-            .restore_entries(frontier, |key| selected.contains(key))?;
+        self.prepare_read(frontier, keys.len());
+        let selection = Selection::Keys(keys.iter().map(|key| &**key).collect());
+        let restored = self.undo_queue.restore_entries(frontier, &selection)?;
         let mut page = Page::new();
         for key in keys {
             page.add_entry(
@@ -247,15 +268,39 @@ impl Participant {
     /// Returns the items at `frontier` whose keys start with `prefix` and are at least `start`, or
     /// `None` if those versions are no longer kept. `start` must be at least `prefix`.
     pub fn scan_keys_at(
-        &self,
+        &mut self,
         frontier: &Frontier,
         prefix: &[u8],
         start: &[u8],
         limit: PageLimit,
     ) -> Option<Page<Item>> {
-        let restored = self
-            .undo_queue
-            .restore_entries(frontier, |key| key >= start && key.starts_with(prefix))?;
+        if !self.prepare_read(frontier, 0) {
+            return Some(self.scan_range(frontier, (prefix, start, None), limit)?.0);
+        }
+        // Only the keys up to the end of the page are restored. Some of the newest may not have existed yet.
+        let mut key_count = limit.length.saturating_add(2);
+        loop {
+            let keys = self.list_keys_from(prefix, start, key_count);
+            let end = keys.get(key_count - 1).map(|key| &**key);
+            let (page, restored_count) = self.scan_range(frontier, (prefix, start, end), limit)?;
+            if page.is_truncated || end.is_none() {
+                self.count_distant_read(restored_count > MAX_INDEXED_COUNT);
+                return Some(page);
+            }
+            key_count = key_count.saturating_mul(16);
+        }
+    }
+
+    /// Returns the page of the keys with `prefix` from `start` to `end`, and the number of restored keys.
+    fn scan_range(
+        &self,
+        frontier: &Frontier,
+        (prefix, start, end): (&[u8], &[u8], Option<&[u8]>),
+        limit: PageLimit,
+    ) -> Option<(Page<Item>, usize)> {
+        let selection = Selection::Range { prefix, start, end };
+        let restored = self.undo_queue.restore_entries(frontier, &selection)?;
+        let restored_count = restored.len();
         let mut restored = restored.into_values().peekable();
         let mut page = Page::new();
         let mut add_entry =
@@ -265,10 +310,10 @@ impl Participant {
             while let Some(deleted) = restored.next_if(|entry| entry.key < key) {
                 add_entry(deleted);
             }
-            key.starts_with(prefix)
+            selection.contains(key)
                 && add_entry(restored.next_if(|entry| entry.key == key).unwrap_or(newest))
         });
         restored.all(add_entry);
-        Some(page)
+        Some((page, restored_count))
     }
 }

@@ -2,12 +2,42 @@
 
 use sequencer::Frontier;
 use shard_store::{Entry, History, Location};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 /// The queue drops its oldest entries beyond this size, whatever their age.
 const BYTE_LIMIT: usize = 32 << 20;
 /// The memory of one element beyond its key and value.
 const ELEMENT_BYTES: usize = 52;
+/// The consecutive elements that share an [`Index`].
+const BLOCK_LENGTH: u64 = 1 << 13;
+/// A read decodes a whole block if it needs more of its keys than this.
+pub(crate) const MAX_INDEXED_COUNT: usize = 32;
+
+/// The numbers of each key's elements in one block.
+type Index = BTreeMap<Vec<u8>, Vec<u64>>;
+
+/// The keys of a read.
+pub(crate) enum Selection<'a> {
+    Keys(BTreeSet<&'a [u8]>),
+    /// Those with `prefix`, from `start` on and below `end`.
+    Range {
+        prefix: &'a [u8],
+        start: &'a [u8],
+        end: Option<&'a [u8]>,
+    },
+}
+
+impl Selection<'_> {
+    pub(crate) fn contains(&self, key: &[u8]) -> bool {
+        match *self {
+            Self::Keys(ref keys) => keys.contains(key),
+            Self::Range { prefix, start, end } => {
+                key >= start && key.starts_with(prefix) && end.is_none_or(|end| key < end)
+            }
+        }
+    }
+}
 
 /// A volatile queue, in the order of application. A new leader starts with an empty one.
 #[pavane::data]
@@ -16,6 +46,8 @@ pub struct UndoQueue {
     elements: VecDeque<Element>,
     /// The encoded entries, numbered consecutively from `entries.start`.
     entries: History,
+    /// By block. Only reads at distant frontiers build them, so they cost other writes nothing.
+    indices: BTreeMap<u64, Index>,
     byte_count: usize,
     /// The number of elements that were already queued at the last call of `expire_elements`.
     old_count: usize,
@@ -90,6 +122,11 @@ impl UndoQueue {
 
     fn drop_oldest(&mut self, count: usize) {
         self.entries.drop_prefix(self.entries.start + count as u64);
+        while let Some(first) = self.indices.first_entry()
+            && *first.key() < self.entries.start / BLOCK_LENGTH
+        {
+            first.remove();
+        }
         self.old_count = self.old_count.saturating_sub(count);
         for element in self.elements.drain(..count) {
             self.byte_count -= element.byte_count as usize;
@@ -111,31 +148,157 @@ impl UndoQueue {
     pub(crate) fn restore_entries(
         &self,
         frontier: &Frontier,
-        is_selected: impl Fn(&[u8]) -> bool,
+        selection: &Selection,
     ) -> Option<BTreeMap<&[u8], Entry<'_>>> {
         if frontier.count < self.min_count
             || frontier.transaction_position < self.min_transaction_position
         {
             return None;
         }
-        let skipped_count = self.count_visible_prefix(frontier);
         let mut entries = BTreeMap::new();
-        let payloads = self
-            .entries
-            .iter_from(self.entries.start + skipped_count as u64);
-        for (element, (_, mut payload)) in self.elements.range(skipped_count..).zip(payloads) {
-            let entry = Entry::read_entry(&mut payload).expect("push encoded the entry");
-            if !is_visible(element, frontier) && is_selected(entry.key) {
-                entries.entry(entry.key).or_insert(entry);
+        for numbers in self.iter_blocks(frontier) {
+            let mut add_entries = |numbers| {
+                for (number, entry) in self.iter_entries(numbers) {
+                    let element = self.get_element(number);
+                    if !is_visible(element, frontier) && selection.contains(entry.key) {
+                        entries.entry(entry.key).or_insert(entry);
+                    }
+                }
+            };
+            match self.search_index(numbers.start, frontier, selection) {
+                Some(found) => found
+                    .into_iter()
+                    .for_each(|number| add_entries(number..number + 1)),
+                None => add_entries(numbers),
             }
         }
         Some(entries)
+    }
+
+    fn get_element(&self, number: u64) -> &Element {
+        &self.elements[(number - self.entries.start) as usize]
+    }
+
+    fn iter_entries(&self, numbers: Range<u64>) -> impl Iterator<Item = (u64, Entry<'_>)> {
+        let pairs = self.entries.iter_from(numbers.start).take(numbers.count());
+        pairs.map(|(number, mut payload)| {
+            (
+                number,
+                Entry::read_entry(&mut payload).expect("push encoded the entry"),
+            )
+        })
+    }
+
+    /// Iterates over the numbers of the elements that a read at `frontier` needs, by block.
+    fn iter_blocks(&self, frontier: &Frontier) -> impl Iterator<Item = Range<u64>> + use<> {
+        let start = self.entries.start + self.count_visible_prefix(frontier) as u64;
+        let end = self.entries.start + self.elements.len() as u64;
+        (start / BLOCK_LENGTH..end.div_ceil(BLOCK_LENGTH))
+            .map(move |block| start.max(block * BLOCK_LENGTH)..end.min((block + 1) * BLOCK_LENGTH))
+    }
+
+    /// Whether so many elements follow `frontier` that a read needs indices.
+    pub(crate) fn is_distant(&self, frontier: &Frontier) -> bool {
+        (self.elements.len() - self.count_visible_prefix(frontier)) as u64 >= 2 * BLOCK_LENGTH
+    }
+
+    /// Builds the index of one complete block after `frontier`. Returns whether one lacked it.
+    pub(crate) fn build_index(&mut self, frontier: &Frontier) -> bool {
+        let Some(numbers) = self.iter_blocks(frontier).find(|numbers| {
+            numbers.end.is_multiple_of(BLOCK_LENGTH)
+                && !self.indices.contains_key(&(numbers.start / BLOCK_LENGTH))
+        }) else {
+            return false;
+        };
+        let mut index = Index::new();
+        let start = self.entries.start.max(numbers.end - BLOCK_LENGTH);
+        for (number, entry) in self.iter_entries(start..numbers.end) {
+            index.entry(entry.key.to_vec()).or_default().push(number);
+        }
+        self.indices.insert(start / BLOCK_LENGTH, index);
+        true
+    }
+
+    /// Lists the first element after `frontier` of each selected key, in the block of the number `start`.
+    /// Returns `None` if that block has no index, or if it is cheaper to decode all of it.
+    fn search_index(
+        &self,
+        start: u64,
+        frontier: &Frontier,
+        selection: &Selection,
+    ) -> Option<Vec<u64>> {
+        let index = self.indices.get(&(start / BLOCK_LENGTH))?;
+        let lists: Vec<_> = match *selection {
+            Selection::Keys(ref keys) if keys.len() > MAX_INDEXED_COUNT => return None,
+            Selection::Keys(ref keys) => keys.iter().filter_map(|&key| index.get(key)).collect(),
+            Selection::Range { start, .. } => (index.range(start.to_vec()..))
+                .map_while(|(key, numbers)| selection.contains(key).then_some(numbers))
+                .take(MAX_INDEXED_COUNT + 1)
+                .collect(),
+        };
+        // The commits that write one key are applied in the order of their positions.
+        let is_skipped =
+            |&number: &u64| number < start || is_visible(self.get_element(number), frontier);
+        let numbers = lists
+            .iter()
+            .filter_map(|list| list.get(list.partition_point(is_skipped)).copied());
+        (lists.len() <= MAX_INDEXED_COUNT).then(|| numbers.collect())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn select_prefix(prefix: &[u8]) -> Selection<'_> {
+        Selection::Range {
+            prefix,
+            start: prefix,
+            end: None,
+        }
+    }
+
+    #[test]
+    fn indices_change_no_result() {
+        let mut queue = UndoQueue::new(0, 0);
+        for number in 1..40_000 {
+            // A key is written either by transactions or by commits on one shard.
+            let key = (number * number % 1000).to_string();
+            let location = [Location::Index, Location::Position][number as usize % 2](number);
+            queue.push(
+                location,
+                Entry {
+                    version: number,
+                    key: key.as_bytes(),
+                    value: &[],
+                },
+            );
+        }
+        let mut indexed = queue.clone();
+        for (count, transaction_position) in [(0, 0), (9000, 20_000), (30_000, 15_000)] {
+            let frontier = Frontier {
+                count,
+                transaction_position,
+                end_position: 0,
+            };
+            while indexed.build_index(&frontier) {}
+            let keys = Selection::Keys([&b"1"[..], b"2", b"4"].into());
+            assert!(
+                indexed
+                    .search_index(2 * BLOCK_LENGTH, &frontier, &keys)
+                    .is_some()
+            );
+            for selection in [keys, select_prefix(b"1"), select_prefix(b"")] {
+                let [expected, actual] = [&queue, &indexed].map(|queue| {
+                    let entries = queue.restore_entries(&frontier, &selection).unwrap();
+                    Vec::from_iter(entries.values().map(|entry| entry.version))
+                });
+                assert!(!expected.is_empty() && actual == expected);
+            }
+            queue.drop_oldest(5000);
+            indexed.drop_oldest(5000);
+        }
+    }
 
     #[test]
     fn a_read_skips_every_element_before_the_first_invisible_one() {
@@ -154,7 +317,9 @@ mod tests {
                 transaction_position,
                 end_position: 0,
             };
-            let restored = queue.restore_entries(&frontier, |_| true).unwrap();
+            let restored = queue
+                .restore_entries(&frontier, &select_prefix(b""))
+                .unwrap();
             (queue.count_visible_prefix(&frontier), restored.len())
         };
         assert_eq!(describe_read(0, 998), (998, 4));

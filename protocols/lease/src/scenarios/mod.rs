@@ -225,6 +225,7 @@ fn create_services(name: &str, data_shard_count: usize, user_kind: &str) -> Scen
         .set_parameter("timeout_limit", 1)
         .set_parameter("busy_limit", 1)
         .set_parameter("coordinator_limit", 1)
+        .set_parameter("abandons_transfers", true)
         .add_setup(Setup::request(
             user_kind,
             take_lease::Request { request_id: 1 },

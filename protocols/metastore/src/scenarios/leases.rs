@@ -212,6 +212,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         }),
         create_fleet("storage-handoff-timeout", Some(1))
             .set_parameter("coordinator_limit", 1)
+            .set_parameter("abandons_transfers", true)
             .limit_starts("rotate_lease", 2)
             .limit_timeouts(1),
         create_fleet("storage-without-handoff", None),

@@ -32,7 +32,12 @@ fn create_conditional_commit(request_id: u64, written: &[usize]) -> commit::Requ
 fn has_pending_state(node: &NodeView) -> Option<bool> {
     if let Some(gateway) = node.get_role::<Gateway>() {
         let has_verdicts = !gateway.coordinator.subscriber.verdicts.is_empty();
-        return Some(has_verdicts || !gateway.snapshots.is_empty() || gateway.has_requests());
+        return Some(
+            has_verdicts
+                || !gateway.snapshots.is_empty()
+                || gateway.has_requests()
+                || !gateway.instance_backlog.is_empty(),
+        );
     }
     let shard = node.get_role::<Participant>()?;
     Some(shard.locks.has_waiter() || !shard.store.get_parts().is_empty())
@@ -114,7 +119,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 Client::new()
                     .send("gateway", create_read(&[0]))
                     .send_after::<read::Request, _>("gateway", |response| {
-                        response.map(|_| create_read(&[0, 0]))
+                        response.map(|_| super::create_log_read())
                     }),
             )
             .allow_restarts("shard", 1, super::INTACT),

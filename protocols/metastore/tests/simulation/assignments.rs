@@ -1,6 +1,7 @@
 //! The last acknowledged instruction decides which leases the storage nodes hold, and on which terms.
 
 use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT, STORAGE_NODES};
+use crate::{create_put, find_key};
 use metastore::{
     Key, LeaseDescription, assign_leases, get_assignment_generation, get_holder_statistics,
     get_lease, release_assigned_leases, release_lease,
@@ -259,4 +260,118 @@ fn the_attempts_to_reach_a_storage_node_outlast_a_dead_connection_in_each_direct
     cluster
         .wait_for_response::<assign_leases::Request>(token)
         .unwrap();
+}
+
+#[test]
+fn transfers_outlast_a_long_outage() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster
+        .call(&create_assignment("old", 600_000, None))
+        .unwrap();
+    cluster.run_for(SECOND / 50);
+    cluster.isolated_nodes = vec![SEQUENCER];
+    cluster.run_for(30 * SECOND);
+    cluster.isolated_nodes.clear();
+    cluster.run_for(5 * SECOND);
+    cluster.isolated_nodes = Vec::from_iter(0..SHARD_COUNT);
+    assert_eq!(
+        cluster.call(&RELEASE).unwrap().held_count,
+        LEASE_COUNT as u64
+    );
+    cluster.run_for(45 * SECOND);
+    cluster.isolated_nodes.clear();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(list_held(&mut cluster, "old"), []);
+}
+
+#[test]
+fn transfers_outlast_their_outcomes() {
+    let mut cluster = Cluster::start(0, &[("outcome_window", 1)]);
+    let run_partition = |cluster: &mut Cluster, links| {
+        cluster.broken_links = links;
+        cluster.run_for(SECOND);
+        cluster.broken_links.clear();
+        cluster.run_for(5 * SECOND);
+    };
+    let links = GATEWAYS.map(|gateway| STORAGE_NODES.map(|node| (gateway, node)));
+    let names = Vec::from_iter((0..100).map(|index| format!("old{index}").into()));
+    let assignment = assign_leases::Request {
+        names,
+        ..create_assignment("old", 600_000, None)
+    };
+    cluster.call(&assignment).unwrap();
+    cluster.run_for(SECOND / 50);
+    run_partition(&mut cluster, links.concat());
+    assert_eq!(cluster.call(&RELEASE).unwrap().held_count, 100);
+
+    // The first releases are lost, and the others make their ids expire.
+    cluster.isolated_nodes = STORAGE_NODES.to_vec();
+    cluster.run_for(SECOND / 20);
+    cluster.isolated_nodes.clear();
+    run_partition(&mut cluster, Vec::new());
+    let count_keys = |index| cluster.get_node(index).list_gauges()["keys"];
+    assert_eq!((0..SHARD_COUNT).map(count_keys).sum::<u64>(), 0);
+}
+
+#[test]
+fn a_release_covers_the_leases_whose_grants_were_lost() {
+    let mut cluster = start_holders(600_000, Some(200));
+    cluster.broken_links = vec![(STORAGE_NODES[0], STORAGE_NODES[1])];
+    cluster.run_for(5 * SECOND);
+    cluster.broken_links.clear();
+    cluster.call(&RELEASE).unwrap();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(list_held(&mut cluster, "old").len(), 0);
+}
+
+#[test]
+fn an_assignment_changes_the_terms_of_leases_that_move_during_it() {
+    let mut cluster = start_holders(10_000, Some(2000));
+    // The gateway waits for the sequencer between its survey and its instruction.
+    cluster.isolated_nodes = vec![GATEWAYS[1]];
+    let token = cluster.send_request(&create_assignment("old", 600_000, None));
+    cluster.isolated_nodes.clear();
+    cluster.broken_links = vec![(GATEWAYS[0], SEQUENCER)];
+    cluster.run_for(SECOND);
+    cluster.broken_links.clear();
+    cluster
+        .wait_for_response::<assign_leases::Request>(token)
+        .unwrap();
+    cluster.run_for(SECOND * 7 / 10);
+    let ttls_ms = Vec::from_iter(
+        list_held(&mut cluster, "old")
+            .iter()
+            .map(|lease| lease.ttl_ms),
+    );
+    assert_eq!(ttls_ms, [600_000; LEASE_COUNT]);
+}
+
+#[test]
+fn a_shard_that_sheds_commits_in_a_disk_stall_still_takes_renewals() {
+    let mut cluster = Cluster::start(0, &[("Node.backlog_bytes", 100_000)]);
+    cluster.call(&create_assignment("old", 3000, None)).unwrap();
+    cluster.run_for(SECOND);
+    let leases = list_held(&mut cluster, "old");
+    cluster.allows_shedding = true;
+    cluster.machines[0].sync_latency = 8 * SECOND;
+    cluster.send_request(&create_put(
+        1,
+        &[(&find_key("key", 0), &"x".repeat(100_000))],
+    ));
+    cluster.run_for(SECOND);
+    cluster.machines[0].sync_latency = Duration::ZERO;
+    cluster.run_for(9 * SECOND);
+    assert!(cluster.shed_count > 0);
+    assert!(list_held(&mut cluster, "old") == leases);
+}
+
+#[test]
+fn leases_that_are_dealt_to_other_nodes_directly_after_their_release_are_acquired_at_once() {
+    let mut cluster = start_holders(600_000, None);
+    cluster.call(&RELEASE).unwrap();
+    let mut assignment = create_assignment("old", 600_000, None);
+    assignment.names.rotate_left(1);
+    cluster.call(&assignment).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(list_held(&mut cluster, "old").len(), LEASE_COUNT);
 }

@@ -1,8 +1,11 @@
 //! No backlog or amount of data makes one step of a shard long enough to delay its heartbeats.
 
-use crate::cluster::{Cluster, GATEWAYS, SEQUENCER};
-use crate::{create_put, find_key};
-use metastore::{CommitResponse, acquire_lease, commit, read, read_log};
+use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, STORAGE_NODES};
+use crate::{add_condition, create_put, find_key};
+use metastore::{
+    CommitResponse, acquire_lease, assign_leases, commit, get_holder_statistics, read, read_log,
+    scan,
+};
 use pavane_simulation::Simulation;
 use std::time::Duration;
 
@@ -209,5 +212,128 @@ fn a_turn_takes_few_commits_with_many_keys() {
         key_count = cluster.get_node(0).list_gauges()["keys"];
         assert!(key_count <= previous_count + 2 * KEY_COUNT);
     }
+    assert_all_commit(&mut cluster, tokens);
+}
+
+#[test]
+fn a_shard_holds_a_bounded_number_of_bytes_for_the_commits_that_wait_for_a_lock() {
+    let mut cluster = Cluster::start(0, &[]);
+    let tag = format!("{{{}}}", find_key("tag", 0));
+    cluster.isolated_nodes = vec![SEQUENCER, GATEWAYS[1]];
+    let put = create_put(0, &[(&find_key("key", 1), "1")]);
+    cluster.send_request(&add_condition(put, tag.as_str().into(), None));
+    let value = "x".repeat(1 << 20);
+    for request_id in 1..=100 {
+        cluster.run_for(Duration::from_millis(2));
+        let pairs = [(tag.as_str(), ""), (&format!("{tag}{request_id}"), &value)];
+        cluster.send_request(&create_put(request_id, &pairs));
+    }
+    cluster.send_request(&create_put(
+        101,
+        &[(&tag, ""), (&format!("{tag}small"), "")],
+    ));
+    cluster.run_for(Duration::from_millis(20));
+
+    // Only the commits that the shard holds can take effect now.
+    cluster.restart_node(GATEWAYS[0]);
+    cluster.isolated_nodes.clear();
+    cluster.run_for(Duration::from_secs(1));
+    let item_bytes = cluster.get_node(0).list_gauges()["item_bytes"];
+    assert!(
+        (50..=64).contains(&(item_bytes >> 20)),
+        "{item_bytes} bytes waited"
+    );
+    let keys = vec![format!("{tag}small").into()];
+    assert!(
+        cluster.call(&read::Request { keys }).unwrap().items[0]
+            .value
+            .is_some()
+    );
+}
+
+#[test]
+fn a_turn_takes_few_queries_whose_cuts_precede_many_writes() {
+    let mut cluster = Cluster::start(0, &[]);
+    let tag = format!("{{{}}}", find_key("tag", 0));
+    let write_keys = |cluster: &mut Cluster, request_id: u64, key_count| {
+        let keys = Vec::from_iter((0..key_count).map(|index| format!("{tag}{index}")));
+        let value = request_id.to_string();
+        let pairs = Vec::from_iter(keys.iter().map(|key| (key.as_str(), value.as_str())));
+        cluster.call(&create_put(request_id, &pairs)).unwrap();
+    };
+    write_keys(&mut cluster, 1, 5);
+    let read = read::Request {
+        keys: vec![format!("{tag}4").into(), format!("{tag}5").into()],
+    };
+    let scan = scan::Request {
+        prefix: tag.as_str().into(),
+        after: None,
+        limit: 3,
+    };
+    let expected = (cluster.call(&read), cluster.call(&scan));
+    let tokens = [(); 20].map(|()| (cluster.send_request(&read), cluster.send_request(&scan)));
+    let mut queries = Vec::new();
+    for _ in 0..30 {
+        cluster.run_tick();
+        queries.extend(
+            cluster.take_messages(|sender, receiver| GATEWAYS.contains(&sender) && receiver == 0),
+        );
+    }
+    (2..6).for_each(|request_id| write_keys(&mut cluster, request_id, 10_000));
+
+    cluster.deliver_messages(queries);
+    cluster.run_tick();
+    let answers = cluster.take_messages(|sender, _| sender == 0);
+    assert!(
+        answers.len() < 10,
+        "one turn gave {} answers",
+        answers.len()
+    );
+    cluster.deliver_messages(answers);
+    for (read_token, scan_token) in tokens {
+        assert_eq!(
+            cluster.wait_for_response::<read::Request>(read_token),
+            expected.0
+        );
+        assert_eq!(
+            cluster.wait_for_response::<scan::Request>(scan_token),
+            expected.1
+        );
+    }
+}
+
+#[test]
+fn the_renewals_of_one_message_are_confirmed_in_several_steps() {
+    let mut cluster = Cluster::start(0, &[STEP_LIMIT]);
+    let assignment = assign_leases::Request {
+        names: Vec::from_iter((0..1000).map(|number| number.to_string().into())),
+        ttl_ms: 1000,
+        handoff_interval_ms: None,
+        generation: None,
+    };
+    cluster.call(&assignment).unwrap();
+    for expected_loss_count in [0, 1000] {
+        cluster.run_for(Duration::from_secs(2));
+        let statistics = cluster.call(&get_holder_statistics::Request {}).unwrap();
+        assert_eq!(
+            (statistics.held_count, statistics.loss_count),
+            (1000, expected_loss_count)
+        );
+        cluster.isolated_nodes = STORAGE_NODES.to_vec();
+        cluster.run_for(Duration::from_secs(2));
+        cluster.isolated_nodes.clear();
+    }
+}
+
+#[test]
+fn a_burst_of_large_puts_waits_at_the_gateways_and_is_not_shed() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.machines[0].sync_latency = Duration::from_millis(50);
+    let (key, value) = (find_key("key", 0), "x".repeat(1 << 20));
+    let send_put = |request_id| {
+        cluster.run_tick();
+        cluster.send_request(&create_put(request_id, &[(&key, &value)]))
+    };
+    let tokens = Vec::from_iter((0..100).map(send_put));
     assert_all_commit(&mut cluster, tokens);
 }

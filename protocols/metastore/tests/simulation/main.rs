@@ -15,6 +15,7 @@ mod retries;
 mod rollbacks;
 mod sequencer_outage;
 mod stalled_shards;
+mod stopped_shard_floods;
 mod transactions;
 mod watermarks;
 

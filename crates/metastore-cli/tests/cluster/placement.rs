@@ -284,7 +284,7 @@ fn topology_without_a_required_kind_is_refused() {
     let without_sequencer = GROUPS.replace("{ kind = 'sequencer', replicas = 3 },", "");
     assert_refused(
         machines.run_init(&without_sequencer),
-        "no node hosts role `Sequencer`",
+        "no node hosts role `GenerationRecorder`",
     );
     assert_refused(
         machines.run_init(&GROUPS.replace("count = 2", "count = 0")),

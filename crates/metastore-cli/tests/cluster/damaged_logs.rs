@@ -135,16 +135,14 @@ async fn unreadable_log_is_set_aside_only_while_the_other_replicas_run() {
 
 const SHARD_REPLICAS: [&str; 3] = ["shard-0-0", "shard-0-1", "shard-0-2"];
 
-/// Commits three values, and waits until the shard's running replicas have synced them.
+/// Commits four values, each of which is in a record of its own on the replicas called `names`.
 async fn replicate_values(cluster: &Cluster, client: &StoreClient, names: &[String]) {
-    for number in 1..=3 {
+    for number in 1..=4 {
         commit_value(client, number).await;
+        for name in names {
+            wait_until(|| find_value(cluster, name, number).is_some());
+        }
     }
-    wait_until(|| {
-        names
-            .iter()
-            .all(|name| find_value(cluster, name, 3).is_some())
-    });
 }
 
 #[tokio::test]
@@ -155,13 +153,13 @@ async fn majority_with_damaged_logs_recovers_from_a_current_replica() {
     replicate_values(&cluster, &client, &names).await;
     // The leader's log ends last.
     cluster.apply_action("kill", &names[1..]);
-    damage_value(&cluster, &names[1], 1);
+    damage_value(&cluster, &names[1], 3);
     damage_value(&cluster, &names[2], 2);
     cluster.run_pavane(&["up"]);
     for name in &names[1..] {
         assert!(get_node_path(&cluster, name).join("corrupt-1").exists());
     }
-    for number in 1..=3 {
+    for number in 1..=4 {
         verify_log_entry(&client, number).await;
     }
 }
@@ -173,7 +171,7 @@ async fn majority_with_damaged_logs_refuses_a_replica_that_missed_a_commit() {
     cluster.apply_action("kill", &names[2..]);
     replicate_values(&cluster, &client, &names[..2]).await;
     cluster.apply_action("kill", &names[..2]);
-    damage_value(&cluster, &names[0], 1);
+    damage_value(&cluster, &names[0], 3);
     damage_value(&cluster, &names[1], 2);
     let output = cluster
         .create_pavane_command(&["up", "--timeout", "8"])

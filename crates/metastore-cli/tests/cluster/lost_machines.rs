@@ -226,9 +226,13 @@ fn group_on_old_disks_overwrites_no_newer_replica() {
     machines.run_pavane("m3", "up --machine m3");
     wait_for_problem("shard-0-2", "would overwrite");
 
-    // Only the replica that joined has the last commits.
+    // Only the replica that joined has the last commits. It knows that the others are outdated, and
+    // cannot tell whether they had further commits.
     machines.stop_machines(&NAMES);
     (0..2).for_each(|index| restore_copy("old", index));
+    for name in NAMES {
+        machines.run_pavane(name, "accept-loss");
+    }
     machines.start_machines(&NAMES);
     machines.verify_keys();
 }

@@ -225,5 +225,3 @@ fn restart_and_move_refuse_the_only_replica_that_reaches_both_others() {
     cluster.run_pavane(&["restart", &names[0]]);
     cluster.run_pavane(&["restart", &leader]);
 }
-#[path = "stale_manifests.rs"]
-mod stale_manifests;

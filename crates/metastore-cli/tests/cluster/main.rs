@@ -26,5 +26,6 @@ mod placement;
 mod processes;
 mod rollback;
 mod slow_links;
+mod stale_manifests;
 mod support;
 mod upgrade;

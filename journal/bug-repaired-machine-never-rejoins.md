@@ -10,4 +10,4 @@
 
 **Tests.** `replicas_return_to_a_machine_that_has_missed_a_restore` in `crates/metastore-cli/tests/cluster/combined_procedures.rs`.
 
-**Cost.** The replica copies all data, and the old files stay in `corrupt-N/` until they are deleted.
+**Cost.** The replica copies all data, and the old files stay in `outdated-N/` until they are deleted. The fault test refused a first version that called them corrupt.

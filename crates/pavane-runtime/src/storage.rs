@@ -34,7 +34,7 @@ pub(crate) fn recover_node(
     let directory = Directory::lock(path, identity)?;
     // Its log may belong to a history that a restore has discarded since, and would then never be replaced.
     if repair.is_some() && history.is_left_behind() {
-        let destination = directory.set_aside_files()?;
+        let destination = directory.set_aside_outdated_files()?;
         tracing::warn!(destination = %destination.display(), "set aside the log from before a move; rejoining with an empty disk");
     }
     let create_error = |error| NodeError::Recovery {

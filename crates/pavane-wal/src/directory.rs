@@ -109,9 +109,18 @@ impl Directory {
     ///
     /// The failed [`Recovery`] must be dropped first.
     pub fn set_aside_files(&self) -> Result<PathBuf> {
+        self.move_files("corrupt")
+    }
+
+    /// Like [`Self::set_aside_files`] for an intact log, with the subdirectory `outdated-N`.
+    pub fn set_aside_outdated_files(&self) -> Result<PathBuf> {
+        self.move_files("outdated")
+    }
+
+    fn move_files(&self, prefix: &str) -> Result<PathBuf> {
         self.verify_unused()?;
         let destination = (1..)
-            .map(|number| self.locked.path.join(format!("corrupt-{number}")))
+            .map(|number| self.locked.path.join(format!("{prefix}-{number}")))
             .find(|path| !path.exists())
             .expect("the range is unbounded");
         create_directory(&destination)?;

@@ -150,9 +150,10 @@ impl NodeReport {
         self.has_answered() || self.has_tls_error || self.has_other_wire_version()
     }
 
-    /// Whether `node` has a process, which may be paused. On this host, only a closed port shows that it has none.
+    /// Whether `node` has a process, which may be paused. On this host, only a closed or missing port shows that it has none.
     pub fn has_process(&self, node: &NodeEntry) -> bool {
-        self.is_active() || self.state == NodeState::Paused || !self.is_absent && node.is_local()
+        let may_listen = !self.is_absent && node.address != node.get_host();
+        self.is_active() || self.state == NodeState::Paused || may_listen && node.is_local()
     }
 
     /// A node whose roles report no voting status counts while it answers.

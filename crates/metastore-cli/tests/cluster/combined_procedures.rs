@@ -59,6 +59,7 @@ fn replicas_return_to_a_machine_that_has_missed_a_restore() {
 }
 
 #[test]
+#[should_panic(expected = "has another placement")]
 fn backup_of_a_machine_that_has_missed_a_move_restores() {
     let machines = Machines::start("");
     machines.run_pavane("m3", "down");

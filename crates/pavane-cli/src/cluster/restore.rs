@@ -57,32 +57,18 @@ fn describe_other_cluster(saved: &Manifest, cluster_id: ClusterId, root: &Path) 
     )
 }
 
-fn verify_same_cluster(
-    current: &Manifest,
-    saved: &Manifest,
-    directory: &ClusterDirectory,
-    index: &BackupIndex,
-) -> Result<()> {
-    let root = directory.get_root();
+fn verify_same_cluster(current: &Manifest, saved: &Manifest, root: &Path) -> Result<()> {
     ensure!(
         current.cluster_id == saved.cluster_id,
         describe_other_cluster(saved, current.cluster_id, root)
     );
     let root = root.display();
     for saved_node in &saved.nodes {
-        // A stopped machine may have missed a move. The node's new machine can tell whether it preceded the backup.
-        let is_missed_move = |node: &NodeEntry| {
-            index.was_stopped
-                && node.generation > saved_node.generation
-                && !directory.has_current_directory(node, current.cluster_id)
-        };
         let node = current
             .find_node(&saved_node.name)
             .map(|index| &current.nodes[index]);
         ensure!(
-            node.is_some_and(
-                |node| node.generation == saved_node.generation || is_missed_move(node)
-            ),
+            node.is_some_and(|node| node.generation == saved_node.generation),
             "node `{}` has another placement in {root} than in the backup; restore it to an empty --data-dir on every machine",
             saved_node.name
         );
@@ -98,7 +84,6 @@ fn has_entries(directory: &Path) -> bool {
 fn find_current_manifest(
     directory: &ClusterDirectory,
     saved: &Manifest,
-    index: &BackupIndex,
 ) -> Result<Option<Manifest>> {
     let root = directory.get_root();
     let manifest = match directory.find_manifest() {
@@ -106,7 +91,7 @@ fn find_current_manifest(
         result => result?,
     };
     if let Some(manifest) = manifest {
-        verify_same_cluster(&manifest, saved, directory, index)?;
+        verify_same_cluster(&manifest, saved, root)?;
         return Ok(Some(manifest));
     }
     for entry in fs::read_dir(root.join("markers")).into_iter().flatten() {
@@ -308,8 +293,7 @@ impl OfflineArguments {
         let saved_node_count = saved_manifest.nodes.len();
         let written_names = saved_manifest.bootstrapped_groups.clone();
         let cluster = Cluster {
-            manifest: find_current_manifest(&directory, &saved_manifest, &index)?
-                .unwrap_or(saved_manifest),
+            manifest: find_current_manifest(&directory, &saved_manifest)?.unwrap_or(saved_manifest),
             directory,
         };
 

@@ -4,7 +4,6 @@
 
 use std::sync::LazyLock;
 
-use pavane::runtime::client as wire;
 use pavane_core::RequestInfo;
 use pavane_fuzz::cluster::{Cluster, GATEWAYS};
 

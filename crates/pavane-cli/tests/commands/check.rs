@@ -119,6 +119,12 @@ fn mutations_are_caught_and_leave_the_original_intact() {
 }
 
 fn assert_generated_mutants_are_classified(project: &Project) {
+    // On a slow machine the decoupled engine would join, which also runs steps that no schedule has.
+    project.replace_text(
+        "src/scenarios.rs",
+        ".limit_timeouts(1)",
+        ".limit_timeouts(1).set_engine(Engine::Stateful)",
+    );
     // The mutant of `+` does not compile, and no scenario calls the function.
     let unused_code =
         "pub fn add_suffix(text: String, suffix: &str) -> Option<String> { Some(text + suffix) }";

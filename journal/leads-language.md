@@ -15,4 +15,4 @@ Each was suspected by reading, by a model that wrote none of the code.
 | After an old or empty disk, an unreplicated role can take a durable message again or repeat a step | The only record that it has done so was on that disk. A sender cannot tell a lost acknowledgement from a lost message. |
 | A deposed leader runs steps on old state | It cannot know of its successor without a majority round, and each output waits for one. Only a failed `assert` is visible, and that loses no data. |
 | Only the structure of a stored type counts | Two meanings of one structure have the same bytes. |
-| Some edits of [code that reads stored values](code-outside-the-block.md) are not noticed | See there. |
+| Some edits of [code that reads stored values](bug-function-outside-block.md) are not noticed | See there. |

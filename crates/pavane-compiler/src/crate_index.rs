@@ -1,7 +1,7 @@
 //! The functions, constants and macros in the source files of the crate around a `choreography!` block.
 //!
 //! A macro has no types, so a reference resolves by its last identifier, and may resolve to more items
-//! than rustc would select. See `journal/code-outside-the-block.md`.
+//! than rustc would select. See `journal/bug-function-outside-block.md`.
 
 use crate::program::get_last_ident;
 use crate::project::hash_tokens;

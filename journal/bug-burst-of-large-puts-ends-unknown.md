@@ -11,3 +11,5 @@ A gateway now sends a shard no further batch while 4 MiB are unanswered, unless 
 ## Still open
 
 The gateways do not know of each other, so bursts at four or more of them can still exceed `backlog_bytes`.
+
+On a heavily loaded machine, 3 of 4 runs with three gateways still failed, each with a change of leader.

@@ -251,7 +251,7 @@ def run_test(test_function, **cluster_options):
     if ROOT_VARIABLE not in os.environ:
         os.makedirs("/run/netns", exist_ok=True)
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-        with tempfile.TemporaryDirectory(prefix="recovery-tester-") as root:
+        with tempfile.TemporaryDirectory(prefix="recovery-") as root:
             # The shell is the first process of the PID namespace, and reaps the nodes.
             command = [
                 "unshare",

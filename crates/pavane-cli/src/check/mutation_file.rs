@@ -30,6 +30,8 @@ struct MutationTable {
     #[serde(default)]
     patches: Vec<Patch>,
     volatile_field: Option<String>,
+    #[serde(default)]
+    fails_expectation: bool,
 }
 
 #[derive(Debug, Deserialize)]
@@ -49,6 +51,8 @@ pub struct Mutation {
     pub description: Option<String>,
     /// `Role.field`, a durable field that a restart resets.
     pub volatile_field: Option<String>,
+    /// Whether it makes an expected state unreachable, which no trace can show.
+    pub fails_expectation: bool,
     patches: Vec<Patch>,
     /// `file:line` of its table.
     pub location: String,
@@ -92,6 +96,7 @@ impl Mutation {
             scenario: table.scenario,
             description: table.description,
             volatile_field: table.volatile_field,
+            fails_expectation: table.fails_expectation,
             patches,
             location: location.to_owned(),
         })

@@ -128,7 +128,7 @@ fn test_mutation(candidate: &Candidate, flags: &Flags) -> Result<(Outcome, Optio
     .into_iter()
     .find_map(|(result, verdict, outcome)| Some((find_trace(result)?, verdict, outcome))) else {
         let has_expected_failure = candidate.mutation.fails_expectation
-            && (scenarios.iter()).any(|report| report["violation_kind"] == "vacuous");
+            && (scenarios.iter()).any(|report| report["violation"]["kind"] == "vacuous");
         let outcome = match verdict {
             Verdict::Violation if has_expected_failure => Outcome::Caught,
             Verdict::Passed | Verdict::Violation => Outcome::Survived,

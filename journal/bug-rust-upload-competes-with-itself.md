@@ -1,9 +1,13 @@
-# After a stall of 3 s on a slow uplink, the Rust client competes with its own upload, and can time out
+# The Rust client competed with its own upload
 
-**Open. Found by** a model that wrote none of the code, testing other fixes.
+**Found by** a model that wrote none of the code, testing other fixes.
 
-**Cause.** The hedge replaces the connection, and `limit_attempts` finds transfers by gateway, so it no longer sees the first upload.
+**How it showed.** On an uplink of 800 kbit/s, 10 of 28 commits of 1.7 MB timed out. Up to three uploads of one call ran at once.
 
-**Proposed fix.** Record the connection of each attempt.
+**Cause.** After a stall of 3 s, the hedge replaced the gateway's connection. The call found transfers by their gateway, so it no longer saw the first.
 
-**Test.** `tests/known-bugs/load/rust-upload-competes-with-itself` is expected to fail.
+**Fix.** Each attempt keeps its own connection. In both clients, a transfer that has stalled further ahead now stays open, because ending it discarded its progress.
+
+**Tests.** `stalled_upload_that_continues_does_not_compete_with_its_hedge` in `slow_links.rs` sent 6.9 MB for a request of 4 MB before.
+
+**Cost.** None.

@@ -22,7 +22,7 @@ import sys
 import threading
 import time
 import uuid
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from enum import Enum
@@ -52,7 +52,7 @@ LAG_GAIN, LAG_DECAY_SECONDS, LAG_SLACK_SECONDS = 1 / 32, 4.0, 0.003
 MIN_WEIGHT, WEIGHT_PER_SECOND = 0.05, 0.2
 REFUSAL_PERIOD_SECONDS = 0.3
 MIN_SILENCE_SECONDS = 0.1
-MIN_TRANSFER_BYTES, TRANSFER_TIMEOUT_SECONDS = 16 << 10, 3.0
+MIN_TRANSFER_BYTES, TRANSFER_TIMEOUT_SECONDS, MAX_SLOW_COUNT = 16 << 10, 3.0, 3
 
 # A key or a value. The store returns `str` if the bytes are UTF-8.
 ByteString = str | bytes
@@ -126,6 +126,9 @@ class _Gateway:
     answer_time: float = 0.0
     refusal_end: float = 0.0
     silence_deadline: float = math.inf
+
+    def get_host(self) -> str:
+        return self.address.rpartition(":")[0]
 
     def get_weight(self) -> float:
         return 0.0 if self.is_down else self.weight
@@ -219,7 +222,9 @@ class _Balancer:
         self._probes.append(call)
         return call, list(call.probe_latencies)
 
-    def decide_attempt(self, call: _Call, now: float) -> _Gateway | float:
+    def decide_attempt(
+        self, call: _Call, now: float, slow_hosts: Container[str] = ()
+    ) -> _Gateway | float:
         """Return a gateway to send `call` to again, or the seconds until the next decision."""
         self._update_state(now)
         last = call.last_gateway
@@ -237,8 +242,8 @@ class _Balancer:
 
         def get_rank(one: _Gateway) -> tuple[float, ...]:
             is_avoided = now < one.refusal_end or one.get_weight() < 1
-            is_first = one is call.first_gateway
-            return one.is_down, one is last, is_avoided, is_first, self._random.random()
+            is_slow, is_first = one.get_host() in slow_hosts, one is call.first_gateway
+            return one.is_down, one is last, is_avoided, is_slow, is_first, self._random.random()
 
         gateway = min(self.gateways, key=get_rank)
         # The other gateways may refuse only the calls for a stopped shard, and have not seen this one.
@@ -319,6 +324,7 @@ class _Balancer:
 class _Transfer:
     """The progress of an attempt's request, and then of its response."""
 
+    host: str = ""
     start_time: float = math.inf
     progress_time: float = -math.inf
     byte_count: int = 0
@@ -340,7 +346,9 @@ class _OpenAttempts:
 
     def __init__(self, gateway_count: int) -> None:
         self.transfers: set[_Transfer] = set()
-        self._gateway_count = gateway_count
+        # The hosts at which a transfer of this call was seen in progress.
+        self.transfer_hosts: set[str] = set()
+        self._max_count = min(gateway_count, MAX_SLOW_COUNT + 1)
         self._slow_count = 0
 
     def limit_attempts(self, now: float) -> bool:
@@ -350,12 +358,19 @@ class _OpenAttempts:
         if not progressing:
             return True
         leader = max(progressing, key=lambda one: (not one.is_cancelled, one.byte_count))
+        self.transfer_hosts.update(transfer.host for transfer in progressing)
+        stalled_count = 0
         for transfer in transfers - {leader}:
-            if transfer.start_time < limit and not transfer.is_cancelled:
+            if transfer.start_time >= limit or transfer.is_cancelled:
+                continue
+            if transfer.byte_count > leader.byte_count:
+                # It has stalled further ahead, and may continue.
+                stalled_count += transfer not in progressing
+            else:
                 transfer.is_cancelled = True
                 self._slow_count += 1
         open_count = sum(not transfer.is_cancelled for transfer in transfers)
-        return open_count < 2 and open_count + self._slow_count < self._gateway_count
+        return open_count - stalled_count < 2 and open_count + self._slow_count < self._max_count
 
 
 def _is_remote(address: str) -> bool:
@@ -689,7 +704,7 @@ class MetastoreClient:
         candidates = set(balancer.gateways)
         while is_waiting():
             while targets:
-                open_attempts.transfers.add(transfer := _Transfer())
+                open_attempts.transfers.add(transfer := _Transfer(targets[-1].get_host()))
                 _get_workers().start_task(partial(run_attempt, targets.pop(), transfer))
             timeout_seconds = 0.0
             if results.empty():
@@ -698,7 +713,9 @@ class MetastoreClient:
                 decision: _Gateway | float = POLL_SECONDS
                 if open_attempts.limit_attempts(time.monotonic()):
                     with process.lock:
-                        decision = balancer.decide_attempt(call, time.monotonic())
+                        decision = balancer.decide_attempt(
+                            call, time.monotonic(), open_attempts.transfer_hosts
+                        )
                 if isinstance(decision, _Gateway):
                     targets.append(decision)
                     continue

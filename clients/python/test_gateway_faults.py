@@ -50,7 +50,9 @@ class GatewayFaultTest(unittest.TestCase):
         self.bodies: list[bytes] = []
         self.client_ports: list[int] = []
 
-    def start_gateway(self, respond: Callable[[BufferedIOBase], object]) -> str:
+    def start_gateway(
+        self, respond: Callable[[BufferedIOBase], object], host: str = "127.0.0.1"
+    ) -> str:
         """Return the address of a server that calls `respond`, and disconnects if that raises."""
         test = self
 
@@ -65,10 +67,10 @@ class GatewayFaultTest(unittest.TestCase):
                 except OSError:
                     self.close_connection = True
 
-        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        server = self.enterContext(ThreadingHTTPServer((host, 0), Handler))
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         self.addCleanup(server.shutdown)
-        return f"127.0.0.1:{server.server_port}"
+        return f"{host}:{server.server_port}"
 
     def start_constant_gateway(self, status: int) -> str:
         return self.start_gateway(lambda output: output.write(format_response(status)))
@@ -147,6 +149,29 @@ class GatewayFaultTest(unittest.TestCase):
         addresses = [self.start_gateway(respond) for _ in range(3)]
         self.create_client(*addresses).call_procedure("scan", {})
         self.assertGreaterEqual(completed[0], 2)
+
+    def start_slow_gateway(self, duration_seconds: float) -> str:
+        """Return the address of a server that sends a string of 3 MB in `duration_seconds`."""
+        body = b'"%s"' % (b"v" * 3_000_000)
+
+        def respond(output: BufferedIOBase) -> None:
+            output.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % len(body))
+            for start in range(0, len(body), 32768):
+                output.write(body[start : start + 32768])
+                time.sleep(duration_seconds * 32768 / len(body))
+
+        return self.start_gateway(respond)
+
+    def test_slow_response_gets_few_hedges_at_many_gateways(self) -> None:
+        client = self.create_client(*(self.start_slow_gateway(20) for _ in range(24)))
+        self.assertEqual(len(client.call_procedure("scan", {})), 3_000_000)
+        self.assertLessEqual(len(self.bodies), 5)
+
+    def test_slow_response_is_hedged_at_another_host(self) -> None:
+        addresses = [self.start_slow_gateway(20) for _ in range(40)]
+        address = self.start_gateway(lambda output: output.write(format_response(200)), "127.0.0.2")
+        response = self.create_client(address, *addresses).call_procedure("scan", {})
+        self.assertEqual(type(response), dict)
 
     def test_late_answer_to_a_large_request_is_taken(self) -> None:
         def respond(output: BufferedIOBase) -> None:

@@ -17,14 +17,14 @@ use metastore::{
     ClientId, CommitResponse, Condition, Item, Key, Write, assign_leases, commit,
     get_assignment_generation, get_lease, read, read_log, release_assigned_leases, renew_lease,
 };
-use pavane::runtime::client::{Client, ClientConfig, ClientError, Transfer, is_unknown_procedure};
+use pavane::runtime::client::{Client, ClientConfig, ClientError, is_unknown_procedure};
 use pavane::runtime::config::ClusterDirectory;
 use pavane::{Call, Refusal, RefusalKind, Watermark};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::balancer::{Balancer, Decision, Duplication};
-use crate::open_attempts::{OpenAttempts, is_progressing};
+use crate::open_attempts::{ClientCell, OpenAttempts, get_transfer, is_progressing};
 use crate::witness::Witness;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -68,6 +68,10 @@ impl Gateways {
     /// Returns the address at `index`, which wraps around.
     pub fn get_address(&self, index: usize) -> &str {
         &self.addresses[index % self.addresses.len()]
+    }
+
+    fn get_host(&self, index: usize) -> Option<&str> {
+        Some(self.get_address(index).rsplit_once(':')?.0)
     }
 
     /// Returns the indices of the gateways on this machine.
@@ -148,16 +152,9 @@ struct Pool {
 
 #[derive(Default)]
 struct Connection {
-    /// Concurrent attempts share the result of connecting.
-    client: Arc<OnceCell<Result<Client, String>>>,
+    client: ClientCell,
     /// The time of the first request after the last response.
     silence_start: Option<Instant>,
-}
-
-impl Connection {
-    fn get_transfer(&self) -> Option<Transfer> {
-        self.client.get()?.as_ref().ok()?.get_transfer()
-    }
 }
 
 pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -169,25 +166,31 @@ impl Pool {
         self.origin.elapsed().as_micros() as u64
     }
 
-    async fn get_client(&self, gateway: usize) -> Result<Client, ClientError> {
-        let cell = {
-            let mut connection = lock_mutex(&self.connections[gateway]);
-            let is_closed = (connection.client.get())
-                .is_some_and(|result| result.as_ref().map_or(true, Client::is_closed));
-            if is_closed
-                || connection
-                    .silence_start
-                    .is_some_and(|start| start.elapsed() > SILENCE_TIMEOUT)
-                    && !connection
-                        .get_transfer()
-                        .as_ref()
-                        .is_some_and(is_progressing)
-            {
-                *connection = Connection::default();
-            }
-            connection.silence_start.get_or_insert_with(Instant::now);
-            connection.client.clone()
-        };
+    /// Returns the connection for a new attempt at `gateway`.
+    fn select_connection(&self, gateway: usize) -> ClientCell {
+        let mut connection = lock_mutex(&self.connections[gateway]);
+        let is_closed = (connection.client.get())
+            .is_some_and(|result| result.as_ref().map_or(true, Client::is_closed));
+        let is_silent = (connection.silence_start)
+            .is_some_and(|start| start.elapsed() > SILENCE_TIMEOUT)
+            && !get_transfer(&connection.client)
+                .as_ref()
+                .is_some_and(is_progressing);
+        if is_closed || is_silent {
+            *connection = Connection::default();
+        }
+        connection.silence_start.get_or_insert_with(Instant::now);
+        connection.client.clone()
+    }
+
+    fn close_connection(&self, gateway: usize, client: &ClientCell) {
+        let mut connection = lock_mutex(&self.connections[gateway]);
+        if Arc::ptr_eq(&connection.client, client) {
+            *connection = Connection::default();
+        }
+    }
+
+    async fn get_client(&self, gateway: usize, cell: &ClientCell) -> Result<Client, ClientError> {
         let address = self.gateways.get_address(gateway);
         let connect = || async {
             Client::connect(&self.gateways.config, address)
@@ -212,9 +215,10 @@ impl Pool {
         self: Arc<Self>,
         id: u64,
         gateway: usize,
+        cell: ClientCell,
         request: Arc<[u8]>,
-    ) -> (usize, Result<Option<C::Response>, ClientError>) {
-        let result = match self.get_client(gateway).await {
+    ) -> (usize, ClientCell, Result<Option<C::Response>, ClientError>) {
+        let result = match self.get_client(gateway, &cell).await {
             Ok(client) => self.witness.run_call::<C>(&client, &request).await,
             Err(error) => Err(error),
         };
@@ -222,14 +226,14 @@ impl Pool {
         match &result {
             Err(ClientError::Connect { .. } | ClientError::Disconnected(_)) => {
                 balancer.record_failure(gateway, now_us);
-                return (gateway, result);
+                return (gateway, cell, result);
             }
             Err(error) if is_from_other_kind(error) => balancer.record_failure(gateway, now_us),
             Err(error) if !is_permanent(error) => balancer.record_refusal(id, gateway, now_us),
             _ => balancer.record_answer(id, gateway, now_us),
         }
         lock_mutex(&self.connections[gateway]).silence_start = None;
-        (gateway, result)
+        (gateway, cell, result)
     }
 }
 
@@ -350,9 +354,14 @@ impl StoreClient {
         let id = self.call_count.fetch_add(1, Ordering::Relaxed);
         let encoded: Arc<[u8]> = pavane::encode(request).into();
         let start_attempt = |gateway, open_attempts: &mut OpenAttempts| {
-            let (attempt, handle) =
-                abortable(pool.clone().run_attempt::<C>(id, gateway, encoded.clone()));
-            open_attempts.add_attempt(gateway, handle);
+            let cell = pool.select_connection(gateway);
+            let (attempt, handle) = abortable(pool.clone().run_attempt::<C>(
+                id,
+                gateway,
+                cell.clone(),
+                encoded.clone(),
+            ));
+            open_attempts.add_attempt(gateway, cell, handle);
             attempt
         };
         let (mut running, mut open_attempts) = (FuturesUnordered::new(), OpenAttempts::default());
@@ -369,15 +378,21 @@ impl StoreClient {
         let mut last_error = None;
         let mut other_kinds = BTreeSet::new();
         while Instant::now() < deadline {
-            let allows_attempt = open_attempts.limit_attempts(
-                pool.connections.len(),
-                |gateway| lock_mutex(&pool.connections[gateway]).get_transfer(),
-                |gateway| *lock_mutex(&pool.connections[gateway]) = Connection::default(),
-            );
+            let allows_attempt = open_attempts
+                .limit_attempts(pool.connections.len(), |gateway, cell| {
+                    pool.close_connection(gateway, cell)
+                });
+            let has_slow_host = |gateway| {
+                let mut others = open_attempts.transfer_gateways.iter();
+                others
+                    .any(|&other| self.gateways.get_host(other) == self.gateways.get_host(gateway))
+            };
             let decision = match allows_attempt {
-                true => {
-                    lock_mutex(&pool.balancer).decide_attempt(&mut attempts, pool.get_time_us())
-                }
+                true => lock_mutex(&pool.balancer).decide_attempt_with_hosts(
+                    &mut attempts,
+                    pool.get_time_us(),
+                    has_slow_host,
+                ),
                 false => Decision::Wait(pool.get_time_us() + TRANSFER_POLL_INTERVAL_US),
             };
             let wake_time = match decision {
@@ -387,12 +402,12 @@ impl StoreClient {
                 }
                 Decision::Wait(time_us) => pool.origin + Duration::from_micros(time_us),
             };
-            let (gateway, result) = tokio::select! {
+            let (gateway, cell, result) = tokio::select! {
                 biased;
                 Some(Ok(attempt)) = running.next() => attempt,
                 () = sleep_until(wake_time.min(deadline)) => continue,
             };
-            open_attempts.remove_attempt(gateway);
+            open_attempts.remove_attempt(&cell);
             match result {
                 Ok(None) => return Err(StoreError::HistoryLost(pool.witness.get_watermark())),
                 Ok(Some(response)) => {

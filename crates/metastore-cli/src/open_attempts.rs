@@ -2,69 +2,100 @@
 //!
 //! clients/python/metastore_client.py repeats the rule and its constants.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::AbortHandle;
-use pavane::runtime::client::Transfer;
+use pavane::runtime::client::{Client, Transfer};
+use tokio::sync::OnceCell;
 
 const MIN_TRANSFER_BYTES: usize = 16 << 10;
 /// A transfer without progress for this long is stalled. Two that last longer are both slow.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Each hedge of a transfer takes half of a client's slow link for `TRANSFER_TIMEOUT`.
+const MAX_SLOW_COUNT: usize = 3;
+
+/// Concurrent attempts share the result of connecting.
+pub type ClientCell = Arc<OnceCell<Result<Client, String>>>;
+
+pub fn get_transfer(client: &ClientCell) -> Option<Transfer> {
+    client.get()?.as_ref().ok()?.get_transfer()
+}
 
 /// Whether `transfer` is large, and continues.
 pub fn is_progressing(transfer: &Transfer) -> bool {
     transfer.byte_count >= MIN_TRANSFER_BYTES && transfer.progress_time.elapsed() < TRANSFER_TIMEOUT
 }
 
-/// The attempts of a call that have no result, each with its gateway.
+struct Attempt {
+    gateway: usize,
+    /// The gateway may have a newer connection.
+    client: ClientCell,
+    handle: AbortHandle,
+}
+
+/// The attempts of a call that have no result.
 #[derive(Default)]
 pub struct OpenAttempts {
-    attempts: Vec<(usize, AbortHandle)>,
+    attempts: Vec<Attempt>,
     /// The attempts that were ended for being slow.
     slow_count: usize,
+    /// The gateways at which a transfer of this call was seen in progress.
+    pub transfer_gateways: BTreeSet<usize>,
 }
 
 impl OpenAttempts {
-    pub fn add_attempt(&mut self, gateway: usize, handle: AbortHandle) {
-        self.attempts.push((gateway, handle));
+    pub fn add_attempt(&mut self, gateway: usize, client: ClientCell, handle: AbortHandle) {
+        self.attempts.push(Attempt {
+            gateway,
+            client,
+            handle,
+        });
     }
 
-    pub fn remove_attempt(&mut self, gateway: usize) {
-        if let Some(index) = self
-            .attempts
-            .iter()
-            .position(|(other, _)| *other == gateway)
-        {
+    pub fn remove_attempt(&mut self, client: &ClientCell) {
+        let mut attempts = self.attempts.iter();
+        if let Some(index) = attempts.position(|attempt| Arc::ptr_eq(&attempt.client, client)) {
             self.attempts.remove(index);
         }
     }
 
-    /// Returns whether the call may start a further attempt. A transfer gets one hedge at a time, and one
-    /// for each other gateway, since only some may be slow. Of two slow transfers, the leading one continues.
+    /// Returns whether the call may start a further attempt. A transfer gets one hedge at a time, and a few
+    /// in all, since only some gateways may be slow. Of two slow transfers, the leading one continues. One
+    /// that has stalled further ahead stays open, since it may continue.
     pub fn limit_attempts(
         &mut self,
         gateway_count: usize,
-        get_transfer: impl Fn(usize) -> Option<Transfer>,
-        close_connection: impl Fn(usize),
+        close_connection: impl Fn(usize, &ClientCell),
     ) -> bool {
-        let transfers = (self.attempts.iter()).filter_map(|&(gateway, _)| {
-            Some((gateway, get_transfer(gateway).filter(is_progressing)?))
+        let transfers = (self.attempts.iter()).filter_map(|attempt| {
+            let transfer = get_transfer(&attempt.client).filter(is_progressing)?;
+            self.transfer_gateways.insert(attempt.gateway);
+            Some((attempt.client.clone(), transfer.byte_count))
         });
-        let leader = transfers.max_by_key(|(_, transfer)| transfer.byte_count);
-        let Some((leading_gateway, _)) = leader else {
+        let Some((leader, leading_bytes)) = transfers.max_by_key(|(_, bytes)| *bytes) else {
             return true;
         };
-        self.attempts.retain(|(gateway, handle)| {
-            let is_slow = *gateway != leading_gateway
-                && get_transfer(*gateway)
-                    .is_some_and(|transfer| transfer.start_time.elapsed() > TRANSFER_TIMEOUT);
-            if is_slow {
-                handle.abort();
-                close_connection(*gateway);
-                self.slow_count += 1;
+        let mut stalled_count = 0;
+        self.attempts.retain(|attempt| {
+            let transfer = get_transfer(&attempt.client).filter(|transfer| {
+                !Arc::ptr_eq(&attempt.client, &leader)
+                    && transfer.start_time.elapsed() > TRANSFER_TIMEOUT
+            });
+            let Some(transfer) = transfer else {
+                return true;
+            };
+            if transfer.byte_count > leading_bytes {
+                stalled_count += usize::from(!is_progressing(&transfer));
+                return true;
             }
-            !is_slow
+            attempt.handle.abort();
+            close_connection(attempt.gateway, &attempt.client);
+            self.slow_count += 1;
+            false
         });
-        self.attempts.len() < 2 && self.slow_count + 1 < gateway_count
+        self.attempts.len() - stalled_count < 2
+            && self.attempts.len() + self.slow_count < gateway_count.min(MAX_SLOW_COUNT + 1)
     }
 }

@@ -257,6 +257,16 @@ impl Balancer {
 
     /// Decides whether to send a request again, and records the attempt in `attempts` if so.
     pub fn decide_attempt(&mut self, attempts: &mut Attempts, now_us: u64) -> Decision {
+        self.decide_attempt_with_hosts(attempts, now_us, |_| false)
+    }
+
+    /// Like [`Self::decide_attempt`], but prefers the gateways for which `has_slow_host` is false.
+    pub fn decide_attempt_with_hosts(
+        &mut self,
+        attempts: &mut Attempts,
+        now_us: u64,
+        has_slow_host: impl Fn(usize) -> bool,
+    ) -> Decision {
         self.update_state(now_us);
         let (first, last) = (usize::from(attempts.first_gateway), attempts.get_gateway());
         let is_retry =
@@ -278,7 +288,13 @@ impl Balancer {
         }
         let gateway = self.draw_gateway(|index, health| {
             let is_avoided = health.is_refusing(now_us) || health.is_degraded();
-            (health.is_down(), index == last, is_avoided, index == first)
+            (
+                health.is_down(),
+                index == last,
+                is_avoided,
+                has_slow_host(index),
+                index == first,
+            )
         });
         // The other gateways may refuse only the requests for a stopped shard, and have not seen this one.
         let is_stranded = attempts.repeat_count == 0

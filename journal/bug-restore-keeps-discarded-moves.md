@@ -12,6 +12,8 @@ nodes, ended the nodes of both machines. They logged that their directories coul
 addresses may change while the cluster is down. Raising all generations at a restore was rejected, since each machine restores on its own and all must agree.
 
 **What remains.** While no node runs, nothing contradicts such a file. Nor is it checked when `start` or a service manager starts a node from it.
+A restored node cannot refuse every placement that it does not know, since it may have missed a move from before the backup or after the restore. Generations
+carry no time, and equal ones reveal two concurrent moves, so they cannot become times. `start_does_not_repeat_a_move_that_a_restore_has_discarded` is expected to fail.
 
 **Test.** `moves_that_a_restore_has_discarded_are_not_repeated` in `crates/metastore-cli/tests/cluster/stale_manifests.rs`.
 

@@ -1,9 +1,14 @@
-# While another program holds a node's port, `init` refuses a new `first_port`
+# `init` refused a new port while another program had the old one
 
-**Open. Found by** a model that wrote none of the code, testing other fixes.
+**Found by** a model that wrote none of the code, testing other fixes.
 
-**Cause.** `NodeReport::has_process` takes any listener on this host for a paused node.
+**How it showed.** `up` advised another `first_port`, and `init` refused that because the node "runs".
 
-**Proposed fix.** Use the lock of the node's directory.
+**Cause.** `NodeReport::has_process` took any listener on this host for a paused node.
 
-**Test.** `tests/known-bugs/recovery/taken-port-cannot-be-changed` is expected to fail.
+**Fix.** A node has no process if it starts from this directory and nothing locks its files. A change of `tls` uses the same check.
+Another directory on the same host cannot see that lock, and still refuses.
+
+**Tests.** `address_changes_while_another_program_has_the_port` in `stale_manifests.rs` failed before.
+
+**Cost.** None.

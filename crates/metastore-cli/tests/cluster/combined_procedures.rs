@@ -3,7 +3,7 @@
 use std::fs;
 
 use crate::placement::{Machines, OPERATOR, copy_path, format_topology};
-use crate::support::expect_success;
+use crate::support::{call_gateway, expect_success, wait_until};
 
 const NAMES: [&str; 3] = ["m1", "m2", "m3"];
 
@@ -59,7 +59,6 @@ fn replicas_return_to_a_machine_that_has_missed_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "has another placement")]
 fn backup_of_a_machine_that_has_missed_a_move_restores() {
     let machines = Machines::start("");
     machines.run_pavane("m3", "down");
@@ -73,6 +72,76 @@ fn backup_of_a_machine_that_has_missed_a_move_restores() {
     machines.run_on_each(&NAMES, "restore BACKUP");
     machines.start_machines(&NAMES);
     machines.verify_keys();
+}
+
+#[test]
+fn backup_of_a_machine_that_has_missed_the_move_of_its_replica_restores() {
+    let all_names = ["m1", "m2", "m3", "m4"];
+    let machines = Machines::start("");
+    expect_success(machines.run_init(&format_topology(&[1, 2, 3, 4])));
+    machines.distribute_files("m4");
+    machines.run_pavane("m3", "down");
+    machines.run_pavane("m4", "move shard-0-2 --to m4");
+    machines.run_on_each(&["m1", "m2", "m4"], "pause");
+    machines.run_on_each(&all_names, "backup BACKUP");
+    machines.run_on_each(&["m1", "m2", "m4"], "resume");
+    machines.run_pavane("m3", "up --machine m3");
+    machines.run_pavane(OPERATOR, "init");
+    machines.run_on_each(&all_names, "down");
+    machines.run_on_each(&all_names, "restore BACKUP");
+    machines.start_machines(&all_names);
+    machines.verify_keys();
+}
+
+#[test]
+fn backup_of_a_stopped_cluster_is_refused_after_a_majority_has_moved() {
+    let machines = Machines::start("");
+    machines.run_on_each(&NAMES, "down");
+    machines.run_on_each(&NAMES, "backup BACKUP");
+    machines.start_machines(&NAMES);
+    expect_success(machines.run_init(&format_topology(&[1, 2, 3, 4, 5])));
+    for (node, name) in [("shard-0-1", "m4"), ("shard-0-2", "m5")] {
+        machines.distribute_files(name);
+        machines.run_pavane(name, &format!("move {node} --to {name}"));
+    }
+    machines.run_on_each(&["m1", "m2", "m3", "m4", "m5"], "down");
+    let arguments = format!("restore {}", machines.get_path("backup-m1").display());
+    machines.expect_refusal("m1", &arguments, "has another placement");
+}
+
+#[test]
+fn replica_that_moved_after_the_backup_of_a_stopped_cluster_does_not_undo_the_restore() {
+    let all_names = ["m1", "m2", "m3", "m4"];
+    let machines = Machines::start("");
+    machines.run_on_each(&NAMES, "down");
+    machines.run_on_each(&NAMES, "backup BACKUP");
+    machines.start_machines(&NAMES);
+    expect_success(machines.run_init(&format_topology(&[1, 2, 3, 4])));
+    machines.distribute_files("m4");
+    machines.run_pavane("m4", "move shard-0-2 --to m4");
+    machines.run_pavane(OPERATOR, "init");
+    machines.commit_keys(10);
+    machines.run_on_each(&all_names, "down");
+    for name in NAMES {
+        machines.distribute_files(name);
+    }
+    machines.run_on_each(&NAMES, "restore BACKUP");
+    for name in all_names {
+        machines.run_pavane(name, &format!("up --machine {name}"));
+    }
+    let get_problem = || machines.get_fields("problem")["shard-0-0"].to_string();
+    wait_until(|| get_problem().contains("restored from a backup, and waiting"));
+
+    machines.run_on_each(&all_names, "down");
+    fs::remove_dir_all(machines.get_path("m4/nodes/shard-0-2")).unwrap();
+    machines.run_pavane("m4", "accept-loss");
+    machines.start_machines(&all_names);
+    let addresses = machines.get_fields("http_address");
+    for key in 0..50 {
+        let request = serde_json::json!({"keys": [key.to_string()]});
+        let response = call_gateway(addresses["gateway-0"].as_str().unwrap(), "read", &request);
+        assert_eq!(response["items"][0]["value"].is_string(), key < 40, "{key}");
+    }
 }
 
 #[test]

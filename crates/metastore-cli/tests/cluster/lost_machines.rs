@@ -231,6 +231,13 @@ fn group_on_old_disks_overwrites_no_newer_replica() {
     machines.stop_machines(&NAMES);
     (0..2).for_each(|index| restore_copy("old", index));
     for name in NAMES {
+        machines.run_pavane(name, &format!("up --machine {name}"));
+    }
+    for name in ["shard-0-0", "shard-0-1"] {
+        wait_for_problem(name, "its stored data is lost");
+    }
+    machines.stop_machines(&NAMES);
+    for name in &NAMES[..2] {
         machines.run_pavane(name, "accept-loss");
     }
     machines.start_machines(&NAMES);

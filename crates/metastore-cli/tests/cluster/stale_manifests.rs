@@ -106,6 +106,19 @@ fn tls_and_addresses_cannot_change_while_the_nodes_are_paused() {
 }
 
 #[test]
+fn address_changes_while_another_program_has_the_port() {
+    let groups = GROUPS.replace("replicas = 5", "replicas = 1");
+    let cluster = Cluster::start_topology(format!("group = [{groups}]").parse().unwrap());
+    let gateway = cluster.list_gateways().remove(0);
+    cluster.run_pavane(&["down"]);
+    let listener = TcpListener::bind(gateway).unwrap();
+    std::thread::spawn(move || listener.incoming().for_each(drop));
+    let topology = format!("machine = [{{ name = 'a', host = '127.0.0.2' }}]\ngroup = [{groups}]");
+    expect_success(run_init(&cluster, &topology));
+    cluster.run_pavane(&["up"]);
+}
+
+#[test]
 fn address_and_a_waiting_status_follow_a_move_in_another_directory() {
     let machines = Machines::start("");
     expect_success(machines.run_init(&format_topology(&[1, 2, 3, 4])));
@@ -165,9 +178,8 @@ fn lost_manifest_is_not_restored_from_a_node_that_has_left() {
     assert!(!text.contains("allow_fault_injection"));
 }
 
-#[test]
-fn moves_that_a_restore_has_discarded_are_not_repeated() {
-    let names = ["m1", "m2", "m3"];
+/// Replaces m3 with m4, and restores an earlier backup on `names`, whose nodes stay stopped.
+fn discard_replacement(names: [&'static str; 3]) -> Machines {
     let machines = Machines::start("");
     let get_backup_path = |name| machines.get_path(&format!("backup-{name}"));
     for name in names {
@@ -193,6 +205,29 @@ fn moves_that_a_restore_has_discarded_are_not_repeated() {
             &format!("restore {}", get_backup_path(name).display()),
         );
     }
+    machines
+}
+
+/// An open bug. It is expected to fail.
+#[test]
+#[should_panic(expected = "the discarded move was repeated")]
+fn start_does_not_repeat_a_move_that_a_restore_has_discarded() {
+    let names = ["m1", "m2", "m3"];
+    let machines = discard_replacement(names);
+    machines.run_pavane("m4", "up --machine m4");
+    machines.run_pavane("m1", "up --machine m1");
+    let get_address = |name| machines.run_pavane(name, "address shard-0-2");
+    wait_until(|| get_address("m1") == get_address("m4"));
+    assert!(
+        get_address("m1").contains("127.0.0.3"),
+        "the discarded move was repeated"
+    );
+}
+
+#[test]
+fn moves_that_a_restore_has_discarded_are_not_repeated() {
+    let names = ["m1", "m2", "m3"];
+    let (machines, topology) = (discard_replacement(names), format_topology(&[1, 2, 3, 4]));
     let expected = "no running node knows";
     let expect_refused_growth = || {
         let output = machines.run_init(&topology.replace("count = 1", "count = 2"));

@@ -32,6 +32,9 @@ pub struct BackupIndex {
     /// Those of the nodes' files. A backup of release 0.3.0 has none.
     #[serde(default)]
     pub checksums: Checksums,
+    /// Whether no node of the machine was running. Its manifest may then lack an earlier move.
+    #[serde(default)]
+    pub was_stopped: bool,
 }
 
 pub fn get_unix_time_ms() -> Result<u64> {
@@ -227,6 +230,7 @@ pub fn create_backup(cluster: &Cluster, backup_path: &Path) -> Result<()> {
         time_ms: get_unix_time_ms()?,
         node_names: copies.into_keys().map(String::from).collect(),
         checksums,
+        was_stopped: running.is_empty(),
         manifest: serde_json::to_value(manifest)?,
     };
     let index_path = backup_path.join(INDEX_NAME);

@@ -57,7 +57,32 @@ fn describe_other_cluster(saved: &Manifest, cluster_id: ClusterId, root: &Path) 
     )
 }
 
-fn verify_same_cluster(current: &Manifest, saved: &Manifest, root: &Path) -> Result<()> {
+/// Returns whether a restore is complete without the new machine of `node`, whose move the manifest `saved`
+/// lacks. That machine has no backup if the move followed this one, and nothing shows whether it did.
+fn is_restorable_after_move(
+    node: &NodeEntry,
+    saved_node: &NodeEntry,
+    current: &Manifest,
+    saved: &Manifest,
+) -> bool {
+    let replicas =
+        (current.nodes.iter().zip(&saved.nodes)).filter(|(other, _)| other.group == node.group);
+    let unmoved_replicas = replicas
+        .clone()
+        .filter(|(new, old)| new.generation == old.generation);
+    // An unreplicated node moves without its data only if it stores none.
+    node.generation > saved_node.generation
+        && node.data_move_generation <= saved_node.generation
+        && (node.group.is_none() || 2 * unmoved_replicas.count() > replicas.count())
+}
+
+fn verify_same_cluster(
+    current: &Manifest,
+    saved: &Manifest,
+    directory: &ClusterDirectory,
+    index: &BackupIndex,
+) -> Result<()> {
+    let root = directory.get_root();
     ensure!(
         current.cluster_id == saved.cluster_id,
         describe_other_cluster(saved, current.cluster_id, root)
@@ -67,8 +92,15 @@ fn verify_same_cluster(current: &Manifest, saved: &Manifest, root: &Path) -> Res
         let node = current
             .find_node(&saved_node.name)
             .map(|index| &current.nodes[index]);
+        let is_missed_move = |node| {
+            index.was_stopped
+                && !directory.has_current_directory(node, current.cluster_id)
+                && is_restorable_after_move(node, saved_node, current, saved)
+        };
         ensure!(
-            node.is_some_and(|node| node.generation == saved_node.generation),
+            node.is_some_and(
+                |node| node.generation == saved_node.generation || is_missed_move(node)
+            ),
             "node `{}` has another placement in {root} than in the backup; restore it to an empty --data-dir on every machine",
             saved_node.name
         );
@@ -84,6 +116,7 @@ fn has_entries(directory: &Path) -> bool {
 fn find_current_manifest(
     directory: &ClusterDirectory,
     saved: &Manifest,
+    index: &BackupIndex,
 ) -> Result<Option<Manifest>> {
     let root = directory.get_root();
     let manifest = match directory.find_manifest() {
@@ -91,7 +124,7 @@ fn find_current_manifest(
         result => result?,
     };
     if let Some(manifest) = manifest {
-        verify_same_cluster(&manifest, saved, root)?;
+        verify_same_cluster(&manifest, saved, directory, index)?;
         return Ok(Some(manifest));
     }
     for entry in fs::read_dir(root.join("markers")).into_iter().flatten() {
@@ -293,7 +326,8 @@ impl OfflineArguments {
         let saved_node_count = saved_manifest.nodes.len();
         let written_names = saved_manifest.bootstrapped_groups.clone();
         let cluster = Cluster {
-            manifest: find_current_manifest(&directory, &saved_manifest)?.unwrap_or(saved_manifest),
+            manifest: find_current_manifest(&directory, &saved_manifest, &index)?
+                .unwrap_or(saved_manifest),
             directory,
         };
 

@@ -3,6 +3,7 @@
 mod broken_links;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use serde::Serialize;
 use tokio::runtime::Runtime;
 
 use super::Cluster;
-use super::process::Lookup;
+use super::process::{Lookup, is_locked};
 use super::survey::Survey;
 use crate::output::{format_count, print_json, print_line, print_table};
 use broken_links::describe_broken_links;
@@ -70,6 +71,9 @@ pub struct NodeReport {
     /// Whether its host has confirmed that no node of this cluster listens at its address.
     #[serde(skip)]
     pub is_absent: bool,
+    /// Whether it does not answer, has no recorded process, and would start from this directory.
+    #[serde(skip)]
+    is_startable: bool,
 }
 
 impl NodeReport {
@@ -99,6 +103,7 @@ impl NodeReport {
             deployment_hashes: None,
             has_tls_error: false,
             is_absent: false,
+            is_startable: false,
         }
     }
 
@@ -138,6 +143,7 @@ impl NodeReport {
             self.state = NodeState::Stopped;
         } else {
             self.problem = Some(error.to_string());
+            self.is_startable = is_startable;
         }
     }
 
@@ -150,10 +156,17 @@ impl NodeReport {
         self.has_answered() || self.has_tls_error || self.has_other_wire_version()
     }
 
-    /// Whether `node` has a process, which may be paused. On this host, only a closed or missing port shows that it has none.
+    /// Whether `node` has a process, which may be paused. On this host, only a closed or missing port, or its
+    /// unlocked directory, shows that it has none.
     pub fn has_process(&self, node: &NodeEntry) -> bool {
         let may_listen = !self.is_absent && node.address != node.get_host();
-        self.is_active() || self.state == NodeState::Paused || may_listen && node.is_local()
+        let is_unlocked = || {
+            let result = File::open(&self.data_directory).and_then(|file| is_locked(&file));
+            matches!(result, Ok(false))
+        };
+        self.is_active()
+            || self.state == NodeState::Paused
+            || may_listen && node.is_local() && !(self.is_startable && is_unlocked())
     }
 
     /// A node whose roles report no voting status counts while it answers.

@@ -1,6 +1,6 @@
 //! The lease requests of gateways, and the storage nodes.
 
-use super::{add_plain_nodes, create_long_key, create_scenario, lease_model};
+use super::{add_plain_nodes, allow_failover, create_long_key, create_scenario, lease_model};
 use crate::{
     Key, LeaseResponse, Storage, acquire_lease, assign_leases, get_holder_statistics, get_lease,
     hand_off_lease, nodes, release_assigned_leases, release_lease, renew_lease,
@@ -72,35 +72,14 @@ fn create_lease_store(name: &str) -> Scenario {
         .require_linearizability(lease_model::create_model())
 }
 
-fn create_fleet(name: &str, handoff_interval_ms: Option<u64>) -> Scenario {
+fn create_holders(name: &str, handoff_interval_ms: Option<u64>) -> Scenario {
     create_lease_store(name)
         .add_nodes(nodes::storage(), 2)
         .add_setup(Setup::request(
             "gateway",
             create_assignment(1, handoff_interval_ms),
         ))
-        .add_client(
-            Client::new()
-                .send("gateway", get_lease::Request { name: NAME.into() })
-                .send(
-                    "gateway",
-                    release_assigned_leases::Request { generation: None },
-                )
-                .send("gateway", get_holder_statistics::Request {})
-                .send("gateway", get_lease::Request { name: NAME.into() }),
-        )
         .limit_starts("rotate_lease", 3)
-        .add_monitor(
-            "statistics cover every node",
-            |_: &mut (), observation: &Observation| match observation
-                .get_response::<get_holder_statistics::Request>()
-            {
-                Some((_, total)) if total.node_count != 2 => {
-                    Err(format!("the response was {total:?}"))
-                }
-                _ => Ok(()),
-            },
-        )
         .add_pair_invariant(
             "no two nodes hold one token",
             |node| {
@@ -115,6 +94,38 @@ fn create_fleet(name: &str, handoff_interval_ms: Option<u64>) -> Scenario {
             },
             |left: &u64, right: &u64| left != right,
         )
+}
+
+fn create_fleet(name: &str, handoff_interval_ms: Option<u64>) -> Scenario {
+    create_holders(name, handoff_interval_ms)
+        .add_client(
+            Client::new()
+                .send("gateway", get_lease::Request { name: NAME.into() })
+                .send(
+                    "gateway",
+                    release_assigned_leases::Request { generation: None },
+                )
+                .send("gateway", get_holder_statistics::Request {})
+                .send("gateway", get_lease::Request { name: NAME.into() }),
+        )
+        .add_monitor(
+            "statistics cover every node",
+            |_: &mut (), observation: &Observation| match observation
+                .get_response::<get_holder_statistics::Request>()
+            {
+                Some((_, total)) if total.node_count != 2 => {
+                    Err(format!("the response was {total:?}"))
+                }
+                _ => Ok(()),
+            },
+        )
+}
+
+fn expect_handoff(scenario: Scenario) -> Scenario {
+    scenario.expect_node("a lease is handed off", |node| {
+        node.get_role::<Storage>()
+            .is_some_and(|storage| storage.holder.counters.handoff_count > 0)
+    })
 }
 
 pub fn list_scenarios() -> Vec<Scenario> {
@@ -206,10 +217,12 @@ pub fn list_scenarios() -> Vec<Scenario> {
                     None => Ok(()),
                 },
             ),
-        create_fleet("storage-handoff", Some(1)).expect_node("a lease is handed off", |node| {
-            node.get_role::<Storage>()
-                .is_some_and(|storage| storage.holder.counters.handoff_count > 0)
-        }),
+        expect_handoff(create_fleet("storage-handoff", Some(1))),
+        allow_failover(expect_handoff(create_holders(
+            "storage-handoff-with-failover",
+            Some(1),
+        )))
+        .add_request("gateway", get_lease::Request { name: NAME.into() }),
         create_fleet("storage-handoff-timeout", Some(1))
             .set_parameter("coordinator_limit", 1)
             .set_parameter("abandons_transfers", true)

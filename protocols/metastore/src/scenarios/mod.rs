@@ -40,6 +40,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
 
 fn list_plain_scenarios() -> Vec<Scenario> {
     let transaction = || create_commit(1, &[], &[0, 1]);
+    let create_writer = || Client::new().send("gateway", create_commit(1, &[], &[0]));
     vec![
         // A transaction unlocks a key, and a put on it follows at once.
         create_plain_store("put-after-transaction", 1, 1)
@@ -82,10 +83,8 @@ fn list_plain_scenarios() -> Vec<Scenario> {
                     .send("gateway", create_read(&[0]))
                     .send("gateway", create_read(&[0, 1])),
             ),
-        create_plain_store("scan", 1, 1)
-            .add_request("gateway", transaction())
-            .add_request("gateway", create_commit(2, &[], &[1]))
-            .add_request("gateway", create_scan(10)),
+        create_concurrent_scan("scan"),
+        allow_failover(create_concurrent_scan("scan-with-failover")),
         create_plain_store("extended-scan", 1, 1)
             .set_parameter("first_pass_length", 1)
             .add_client(
@@ -122,14 +121,16 @@ fn list_plain_scenarios() -> Vec<Scenario> {
                     .send("gateway", create_deletion(1, 0))
                     .send("gateway", create_deletion(1, 1)),
             ),
-        // The first attempt is delayed, and its condition holds again after its retry's conflict.
-        create_plain_store("delayed-attempt", 2, 1)
+        create_delayed_attempt("delayed-attempt"),
+        allow_failover(create_delayed_attempt("delayed-attempt-with-failover")),
+        // The retry commits between the first attempt's votes and the recording of its conflict.
+        create_plain_store("reordered-retry-during-conflict", 2, 1)
             .add_setup(Setup::request("gateway", create_commit(1, &[], &[1])))
-            .add_request("gateway", create_commit(2, &[1], &[0]))
+            .add_request("gateway", create_commit(2, &[1], &[0, 1]))
             .add_client(
                 Client::new()
-                    .send("gateway", create_commit(2, &[1], &[0]))
-                    .send("gateway", create_deletion(3, 1)),
+                    .send("gateway", create_deletion(3, 1))
+                    .send("gateway", create_commit(2, &[1], &[1, 0])),
             ),
         // The later commits drop the outcome of the first, whose reply is late.
         create_plain_store("outcome-dropped-during-request", 1, 2)
@@ -202,20 +203,19 @@ fn list_plain_scenarios() -> Vec<Scenario> {
                     .send("gateway", create_scan(10)),
             )
             .limit_timeouts(1),
-        create_plain_store("old-shard", 1, 1)
-            // Lost responses would make the four requests concurrent.
-            .allow_losses(0)
-            .set_parameter("trusts_disks", false)
-            .add_setup(Setup::settle())
-            .add_client(
-                Client::new()
-                    .send("gateway", create_commit(1, &[], &[0]))
-                    .send("gateway", create_read(&[0]))
-                    .send("gateway", create_commit(2, &[], &[0]))
-                    .send("gateway", create_log_read()),
-            )
-            .limit_starts("probe", 1)
-            .allow_restarts("shard", 1, &[Disk::Intact, Disk::Old, Disk::Empty]),
+        // Lost responses make the requests of a client concurrent, so only pairs of them have losses.
+        create_old_shard("old-shard").allow_losses(0).add_client(
+            create_writer()
+                .send("gateway", create_read(&[0]))
+                .send("gateway", create_commit(2, &[], &[0]))
+                .send("gateway", create_log_read()),
+        ),
+        create_old_shard("old-shard-read-with-losses")
+            .add_client(create_writer().send("gateway", create_read(&[0])))
+            .set_suite(Suite::Nightly),
+        create_old_shard("old-shard-log-read-with-losses")
+            .add_client(create_writer().send("gateway", create_log_read()))
+            .set_suite(Suite::Nightly),
         create_plain_store("lost-contact", 1, 1)
             .set_parameter("contact_limit", 1)
             .add_request("gateway", create_commit(1, &[], &[0]))
@@ -236,6 +236,33 @@ fn list_plain_scenarios() -> Vec<Scenario> {
             .add_request("gateway", create_read(&[0, 1]))
             .allow_restarts("shard", 1, INTACT),
     ]
+}
+
+fn create_concurrent_scan(name: &str) -> Scenario {
+    create_plain_store(name, 1, 1)
+        .add_request("gateway", create_commit(1, &[], &[0, 1]))
+        .add_request("gateway", create_commit(2, &[], &[1]))
+        .add_request("gateway", create_scan(10))
+}
+
+/// The first attempt is delayed, and its condition holds again after its retry's conflict.
+fn create_delayed_attempt(name: &str) -> Scenario {
+    create_plain_store(name, 2, 1)
+        .add_setup(Setup::request("gateway", create_commit(1, &[], &[1])))
+        .add_request("gateway", create_commit(2, &[1], &[0]))
+        .add_client(
+            Client::new()
+                .send("gateway", create_commit(2, &[1], &[0]))
+                .send("gateway", create_deletion(3, 1)),
+        )
+}
+
+fn create_old_shard(name: &str) -> Scenario {
+    create_plain_store(name, 1, 1)
+        .set_parameter("trusts_disks", false)
+        .add_setup(Setup::settle())
+        .limit_starts("probe", 1)
+        .allow_restarts("shard", 1, &[Disk::Intact, Disk::Old, Disk::Empty])
 }
 
 fn create_long_key() -> Key {
@@ -376,4 +403,15 @@ fn add_plain_nodes(scenario: Scenario, gateway_count: usize) -> Scenario {
         .allow_restarts("sequencer", 0, INTACT)
         // The restart of a plain role stands for a failover.
         .set_parameter("trusts_disks", true)
+}
+
+/// Restores the default budgets that [`add_plain_nodes`] removes: one failover of a shard or of the
+/// sequencer, with its losses and its timeout. Only decoupled search completes such a scenario.
+fn allow_failover(scenario: Scenario) -> Scenario {
+    scenario
+        .allow_restarts("shard", 1, INTACT)
+        .allow_restarts("sequencer", 1, INTACT)
+        .limit_restarts(1)
+        .set_engine(Engine::Decoupled)
+        .set_suite(Suite::Nightly)
 }

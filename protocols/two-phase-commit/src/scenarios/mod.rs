@@ -105,8 +105,8 @@ fn list_quick_scenarios() -> Vec<Scenario> {
                     .send("driver", create_put(1, false)),
             )
             .limit_starts("age_outcomes", 2),
-        create_scenario("retried-put", 1, 2, 1)
-            // Lost responses would make the four requests concurrent.
+        // Lost responses make the requests of a client concurrent, so only three of them have losses.
+        create_retried_put("retried-put")
             .allow_losses(0)
             .add_client(
                 Client::new()
@@ -114,13 +114,32 @@ fn list_quick_scenarios() -> Vec<Scenario> {
                     .send("driver", create_put(2, false))
                     .send("driver", create_put(1, true))
                     .send("driver", get::Request {}),
+            ),
+        create_retried_put("overwritten-put-with-losses")
+            .add_client(
+                Client::new()
+                    .send("driver", create_put(1, true))
+                    .send("driver", create_put(2, false))
+                    .send("driver", create_put(1, true)),
             )
-            .allow_restarts("participant", 1, INTACT)
-            // Lost responses would make all four requests concurrent.
-            .allow_losses(0)
-            .limit_starts("pull", 1)
-            .limit_timeouts(1),
+            .set_engine(Engine::Decoupled)
+            .set_suite(Suite::Nightly),
+        create_retried_put("retried-put-with-losses")
+            .add_client(
+                Client::new()
+                    .send("driver", create_put(1, true))
+                    .send("driver", create_put(1, true))
+                    .send("driver", get::Request {}),
+            )
+            .set_suite(Suite::Nightly),
     ]
+}
+
+fn create_retried_put(name: &str) -> Scenario {
+    create_scenario(name, 1, 2, 1)
+        .allow_restarts("participant", 1, INTACT)
+        .limit_starts("pull", 1)
+        .limit_timeouts(1)
 }
 
 /// Reads, puts and conditions on a key that undecided transactions write.

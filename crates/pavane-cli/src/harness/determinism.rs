@@ -2,12 +2,7 @@
 //!
 //! It reads rustc's MIR of each local crate, in which macros, aliases and types are resolved.
 
-use std::path::Path;
-
 use anyhow::{Result, bail};
-
-use super::table_order::{list_generic_consumers, reads_table_order};
-use crate::files::read_text;
 
 /// What a function must not do, with the fragments of MIR that show it.
 const DEFECTS: [(&str, &[&str]); 4] = [
@@ -135,7 +130,7 @@ fn uses_method(code: &str, types: &[&str], methods: &[&str]) -> bool {
     })
 }
 
-fn find_defect(line: &str, generic_consumers: &[&str]) -> Option<&'static str> {
+fn find_defect(line: &str) -> Option<&'static str> {
     // The rest of the line is in a string literal.
     let code = line.split('"').next()?;
     if uses_method(code, &SHARED_TYPES, &SHARING_METHODS) {
@@ -143,11 +138,6 @@ fn find_defect(line: &str, generic_consumers: &[&str]) -> Option<&'static str> {
     }
     if uses_method(code, &COLLECTION_TYPES, &ALLOCATION_METHODS) {
         return Some("reads the capacity or the layout of a collection");
-    }
-    if reads_table_order(code, generic_consumers) {
-        return Some(
-            "iterates over a `HashMap` or `HashSet`, whose order depends on its capacity even with a fixed seed (use `BTreeMap` or `BTreeSet`)",
-        );
     }
     // A method of the user may be named `addr` too.
     let is_match = |fragment: &&str| {
@@ -160,21 +150,17 @@ fn find_defect(line: &str, generic_consumers: &[&str]) -> Option<&'static str> {
     defect.map(|defect| defect.0)
 }
 
-/// Fails at the first defect in the MIR file at `path`, of the crate `crate_name`.
-pub fn check_determinism(crate_name: &str, path: &Path) -> Result<()> {
-    let mir = read_text(path)?;
-    let generic_consumers = list_generic_consumers(&mir);
+/// Fails at the first defect in `mir`, which is that of the crate `crate_name`.
+pub fn check_determinism(crate_name: &str, mir: &str) -> Result<()> {
     let in_function = mir.split("\nfn ").find_map(|function| {
         Some((
             function.split('(').next()?,
-            function
-                .lines()
-                .find_map(|line| find_defect(line, &generic_consumers))?,
+            function.lines().find_map(find_defect)?,
         ))
     });
     let in_static = || {
         Some((
-            find_mutable_lazy_static(&mir)?,
+            find_mutable_lazy_static(mir)?,
             "is mutable state outside the roles",
         ))
     };
@@ -207,7 +193,7 @@ mod tests {
             ("_0 = Vec::<u8>::with_capacity(copy _1)", false),
             ("_0 = Pool::<Vec<u8>>::capacity(copy _1)", false),
         ] {
-            assert_eq!(find_defect(line, &[]).is_some(), is_defect, "{line}");
+            assert_eq!(find_defect(line).is_some(), is_defect, "{line}");
         }
     }
 }

@@ -3,6 +3,7 @@
 //! It is a workspace of its own under the user's target directory. It has the user's lock file,
 //! profiles and patches, and builds into the same directory, so it reuses their dependencies.
 
+mod call_graph;
 mod determinism;
 mod hidden_state;
 mod manifest;
@@ -37,6 +38,10 @@ use user_crates::UserCrates;
 /// The `codegen-units` of the local crates in the checker. The unusual value marks them for the rustc
 /// wrapper, and keeps cargo from reusing a build of the user's, which has no MIR file.
 const INSPECTED_UNIT_COUNT: usize = 255;
+/// The same for the build of the user's crates from which the wrapper emits a call graph.
+const CALL_GRAPH_UNIT_COUNT: usize = 254;
+/// The flags of rustc for one file of LLVM IR, whose symbols have their type arguments.
+const CALL_GRAPH_FLAGS: &str = "--emit=llvm-ir -Ccodegen-units=1 -Csymbol-mangling-version=v0";
 
 /// The errors of rustc at positions in the source, in a build of generated mutants.
 #[derive(Debug)]
@@ -176,7 +181,8 @@ impl<'a> Harness<'a> {
 
     /// Returns a script that makes `file!()` relative to the user's workspace, so that a trace is
     /// the same on every machine. `RUSTFLAGS` would do that too, but would rebuild all dependencies.
-    /// It also emits the MIR of the crates that have `INSPECTED_UNIT_COUNT`.
+    /// It also emits the MIR of the crates that have `INSPECTED_UNIT_COUNT`, and the LLVM IR of those
+    /// that have `CALL_GRAPH_UNIT_COUNT`.
     fn create_wrapper(&self, copies: &Copies) -> String {
         let quote = |text: String| format!("'{}'", text.replace('\'', r"'\''"));
         let root = &self.package.workspace_root;
@@ -195,6 +201,7 @@ impl<'a> Harness<'a> {
         let prefixes = prefixes.collect::<Vec<_>>().join(" ");
         format!(
             "#!/bin/sh\ncase \" $* \" in *\" codegen-units={INSPECTED_UNIT_COUNT} \"*) set -- \"$@\" --emit=mir;; esac\n\
+             case \" $* \" in *\" codegen-units={CALL_GRAPH_UNIT_COUNT} \"*) set -- \"$@\" {CALL_GRAPH_FLAGS};; esac\n\
              case \"$CARGO_MANIFEST_DIR\" in */mutant-sources/*) set -- \"$@\" --cap-lints=warn;; esac\n\
              exec ${{PAVANE_INNER_WRAPPER:+\"$PAVANE_INNER_WRAPPER\"}} \"$@\" {prefixes}\n"
         )

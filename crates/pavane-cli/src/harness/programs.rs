@@ -9,8 +9,9 @@ use serde::Deserialize;
 
 use super::determinism::check_determinism;
 use super::hidden_state::check_hidden_state;
-use super::{Artifacts, Harness, INSPECTED_UNIT_COUNT, Overlay};
-use crate::files::copy_executable;
+use super::table_order::{check_table_order, has_custom_table};
+use super::{Artifacts, CALL_GRAPH_UNIT_COUNT, Harness, INSPECTED_UNIT_COUNT, Overlay};
+use crate::files::{copy_executable, read_text};
 use crate::legacy_build::CRATE_LIST_PREFIX;
 use crate::project::Projection;
 use crate::workspace::ProtocolPackage;
@@ -56,6 +57,24 @@ impl Harness<'_> {
         ["--config=profile.dev.package.pavane-checker.opt-level=0".to_owned()]
     }
 
+    /// Builds the user's crates without optimization, and returns their LLVM IR. The checker's
+    /// `profile_argument` lets that build share all other crates with it.
+    fn emit_llvm_modules(&self, profile_argument: &str) -> Result<Vec<String>> {
+        let (mut arguments, mut crate_names) = (vec![profile_argument.to_owned()], Vec::new());
+        for is_local in [true, false] {
+            crate_names.extend(self.user_crates.list_crate_names(is_local));
+            for name in self.user_crates.list_packages(is_local) {
+                let prefix = format!("--config=profile.{}.package.{name}", self.package.profile);
+                arguments.push(format!("{prefix}.opt-level=0"));
+                arguments.push(format!("{prefix}.debug=false"));
+                arguments.push(format!("{prefix}.codegen-units={CALL_GRAPH_UNIT_COUNT}"));
+            }
+        }
+        let artifacts = self.build_program("empty", "fn main() {}".to_owned(), &arguments)?;
+        let modules = read_emitted_files(&artifacts, &crate_names, "ll")?;
+        Ok(modules.into_iter().map(|(_, text)| text).collect())
+    }
+
     fn describe_system(&self) -> Result<Description> {
         let artifacts = self.build_program(
             "describe",
@@ -72,6 +91,23 @@ impl Harness<'_> {
         ensure!(output.status.success(), "the protocol is not valid");
         serde_json::from_slice(&output.stdout).with_context(create_message)
     }
+}
+
+/// Returns the name of each library among `crate_names`, and its file of rustc with `extension`.
+fn read_emitted_files<'a>(
+    artifacts: &'a Artifacts,
+    crate_names: &[String],
+    extension: &str,
+) -> Result<Vec<(&'a str, String)>> {
+    let libraries = artifacts.libraries.iter();
+    libraries
+        .filter(|(name, _)| crate_names.contains(name))
+        .map(|(name, path)| {
+            let stem = path.file_stem().unwrap_or_default().to_string_lossy();
+            let file_name = format!("{}.{extension}", stem.strip_prefix("lib").unwrap_or(&stem));
+            Ok((name.as_str(), read_text(&path.with_file_name(file_name))?))
+        })
+        .collect()
 }
 
 /// Builds the protocol crate and returns what it declares.
@@ -126,9 +162,10 @@ pub fn build_checker(
 ) -> Result<()> {
     let harness = Harness::generate(package, overlay)?;
     let profile = &package.profile;
+    // The checker reports a panic as a violation, so it needs unwinding.
+    let unwind_argument = format!("--config=profile.{profile}.panic='unwind'");
     let mut cargo_arguments = vec![
-        // The checker reports a panic as a violation, so it needs unwinding.
-        format!("--config=profile.{profile}.panic='unwind'"),
+        unwind_argument.clone(),
         // It finds statics in its own symbol table.
         format!(
             "--config=profile.{profile}.package.{}.strip='none'",
@@ -161,16 +198,13 @@ pub fn build_checker(
         format_main(&call) + INSTRUMENTATION,
         &cargo_arguments,
     )?;
-    for (crate_name, library_path) in &artifacts.libraries {
-        let stem = library_path
-            .file_stem()
-            .unwrap_or_default()
-            .to_string_lossy();
-        let mir_path = library_path
-            .with_file_name(format!("{}.mir", stem.strip_prefix("lib").unwrap_or(&stem)));
-        if local_crates.contains(crate_name) {
-            check_determinism(crate_name, &mir_path)?;
-        }
+    let mut may_have_table = harness.has_external_encodings()?;
+    for (crate_name, mir) in read_emitted_files(&artifacts, &local_crates, "mir")? {
+        check_determinism(crate_name, &mir)?;
+        may_have_table |= has_custom_table(&mir);
+    }
+    if may_have_table {
+        check_table_order(&harness.emit_llvm_modules(&unwind_argument)?, &local_crates)?;
     }
     for directory in harness.user_crates.list_directories() {
         check_hidden_state(directory)?;

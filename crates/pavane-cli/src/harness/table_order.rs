@@ -1,14 +1,21 @@
-//! Finds the iteration of a hash table with a custom hasher in MIR.
+//! Rejects code that depends on the order of a hash table with a custom hasher.
 //!
 //! The order depends on the table's capacity and history, which the checker resets before each step.
 //! A table with the default hasher is detected when a step creates it.
 
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail};
+
+use super::call_graph::{CallGraph, Symbol};
+
 /// The methods of a table that visit its entries in order.
-const ITERATING_METHODS: [&str; 14] = [
+const ITERATING_METHODS: [&str; 15] = [
     "difference",
     "drain",
     "extract_if",
     "intersection",
+    "into_iter",
     "into_keys",
     "into_values",
     "iter",
@@ -20,188 +27,320 @@ const ITERATING_METHODS: [&str; 14] = [
     "values",
     "values_mut",
 ];
-/// The functions of the standard library that iterate over their first type argument.
-const CONSUMING_FUNCTIONS: [&str; 9] = [
-    "chain",
-    "cmp",
+/// The methods that iterate, but sort the entries or have a result without an order. `fmt` is tested separately.
+const UNORDERED_METHODS: [&str; 11] = [
+    "bitand",
+    "bitor",
+    "bitxor",
     "eq",
-    "extend",
-    "flat_map",
-    "from_iter",
+    "fmt",
+    "is_disjoint",
+    "is_subset",
+    "is_superset",
     "ne",
-    "partial_cmp",
-    "zip",
+    "serialize",
+    "sub",
 ];
+/// The paths of the tables in symbols, with the number of type arguments up to the hasher.
+const TABLE_TYPES: [(&str, usize); 4] = [
+    ("std::collections::hash::map::HashMap", 3),
+    ("std::collections::hash::set::HashSet", 2),
+    ("hashbrown::map::HashMap", 3),
+    ("hashbrown::set::HashSet", 2),
+];
+const DEFAULT_HASHER: &str = "std::hash::random::RandomState";
 
-fn is_identifier_character(character: char) -> bool {
-    character.is_alphanumeric() || character == '_'
-}
-
-/// Returns the number of type arguments at the start of `code`, and the code after them.
-fn split_type_arguments(code: &str) -> Option<(usize, &str)> {
+/// Returns the type arguments at the start of `code`, and the code after them.
+fn split_type_arguments(code: &str) -> Option<(Vec<&str>, &str)> {
     let code = code.trim_start_matches(':').strip_prefix('<')?;
-    let (mut depth, mut argument_count) = (0, 1);
+    let (mut depth, mut start, mut arguments) = (0, 0, Vec::new());
     for (offset, character) in code.char_indices() {
         match character {
             '>' if code[..offset].ends_with('-') => {}
-            '>' if depth == 0 => return Some((argument_count, &code[offset + 1..])),
+            ',' | '>' if depth == 0 => {
+                arguments.push(code[start..offset].trim_start());
+                start = offset + 1;
+                if character == '>' {
+                    return Some((arguments, &code[start..]));
+                }
+            }
             '<' | '(' | '[' => depth += 1,
             '>' | ')' | ']' => depth -= 1,
-            ',' if depth == 0 => argument_count += 1,
             _ => {}
         }
     }
     None
 }
 
-/// Lists the code before and after each type in `code` that is a table with a custom hasher.
-fn split_at_tables(code: &str) -> impl Iterator<Item = (&str, &str)> {
-    let types = [("HashMap", 3), ("HashSet", 2)].into_iter();
-    types.flat_map(move |(name, count_with_hasher)| {
-        code.match_indices(name).filter_map(move |(offset, _)| {
-            let (argument_count, suffix) = split_type_arguments(&code[offset + name.len()..])?;
-            let prefix = &code[..offset];
-            let has_hasher = argument_count >= count_with_hasher || prefix.ends_with("hashbrown::");
-            (has_hasher && !prefix.ends_with(is_identifier_character)).then_some((prefix, suffix))
+/// Returns whether `mir`, which omits default type arguments, has a table with a custom hasher.
+pub(super) fn has_custom_table(mir: &str) -> bool {
+    [("HashMap", 3), ("HashSet", 2)]
+        .into_iter()
+        .any(|(name, count_with_hasher)| {
+            mir.match_indices(name).any(|(offset, _)| {
+                split_type_arguments(&mir[offset + name.len()..]).is_some_and(|(arguments, _)| {
+                    arguments.len() >= count_with_hasher || mir[..offset].ends_with("hashbrown::")
+                })
+            })
         })
+}
+
+/// Returns the table with a custom hasher at the start of `text`, and the text after it.
+fn split_table(text: &str) -> Option<(&str, &str)> {
+    TABLE_TYPES
+        .into_iter()
+        .find_map(|(path, count_with_hasher)| {
+            let (arguments, suffix) = split_type_arguments(text.strip_prefix(path)?)?;
+            let is_custom = *arguments.get(count_with_hasher - 1)? != DEFAULT_HASHER;
+            is_custom.then(|| text.split_at(text.len() - suffix.len()))
+        })
+}
+
+/// Lists the tables with a custom hasher in the name of `symbol`.
+fn list_tables(symbol: &Symbol) -> impl Iterator<Item = &str> {
+    let paths = TABLE_TYPES.into_iter();
+    let matches = paths.flat_map(|(path, _)| symbol.name.match_indices(path));
+    matches.filter_map(|(offset, _)| Some(split_table(&symbol.name[offset..])?.0))
+}
+
+/// Removes what precedes the first path in the name of a symbol.
+fn trim_to_path(name: &str) -> &str {
+    name.trim_start_matches(['<', '&'])
+        .trim_start_matches("mut ")
+}
+
+/// Returns the table with a custom hasher of which `symbol` is a method, and the method's name.
+fn parse_table_method(symbol: &Symbol) -> Option<(&str, &str)> {
+    let (table, _) = split_table(trim_to_path(&symbol.name))?;
+    let (_, suffix) = split_type_arguments(&symbol.name)?;
+    Some((table, suffix.split("::").nth(1)?))
+}
+
+fn get_crate_name(symbol_name: &str) -> &str {
+    trim_to_path(symbol_name)
+        .split("::")
+        .next()
+        .unwrap_or_default()
+}
+
+/// Returns whether `symbol` is one of the [`UNORDERED_METHODS`]. Unlike Borsh, serde does not sort.
+fn hides_order(symbol: &Symbol) -> bool {
+    parse_table_method(symbol).is_some_and(|(_, method)| {
+        UNORDERED_METHODS.contains(&method)
+            && (method != "serialize" || symbol.name.contains("::BorshSerialize>::serialize"))
     })
 }
 
-/// Lists the generic functions of `mir` that iterate over a value of a type parameter, themselves or
-/// through each other, if it has such a table.
-pub(super) fn list_generic_consumers(mir: &str) -> Vec<&str> {
-    if split_at_tables(mir).next().is_none() {
+/// Lists the functions through which the symbol at `index` obtains a `Debug` text. Pavane formats every
+/// field, so neither its functions nor the implementations of `Debug` have any.
+fn list_formatters(graph: &CallGraph, index: usize) -> Vec<usize> {
+    let Symbol { name, references } = &graph.symbols[index];
+    let is_pavane = ["pavane_core", "pavane_checker"].contains(&get_crate_name(name));
+    if is_pavane || name.contains(" as core::fmt::Debug>::fmt") {
         return Vec::new();
     }
-    let is_parameter = |text: &str| {
-        let text = text.trim_start_matches('&').trim_start_matches("mut ");
-        text.starts_with("impl IntoIterator") || text.chars().all(is_identifier_character)
-    };
-    let iterates_parameter = |line: &str| {
-        let receiver = line
-            .split_once(" = <")
-            .and_then(|(_, call)| call.split_once(" as IntoIterator>"));
-        let arguments = ["::from_iter::<", "::extend::<", "::chain::<", "::zip::<"].iter();
-        let mut types = arguments
-            .filter_map(|name| line.split_once(name)?.1.split_once(">("))
-            .chain(receiver);
-        types.any(|(text, _)| is_parameter(text))
-    };
-    let mut consumers = Vec::new();
-    loop {
-        let passes_parameter = |line: &str| {
-            let calls = line
-                .match_indices("::<")
-                .map(|(offset, _)| line.split_at(offset));
-            calls
-                .filter(|(path, _)| {
-                    consumers.contains(&path.rsplit([':', ' ']).next().unwrap_or_default())
-                })
-                .filter_map(|(_, rest)| rest.strip_suffix(split_type_arguments(rest)?.1))
-                .flat_map(|arguments| arguments["::<".len()..arguments.len() - 1].split(", "))
-                .any(is_parameter)
-        };
-        let further = Vec::from_iter(mir.split("\nfn ").filter_map(|function| {
-            let name = function.split('(').next()?.rsplit("::").next()?;
-            let mut lines = function.lines();
-            (!consumers.contains(&name)
-                && lines.any(|line| iterates_parameter(line) || passes_parameter(line)))
-            .then_some(name)
-        }));
-        if further.is_empty() {
-            return consumers;
-        }
-        consumers.extend(further);
+    if name.ends_with(" as core::fmt::Display>::fmt") {
+        return vec![index];
     }
+    let is_argument = |&callee: &usize| {
+        let split_name = graph.symbols[callee]
+            .name
+            .split_once("::Argument>::new_debug::<");
+        // Generated code formats a frame, whose type is in an anonymous constant, only to panic.
+        split_name.is_some_and(|(_, type_name)| !type_name.contains("::_::"))
+    };
+    references.iter().copied().filter(is_argument).collect()
 }
 
-/// Returns whether the line `code` iterates over such a table, or passes it to one of `generic_consumers`.
-pub(super) fn reads_table_order(code: &str, generic_consumers: &[&str]) -> bool {
-    split_at_tables(code).any(|(prefix, suffix)| {
-        let method = suffix.strip_prefix("::").and_then(|rest| {
-            rest.split(|character| !is_identifier_character(character))
-                .next()
-        });
-        let call = prefix.trim_end_matches(|character| {
-            is_identifier_character(character) || "&: ".contains(character)
-        });
-        let function = call
-            .strip_suffix("::<")
-            .and_then(|path| path.rsplit([':', ' ']).next());
-        method.is_some_and(|name| ITERATING_METHODS.contains(&name))
-            || suffix.starts_with(" as IntoIterator>")
-            || suffix.contains("Iterator>::flatten(")
-            || function.is_some_and(|name| CONSUMING_FUNCTIONS.contains(&name))
-            || (prefix.rsplit("::<").skip(1))
-                .filter_map(|path| path.rsplit([':', ' ']).next())
-                .any(|name| generic_consumers.contains(&name))
-    })
+/// Returns the function of `local_crates` that is nearest to a use of the order of a table.
+fn find_order_dependence<'a>(graph: &'a CallGraph, local_crates: &[String]) -> Option<&'a str> {
+    let symbols = &graph.symbols;
+    let local_symbols = graph.select_symbols(|name| {
+        let crate_name = get_crate_name(name);
+        local_crates.iter().any(|local| local == crate_name)
+    });
+    // A library's table that no decoding creates has the same history as in a node.
+    let decoders = graph.select_symbols(|name| name.contains(" as borsh::de::BorshDeserialize>::"));
+    let decoding = graph.find_reachable(decoders, |_| false).into_keys();
+    let local_references = local_symbols
+        .iter()
+        .flat_map(|&index| &symbols[index].references);
+    let users = decoding.chain(local_references.copied());
+    let tables = BTreeSet::from_iter(users.flat_map(|index| list_tables(&symbols[index])));
+    let is_method = |index: usize, methods: &[&str]| {
+        parse_table_method(&symbols[index])
+            .is_some_and(|(table, method)| tables.contains(table) && methods.contains(&method))
+    };
+    let reachable = graph.find_reachable(local_symbols, hides_order);
+    let find_call = |methods| reachable.iter().find(|pair| is_method(*pair.0, methods));
+    let formats_table = |index| {
+        let mut formatted = graph
+            .find_reachable(list_formatters(graph, index), hides_order)
+            .into_keys();
+        // A trait object may be the table.
+        formatted.any(|index| {
+            is_method(index, &["fmt"]) || symbols[index].name.contains("dyn core::fmt::Debug")
+        })
+    };
+    let (_, &root) = find_call(&ITERATING_METHODS).or_else(|| {
+        find_call(&["fmt"])?;
+        reachable.iter().find(|pair| formats_table(*pair.0))
+    })?;
+    Some(&symbols[root].name)
+}
+
+/// Fails if a function of `local_crates` depends on the order of a table. `modules` has the LLVM IR
+/// of these crates and of their dependencies.
+pub(super) fn check_table_order(modules: &[String], local_crates: &[String]) -> Result<()> {
+    if let Some(name) = find_order_dependence(&CallGraph::parse_modules(modules), local_crates) {
+        let crate_name = get_crate_name(name);
+        let function = name.replace(&format!("{crate_name}::"), "");
+        bail!(
+            "nondeterminism: `{function}` in crate `{crate_name}` iterates over a `HashMap` or `HashSet`, \
+             or formats one, possibly in a function that it calls; the order depends on the capacity even \
+             with a fixed seed, so use `BTreeMap` or `BTreeSet`"
+        );
+    }
+    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Statements, and whether each depends on the order of a table with a custom hasher.
-    const CASES: [(&str, bool); 19] = [
+    const PRELUDE: &str = "use std::collections::{HashMap, HashSet};
+        type Hasher = std::hash::BuildHasherDefault<std::hash::DefaultHasher>;
+        type Set = HashSet<(u8, u8), Hasher>;";
+
+    /// It stands for Borsh, and for any other crate of a registry.
+    const LIBRARY_SOURCE: &str = "
+        pub mod de { pub trait BorshDeserialize { fn deserialize_reader() -> Self; } }
+        pub trait BorshSerialize { fn serialize(&self) -> usize; }
+        impl<T, S> BorshSerialize for HashSet<T, S> { fn serialize(&self) -> usize { self.iter().count() } }
+        pub fn get_first<T: IntoIterator>(items: T) -> Option<T::Item> { items.into_iter().next() }
+        pub fn find_pair(set: &Set) -> Option<&(u8, u8)> { set.iter().next() }
+        pub fn format_value(value: impl std::fmt::Debug) -> String { format!(\"{value:?}\") }
+        pub fn remove_duplicates(ids: Vec<u32>) -> Vec<u32> {
+            HashSet::<u32, Hasher>::from_iter(ids).into_iter().collect()
+        }
+        pub struct Pool(HashSet<u16, Hasher>);
+        impl de::BorshDeserialize for Pool { fn deserialize_reader() -> Self { Self(HashSet::from_iter([1])) } }
+        impl Pool {
+            pub fn has_id(&self, id: u16) -> bool { self.0.contains(&id) }
+            pub fn find_id(&self) -> Option<&u16> { self.0.iter().next() }
+        }
+        pub struct Buckets(Vec<usize>);
+        impl de::BorshDeserialize for Buckets { fn deserialize_reader() -> Self { Self(vec![1, 2]) } }
+        impl Buckets {
+            pub fn find_id(&self) -> Option<&usize> { self.0.iter().min_by_key(|id| *id % self.0.capacity()) }
+        }";
+
+    const LOCAL_SOURCE: &str = "
+        use std::fmt::{Debug, Display, Formatter, Result};
+        fn count_items<I: IntoIterator>(items: I) -> usize { list_items(items).len() }
+        fn list_items<T>(items: impl IntoIterator<Item = T>) -> Vec<T> { Vec::from_iter(items) }
+        fn keep_value<T>(value: T) -> T { count_items([0]); value }
+        #[derive(Debug)]
+        struct Wrapper<T>(T);
+        impl<T: IntoIterator> Wrapper<T> { fn get_first(self) -> Option<T::Item> { self.0.into_iter().next() } }
+        impl<T: Debug> Display for Wrapper<T> {
+            fn fmt(&self, formatter: &mut Formatter) -> Result { write_value(&self.0, formatter) }
+        }
+        fn write_value(value: &impl Debug, formatter: &mut Formatter) -> Result { value.fmt(formatter) }
+        trait Source { fn has_item(&self) -> bool; }
+        impl<T, S> Source for HashSet<T, S> { fn has_item(&self) -> bool { self.iter().next().is_some() } }
+        #[derive(Clone, Debug, PartialEq)]
+        pub struct State(Set);
+        impl borsh::de::BorshDeserialize for State { fn deserialize_reader() -> Self { Self(Set::default()) } }";
+
+    /// Statements, and whether each depends on the order of a table that the checker rebuilds.
+    const CASES: &[(&str, bool)] = &[
         ("map.keys().next()", true),
         ("map.retain(|_, _| true)", true),
         ("for _ in map {}", true),
         ("Vec::from_iter(set)", true),
         ("Vec::<(u8, u8)>::new().extend(set)", true),
         ("(0..2).zip(set)", true),
-        ("[set].into_iter().flatten()", true),
-        ("[set].into_iter().flat_map(|set| set)", true),
+        ("[set].into_iter().flatten().next()", true),
+        ("[set].into_iter().flat_map(|set| set).next()", true),
         ("Some(set).map(HashSet::iter)", true),
-        ("get_first(0, set)", true),
+        ("HashMap::<u8, u8, Hasher>::from_iter(set.clone())", true),
         ("list_items(set)", true),
         ("count_items(set)", true),
+        ("Wrapper(set).get_first()", true),
+        ("(set as &dyn Source).has_item()", true),
+        ("borsh::get_first(set)", true),
+        ("borsh::find_pair(set)", true),
+        ("pool.find_id()", true),
+        ("format!(\"{set:?}\")", true),
+        ("format!(\"{:#?}\", Some(state))", true),
+        ("format!(\"{:?}\", state as &dyn Debug)", true),
+        ("Wrapper(state).to_string()", true),
+        ("borsh::format_value(state)", true),
         ("keep_value(set)", false),
         ("map.get(&1)", false),
         ("map.entry(1).or_default().iter()", false),
         ("map.extend([(1, vec![1])])", false),
         ("*set == [(1, 1)].into_iter().collect()", false),
+        ("set.is_subset(&state.clone().0)", false),
         ("for _ in [set] {}", false),
         ("for _ in default_map {}", false),
+        ("assert_eq!(state, state)", false),
+        ("format!(\"{:?}\", map.get(&1))", false),
+        ("borsh::BorshSerialize::serialize(set)", false),
+        ("borsh::remove_duplicates(vec![1])", false),
+        ("pool.has_id(1)", false),
     ];
 
-    #[test]
-    fn only_the_iteration_of_a_table_with_a_custom_hasher_is_found() {
-        let mut source = "use std::collections::{HashMap, HashSet};
-            type Hasher = std::hash::BuildHasherDefault<std::hash::DefaultHasher>;
-            fn get_first<U, T: IntoIterator>(_: U, items: T) -> Option<T::Item> { items.into_iter().next() }
-            fn count_items<I: IntoIterator>(items: I) -> usize { select_item(items).iter().count() }
-            fn select_item<I: IntoIterator>(items: I) -> Option<I::Item> { get_first((), items) }
-            fn keep_value<T>(value: T) -> T { get_first((), [0]); value }
-            fn list_items<T>(items: impl IntoIterator<Item = T>) -> Vec<T> { Vec::from_iter(items) }"
-            .to_owned();
-        for (index, (statement, _)) in CASES.iter().enumerate() {
-            source += &format!(
-                "pub fn case_{index}(map: &mut HashMap<u8, Vec<u8>, Hasher>, set: &HashSet<(u8, u8), Hasher>,
-                    default_map: &HashMap<u8, (u8, u8)>) {{ {statement}; }}"
-            );
-        }
-        let directory = tempfile::tempdir().unwrap();
-        std::fs::write(directory.path().join("cases.rs"), source).unwrap();
+    fn compile_crate(directory: &tempfile::TempDir, name: &str, source: &str) -> String {
+        std::fs::write(
+            directory.path().join("lib.rs"),
+            format!("{PRELUDE}{source}"),
+        )
+        .unwrap();
         let status = std::process::Command::new("rustc")
             .args(
-                "--edition=2024 --crate-type=lib --emit=mir --cap-lints=allow cases.rs".split(' '),
+                "lib.rs --edition=2024 --crate-type=lib --emit=link --cap-lints=allow -L."
+                    .split(' '),
             )
-            .current_dir(&directory)
+            .args(crate::harness::CALL_GRAPH_FLAGS.split(' '))
+            .args(["--crate-name", name])
+            .current_dir(directory)
             .status();
         assert!(status.unwrap().success());
-        let mir = std::fs::read_to_string(directory.path().join("cases.mir")).unwrap();
-        let consumers = list_generic_consumers(&mir);
-        for (index, (statement, expected)) in CASES.into_iter().enumerate() {
-            let name = format!("case_{index}(");
-            let function = mir
-                .split("\nfn ")
-                .find(|text| text.starts_with(&name))
-                .unwrap();
-            let is_found = function
-                .lines()
-                .any(|line| reads_table_order(line, &consumers));
-            assert_eq!(is_found, expected, "{statement}\n{function}");
+        std::fs::read_to_string(directory.path().join(format!("{name}.ll"))).unwrap()
+    }
+
+    /// Returns a function that tells whether a statement of a local crate is rejected.
+    fn create_classifier() -> impl Fn(&str) -> bool {
+        let directory = tempfile::tempdir().unwrap();
+        let library = compile_crate(&directory, "borsh", LIBRARY_SOURCE);
+        move |statement| {
+            let source = format!(
+                "extern crate borsh; {LOCAL_SOURCE}
+                pub fn run_step(map: &mut HashMap<u8, Vec<u8>, Hasher>, set: &Set, state: &State,
+                    pool: &borsh::Pool, buckets: &borsh::Buckets, default_map: &HashMap<u8, (u8, u8)>) {{ {statement}; }}"
+            );
+            let modules = [library.clone(), compile_crate(&directory, "local", &source)];
+            check_table_order(&modules, &["local".to_owned()]).is_err()
         }
+    }
+
+    #[test]
+    fn only_a_use_of_the_order_of_a_table_with_a_custom_hasher_is_rejected() {
+        let is_rejected = create_classifier();
+        let is_wrong = |(statement, expected): &&(&str, bool)| is_rejected(statement) != *expected;
+        let wrong_cases = Vec::from_iter(CASES.iter().filter(is_wrong));
+        assert!(wrong_cases.is_empty(), "{wrong_cases:#?}");
+    }
+
+    /// An open bug: only the types `HashMap` and `HashSet` count as tables.
+    #[test]
+    #[should_panic(expected = "the order of the library's own table is accepted")]
+    fn the_order_of_a_table_that_a_library_implements_is_rejected() {
+        assert!(
+            create_classifier()("buckets.find_id()"),
+            "the order of the library's own table is accepted"
+        );
     }
 }

@@ -19,8 +19,12 @@ use crate::workspace::{CARGO_MISSING_MESSAGE, create_cargo_command, list_library
 pub struct UserCrates(BTreeMap<String, Option<PathBuf>>);
 
 impl Harness<'_> {
-    /// Lists the packages that are linked into `root`, including itself.
-    fn list_linked_packages(&self, root: &str) -> Result<BTreeMap<String, Option<PathBuf>>> {
+    /// Lists `root` and the packages that are linked into it (`--package`), or that link it (`--invert`).
+    fn list_linked_packages(
+        &self,
+        direction_flag: &str,
+        root: &str,
+    ) -> Result<BTreeMap<String, Option<PathBuf>>> {
         let output = create_cargo_command()
             .args([
                 "tree",
@@ -29,7 +33,7 @@ impl Harness<'_> {
                 "--prefix=none",
                 "--color=never",
             ])
-            .args(["--package", root, "--manifest-path"])
+            .args([direction_flag, root, "--manifest-path"])
             .arg(self.directory.join("Cargo.toml"))
             .current_dir(&self.package.workspace_root)
             .stderr(Stdio::inherit())
@@ -58,12 +62,22 @@ impl Harness<'_> {
     }
 
     pub(super) fn list_user_crates(&self) -> Result<UserCrates> {
-        let pavane_packages = self.list_linked_packages("pavane")?;
-        let mut packages = self.list_linked_packages(&self.name)?;
+        let pavane_packages = self.list_linked_packages("--package", "pavane")?;
+        let mut packages = self.list_linked_packages("--package", &self.name)?;
         packages.retain(|name, _| {
             *name == self.package.name || *name != self.name && !pavane_packages.contains_key(name)
         });
         Ok(UserCrates(packages))
+    }
+
+    /// Returns whether one of the user's crates that is not local can implement the traits of Borsh.
+    pub(super) fn has_external_encodings(&self) -> Result<bool> {
+        let mut external_packages = self.user_crates.list_packages(false).peekable();
+        if external_packages.peek().is_none() {
+            return Ok(false);
+        }
+        let dependents = self.list_linked_packages("--invert", "borsh@1")?;
+        Ok(external_packages.any(|name| dependents.contains_key(name)))
     }
 }
 

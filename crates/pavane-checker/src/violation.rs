@@ -32,8 +32,9 @@ pub enum ViolationKind {
     Vacuous,
     /// The setup phase of the scenario could not run.
     Setup,
-    /// Something still waits at a limit of the continuation, which keeps reaching new states. It ends a
-    /// search and has a trace, like a violation, but the report of the scenario is incomplete.
+    /// Something still waits at a limit of the continuation, which keeps reaching new states, or a volatile
+    /// value has no encoding. It ends a search and has a trace, like a violation, but the report of the
+    /// scenario is incomplete.
     Undecided,
 }
 

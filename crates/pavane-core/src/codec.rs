@@ -37,6 +37,19 @@ impl<T: Data> Value for T {
     }
 }
 
+/// The payload of a checked node's panic at a volatile value without an encoding, with a description.
+/// A production node runs with that value, so the panic is a limit of the checker.
+#[derive(Debug)]
+pub struct MissingEncoding(pub String);
+
+/// Panics with a [`MissingEncoding`] for `subject`, which Borsh refuses because of `cause`.
+#[cold]
+pub(crate) fn raise_missing_encoding(subject: &str, cause: &str) -> ! {
+    std::panic::panic_any(MissingEncoding(format!(
+        "the checker stores each state as its encoding, but {subject} has none: {cause}"
+    )))
+}
+
 /// Appends the encoding of `value` to `output`.
 ///
 /// # Panics

@@ -47,7 +47,9 @@ mod watermark;
 pub use activity::{Activity, ActivityKind};
 pub use address::{FrameId, GroupName, Name, PartId, RoleId};
 pub use boot_nonce::BootNonce;
-pub use codec::{Codec, Data, Value, decode, encode, encode_into, read_slice, write_slice};
+pub use codec::{
+    Codec, Data, MissingEncoding, Value, decode, encode, encode_into, read_slice, write_slice,
+};
 pub use context::Context;
 pub use context::hints::MachinePressure;
 pub use durable::{Cell, Changeable, Durable, Logged, PHASE_COUNT, Sequence, SpillSequence, Table};

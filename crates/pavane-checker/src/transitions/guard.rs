@@ -8,6 +8,7 @@ use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
 use dashmap::DashMap;
+use pavane_core::MissingEncoding;
 
 use crate::instrumentation::{get_suspension_flag, has_shared_statics, run_instrumented};
 use crate::violation::{Violation, ViolationKind};
@@ -39,7 +40,13 @@ pub fn catch_panic<R>(function: impl FnOnce() -> R) -> Result<R, Violation> {
     let was_catching = IS_CATCHING.replace(true);
     let result = panic::catch_unwind(AssertUnwindSafe(function));
     IS_CATCHING.set(was_catching);
-    result.map_err(|_| Violation::new(ViolationKind::Panic, PANIC_TEXT.take().unwrap_or_default()))
+    result.map_err(|payload| {
+        let text = PANIC_TEXT.take().unwrap_or_default();
+        match payload.downcast::<MissingEncoding>() {
+            Ok(missing) => Violation::new(ViolationKind::Undecided, missing.0),
+            Err(_) => Violation::new(ViolationKind::Panic, text),
+        }
+    })
 }
 
 /// Prints a source location from its package directory on, which is equal on every machine.

@@ -2,8 +2,9 @@
 
 use super::entry::Entry;
 use crate::PartInfo;
-use crate::codec::is_same_text;
+use crate::codec::{is_same_text, raise_missing_encoding};
 use crate::member::format_privately;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::{fmt::Debug, io};
 
 impl Entry {
@@ -12,7 +13,17 @@ impl Entry {
     pub(super) fn verify_frame(&self) {
         let Some(frame) = &self.frame else { return };
         let mut bytes = Vec::new();
-        frame.encode(&mut bytes);
+        if self.id.is_durable() {
+            frame.encode(&mut bytes);
+        } else if let Err(payload) = catch_unwind(AssertUnwindSafe(|| frame.encode(&mut bytes))) {
+            let (name, procedure) = (self.part.name, self.part.procedure.name);
+            raise_missing_encoding(
+                &format!("a variable of `{name}` in `{procedure}`"),
+                payload
+                    .downcast_ref::<String>()
+                    .map_or("its encoder panics", String::as_str),
+            );
+        }
         let decoded = (self.part.decode)(&bytes);
         verify_decoded(
             "the frame",

@@ -39,7 +39,7 @@ impl RoleInstance {
                 .state
                 .visit_parameters(&mut |_, bits| instance.parameter_bits.push(bits));
             instance.state.visit_fields(&mut |name, field| {
-                (instance.verifiers).push(Verifier::new(name, field.into_value()));
+                (instance.verifiers).push(Verifier::new(name, field));
             });
         }
         instance

@@ -5,10 +5,10 @@
 //! step, and make the two equivalent. Each uses the field itself as scratch space, and leaves it as
 //! if it had been decoded.
 
-use crate::codec::is_same_text;
+use crate::codec::{is_same_text, raise_missing_encoding};
 use crate::durable::Binding;
 use crate::member::format_privately;
-use crate::{Durable, PHASE_COUNT, Value};
+use crate::{Durable, Field, PHASE_COUNT, Value};
 use std::{fmt, io};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -27,6 +27,7 @@ enum Input {
 /// The state of the tests of one field.
 pub(super) struct Verifier {
     name: &'static str,
+    is_volatile: bool,
     /// The encoding of the value on an empty disk.
     initial: Vec<u8>,
     /// The encoding of the value that the log describes.
@@ -44,25 +45,31 @@ fn encode_field(field: &dyn Value) -> Vec<u8> {
     bytes
 }
 
-fn encode_named_field(name: &str, field: &dyn Value, output: &mut Vec<u8>) {
-    if let Err(error) = field.try_encode_value(output) {
-        panic!(
-            "the checker encodes every field, but the value of `{name}` has no encoding: {error}"
-        );
-    }
-}
-
 impl Verifier {
-    pub fn new(name: &'static str, field: &dyn Value) -> Self {
-        let mut initial = Vec::new();
-        encode_named_field(name, field, &mut initial);
-        Self {
+    pub fn new(name: &'static str, field: Field) -> Self {
+        let mut verifier = Self {
             name,
-            logged: initial.clone(),
-            initial,
+            is_volatile: matches!(field, Field::Volatile(_)),
+            initial: Vec::new(),
+            logged: Vec::new(),
             passed_hashes: vec![0; CACHE_SLOT_COUNT],
             current: Vec::new(),
             text: String::new(),
+        };
+        verifier.encode_current(field.into_value());
+        verifier.initial = std::mem::take(&mut verifier.current);
+        verifier.reset_value();
+        verifier
+    }
+
+    fn encode_current(&mut self, field: &dyn Value) {
+        self.current.clear();
+        if let Err(error) = field.try_encode_value(&mut self.current) {
+            let name = self.name;
+            if self.is_volatile {
+                raise_missing_encoding(&format!("the value of `{name}`"), &error.to_string());
+            }
+            panic!("the value of durable field `{name}` has no encoding: {error}");
         }
     }
 
@@ -99,8 +106,7 @@ impl Verifier {
 
     /// Verifies that decoding the encoding of `field` gives the same value.
     pub fn verify_encoding(&mut self, field: &mut dyn Value) {
-        self.current.clear();
-        encode_named_field(self.name, field, &mut self.current);
+        self.encode_current(field);
         self.text.clear();
         self.text = format_privately(field, std::mem::take(&mut self.text));
         let hash = hash_inputs(&[&self.current, self.text.as_bytes()]);

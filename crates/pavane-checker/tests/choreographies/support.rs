@@ -11,7 +11,7 @@ use pavane_checker::system::SystemMachine;
 use pavane_checker::testing::campaign::list_configurations;
 use pavane_checker::testing::differential::record_behaviour;
 use pavane_checker::trace::ReplayEnd;
-use pavane_checker::violation::ViolationKind;
+use pavane_checker::violation::{Violation, ViolationKind};
 
 pub fn create_arguments(directory: &tempfile::TempDir) -> CheckArguments {
     CheckArguments {
@@ -46,12 +46,21 @@ pub fn check_with(
             ..ReplayArguments::default()
         })
         .expect("the trace loads");
-    let ReplayEnd::Violation(replayed) = replay.end else {
-        panic!("the trace does not replay: {}", replay.text);
+    // An incomplete report has a trace only if it is undecided.
+    let undecided = report.incomplete_reason.as_ref().and_then(|reason| {
+        let message = reason.strip_prefix("undecided: ")?;
+        Some(Violation::new(ViolationKind::Undecided, message))
+    });
+    let expected = match report.result {
+        Verdict::Incomplete => undecided,
+        _ => report.violation.clone(),
     };
-    let expected = report.violation.as_ref().map(ToString::to_string);
-    let expected = expected.or(report.incomplete_reason.clone());
-    assert_eq!(Some(replayed.to_string()), expected, "{}", replay.text);
+    assert_eq!(
+        Some(replay.end),
+        expected.map(ReplayEnd::Violation),
+        "{}",
+        replay.text
+    );
     (report, replay.text)
 }
 

@@ -1,6 +1,6 @@
 //! `pavane check --mutations`: every mutation must be caught, and its trace must replay.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 
 use super::checker::{Checker, Verdict};
@@ -14,8 +14,6 @@ use crate::workspace::ProtocolPackage;
 #[serde(rename_all = "snake_case")]
 enum Outcome {
     Caught,
-    /// The scenario no longer passes, with a trace after which something waits up to a limit of the continuation.
-    Stalled,
     /// The scenario passed, or only missed a `sometimes` property, so there is no trace.
     Survived,
     /// The trace did not reproduce the violation, or two replays printed different bytes.
@@ -27,7 +25,7 @@ enum Outcome {
 impl Outcome {
     fn get_verdict(self) -> Verdict {
         match self {
-            Self::Caught | Self::Stalled => Verdict::Passed,
+            Self::Caught => Verdict::Passed,
             Self::Survived | Self::NotReproduced => Verdict::Violation,
             Self::Incomplete => Verdict::Incomplete,
             Self::Error => Verdict::Error,
@@ -37,7 +35,6 @@ impl Outcome {
     fn get_label(self) -> &'static str {
         match self {
             Self::Caught => "caught",
-            Self::Stalled => "stalled",
             Self::Survived => "SURVIVED",
             Self::NotReproduced => "NOT REPRODUCED",
             Self::Incomplete => "INCOMPLETE",
@@ -109,28 +106,40 @@ fn list_candidates<'a>(package: &'a ProtocolPackage, flags: &Flags) -> Result<Ve
     Ok(selected)
 }
 
+/// Returns the outcome of a mutation that fails an expectation. No trace shows that the mutation is the
+/// cause, so the scenario must pass without it.
+fn check_original(candidate: &Candidate, mut flags: Flags) -> Result<Outcome> {
+    let scenario = &candidate.mutation.scenario;
+    flags.set_flag("scenario", Some(scenario));
+    let checker = Checker::build_private(candidate.package)?;
+    match checker.collect_scenarios(&flags)?.0 {
+        Verdict::Passed => Ok(Outcome::Caught),
+        Verdict::Incomplete => Ok(Outcome::Incomplete),
+        Verdict::Violation | Verdict::Error => {
+            bail!("scenario `{scenario}` fails without the mutation too")
+        }
+    }
+}
+
 /// Returns the outcome and the path of the trace.
 fn test_mutation(candidate: &Candidate, flags: &Flags) -> Result<(Outcome, Option<String>)> {
     let checker = Checker::build(candidate.package, &candidate.overlay)?;
     let mut flags = flags.clone();
     flags.remove_flag("suite");
     flags.remove_flag("scenario");
+    let original_flags = flags.clone();
     super::add_mutation_flags(&mut flags, &candidate.mutation);
     let (verdict, scenarios) = checker.collect_scenarios(&flags)?;
-    let find_trace = |result: &str| {
-        let mut reports = scenarios.iter().filter(|report| report["result"] == result);
-        reports.find_map(|report| report["trace_path"].as_str())
-    };
-    let Some((trace_path, expected_verdict, outcome)) = [
-        ("violation", Verdict::Violation, Outcome::Caught),
-        ("incomplete", Verdict::Incomplete, Outcome::Stalled),
-    ]
-    .into_iter()
-    .find_map(|(result, verdict, outcome)| Some((find_trace(result)?, verdict, outcome))) else {
+    let mut violations = scenarios
+        .iter()
+        .filter(|report| report["result"] == "violation");
+    let Some(trace_path) = violations.find_map(|report| report["trace_path"].as_str()) else {
         let has_expected_failure = candidate.mutation.fails_expectation
             && (scenarios.iter()).any(|report| report["violation"]["kind"] == "vacuous");
         let outcome = match verdict {
-            Verdict::Violation if has_expected_failure => Outcome::Caught,
+            Verdict::Violation if has_expected_failure => {
+                check_original(candidate, original_flags)?
+            }
             Verdict::Passed | Verdict::Violation => Outcome::Survived,
             Verdict::Incomplete => Outcome::Incomplete,
             Verdict::Error => Outcome::Error,
@@ -141,10 +150,10 @@ fn test_mutation(candidate: &Candidate, flags: &Flags) -> Result<(Outcome, Optio
     replay_flags.set_flag("no-html", None);
     replay_flags.add_positional(trace_path);
     let replay = checker.capture_output("replay", &replay_flags)?;
-    let is_reproduced = replay.0 == expected_verdict
+    let is_reproduced = replay.0 == Verdict::Violation
         && replay == checker.capture_output("replay", &replay_flags)?;
     let outcome = if is_reproduced {
-        outcome
+        Outcome::Caught
     } else {
         Outcome::NotReproduced
     };

@@ -119,7 +119,8 @@ fn mutations_are_caught_and_leave_the_original_intact() {
 }
 
 fn assert_generated_mutants_are_classified(project: &Project) {
-    // On a slow machine the decoupled engine would join, which also runs steps that no schedule has.
+    // On a slow machine the decoupled engine would join. It delivers an answered message again, to test
+    // that this has no effect, which turns the boundary mutant from `unreached` into `survived`.
     project.replace_text(
         "src/scenarios.rs",
         ".limit_timeouts(1)",

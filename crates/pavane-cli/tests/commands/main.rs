@@ -3,10 +3,12 @@
 mod check;
 mod cluster;
 mod examples;
+mod mutation_results;
 mod resumption;
 mod stored_results;
 mod stored_types;
 mod suspension;
+mod table_order;
 mod tutorial;
 mod verdicts;
 mod workspace;

@@ -1,7 +1,9 @@
 //! Client requests: their types, their JSON form and their refusals.
 
+mod float_range;
 mod json_form;
 
+use self::float_range::has_overflowed_float;
 use self::json_form::format_json;
 use crate::codec::{Codec, Data, create_error, decode, encode};
 use crate::ignored_fields::find_ignored_field;
@@ -63,6 +65,11 @@ fn parse_json<T: BorshSerialize + Serialize + DeserializeOwned>(
         serde_ignored::deserialize(&mut serde_json::Deserializer::from_slice(json), |path| {
             unknown_path.get_or_insert_with(|| path.to_string());
         })?;
+    if has_overflowed_float(json, &value)? {
+        return Err(serde_json::Error::custom(
+            "a number is outside the range of `f32`, the type of its field",
+        ));
+    }
     match unknown_path.or_else(|| find_ignored_field(json, &value)) {
         Some(path) => Err(serde_json::Error::custom(format!("unknown field `{path}`"))),
         None => Ok(value),
@@ -273,6 +280,38 @@ mod tests {
         let value: f64 = parse_json(b"449.49106478873813").unwrap();
         assert_eq!(format_json(&value).unwrap(), b"449.49106478873813");
         assert!(parse_json::<f32>(b"1e39").is_err());
+    }
+
+    #[test]
+    fn a_buffered_number_must_fit_its_float() {
+        #[derive(Debug, BorshSerialize, Serialize, Deserialize)]
+        #[serde(tag = "op")]
+        enum Operation {
+            Scale {
+                #[serde(default = "get_infinity")]
+                narrow: f32,
+                wide: Option<f64>,
+            },
+        }
+
+        fn get_infinity() -> f32 {
+            f32::INFINITY
+        }
+
+        let parse = |fields: &str, integer: u128| {
+            let json = format!(r#"[{{"op": "Scale", {fields}}}, {integer}]"#);
+            parse_json::<(Operation, u128)>(json.as_bytes())
+        };
+        for fields in [r#""narrow": 1e39"#, r#""narrow": -1e39, "wide": 1e300"#] {
+            for integer in [0, 1 << 100] {
+                let error = parse(fields, integer).unwrap_err().to_string();
+                assert!(error.contains("range of `f32`"), "{error}");
+            }
+        }
+        for fields in [r#""narrow": 3.4028235e38, "wide": 1e39"#, r#""wide": 1e39"#] {
+            parse(fields, 0).unwrap();
+        }
+        parse(r#""wide": 1"#, 1 << 100).unwrap();
     }
 
     #[test]

@@ -5,8 +5,13 @@ use serde_json::{Error, Result};
 
 /// Like [`serde_json::to_vec`], but fails for a float that is not finite, and for `Some` of a `null`.
 pub(super) fn format_json(value: &impl Serialize) -> Result<Vec<u8>> {
-    value.serialize(NullCheck::default())?;
+    verify_nulls(value)?;
     serde_json::to_vec(value)
+}
+
+/// Fails for the values for which [`format_json`] does.
+pub(super) fn verify_nulls(value: &impl Serialize) -> Result<()> {
+    value.serialize(NullCheck::default())
 }
 
 #[derive(Default)]

@@ -12,9 +12,11 @@ the crate declares `opens-legacy-data`. No other evidence exists: both readings 
 
 **Siblings.** A field of a plain type, such as `Cell<u32>`, was not compared at all, and now counts too. Without `bin/` nothing was compared.
 A `cluster.json` of version 1 now shows that such a build is missing, and every stored definition counts as changed. A node's executable refuses that
-manifest, so copying it into `bin/` skips nothing. An embedded node has no old executable and no command, and still takes its types as unchanged.
+manifest, so copying it into `bin/` skips nothing. An embedded node refuses it too. Its directory comes from `pavane cluster init`
+like any other, so the same comparison decides, for the sources from which that command builds.
 
 **Test.** `an_executable_without_schemas_cannot_confirm_the_type_of_a_field` in `crates/pavane/tests/storage/migrations.rs`, which failed before the fix,
-and the command's `data_without_a_schema_is_refused_if_its_executables_are_missing`.
+and the command's `data_without_a_schema_is_refused_if_its_executables_are_missing`. The runtime's
+`embedded_node_refuses_data_that_no_command_has_compared` failed before its fix.
 
 **Cost.** An upgrade from those releases with edited or freshly checked out sources needs that line in `Cargo.toml`.

@@ -46,6 +46,7 @@ impl EmbeddedNode {
         directory: &ClusterDirectory,
         name: &str,
     ) -> Result<Self, NodeError> {
+        directory.verify_no_legacy_manifest()?;
         let manifest = directory.load_manifest()?;
         let (event_sender, events) = broadcast::channel(EVENT_CAPACITY);
         let (ready_sender, ready) = oneshot::channel();

@@ -108,10 +108,7 @@ fn run_node(system: &System, kind: &NodeKind, arguments: &Arguments) -> Result<S
     // Handling SIGXFSZ turns a write past the file size limit into an error with a message.
     control.waker.wake_on_signal(signal_hook::consts::SIGXFSZ)?;
     let directory = ClusterDirectory::new(&arguments.data_directory);
-    if directory.has_legacy_manifest() {
-        let message = "the data of Pavane 0.1.0 and 0.2.0 has no schema; first run `pavane cluster init`, which tests whether this build can read it";
-        return Err(crate::config::ConfigError::from_message(directory.get_root(), message).into());
-    }
+    directory.verify_no_legacy_manifest()?;
     let mut server = Server::open(system, kind, &directory, &arguments.node, control.clone())?;
     // Until here a signal ends the process at once, which is safe during recovery.
     for signal in [SIGTERM, SIGINT] {

@@ -1,6 +1,6 @@
 //! Recognizes a data directory in which only version 0.1.0 or 0.2.0 has installed a build.
 
-use super::ClusterDirectory;
+use super::{ClusterDirectory, ConfigError};
 
 impl ClusterDirectory {
     /// Returns whether `cluster.json` has version 1. The data then has no schema, and `pavane cluster`
@@ -9,5 +9,14 @@ impl ClusterDirectory {
         let bytes = std::fs::read(self.get_manifest_path()).unwrap_or_default();
         serde_json::from_slice::<serde_json::Value>(&bytes)
             .is_ok_and(|manifest| manifest["version"] == 1)
+    }
+
+    /// Fails if [`Self::has_legacy_manifest`] holds.
+    pub(crate) fn verify_no_legacy_manifest(&self) -> Result<(), ConfigError> {
+        let message = "the data of Pavane 0.1.0 and 0.2.0 has no schema; first run `pavane cluster init`, which tests whether this build can read it";
+        match self.has_legacy_manifest() {
+            true => Err(ConfigError::from_message(self.get_root(), message)),
+            false => Ok(()),
+        }
     }
 }

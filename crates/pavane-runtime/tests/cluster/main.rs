@@ -7,6 +7,7 @@ mod connections;
 mod drain;
 mod fixture;
 mod guards;
+mod legacy_data;
 mod lifecycle;
 mod log_lines;
 mod protocol;
@@ -72,6 +73,7 @@ fn main() {
             address_outside_loopback_requires_tls,
             moved_node_does_not_start_on_another_machine,
         },
+        legacy_data::{embedded_node_refuses_data_that_no_command_has_compared},
         lifecycle::{
             acknowledged_writes_survive_a_kill_and_compaction,
             sigterm_drains_durable_instances,

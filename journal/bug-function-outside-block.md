@@ -30,15 +30,31 @@ A second model then tested this fix, and found these faults in it. Each is fixed
 | A generic variant or struct in capitals, or a constant that a macro defines in local code, no longer compiled | Only a name that the crate defines or imports as a constant is evaluated |
 | An `impl` in local code beside a keyed call no longer compiled | The steps are generated once |
 
-It also found that a constant of another crate is missed inside a macro's arguments or as `Type::CONSTANT`. That is open: outside its statement, such a path may have no type.
+It also found that a constant of another crate was missed inside a macro's arguments, as `Type::CONSTANT` or through a glob import. Operators and the
+functions of other crates were known to be missed. The search now covers them:
+
+| Code | Counts | Rejected |
+|---|---|---|
+| A path dependency | By its sources, like the crate itself, once reachable code names it or imports from it. Pavane's own crates are exempt | Evaluating more constants: outside its statement, a path may have no type |
+| A registry or git dependency that reachable code names | By its version in `Cargo.lock` | Its sources: only `cargo metadata` finds them, which may need the network |
+| `==`, `Drop` and other calls without a name | As the methods of other crates' traits, for each type of a variable, a signature or a used field, at any depth | Mapping each operator to its method: `contains` and `sort` call them too |
+| `let commit = a.(CODE);` after a wait | Like a statement that reads a variable. It had none, and was not hashed | |
+| The blocks of two names, exchanged. A third model showed a stored transfer that lost money | In their order. Their hashes were added | |
 
 **What no check decides.** Whether two builds give a value the same meaning is the equivalence of programs, so some harmless edits are refused.
-A macro sees neither types nor the sources of other crates. It misses their functions, and calls without a name, such as `==`. Covering those means refusing every
-update of a dependency, and that of Pavane too. Frames of 0.4.0 have no hashes. A volatile message between two builds is not compared either: that would end rolling restarts.
+The only test that misses nothing is that of the whole executable, which is rejected above. These remain:
 
-**Tests.** `crates/pavane/tests/language/outside_code.rs`, of which three failed before the fix, and `key_types_and_code_outside_the_block_are_compared`.
+| Edit | Why it is not noticed |
+|---|---|
+| Any in the build that upgrades from 0.4.0 | Two programs that read the decision 1 as a commit and as an abort were built with 0.4.0, and wrote identical logs. A build must resume the log of its unchanged program, so it also resumes the other's. |
+| An update of a registry or git crate that the code reaches only through a trait's method, or through another such crate | A macro sees no types, so every entry of `Cargo.lock` would have to count. Each `cargo update` would then refuse all instances, with an attribute for each crate. |
+| Any, for a volatile message between two builds | Comparing them would end rolling restarts. |
 
-**Cost.** An edit of such code needs the attribute, or a cluster without those instances. The compiler parses the crate once more.
+**Tests.** `crates/pavane/tests/language/outside_code.rs` and the compiler's `reach_tests.rs`, of which five and four failed before their fix, and
+`key_types_and_code_outside_the_block_are_compared`. `an_edit_in_the_build_that_upgrades_from_0_4_0_keeps_the_meaning_of_a_stored_frame`, which reads that log, and
+`a_registry_dependency_that_the_code_does_not_name_counts_by_its_version` are expected to fail.
+
+**Cost.** An edit of such code needs the attribute, or a cluster without those instances. The compiler parses the crate, and each path dependency that it reaches, once more.
 
 ## The changes of a `Logged` field
 

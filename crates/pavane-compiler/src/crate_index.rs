@@ -1,11 +1,18 @@
-//! The functions, constants and macros in the source files of the crate around a `choreography!` block.
+//! The functions, constants and macros in the source files of the crate around a `choreography!` block,
+//! and of its dependencies.
 //!
 //! A macro has no types, so a reference resolves by its last identifier, and may resolve to more items
 //! than rustc would select. See `journal/bug-function-outside-block.md`.
 
+mod dependencies;
+mod implicit_calls;
+#[cfg(test)]
+mod reach_tests;
+
 use crate::program::get_last_ident;
 use crate::project::hash_tokens;
 use crate::source_text::format_tokens;
+use dependencies::{Dependencies, Source, hash_locked_version};
 use proc_macro2::{Delimiter, TokenStream, TokenTree};
 use quote::{ToTokens, quote};
 use std::cell::RefCell;
@@ -29,10 +36,30 @@ const FORWARDING_METHODS: [(&str, &str); 4] = [
 enum Prefix {
     Nothing,
     Path,
+    /// A dot, before a method.
     Receiver,
+    /// A dot, before a field.
+    Field,
+    /// Like `Nothing`, if `::` follows, so that it may be a crate.
+    PathStart,
 }
 
-type References = BTreeSet<(Prefix, String)>;
+type Reference = (Prefix, String);
+type References = BTreeSet<Reference>;
+
+/// The module of the references that come from another crate.
+const FOREIGN_MODULE: usize = usize::MAX;
+
+/// The state of one search through a crate, whose name is empty here, and its dependencies.
+#[derive(Default)]
+struct Search {
+    /// By crate, the references that were resolved, each with its module.
+    references: HashMap<String, BTreeSet<(usize, Reference)>>,
+    /// The name, crate, module and hash of each reached item.
+    items: BTreeSet<(String, String, usize, u64)>,
+    /// The reached dependencies whose sources are unknown.
+    packages: BTreeSet<String>,
+}
 
 struct Definition {
     /// The identifier, after the type or trait of an associated item.
@@ -52,6 +79,8 @@ pub(crate) struct CrateIndex {
     /// The `use` items, which count only where they select one of several definitions.
     imports: HashMap<String, Vec<Definition>>,
     struct_names: BTreeSet<String>,
+    types: implicit_calls::Types,
+    dependencies: Dependencies,
 }
 
 thread_local! {
@@ -84,10 +113,17 @@ fn collect_references(tokens: TokenStream, references: &mut References) {
                         [':', ':', _] => Prefix::Path,
                         ['.', '.', _] => Prefix::Nothing,
                         [_, '.', '(' | ':'] => Prefix::Receiver,
-                        [_, '.', _] => continue,
+                        [_, '.', _] => Prefix::Field,
                         _ => Prefix::Nothing,
                     };
-                let forwarded = FORWARDING_METHODS.iter().filter(|pair| ident == pair.0);
+                let has_parent = prefix == Prefix::Path
+                    && matches!(tokens.get(index.wrapping_sub(3)), Some(TokenTree::Ident(parent))
+                        if parent == "crate" || syn::parse2::<Ident>(parent.to_token_stream()).is_ok());
+                if !has_parent && [index + 1, index + 2].map(get_mark) == [':', ':'] {
+                    references.insert((Prefix::PathStart, ident.unraw().to_string()));
+                }
+                let forwarded = (FORWARDING_METHODS.iter())
+                    .filter(|pair| ident == pair.0 && prefix != Prefix::Field);
                 references.extend(forwarded.map(|pair| (Prefix::Receiver, pair.1.to_owned())));
                 references.insert((prefix, ident.unraw().to_string()));
             }
@@ -145,7 +181,10 @@ impl CrateIndex {
 
     fn load_root(root: PathBuf) -> Rc<Self> {
         let create_index = |root: &PathBuf| {
-            let mut index = Self::default();
+            let mut index = Self {
+                dependencies: Dependencies::read_manifest(root),
+                ..Self::default()
+            };
             index.add_file(root, None);
             Rc::new(index)
         };
@@ -198,6 +237,7 @@ impl CrateIndex {
     }
 
     fn add_item(&mut self, module: usize, item: &Item) {
+        self.types.add_item(module, item);
         match item {
             Item::Fn(syn::ItemFn { sig, block, .. }) => {
                 self.add_definition(module, "", &sig.ident, quote!(#sig #block))
@@ -209,7 +249,10 @@ impl CrateIndex {
                 ident, ty, expr, ..
             }) => self.add_constant(module, "", ident, ty, expr),
             Item::Macro(item) => self.add_macro(module, item),
-            Item::Use(item) => self.add_imports(module, &[], &item.tree),
+            Item::Use(item) => {
+                self.dependencies.add_imports(module, None, &item.tree);
+                self.add_imports(module, &[], &item.tree)
+            }
             Item::Struct(item) => _ = self.struct_names.insert(item.ident.to_string()),
             Item::Impl(block) if !is_test_code(&block.attrs) => {
                 let ty = format_tokens(&block.self_ty);
@@ -221,8 +264,13 @@ impl CrateIndex {
                 };
                 for item in &block.items {
                     match item {
-                        ImplItem::Fn(syn::ImplItemFn { sig, block, .. }) => {
-                            self.add_definition(module, &owner, &sig.ident, quote!(#sig #block))
+                        ImplItem::Fn(syn::ImplItemFn {
+                            sig, block: body, ..
+                        }) => {
+                            self.add_definition(module, &owner, &sig.ident, quote!(#sig #body));
+                            let ident = sig.ident.unraw().to_string();
+                            self.types
+                                .add_method(block, &ident, self.by_ident[&ident].len() - 1);
                         }
                         ImplItem::Const(item) => {
                             self.add_constant(module, &owner, &item.ident, &item.ty, &item.expr)
@@ -334,11 +382,10 @@ impl CrateIndex {
         self.by_ident.entry(ident).or_default().push(definition);
     }
 
-    fn resolve_reference(
-        &self,
-        module: usize,
-        (prefix, ident): &(Prefix, String),
-    ) -> Vec<&Definition> {
+    fn resolve_reference(&self, module: usize, (prefix, ident): &Reference) -> Vec<&Definition> {
+        if matches!(prefix, Prefix::Field | Prefix::PathStart) {
+            return Vec::new();
+        }
         let mut definitions = Vec::from_iter(self.by_ident.get(ident).into_iter().flatten());
         if *prefix != Prefix::Path {
             definitions
@@ -360,21 +407,18 @@ impl CrateIndex {
     }
 
     /// Returns the name and the hash of each item that `tokens`, which are in `file`, can reach.
-    pub fn hash_reachable_items(&self, file: &Path, tokens: TokenStream) -> BTreeMap<&str, u32> {
+    pub fn hash_reachable_items(&self, file: &Path, tokens: TokenStream) -> BTreeMap<String, u32> {
         let mut roots = References::new();
         collect_references(tokens, &mut roots);
         let modules =
             (0..self.module_files.len()).filter(|&module| self.module_files[module] == file);
-        self.hash_items(
-            modules
-                .flat_map(|module| self.resolve_references(module, &roots))
-                .collect(),
-        )
+        let roots = modules.flat_map(|module| roots.iter().map(move |root| (module, root.clone())));
+        self.hash_items(file, Vec::new(), roots.collect())
     }
 
     /// Like [`Self::hash_reachable_items`], from the `apply_change` of the type `ty`, or of every type if
     /// none has that spelling.
-    pub fn hash_replay_code(&self, file: &Path, ty: &str) -> BTreeMap<&str, u32> {
+    pub fn hash_replay_code(&self, file: &Path, ty: &str) -> BTreeMap<String, u32> {
         let methods = self.by_ident.get("apply_change").into_iter().flatten();
         let methods = methods.filter(|method| method.name.starts_with(['<', '_']));
         let get_rank = |method: &&Definition| {
@@ -385,36 +429,84 @@ impl CrateIndex {
             )
         };
         let best_rank = methods.clone().map(|method| get_rank(&method)).max();
-        self.hash_items(
-            methods
-                .filter(|method| Some(get_rank(method)) == best_rank)
-                .collect(),
-        )
+        let methods = methods.filter(|method| Some(get_rank(method)) == best_rank);
+        // The method may apply operators to the fields of `self`.
+        let mut roots = References::new();
+        collect_references(ty.parse().unwrap_or_default(), &mut roots);
+        let modules = methods.clone().map(|method| method.module);
+        let roots = modules.flat_map(|module| roots.iter().map(move |root| (module, root.clone())));
+        self.hash_items(file, methods.collect(), roots.collect())
     }
 
-    fn resolve_references(&self, module: usize, references: &References) -> Vec<&Definition> {
-        Vec::from_iter(
-            references
-                .iter()
-                .flat_map(|reference| self.resolve_reference(module, reference)),
-        )
-    }
-
-    fn hash_items<'a>(&'a self, mut pending: Vec<&'a Definition>) -> BTreeMap<&'a str, u32> {
-        let mut visited = BTreeSet::new();
-        while let Some(item) = pending.pop() {
-            if visited.insert((item.name.as_str(), item.module, item.hash)) {
-                pending.extend(self.resolve_references(item.module, &item.references));
+    /// Adds to `search` what `items` and `references` reach in this crate, `crate_name`, and beyond it.
+    fn collect_items<'a>(
+        &'a self,
+        crate_name: &str,
+        mut items: Vec<&'a Definition>,
+        mut references: Vec<(usize, Reference)>,
+        search: &mut Search,
+    ) {
+        let resolved = search.references.entry(crate_name.to_owned()).or_default();
+        let previous_count = resolved.len();
+        loop {
+            for item in items.drain(..) {
+                let key = (
+                    item.name.clone(),
+                    crate_name.to_owned(),
+                    item.module,
+                    item.hash,
+                );
+                if search.items.insert(key) {
+                    let own = item.references.iter().cloned();
+                    references.extend(own.map(|reference| (item.module, reference)));
+                }
+            }
+            let Some((module, reference)) = references.pop() else {
+                break;
+            };
+            if resolved.insert((module, reference.clone())) {
+                items.extend(self.resolve_reference(module, &reference));
+                items.extend(self.list_implicit_methods(module, &reference));
+                references.extend(self.types.list_inner_references(module, &reference));
             }
         }
-        // A name has no module, so that an item can move.
-        let mut hashes = BTreeMap::<&str, u32>::new();
-        for &(name, _, hash) in &visited {
-            let sum = hashes.entry(name).or_default();
+        if resolved.len() == previous_count {
+            return;
+        }
+        let resolved = resolved.clone();
+        for (name, source) in self.dependencies.list_used_sources(&resolved) {
+            match source {
+                Source::Package(package) => _ = search.packages.insert(package.clone()),
+                Source::Path(root) => {
+                    let roots = resolved.iter().map(|pair| (FOREIGN_MODULE, pair.1.clone()));
+                    let index = Self::load_root(root.clone());
+                    index.collect_items(name, Vec::new(), roots.collect(), search);
+                }
+            }
+        }
+    }
+
+    fn hash_items(
+        &self,
+        file: &Path,
+        items: Vec<&Definition>,
+        references: Vec<(usize, Reference)>,
+    ) -> BTreeMap<String, u32> {
+        let mut search = Search::default();
+        self.collect_items("", items, references, &mut search);
+        let mut hashes = BTreeMap::from_iter(search.packages.iter().filter_map(|package| {
+            Some((
+                format!("crate {package}"),
+                hash_locked_version(file, package)? as u32,
+            ))
+        }));
+        // A name has no module or crate, so that an item can move.
+        for &(ref name, _, _, hash) in &search.items {
+            let sum: &mut u32 = hashes.entry(name.clone()).or_default();
             *sum = sum.rotate_left(5).wrapping_add(hash as u32);
         }
         // An `impl` that overrides a default method changes what that method covers.
-        for (name, ..) in visited {
+        for (name, ..) in search.items {
             let method = name
                 .rsplit_once(" as ")
                 .map(|pair| pair.1.replace(">::", "::"));
@@ -468,10 +560,7 @@ mod tests {
             let file = directory.path().canonicalize().unwrap().join("lib.rs");
             std::fs::write(&file, source).unwrap();
             let index = CrateIndex::find_crate(&file);
-            let hashes = index
-                .hash_reachable_items(&file, quote!(read()))
-                .into_iter();
-            BTreeMap::from_iter(hashes.map(|(name, hash)| (name.to_owned(), hash)))
+            index.hash_reachable_items(&file, quote!(read()))
         };
         let modules = "mod a { fn get() { 1 } } mod b { fn get() { 2 } }";
         for (common, old, new) in [

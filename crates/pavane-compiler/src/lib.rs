@@ -8,7 +8,8 @@
 //! | `emit` | State machines | Rust |
 //! | `describe` | State machines | Text, JSON and a diagram |
 //!
-//! Its only I/O is that `crate_index` reads the sources of the crate that rustc compiles. It knows the node only by the paths in the code that it emits.
+//! Its only I/O is that `crate_index` reads the sources and manifests of the crate that rustc compiles, and of its
+//! path dependencies. It knows the node only by the paths in the code that it emits.
 
 #![warn(missing_docs)]
 

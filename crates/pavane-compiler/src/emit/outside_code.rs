@@ -7,7 +7,7 @@ use crate::project::hash_tokens;
 use crate::source_text::format_tokens;
 use proc_macro2::TokenStream;
 use quote::{ToTokens, quote};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use syn::parse::ParseStream;
 use syn::visit_mut::{self, VisitMut};
@@ -85,7 +85,7 @@ impl VisitMut for Constants {
     }
 }
 
-/// Hashes each `a.{ ... }` that reads a variable. The fingerprint has only the position of some of those.
+/// Hashes each `a.{ ... }` that reads a variable, in order. The fingerprint has only the position of some of those.
 fn hash_local_blocks(procedure: &Procedure) -> u32 {
     let hashes = procedure
         .actions
@@ -98,9 +98,9 @@ fn hash_local_blocks(procedure: &Procedure) -> u32 {
             }
             _ => None,
         });
-    BTreeSet::from_iter(hashes)
-        .into_iter()
-        .fold(0, u32::wrapping_add)
+    hashes.fold(0, |sum: u32, hash| {
+        sum.wrapping_mul(0x9e37_79b1).wrapping_add(hash)
+    })
 }
 
 /// Emits the `OutsideCode` of the procedures and fields of one block.
@@ -130,14 +130,15 @@ impl OutsideCodeEmitter {
         }
     }
 
-    /// Covers the code that reads a variable. A stored value has the same effect as long as that code
-    /// is the same, whatever has become of the code that computed it.
+    /// Covers the code that reads a variable, and that which declares one, since a stored value may be
+    /// compared with it.
     pub fn emit_for_procedure(&self, procedure: &Procedure, fingerprint: u64) -> TokenStream {
         let (mut codes, mut patterns) = (Vec::new(), Vec::new());
         for action in &procedure.actions {
             let mut own_codes = action.kind.list_code();
             own_codes.truncate(own_codes.len() - usize::from(action.kind.get_timeout().is_some()));
             if action.kind.get_received_message().is_some()
+                || action.kind.get_declared_variable().is_some()
                 || own_codes.iter().any(|code| !code.variables.is_empty())
             {
                 codes.extend(own_codes);
@@ -168,7 +169,9 @@ impl OutsideCodeEmitter {
                     .into_iter()
                     .filter(|_| !found.has_local_paths),
             );
-            tokens.extend(quote!(#expression;));
+            // The types of its variables decide what its operators run.
+            let types = code.variables.iter().map(|&id| &procedure[id].ty);
+            tokens.extend(quote!(#expression; #(#types;)*));
         }
         for pattern in patterns {
             constants.visit_pat_mut(&mut pattern.clone());
@@ -209,7 +212,7 @@ impl OutsideCodeEmitter {
 
     fn emit_items(
         &self,
-        hash_items: impl for<'a> FnOnce(&'a CrateIndex, &std::path::Path) -> BTreeMap<&'a str, u32>,
+        hash_items: impl FnOnce(&CrateIndex, &std::path::Path) -> BTreeMap<String, u32>,
     ) -> Option<TokenStream> {
         let file = self.file.as_ref()?;
         let index = CrateIndex::find_crate(file);

@@ -42,6 +42,74 @@ fn an_edit_outside_the_block_keeps_the_meaning_of_a_stored_frame() {
     }
 }
 
+macro_rules! define_declaration {
+    ($name:ident, $code:literal) => {
+        mod $name {
+            const CODE: u64 = $code;
+
+            pavane::choreography! {
+                protocol Bank;
+                role Server { has_committed: bool }
+                node server { Server }
+
+                durable on request finish(decision: u64) at server: Server {
+                    wait server.(self.has_committed);
+                    let commit = server.(CODE);
+                    server.{ self.has_committed = decision == commit; }
+                }
+            }
+        }
+    };
+}
+
+define_declaration!(old_declaration, 1);
+define_declaration!(new_declaration, 2);
+
+#[test]
+fn an_edited_constant_in_a_later_declaration_refuses_a_stored_frame() {
+    use {new_declaration as new, old_declaration as old};
+    let mut cluster = Cluster::start(old::describe_system(), old::nodes::server(), 1);
+    cluster.send_request(0, old::finish::Request { decision: 1 });
+    let result = Cluster::recover(new::describe_system(), new::nodes::server(), cluster.logs);
+    let error = result.err().expect("the build must refuse").to_string();
+    assert!(error.contains("value of CODE"), "{error}");
+}
+
+macro_rules! define_transfer {
+    ($name:ident, $first:tt, $second:tt) => {
+        mod $name {
+            pavane::choreography! {
+                protocol Bank;
+                role Server { balance: i64 }
+                node server { Server }
+
+                durable on request transfer(amount: i64) at a: Server {
+                    let b: Server = a.(context.get_member());
+                    a.{ self.balance $first amount; }
+                    a.(amount) -> b.amount: i64;
+                    b.{ self.balance $second amount; }
+                }
+            }
+        }
+    };
+}
+
+define_transfer!(payment, -=, +=);
+define_transfer!(refund, +=, -=);
+
+#[test]
+fn exchanged_blocks_of_two_names_refuse_a_stored_message() {
+    let mut cluster = Cluster::start(payment::describe_system(), payment::nodes::server(), 1);
+    cluster.send_request(0, payment::transfer::Request { amount: 10 });
+    let result = Cluster::recover(
+        refund::describe_system(),
+        refund::nodes::server(),
+        cluster.logs,
+    );
+    let error = result.err().expect("the build must refuse").to_string();
+    assert!(error.contains(r#"("procedure transfer", from"#), "{error}");
+}
+
 macro_rules! define_local_block {
     ($name:ident, $code:literal) => {
         mod $name {
@@ -100,8 +168,25 @@ macro_rules! define_decisions {
     };
 }
 
+macro_rules! define_comparison {
+    ($($header:tt)*) => {
+        choreography! {
+            $($header)*
+            role Server { has_committed: bool }
+            node server { Server }
+
+            durable on request finish(decision: u64) at server: Server {
+                sleep server.(Duration::from_secs(1));
+                if server.(Commit == decision) { server.{ self.has_committed = true; } }
+            }
+        }
+    };
+}
+
 mod exchanged;
+mod exchanged_operator;
 mod original;
+mod original_operator;
 mod reformatted;
 mod repaired;
 
@@ -164,4 +249,25 @@ fn a_compatible_edit_resumes_a_frame_and_can_be_rolled_back() {
     let mut cluster = recover_build!(repaired, vec![Log::new(); 2]).unwrap();
     cluster.send_request(0, repaired::commit::Request {});
     assert!(finish_commit!(original, cluster.logs).unwrap());
+}
+
+/// Returns whether `$build` reads the decision in `$logs` as a commit.
+macro_rules! compare_decision {
+    ($build:ident, $logs:expr) => {
+        recover_build!($build, $logs).map(|mut cluster| {
+            cluster.advance_time(crate::case::DELAY);
+            let server = cluster.nodes[0].get_role::<$build::Server>().unwrap();
+            server.has_committed
+        })
+    };
+}
+
+#[test]
+fn an_edited_operator_refuses_a_stored_frame() {
+    let mut cluster = recover_build!(original_operator, vec![Log::new()]).unwrap();
+    cluster.send_request(0, original_operator::finish::Request { decision: 1 });
+    assert!(compare_decision!(original_operator, cluster.logs.clone()).unwrap());
+    let result = compare_decision!(exchanged_operator, cluster.logs);
+    let error = result.expect_err("the build must refuse").to_string();
+    assert!(error.contains("<Commit as PartialEq<u64>>::eq"), "{error}");
 }

@@ -122,6 +122,18 @@ pub trait Durable: Value {
         self.apply_chunk(chunk)
     }
 
+    /// Returns whether `write_chunk` can continue from `cursor`. A build that had the same contents
+    /// stored it with `chunk`, which it wrote from `previous_cursor`. That is `None` unless it was valid.
+    #[doc(hidden)]
+    fn is_cursor_valid(
+        &self,
+        _previous_cursor: Option<&[u8]>,
+        _chunk: &[u8],
+        _cursor: &[u8],
+    ) -> bool {
+        true
+    }
+
     /// Makes the next record hold the whole value if a replay would start from the `Default` of a
     /// type argument, which another build may define differently.
     #[doc(hidden)]

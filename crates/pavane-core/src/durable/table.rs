@@ -184,6 +184,16 @@ impl<K: Data + Ord, V: Data> Durable for Table<K, V> {
         true
     }
 
+    /// Another build may order the keys differently, so this one must get the same chunk and cursor.
+    fn is_cursor_valid(&self, previous_cursor: Option<&[u8]>, chunk: &[u8], cursor: &[u8]) -> bool {
+        let is_key = |bytes: &&[u8]| bytes.is_empty() || decode::<K>(bytes).is_ok();
+        previous_cursor.filter(is_key).is_some_and(|bytes| {
+            let (mut own_cursor, mut own_chunk) = (bytes.to_vec(), Vec::with_capacity(chunk.len()));
+            !self.write_chunk(&mut own_cursor, chunk.len(), &mut own_chunk)
+                && (&own_chunk[..], &own_cursor[..]) == (chunk, cursor)
+        })
+    }
+
     fn convert_chunk(&mut self, mut chunk: &[u8], conversion: &Conversion) -> io::Result<()> {
         while !chunk.is_empty() {
             let key: K = conversion.read_value(0, &mut chunk)?;

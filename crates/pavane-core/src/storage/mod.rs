@@ -7,6 +7,7 @@ mod fragments;
 mod instance;
 mod migration_limits;
 mod replay;
+mod resumption;
 mod retention;
 mod routes;
 #[cfg(test)]
@@ -441,7 +442,7 @@ impl Storage {
         self.routes.initialize_routes(fields, settings);
         self.applied_bytes += record.len() as u64;
         let mut is_unverified = false;
-        self.pass = None;
+        let mut last_chunk = resumption::LastChunk::new(self.pass.take());
         if self.coverage == Coverage::Empty {
             self.coverage = Coverage::Skipping;
         }
@@ -482,6 +483,7 @@ impl Storage {
                     }
                 }
                 Section::PassBegin => {
+                    last_chunk.reset_cursor();
                     self.begin_pass(
                         fields,
                         settings,
@@ -491,6 +493,7 @@ impl Storage {
                     );
                 }
                 Section::PhaseBegin => {
+                    last_chunk.reset_cursor();
                     self.begin_pass(
                         fields,
                         settings,
@@ -503,6 +506,7 @@ impl Storage {
                 Section::Chunk => {
                     let (name, chunk) = (read_slice(&mut input)?, read_slice(&mut input)?);
                     self.count_chunk_bytes(chunk.len());
+                    last_chunk.add_chunk(chunk);
                     if self.coverage == Coverage::Rebuilding {
                         // A field without phases is whole after the first pass.
                         let is_first_pass = self.phased_positions.is_empty();
@@ -517,7 +521,8 @@ impl Storage {
                 Section::Progress => {
                     let (order_hash, pass): (u64, _) = BorshDeserialize::deserialize(&mut input)?;
                     let is_resumable = self.coverage != Coverage::Skipping
-                        && order_hash == hash_field_order(fields);
+                        && order_hash == hash_field_order(fields)
+                        && last_chunk.is_cursor_valid(fields, &pass);
                     self.pass = is_resumable.then_some(pass);
                 }
                 Section::Fragment => {

@@ -10,6 +10,7 @@ mod migrations;
 mod ambiguities;
 mod changes;
 mod hidden_timers;
+mod key_order;
 mod large_records;
 mod names;
 mod parameters;

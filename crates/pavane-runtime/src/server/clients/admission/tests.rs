@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::*;
 
-/// The requests that the service completes in a step.
+/// The default of [`Simulation::capacity`].
 const CAPACITY: usize = 50;
 const SERVICE_MILLIS: u64 = 10;
 const BYTES_PER_WORK: usize = 100;
@@ -27,6 +27,8 @@ struct Simulation {
     now: Duration,
     /// The latency of the service without a queue.
     service_millis: u64,
+    /// The requests that it completes in a step.
+    capacity: usize,
     /// The length of each client's requests. Each `BYTES_PER_WORK` take the capacity of one more request.
     byte_counts: Vec<usize>,
     /// Every fourth request of this client never ends.
@@ -46,6 +48,7 @@ impl Simulation {
             admission,
             now: Duration::ZERO,
             service_millis: SERVICE_MILLIS,
+            capacity: CAPACITY,
             byte_counts: vec![0; client_count],
             stalled_client: None,
             start_count: 0,
@@ -110,7 +113,7 @@ impl Simulation {
                 }
             }
             let mut work = 0;
-            while work < CAPACITY && !stall_steps.contains(&step) {
+            while work < self.capacity && !stall_steps.contains(&step) {
                 let is_done = |entry: &mut (_, _, Duration)| {
                     now - entry.2 >= Duration::from_millis(self.service_millis)
                 };
@@ -162,18 +165,19 @@ fn backlog_of_a_stall_drains_without_a_refusal() {
 
 #[test]
 fn flood_gets_the_spare_capacity_without_delaying_others() {
-    let mut simulation = Simulation::new(4);
-    simulation.service_millis = 40;
-    simulation.run_steps(2000, &[1, 1, 1, 0], 0..0);
-    simulation.run_steps(2000, &[1, 1, 1, 500], 0..0);
-    let outcomes = simulation.run_steps(3000, &[1, 1, 1, 500], 0..0);
-    assert!(
-        outcomes[0].get_max_millis() <= 52,
-        "{}",
-        outcomes[0].get_max_millis()
-    );
-    assert!(outcomes[3].latencies.len() > 3000 * CAPACITY * 9 / 10);
-    assert_eq!(simulation.admission.count_greedy_clients(), 1);
+    // `MIN_GREEDY_WINDOW` is about half, all, and four times what these services run without a queue.
+    for (factor, service_millis, max_millis) in [(8, 10, 14), (1, 40, 52), (1, 10, 42)] {
+        let mut simulation = Simulation::new(4);
+        (simulation.capacity, simulation.service_millis) = (CAPACITY * factor, service_millis);
+        let rates = [1, 1, 1, 500].map(|rate| rate * factor);
+        simulation.run_steps(2000, &[factor, factor, factor, 0], 0..0);
+        simulation.run_steps(2000, &rates, 0..0);
+        let outcomes = simulation.run_steps(3000, &rates, 0..0);
+        let millis = outcomes[0].get_max_millis();
+        assert!(millis <= max_millis, "{millis} exceeds {max_millis}");
+        assert!(outcomes[3].latencies.len() > 3000 * simulation.capacity * 9 / 10);
+        assert_eq!(simulation.admission.count_greedy_clients(), 1);
+    }
 }
 
 #[test]

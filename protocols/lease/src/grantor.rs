@@ -2,7 +2,8 @@
 
 use crate::relay::Lease;
 use crate::{Grantor, LEASE_PREFIX, Terms, Transfer};
-use pavane::prelude::*;
+use pavane::{Watermark, prelude::*};
+use sequencer::SessionId;
 use two_phase_commit::{Action, Attempt, Blocker, Key, Waiter};
 
 /// The client id of expiries in the global log. Their request id is the expired token.
@@ -16,6 +17,19 @@ pub(crate) struct Renewal {
     pub stale_leases: Vec<Lease>,
     /// It may be revealed once this many entries of the shard's log have positions.
     required_count: u64,
+    /// The same for `stale_leases` alone.
+    pub stale_required_count: u64,
+}
+
+/// What a shard tells a coordinator about the renewal of one lease.
+#[pavane::data]
+pub(crate) struct RenewalAnswer {
+    pub is_current: bool,
+    /// [`Renewal::required_count`], or 0 if the shard has that cut.
+    pub required_count: u64,
+    pub session: SessionId,
+    /// Covers the positions that the shard knew.
+    pub watermark: Watermark,
 }
 
 impl Grantor {
@@ -83,6 +97,9 @@ impl Grantor {
             leases.truncate(length);
             earlier.stale_leases.extend(renewal.stale_leases);
             earlier.required_count = earlier.required_count.max(renewal.required_count);
+            earlier.stale_required_count = earlier
+                .stale_required_count
+                .max(renewal.stale_required_count);
             return true;
         }
         false
@@ -103,25 +120,37 @@ impl Grantor {
         for (key, token) in leases {
             let is_current =
                 (self.participant.get_newest(key)).is_some_and(|(_, version)| version == *token);
+            let required_count = self.participant.get_required_count_of(key);
+            renewal.required_count = renewal.required_count.max(required_count);
             if is_current {
                 self.restart_timer(key.clone(), context);
+            } else {
+                renewal.stale_leases.push((key.clone(), *token));
+                renewal.stale_required_count = renewal.stale_required_count.max(required_count);
             }
-            renewal
-                .stale_leases
-                .extend((!is_current).then(|| (key.clone(), *token)));
-            renewal.required_count = renewal
-                .required_count
-                .max(self.participant.get_required_count_of(key));
         }
         renewal.stale_leases.sort_unstable();
         Some(renewal)
     }
 
-    /// Holds once `renewal` may be revealed or, without one, once the shard serves.
+    /// Holds once this shard has the cut that `renewal` reveals.
     pub(crate) fn can_answer(&self, renewal: &Option<Renewal>) -> Condition {
-        match renewal {
-            Some(renewal) => self.participant.source.is_covered(renewal.required_count),
-            None => self.participant.source.can_serve(),
+        let required_count = renewal.as_ref().map_or(0, |renewal| renewal.required_count);
+        self.participant.source.is_covered(required_count)
+    }
+
+    pub(crate) fn create_answer(&self, renewal: &Renewal) -> RenewalAnswer {
+        let source = &self.participant.source;
+        let is_covered = renewal.required_count <= source.get_covered_count();
+        RenewalAnswer {
+            is_current: renewal.stale_leases.is_empty(),
+            required_count: if is_covered {
+                0
+            } else {
+                renewal.required_count
+            },
+            session: source.get_session_id(),
+            watermark: source.get_watermark(),
         }
     }
 

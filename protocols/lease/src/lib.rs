@@ -15,7 +15,7 @@ pub use holder::{Grant, HolderCounters};
 pub use record::{LEASE_PREFIX, Terms, Transfer, get_lease_key};
 pub use scenarios::{describe_system, list_scenarios, nodes};
 
-use grantor::Renewal;
+use grantor::{Renewal, RenewalAnswer};
 use holder::Cycle;
 use pavane::prelude::*;
 use relay::{Confirmation, Lease, OpenRound, Renewals, Round};
@@ -114,21 +114,15 @@ choreography! {
         grantor.{ self.participant.locks.remove_waiter(&expiry, waiter, context); }
     }
 
-    /// Restarts the timers of `leases`. Returns those whose token is not current, or `None` after a timeout.
-    procedure confirm_leases(leases: Vec<Lease>) -> Option<Vec<Lease>> at grantor: Grantor {
+    /// Restarts the timers of `leases`. Returns `None` after a timeout. The caller must wait for the cut of the result.
+    procedure confirm_leases(leases: Vec<Lease>) -> Option<Renewal> at grantor: Grantor {
         let mut leases: Vec<Lease> = grantor.(leases);
         let mut earlier: Renewal = grantor.(Renewal::default());
         while grantor.(self.renew_last_leases(&mut leases, &mut earlier, context)) {
             sleep grantor.(Duration::from_micros(1));
         }
-        let mut renewal: Option<Renewal> = grantor.(self.renew_leases(&leases, &earlier, context));
-        while grantor.(renewal.is_none() || !self.can_answer(&renewal).is_ready()) {
-            wait grantor.(self.can_answer(&renewal)) timeout (self.participant.wait_timeout) else {
-                return grantor.(None);
-            }
-            grantor.{ renewal = renewal.take().or_else(|| self.renew_leases(&leases, &earlier, context)); }
-        }
-        return grantor.(renewal.map(|renewal| renewal.stale_leases));
+        wait grantor.(self.participant.source.can_serve()) timeout (self.participant.wait_timeout) else {}
+        return grantor.(self.renew_leases(&leases, &earlier, context));
     }
 
     /// Extends a lease. Returns whether `token` is current, or `None` if the retries run out.
@@ -137,16 +131,26 @@ choreography! {
         let mut failures: Failures = coordinator.(Failures::default());
         while coordinator.(self.can_attempt(failures)) {
             let grantor: Grantor = coordinator.(shard);
-            coordinator.((key.clone(), token)) -> grantor.lease: Lease;
-            let stale_leases: Option<Vec<Lease>> = call confirm_leases(vec![lease]) at grantor;
-            grantor.(stale_leases.map(|leases| (leases.is_empty(), self.participant.source.get_watermark())))?
-                -> coordinator.answer: (bool, pavane::Watermark)
+            coordinator.(((key.clone(), token), failures.is_retry())) -> grantor.request: (Lease, bool);
+            let is_retry: bool = grantor.(request.1);
+            let renewal: Option<Renewal> = call confirm_leases(vec![request.0]) at grantor;
+
+            // As in `read_keys`, it suffices that either of the two has the cut.
+            if grantor.(is_retry) {
+                wait grantor.(self.can_answer(&renewal)) timeout (self.participant.wait_timeout) else {}
+            }
+            grantor.(renewal.map(|renewal| self.create_answer(&renewal)))? -> coordinator.answer: RenewalAnswer
                 timeout (self.get_reply_timeout(failures)) else {
                     coordinator.{ failures.count_missing_reply(); }
                     continue;
                 }
-            coordinator.{ context.raise_watermark(answer.1); }
-            return coordinator.(Some(answer.0));
+            wait coordinator.(self.subscriber.is_covered(shard, answer.session, answer.required_count))
+                timeout (self.subscriber.cut_timeout) else {
+                    coordinator.{ failures.count_failure(); }
+                    continue;
+                }
+            coordinator.{ self.subscriber.cover_answer((shard, answer.session), answer.watermark, context); }
+            return coordinator.(Some(answer.is_current));
         }
         return coordinator.(None);
     }
@@ -159,11 +163,15 @@ choreography! {
         let grantors: [Grantor] = relay.(round.leases.list_members());
         relay.(|shard| (round.number, round.leases[shard].clone())) -> grantors.batch: (u64, Vec<Lease>);
         let number: u64 = grantors.(batch.0);
-        let stale_leases: Option<Vec<Lease>> = call confirm_leases(batch.1) at grantors;
+        let renewal: Option<Renewal> = call confirm_leases(batch.1) at grantors;
+
+        // A holder learns a token only after its cut, so only the end of one can lack a position.
+        wait grantors.(self.participant.source.is_covered(renewal.as_ref().map_or(0, |renewal| renewal.stale_required_count)))
+            timeout (self.participant.wait_timeout) else { return; }
 
         // A second name for the relay, so that a shard that does not answer delays no other.
         let receiver: Relay = grantors.(relay);
-        grantors.(stale_leases.map(|leases| (number, context.get_member(), leases)))?
+        grantors.(renewal.map(|renewal| (number, context.get_member(), renewal.stale_leases)))?
             -> receiver.answer: (u64, Member, Vec<Lease>);
         receiver.{ self.record_answer(answer.0, answer.1, answer.2, context); }
     }

@@ -1,8 +1,11 @@
 //! Without the sequencer, a write that has no position blocks only the reads of its own keys.
 
-use crate::cluster::{Cluster, SEQUENCER};
+use crate::cluster::{Cluster, SEQUENCER, SHARD_COUNT};
 use crate::{create_put, find_key};
-use metastore::{LeaseResponse, acquire_lease, read, renew_lease};
+use metastore::{
+    LeaseResponse, acquire_lease, assign_leases, get_holder_statistics, read, release_lease,
+    renew_lease,
+};
 use pavane::{RecoveryId, RefusalKind};
 use std::time::Duration;
 
@@ -67,4 +70,61 @@ fn an_unordered_deletion_blocks_no_read_of_another_absent_key() {
 #[test]
 fn a_new_leader_serves_the_keys_without_unordered_writes() {
     verify_reads(true);
+}
+
+#[test]
+fn a_lease_is_renewed_if_only_the_gateway_has_the_cut_of_its_acquisition() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.broken_links = Vec::from_iter((0..SHARD_COUNT).map(|index| (SEQUENCER, index)));
+    let acquisition = acquire_lease::Request {
+        client_id: "client".into(),
+        request_id: 1,
+        name: "lease".into(),
+        holder: "holder".into(),
+        ttl_ms: 600_000,
+    };
+    let Ok(LeaseResponse::Granted { token }) = cluster.call(&acquisition) else {
+        panic!("the lease was not granted");
+    };
+    cluster.isolated_nodes = vec![SEQUENCER];
+    let renew_token = |cluster: &mut Cluster, token| {
+        let name = acquisition.name.clone();
+        (cluster.call(&renew_lease::Request { name, token })).map_err(|refusal| refusal.kind)
+    };
+    assert_eq!(
+        renew_token(&mut cluster, token),
+        Ok(LeaseResponse::Granted { token })
+    );
+    assert_eq!(
+        renew_token(&mut cluster, token + 1),
+        Ok(LeaseResponse::Conflict)
+    );
+
+    // No answer reveals a release without a position.
+    cluster.send_request(&release_lease::Request {
+        client_id: "client".into(),
+        request_id: 2,
+        name: acquisition.name.clone(),
+        token,
+    });
+    cluster.run_for(Duration::from_millis(100));
+    assert_eq!(renew_token(&mut cluster, token), Err(RefusalKind::Unknown));
+}
+
+#[test]
+fn the_renewals_of_storage_nodes_are_confirmed_by_shards_that_lack_the_cuts() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.broken_links = Vec::from_iter((0..SHARD_COUNT).map(|index| (SEQUENCER, index)));
+    let assignment = assign_leases::Request {
+        names: vec!["lease".into()],
+        ttl_ms: 1000,
+        handoff_interval_ms: None,
+        generation: None,
+    };
+    cluster.call(&assignment).unwrap();
+    cluster.run_for(Duration::from_millis(300));
+    cluster.isolated_nodes = vec![SEQUENCER];
+    cluster.run_for(Duration::from_secs(2));
+    let statistics = cluster.call(&get_holder_statistics::Request {}).unwrap();
+    assert!(statistics.renewal_count >= 5, "{statistics:?}");
 }

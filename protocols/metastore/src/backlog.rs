@@ -4,6 +4,7 @@
 //! probes show which shards are stalled, any shard may take most of the capacity; after that, a stalled
 //! one gets a small share.
 
+use crate::batch::Retry;
 use crate::limits::{MAX_KEY_BYTES, validate_key};
 use crate::query::{Query, ShardQuery};
 use crate::routing::find_shard_index;
@@ -16,15 +17,23 @@ use two_phase_commit::{Commit, Key};
 /// (dynamic thresholds; Choudhury and Hahne, 1998). With `n` shards down, `1 / (1 + 8n)` of the
 /// capacity stays free for the others.
 const SHARE_FACTOR: usize = 8;
+/// The same for the number of requests on several shards. It is lower, so that those which share a stopped
+/// shard with a healthy one leave a part of the healthy one's share.
+const WIDE_SHARE_FACTOR: usize = 6;
 /// The node's limit on the parameters of its running requests.
 const BYTE_LIMIT: usize = 256 << 20;
+/// The part of it that only the requests which need no sequencer may take.
+const RESERVED_BYTES: usize = 2 << 20;
+/// The part that `assign_leases` may take.
+const MAX_ASSIGNMENT_BYTES: usize = BYTE_LIMIT / 4;
 /// The bytes of reads and lease requests count this many times, which gives a shard a quarter of the free ones.
 const READ_BYTE_FACTOR: usize = 32;
 /// A request that avoids one of the full shards is admitted while this fraction of the capacity is free. The
 /// others may be full only of the requests that they share with it.
 const RESERVE_DIVISOR: usize = 12;
-/// The lease requests may have this fraction of `instance_limit` in addition.
-const LEASE_DIVISOR: usize = 3;
+/// Each [`LeaseKind`] may have this fraction of `instance_limit` in addition. With their 3, 2 and 3 frames,
+/// they take as many as a third of `instance_limit` transactions.
+const LEASE_DIVISORS: [usize; 3] = [4, 6, 12];
 /// The commits, and the reads, that the stalled shards share while others serve. Both together stay below
 /// the least window that a node's admission gives a connection.
 const STALLED_SHARE: usize = 512;
@@ -44,6 +53,27 @@ pub(crate) enum Kind {
     KeyRead(usize),
     /// With its size.
     SnapshotRead(usize),
+}
+
+/// The lease requests with separate backlogs. Without the sequencer, every transfer waits, and so does every
+/// read of a lease that has just expired.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum LeaseKind {
+    Transfer,
+    Renewal,
+    Read,
+}
+
+impl LeaseKind {
+    /// Returns about the size of a request for the lease `key`.
+    fn count_bytes(self, key: &Key) -> usize {
+        key.len()
+            + if self == Self::Transfer {
+                MAX_KEY_BYTES
+            } else {
+                12
+            }
+    }
 }
 
 /// Returns about the size of the request of a read of `keys`.
@@ -70,6 +100,7 @@ struct Capacity {
     count: usize,
     /// The part of `count` that the stalled shards share.
     stalled_count: usize,
+    count_factor: usize,
     byte_factor: usize,
     free_bytes: usize,
 }
@@ -80,6 +111,19 @@ fn refuse_as_overloaded(load: Load, shard_index: usize) -> Refusal {
         load.count
     );
     Refusal::new(RefusalKind::Overloaded, message)
+}
+
+/// Refuses a request of `byte_count` bytes that would take a part of [`RESERVED_BYTES`].
+#[inline]
+fn verify_free_bytes(byte_count: usize, free_bytes: usize) -> Result<(), Refusal> {
+    if byte_count + RESERVED_BYTES <= free_bytes {
+        return Ok(());
+    }
+    let message = format!(
+        "requests of {} bytes are in progress",
+        BYTE_LIMIT - free_bytes
+    );
+    Err(Refusal::new(RefusalKind::Overloaded, message))
 }
 
 /// The requests of one kind that are in progress.
@@ -103,14 +147,17 @@ impl Backlog {
     #[inline]
     fn exceeds_free_capacity(&self, load: Load, capacity: Capacity) -> bool {
         let free_count = capacity.count.saturating_sub(self.total.count);
-        load.count >= free_count.saturating_mul(SHARE_FACTOR)
+        load.count >= free_count.saturating_mul(capacity.count_factor)
             || load.byte_count * capacity.byte_factor >= capacity.free_bytes * SHARE_FACTOR
     }
 
-    /// Whether a request to `shard_indices` may use the capacity that the full shards have left.
+    /// Whether a request to `shard_indices` may use the capacity that the full shards have left. Any of
+    /// its shards may have stopped, so none gets more requests than if it were the only one.
     fn can_use_reserve(&self, shard_indices: &[usize], capacity: Capacity) -> bool {
+        let max_count = capacity.count - capacity.count / (SHARE_FACTOR + 1);
         capacity.count.saturating_sub(self.total.count) > capacity.count / RESERVE_DIVISOR
             && capacity.free_bytes > BYTE_LIMIT / RESERVE_DIVISOR
+            && (shard_indices.iter()).all(|&index| self.get_load(index).count < max_count)
             && self.loads.iter().enumerate().any(|(index, &load)| {
                 self.exceeds_free_capacity(load, capacity) && !shard_indices.contains(&index)
             })
@@ -144,7 +191,7 @@ impl Gateway {
     pub(crate) fn has_requests(&self) -> bool {
         !self.commit_backlog.is_empty()
             || !self.read_backlog.is_empty()
-            || !self.lease_backlog.is_empty()
+            || !self.lease_backlogs.iter().all(Backlog::is_empty)
             || self.other_request_count > 0
     }
 
@@ -157,21 +204,22 @@ impl Gateway {
 
     /// The requests of all kinds share [`BYTE_LIMIT`].
     #[inline]
+    fn count_free_bytes(&self) -> usize {
+        let backlogs = [&self.commit_backlog, &self.read_backlog]
+            .into_iter()
+            .chain(&self.lease_backlogs);
+        let byte_count: usize = backlogs.map(|backlog| backlog.total.byte_count).sum();
+        BYTE_LIMIT.saturating_sub(byte_count + self.assignment_bytes)
+    }
+
+    #[inline]
     fn create_capacity(&self, count: usize, byte_factor: usize) -> Capacity {
-        let backlogs = [
-            &self.commit_backlog,
-            &self.read_backlog,
-            &self.lease_backlog,
-        ];
-        let byte_count = backlogs
-            .iter()
-            .map(|backlog| backlog.total.byte_count)
-            .sum();
         Capacity {
             count,
             stalled_count: STALLED_SHARE,
+            count_factor: SHARE_FACTOR,
             byte_factor,
-            free_bytes: BYTE_LIMIT.saturating_sub(byte_count),
+            free_bytes: self.count_free_bytes(),
         }
     }
 
@@ -179,6 +227,7 @@ impl Gateway {
         Capacity {
             count: self.instance_limit.max(1),
             stalled_count: usize::MAX,
+            count_factor: SHARE_FACTOR,
             byte_factor: 0,
             free_bytes: BYTE_LIMIT,
         }
@@ -188,12 +237,15 @@ impl Gateway {
     #[inline]
     fn verify_shares(
         &self,
-        (backlog, capacity): (&Backlog, Capacity),
+        (backlog, mut capacity): (&Backlog, Capacity),
         kind: Kind,
         shard_indices: &[usize],
         context: &Context,
     ) -> Result<(), Refusal> {
         let stalled = &self.coordinator.subscriber.contact.stalled_members;
+        if shard_indices.len() > 1 && stalled.is_empty() {
+            capacity.count_factor = WIDE_SHARE_FACTOR;
+        }
         for &index in shard_indices {
             let load = backlog.get_load(index);
             let exceeds_capacity = backlog.exceeds_free_capacity(load, capacity);
@@ -232,6 +284,9 @@ impl Gateway {
         };
         let capacity = self.create_capacity(self.request_limit, byte_factor);
         self.verify_shares((backlog, capacity), kind, shard_indices, context)?;
+        if let Kind::Commit(byte_count) | Kind::SnapshotRead(byte_count) = kind {
+            verify_free_bytes(byte_count, capacity.free_bytes)?;
+        }
         if shard_indices.len() > 1 || matches!(kind, Kind::SnapshotRead(_)) {
             let instances = (&self.instance_backlog, self.get_instance_capacity());
             self.verify_shares(instances, kind, shard_indices, context)?;
@@ -246,16 +301,31 @@ impl Gateway {
         Ok(())
     }
 
-    /// Whether `instance_backlog` takes another retry of a request on the shard at `shard_index`.
-    pub(crate) fn can_start_retry(&self, shard_index: usize) -> bool {
-        let backlog = &self.instance_backlog;
-        !backlog.exceeds_free_capacity(backlog.get_load(shard_index), self.get_instance_capacity())
+    /// Whether `instance_backlog` takes `retry`, which is for the shard at `shard_index`.
+    pub(crate) fn can_start_retry(
+        &self,
+        shard_index: usize,
+        retry: &Retry,
+        context: &Context,
+    ) -> bool {
+        let (backlog, capacity) = (&self.instance_backlog, self.get_instance_capacity());
+        if !backlog.exceeds_free_capacity(backlog.get_load(shard_index), capacity) {
+            return true;
+        }
+        // The load of a shard includes the requests that wait for another group.
+        let stalled = &self.coordinator.subscriber.contact.stalled_members;
+        !stalled.is_empty()
+            && backlog.total.count < capacity.count
+            && !self.has_stalled_shard(&[shard_index], context)
+            && (matches!(retry, Retry::Read(..))
+                || !stalled.contains(context.get_single_member::<Sequencer>()))
     }
 
-    /// Counts a request for the lease `key` in `lease_backlog`, or refuses it. A stalled shard keeps its
+    /// Counts a request for the lease `key` in `lease_backlogs`, or refuses it. A stalled shard keeps its
     /// whole share, because a renewal takes effect there even without an answer.
     pub(crate) fn admit_lease_request(
         &mut self,
+        kind: LeaseKind,
         key: &Key,
         context: &Context,
     ) -> Result<(), Refusal> {
@@ -263,21 +333,40 @@ impl Gateway {
         self.verify_shards([key], context)?;
         let index = find_shard_index(key, context);
         let capacity = self.create_capacity(
-            self.instance_limit.max(1).div_ceil(LEASE_DIVISOR),
+            self.instance_limit
+                .max(1)
+                .div_ceil(LEASE_DIVISORS[kind as usize]),
             READ_BYTE_FACTOR,
         );
-        let load = self.lease_backlog.get_load(index);
-        if self.lease_backlog.exceeds_free_capacity(load, capacity) {
+        let backlog = &mut self.lease_backlogs[kind as usize];
+        let load = backlog.get_load(index);
+        if backlog.exceeds_free_capacity(load, capacity) {
             return Err(refuse_as_overloaded(load, index));
         }
-        self.lease_backlog
-            .add_request(&[index], key.len() + MAX_KEY_BYTES);
+        if kind == LeaseKind::Transfer {
+            verify_free_bytes(kind.count_bytes(key), capacity.free_bytes)?;
+        }
+        backlog.add_request(&[index], kind.count_bytes(key));
         Ok(())
     }
 
-    pub(crate) fn end_lease_request(&mut self, key: &Key, context: &Context) {
-        self.lease_backlog
-            .remove_request(&[find_shard_index(key, context)], key.len() + MAX_KEY_BYTES);
+    pub(crate) fn end_lease_request(&mut self, kind: LeaseKind, key: &Key, context: &Context) {
+        self.lease_backlogs[kind as usize]
+            .remove_request(&[find_shard_index(key, context)], kind.count_bytes(key));
+    }
+
+    /// Counts an `assign_leases` of `byte_count` bytes in `assignment_bytes`, or refuses it.
+    pub(crate) fn admit_assignment(&mut self, byte_count: usize) -> Result<(), Refusal> {
+        verify_free_bytes(byte_count, self.count_free_bytes())?;
+        if self.assignment_bytes + byte_count > MAX_ASSIGNMENT_BYTES {
+            let message = format!(
+                "assignments of {} bytes wait for the storage nodes",
+                self.assignment_bytes
+            );
+            return Err(Refusal::new(RefusalKind::Overloaded, message));
+        }
+        self.assignment_bytes += byte_count;
+        Ok(())
     }
 
     /// Whether `query` is a scan or a log read, and one of its `parts` is for a stalled shard.

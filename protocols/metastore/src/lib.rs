@@ -32,7 +32,7 @@ pub use scenarios::list_scenarios;
 pub use sequencer::{HistoryResponse, HistoryStatus};
 pub use two_phase_commit::{ByteString, ClientId, Condition, Item, Key, LogEntry, Value, Write};
 
-use backlog::{Backlog, count_read_bytes, count_request_bytes};
+use backlog::{Backlog, LeaseKind, count_read_bytes, count_request_bytes};
 use batch::{Batches, Requests, Retry};
 use contended::{DelayedReads, PreparedCommits, create_query};
 use generations::Generations;
@@ -83,8 +83,10 @@ choreography! {
         commit_backlog: Backlog,
         /// The same for reads.
         read_backlog: Backlog,
-        /// The same for lease requests.
-        lease_backlog: Backlog,
+        /// The same for lease requests, by their `LeaseKind`.
+        lease_backlogs: [Backlog; 3],
+        /// The size of the `assign_leases` requests in progress.
+        assignment_bytes: usize,
         /// The same for the commits and reads that have frames of their own, and are not in a batch.
         instance_backlog: Backlog,
         /// The scans and log reads that wait for a stalled shard.
@@ -277,7 +279,7 @@ choreography! {
     procedure retry_requests(shard_index: usize, retries: Vec<Retry>) at gateway: Gateway {
         let mut queue: VecDeque<Retry> = gateway.(retries.into());
         while gateway.(!queue.is_empty()) {
-            wait gateway.(self.can_start_retry(shard_index));
+            wait gateway.(self.can_start_retry(shard_index, &queue[0], context));
             gateway.{ self.instance_backlog.add_request(&[shard_index], 0); }
             match gateway.(queue.pop_front().expect("the queue is not empty")) {
                 Retry::Read(key, responder) => { spawn retry_read(shard_index, key, responder) at gateway; }
@@ -551,24 +553,24 @@ choreography! {
 
     /// Validates and commits a change of a lease.
     procedure transfer_lease(transfer: Transfer) -> Result<LeaseResponse, Refusal> at gateway: Gateway {
-        if let Err(refusal) = gateway.(validate_transfer(&transfer).and_then(|()| self.admit_lease_request(&transfer.key, context))) {
+        if let Err(refusal) = gateway.(validate_transfer(&transfer).and_then(|()| self.admit_lease_request(LeaseKind::Transfer, &transfer.key, context))) {
             return gateway.(Err(refusal));
         }
         let attempt: Attempt = gateway.(Attempt::new(transfer.to_commit(), Action::Apply));
         let outcome: Outcome =
             call two_phase_commit::commit_on_shard(find_shard(&transfer.key, context), attempt) at gateway;
-        gateway.{ self.end_lease_request(&transfer.key, context); }
+        gateway.{ self.end_lease_request(LeaseKind::Transfer, &transfer.key, context); }
         return gateway.(convert_lease_outcome(outcome, transfer.terms.is_none()));
     }
 
     /// Restarts the time to live of the lease `name`, if `token` is current. The token stays.
     on request renew_lease(name: Key, token: u64) -> LeaseResponse at gateway: Gateway {
         let key: Key = gateway.(get_lease_key(&name));
-        if let Err(refusal) = gateway.(self.admit_lease_request(&key, context)) {
+        if let Err(refusal) = gateway.(self.admit_lease_request(LeaseKind::Renewal, &key, context)) {
             refuse gateway.(refusal);
         }
         let is_current: Option<bool> = call lease::renew(find_shard(&key, context), key, token) at gateway;
-        gateway.{ self.end_lease_request(&key, context); }
+        gateway.{ self.end_lease_request(LeaseKind::Renewal, &key, context); }
         match gateway.(convert_renewal(is_current, token)) {
             Ok(response) => { return gateway.(response); }
             Err(refusal) => { refuse gateway.(refusal); }
@@ -578,11 +580,11 @@ choreography! {
     /// Returns the holder and token of the lease `name`, or `None` if it is free.
     on request get_lease(name: Key) -> Option<LeaseDescription> at gateway: Gateway {
         let key: Key = gateway.(get_lease_key(&name));
-        if let Err(refusal) = gateway.(self.admit_lease_request(&key, context)) {
+        if let Err(refusal) = gateway.(self.admit_lease_request(LeaseKind::Read, &key, context)) {
             refuse gateway.(refusal);
         }
         let item: Option<Item> = call two_phase_commit::read_key(find_shard(&key, context), key) at gateway;
-        gateway.{ self.end_lease_request(&key, context); }
+        gateway.{ self.end_lease_request(LeaseKind::Read, &key, context); }
         match gateway.(item) {
             Some(item) => { return gateway.(LeaseDescription::from_item(&item)); }
             None => { refuse gateway.(refuse_as_unavailable()); }
@@ -597,9 +599,12 @@ choreography! {
     on request assign_leases(names: Vec<Key>, ttl_ms: u64, handoff_interval_ms: Option<u64>, generation: Option<u64>)
         -> HolderStatistics at gateway: Gateway limit (self.page_limit)
     {
+        let byte_count: usize = gateway.(count_read_bytes(&names));
         match gateway.(Instruction::create_assignment(&names, ttl_ms, handoff_interval_ms, context)) {
             Ok(instruction) => {
+                if let Err(refusal) = gateway.(self.admit_assignment(byte_count)) { refuse gateway.(refusal); }
                 let result: Result<HolderStatistics, Refusal> = call change_assignment(instruction, generation) at gateway;
+                gateway.{ self.assignment_bytes -= byte_count; }
                 match gateway.(result) {
                     Ok(statistics) => { return gateway.(statistics); }
                     Err(refusal) => { refuse gateway.(refusal); }

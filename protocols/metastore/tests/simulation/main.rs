@@ -14,6 +14,7 @@ mod requests;
 mod retries;
 mod rollbacks;
 mod sequencer_outage;
+mod shares;
 mod stalled_shards;
 mod stopped_shard_floods;
 mod transactions;

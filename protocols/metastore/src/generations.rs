@@ -1,9 +1,13 @@
 //! The generations of assignments and releases, which outlast the processes of the storage nodes.
 //!
-//! The sequencer's group stores them. A storage node has no disk to lose, and can be replaced at any time.
+//! A storage node has no disk to lose, and can be replaced at any time. So the sequencer stores them or, if it
+//! does not answer, every shard. The sequencer and any one shard together therefore have the highest.
 
 use pavane::prelude::*;
 use two_phase_commit::Failures;
+
+/// Exceeds the generations that only the sequencer can have stored, each of which takes a request.
+const GENERATION_GAP: u64 = 1 << 32;
 
 /// The highest generations that a gateway may have sent to a storage node.
 #[pavane::data]
@@ -15,8 +19,18 @@ pub struct Generations {
     pub(crate) release: u64,
 }
 
+impl Join for Generations {
+    fn join(self, other: Self) -> Self {
+        Self {
+            last: self.last.max(other.last),
+            release: self.release.max(other.release),
+        }
+    }
+}
+
 choreography! {
     protocol GenerationRecording;
+    use role crate::Shard;
     use role two_phase_commit::Coordinator;
 
     /// The sequencer of the store.
@@ -27,32 +41,87 @@ choreography! {
         durable generations: Cell<Generations>,
     }
 
-    /// Raises the stored generations to `minimum`, and returns them, or `None` if the retries run out.
-    procedure raise_generations(minimum: Generations) -> Option<Generations> at coordinator: Coordinator {
+    /// Raises the sequencer's generations to `minimum`, and returns them, or `None` after a timeout, which is
+    /// longer if it `is_slow`.
+    procedure raise_at_sequencer(minimum: Generations, is_slow: bool) -> Option<Generations>
+        at coordinator: Coordinator
+    {
+        let recorder: GenerationRecorder = coordinator.(context.get_single_member::<GenerationRecorder>());
+        coordinator.(minimum) -> recorder.minimum: Generations when (self.sequencer.is_serving());
+        recorder.(raise_generations(&mut self.generations, minimum)) -> coordinator.stored: Generations
+            timeout (if is_slow { self.reply_timeout } else { self.subscriber.cut_timeout }) else { return coordinator.(None); }
+        return coordinator.(Some(stored));
+    }
+
+    /// Raises the shards' generations to `minimum`, and returns the highest of all shards or, unless it
+    /// `needs_all`, of the first to answer. Returns `None` after a timeout.
+    procedure raise_at_shards(minimum: Generations, needs_all: bool) -> Option<Generations> at coordinator: Coordinator {
+        let shards: [Shard] = coordinator.(context.list_members::<Shard>());
+        let required_count: usize = coordinator.(if needs_all { shards.len() } else { 1 });
+        coordinator.(minimum) -> shards.minimum: Generations when (self.grantor.participant.source.is_serving());
+        shards.(raise_generations(&mut self.generations, minimum)) -> coordinator.stored: join Generations
+            until count(required_count) or timeout (self.reply_timeout);
+        return coordinator.(stored.into_value());
+    }
+
+    /// Makes one attempt to read the stored generations.
+    procedure read_generations(is_slow: bool) -> Option<Generations> at coordinator: Coordinator {
+        let first: Option<Generations> = call raise_at_sequencer(Generations::default(), is_slow) at coordinator;
+        if coordinator.(first.is_none()) { return coordinator.(None); }
+        let second: Option<Generations> = call raise_at_shards(Generations::default(), false) at coordinator;
+        return coordinator.(first.zip(second).map(|(first, second)| first.join(second)));
+    }
+
+    /// Returns the stored generations, or `None` if the retries run out.
+    procedure load_generations() -> Option<Generations> at coordinator: Coordinator {
         let mut failures: Failures = coordinator.(Failures::default());
         while coordinator.(self.can_attempt(failures)) {
-            let recorder: GenerationRecorder = coordinator.(context.get_single_member::<GenerationRecorder>());
-            coordinator.(minimum) -> recorder.minimum: Generations when (self.sequencer.is_serving());
-            recorder.(self.store_generations(minimum)) -> coordinator.stored: Generations
-                timeout (self.get_reply_timeout(failures)) else {
-                    coordinator.{ failures.count_missing_reply(); }
-                    continue;
-                }
-            return coordinator.(Some(stored));
+            let stored: Option<Generations> = call read_generations(true) at coordinator;
+            if coordinator.(stored.is_some()) { return coordinator.(stored); }
+            coordinator.{ failures.count_missing_reply(); }
         }
         return coordinator.(None);
     }
+
+    /// Returns a generation that no acknowledged instruction exceeds, or `None` if the retries run out.
+    /// `known_bound` is such a generation.
+    procedure find_last_generation(known_bound: Option<u64>) -> Option<u64> at coordinator: Coordinator {
+        let mut failures: Failures = coordinator.(Failures::default());
+        while coordinator.(self.can_attempt(failures)) {
+            // This also covers a release that was stored and never sent, which a new process would apply.
+            let stored: Option<Generations> = call read_generations(failures.is_retry()) at coordinator;
+            if let Some(last) = coordinator.(stored.map(|stored| stored.last).or(known_bound)) {
+                return coordinator.(Some(last));
+            }
+            let highest: Option<Generations> = call raise_at_shards(Generations::default(), true) at coordinator;
+            if let Some(highest) = coordinator.(highest) {
+                let raised: Option<Generations> =
+                    call raise_at_shards(Generations { last: highest.last + GENERATION_GAP, release: 0 }, true) at coordinator;
+                if let Some(raised) = coordinator.(raised) { return coordinator.(Some(raised.last)); }
+            }
+            coordinator.{ failures.count_missing_reply(); }
+        }
+        return coordinator.(None);
+    }
+
+    /// Raises the stored generations to `minimum`. Returns false if the retries run out.
+    procedure store_generations(minimum: Generations) -> bool at coordinator: Coordinator {
+        let mut failures: Failures = coordinator.(Failures::default());
+        while coordinator.(self.can_attempt(failures)) {
+            let first: Option<Generations> = call raise_at_sequencer(minimum, failures.is_retry()) at coordinator;
+            if coordinator.(first.is_some()) { return coordinator.(true); }
+            let second: Option<Generations> = call raise_at_shards(minimum, true) at coordinator;
+            if coordinator.(second.is_some()) { return coordinator.(true); }
+            coordinator.{ failures.count_missing_reply(); }
+        }
+        return coordinator.(false);
+    }
 }
 
-impl GenerationRecorder {
-    fn store_generations(&mut self, minimum: Generations) -> Generations {
-        let raised = Generations {
-            last: self.generations.last.max(minimum.last),
-            release: self.generations.release.max(minimum.release),
-        };
-        if raised != *self.generations {
-            self.generations.set(raised);
-        }
-        raised
+fn raise_generations(stored: &mut Cell<Generations>, minimum: Generations) -> Generations {
+    let raised = minimum.join(**stored);
+    if raised != **stored {
+        stored.set(raised);
     }
+    raised
 }

@@ -67,6 +67,8 @@ choreography! {
     role Shard[ordered] {
         /// Keys, locks and leases.
         include grantor: lease::Grantor,
+        /// Those of the assignments and releases for which the sequencer did not answer.
+        durable generations: Cell<Generations>,
     }
 
     /// The entry point of clients. It stores nothing.
@@ -603,10 +605,10 @@ choreography! {
         match gateway.(Instruction::create_assignment(&names, ttl_ms, handoff_interval_ms, context)) {
             Ok(instruction) => {
                 if let Err(refusal) = gateway.(self.admit_assignment(byte_count)) { refuse gateway.(refusal); }
-                let result: Result<HolderStatistics, Refusal> = call change_assignment(instruction, generation) at gateway;
+                let result: Result<(HolderStatistics, u64), Refusal> = call change_assignment(instruction, generation) at gateway;
                 gateway.{ self.assignment_bytes -= byte_count; }
                 match gateway.(result) {
-                    Ok(statistics) => { return gateway.(statistics); }
+                    Ok((statistics, _)) => { return gateway.(statistics); }
                     Err(refusal) => { refuse gateway.(refusal); }
                 }
             }
@@ -618,9 +620,9 @@ choreography! {
     on request release_assigned_leases(generation: Option<u64>) -> HolderStatistics
         at gateway: Gateway limit (self.page_limit)
     {
-        let result: Result<HolderStatistics, Refusal> = call change_assignment(Instruction::Release, generation) at gateway;
+        let result: Result<(HolderStatistics, u64), Refusal> = call change_assignment(Instruction::Release, generation) at gateway;
         match gateway.(result) {
-            Ok(statistics) => { return gateway.(statistics); }
+            Ok((statistics, _)) => { return gateway.(statistics); }
             Err(refusal) => { refuse gateway.(refusal); }
         }
     }
@@ -636,46 +638,49 @@ choreography! {
 
     /// Returns a generation above that of every acknowledged `assign_leases` and `release_assigned_leases`.
     on request get_assignment_generation() -> u64 at gateway: Gateway limit (self.page_limit) {
-        let survey: Survey = call instruct_storage(Instruction::Report.address_all(context), 0) at gateway;
-        let surveyed: Generations = gateway.(Generations { last: survey.generation, release: 0 });
-        if let Err(refusal) = gateway.(survey.require_all(RefusalKind::Unavailable, context)) { refuse gateway.(refusal); }
-        let stored: Option<Generations> = call generations::raise_generations(surveyed) at gateway;
-        if let Some(stored) = gateway.(stored) { return gateway.(stored.last + 1); }
-        refuse gateway.(refuse_as_unavailable());
+        // Every later request must find its predecessor, or an attempt with the result would get a lower one.
+        let result: Result<(HolderStatistics, u64), Refusal> = call change_assignment(Instruction::Report, None) at gateway;
+        match gateway.(result) {
+            Ok((_, generation)) => { return gateway.(generation + 1); }
+            Err(refusal) => { refuse gateway.(refusal); }
+        }
     }
 
     /// Gives `instruction` the next generation, or `max_generation` if that is lower, and sends it to the
-    /// storage nodes. It succeeds only once all have applied it.
+    /// storage nodes. A report gets the last generation. Returns that generation once all have applied it.
     procedure change_assignment(instruction: Instruction, max_generation: Option<u64>)
-        -> Result<HolderStatistics, Refusal> at gateway: Gateway
+        -> Result<(HolderStatistics, u64), Refusal> at gateway: Gateway
     {
         let survey: Survey = call instruct_storage(instruction.create_survey().address_all(context), 0) at gateway;
-        let stored: Option<Generations> = call generations::raise_generations(Generations::default()) at gateway;
+        let stored: Option<u64> =
+            call generations::find_last_generation(survey.has_stored_generations.then_some(survey.generation)) at gateway;
         if gateway.(stored.is_none()) { return gateway.(Err(refuse_as_unavailable())); }
-        let last: u64 = gateway.(survey.generation.max(stored.unwrap_or_default().last));
-        let generation: u64 = gateway.(max_generation.unwrap_or(u64::MAX).min(last + 1));
-        let raised: Option<Generations> = call generations::raise_generations(instruction.create_generations(generation)) at gateway;
-        if gateway.(raised.is_none()) {
-            return gateway.(Err(Refusal::new(RefusalKind::Unknown, "the sequencer did not answer; repeat the request")));
+        let has_effect: bool = gateway.(instruction != Instruction::Report);
+        let last: u64 = gateway.(survey.generation.max(stored.unwrap_or(0)));
+        let generation: u64 = gateway.(if has_effect { max_generation.unwrap_or(u64::MAX).min(last + 1) } else { last });
+        let kind: RefusalKind = gateway.(if has_effect { RefusalKind::Unknown } else { RefusalKind::Unavailable });
+        let is_stored: bool = call generations::store_generations(instruction.create_generations(generation)) at gateway;
+        if gateway.(!is_stored) {
+            return gateway.(Err(Refusal::new(kind, "neither the sequencer nor every shard answered; repeat the request")));
         }
         let result: Survey = call instruct_storage(instruction.split_shares(&survey, context), generation) at gateway;
-        return gateway.(result.require_all(RefusalKind::Unknown, context).map(|complete| complete.statistics));
+        return gateway.(result.require_all(kind, context).map(|complete| (complete.statistics, generation)));
     }
 
     /// Sends `instructions` to their storage nodes, and again to those that do not answer.
     procedure instruct_storage(instructions: MemberMap<Instruction>, generation: u64) -> Survey at gateway: Gateway {
         let mut pending: MemberMap<Instruction> = gateway.(instructions);
         let mut survey: Survey = gateway.(Survey::default());
-        let mut failures: Failures = gateway.(Failures::default());
+        let mut timeouts: VecDeque<u32> = gateway.(self.list_instruction_timeouts());
         gateway.{ self.other_request_count += 1; }
-        while gateway.(!pending.is_empty() && self.coordinator.can_attempt(failures)) {
+        while gateway.(!pending.is_empty() && !timeouts.is_empty()) {
             let nodes: [Storage] = gateway.(pending.list_members());
             gateway.(|node| (pending[node].clone(), generation)) -> nodes.share: (Instruction, u64);
             nodes.(self.apply_instruction(share.0, share.1, context)) -> gateway.replies: StorageReply
-                until all or timeout (self.coordinator.get_reply_timeout(failures));
+                until all or timeout (self.coordinator.reply_timeout / 4 * timeouts[0]);
             gateway.{
                 survey.add_replies(replies, &mut pending);
-                failures.count_missing_reply();
+                timeouts.pop_front();
             }
         }
         gateway.{ self.other_request_count -= 1; }

@@ -21,7 +21,7 @@ choreography! {
         let mut attempt_count: u32 = storage.(0);
         while storage.(!self.has_stored_generations && attempt_count < self.holder.coordinator_limit) {
             let gateways: [Gateway] = storage.(self.holder.select_coordinators(attempt_count, context));
-            let stored: Option<Generations> = call generations::raise_generations(Generations::default()) at gateways;
+            let stored: Option<Generations> = call generations::load_generations() at gateways;
             gateways.(stored)? -> storage.replies: Generations until any or timeout (self.holder.coordinator_timeout);
             storage.{ self.apply_generations(replies.into_map(), context); attempt_count += 1; }
         }

@@ -6,11 +6,11 @@
 
 use crate::generations::Generations;
 use crate::limits::{refuse_as_invalid, validate_duration, validate_keys};
-use crate::{HolderStatistics, Storage};
+use crate::{Gateway, HolderStatistics, Storage};
 use lease::{Grant, Terms, Transfer, get_lease_key};
 use pavane::prelude::*;
-use std::collections::BTreeMap;
-use two_phase_commit::{Item, Key};
+use std::collections::{BTreeMap, VecDeque};
+use two_phase_commit::{Failures, Item, Key};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The first acquisitions and the releases are spread over this time.
@@ -65,6 +65,8 @@ pub(crate) struct StorageReply {
     statistics: HolderStatistics,
     /// The highest generation of its instructions and policies.
     generation: u64,
+    /// Whether that also covers the instructions before its start.
+    has_stored_generations: bool,
     /// The hashes of the keys that [`Instruction::List`] asks for.
     key_hashes: Vec<u64>,
 }
@@ -87,6 +89,8 @@ pub(crate) struct Survey {
     pub statistics: HolderStatistics,
     /// The highest generation of their instructions.
     pub generation: u64,
+    /// Whether that also covers the instructions before their starts.
+    pub has_stored_generations: bool,
 }
 
 impl Instruction {
@@ -177,6 +181,7 @@ impl Survey {
             pending.remove(node);
             self.key_hashes.insert(node, reply.key_hashes);
             self.generation = self.generation.max(reply.generation);
+            self.has_stored_generations |= reply.has_stored_generations;
             let statistics = reply.statistics;
             let total = &mut self.statistics;
             total.node_count += statistics.node_count;
@@ -200,6 +205,22 @@ impl Survey {
             message += "; the others have applied the request, and it can be repeated";
         }
         Err(Refusal::new(kind, message))
+    }
+}
+
+impl Gateway {
+    /// Lists how long each message of an instruction waits for its answer, in quarters of `reply_timeout`.
+    ///
+    /// The last attempt repeats its message near its end. After a power loss, a dead connection in each direction
+    /// loses the messages of 3 s, one after the other.
+    pub(crate) fn list_instruction_timeouts(&self) -> VecDeque<u32> {
+        let (mut failures, mut timeouts) = (Failures::default(), VecDeque::new());
+        while self.coordinator.can_attempt(failures) {
+            failures.count_missing_reply();
+            let is_repeated = !timeouts.is_empty() && !self.coordinator.can_attempt(failures);
+            timeouts.extend(if is_repeated { &[3, 1][..] } else { &[4] });
+        }
+        timeouts
     }
 }
 
@@ -266,6 +287,7 @@ impl Storage {
         StorageReply {
             statistics,
             generation: self.generation,
+            has_stored_generations: self.has_stored_generations,
             key_hashes,
         }
     }
@@ -287,6 +309,7 @@ impl Storage {
         if let Some(gateway) = replies.list_members().get_single() {
             self.holder.prefer_coordinator(gateway);
             self.has_stored_generations = true;
+            self.generation = self.generation.max(replies[gateway].last);
             for key in self.release_policies(replies[gateway].release) {
                 self.schedule_release(key, context);
             }
@@ -326,7 +349,11 @@ impl Storage {
         if let Some(grant) = grant {
             self.holder.add_grant(grant, context);
         }
-        if is_handoff {
+        if is_handoff && !self.policies.contains_key(&key) && !self.holder.grants.contains_key(&key)
+        {
+            // This message has overtaken the grant of a released lease.
+            self.rotation_timers.set(key, START_SPREAD, context);
+        } else if is_handoff {
             self.schedule_rotation(key, context);
         } else if is_newer {
             self.schedule_soon(key, context);

@@ -167,13 +167,14 @@ pub fn list_scenarios() -> Vec<Scenario> {
                 release_assigned_leases::Request { generation: None },
             )
             .expect_node("the lease is released", |node| {
-                node.get_role::<Shard>().is_some_and(|Shard { grantor }| {
-                    grantor.participant.counters.version > 0
-                        && grantor
-                            .participant
-                            .get_newest(&get_lease_key(NAME.as_bytes()))
-                            .is_none()
-                })
+                node.get_role::<Shard>()
+                    .is_some_and(|Shard { grantor, .. }| {
+                        grantor.participant.counters.version > 0
+                            && grantor
+                                .participant
+                                .get_newest(&get_lease_key(NAME.as_bytes()))
+                                .is_none()
+                    })
             }),
     ]
 }

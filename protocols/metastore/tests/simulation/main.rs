@@ -17,6 +17,7 @@ mod sequencer_outage;
 mod shares;
 mod stalled_shards;
 mod stopped_shard_floods;
+mod storage_requests;
 mod transactions;
 mod watermarks;
 

@@ -4,6 +4,7 @@
 //! end, and their timeouts. A request to which its batch gives no result runs again by itself.
 
 use crate::backlog::count_request_bytes;
+use crate::large_commits::MIN_LARGE_BYTES;
 use crate::responses::{convert_outcome, refuse_as_unavailable};
 use crate::{CommitResponse, Gateway, ReadResponse};
 use pavane::prelude::*;
@@ -15,8 +16,8 @@ use two_phase_commit::{
 /// A batch takes no more operations once it has this many, or this many bytes of keys and values.
 const MAX_OPERATION_COUNT: usize = 64;
 const MAX_BYTES: usize = 256 << 10;
-/// A batch waits while the unanswered ones of its shard have this many bytes. The shard would drop
-/// what exceeds its `backlog_bytes`.
+/// A batch waits while the unanswered ones of its shard have their gateway's share of this many bytes, apart
+/// from [large commits](crate::large_commits). The shard would drop what exceeds its `backlog_bytes`.
 const MAX_UNANSWERED_BYTES: usize = 4 << 20;
 /// The reads for which a batch first allocates, and twice the commits.
 const INITIAL_CAPACITY: usize = 16;
@@ -27,6 +28,8 @@ const INITIAL_CAPACITY: usize = 16;
 pub struct Requests {
     pub batch: Batch,
     byte_count: usize,
+    /// The part of it that belongs to large commits.
+    large_byte_count: usize,
     /// Each with its index in [`Batch::keys`].
     pub reads: VecDeque<(usize, Responder<ReadResponse>)>,
     /// Each with its index in [`Batch::commits`].
@@ -36,6 +39,13 @@ pub struct Requests {
 }
 
 impl Requests {
+    fn add_commit_bytes(&mut self, byte_count: usize) {
+        self.byte_count += byte_count;
+        if byte_count >= MIN_LARGE_BYTES {
+            self.large_byte_count += byte_count;
+        }
+    }
+
     fn is_full(&self) -> bool {
         let operation_count = self.reads.len() + self.commits.len() + self.batch.parts.len();
         self.byte_count >= MAX_BYTES || operation_count >= MAX_OPERATION_COUNT
@@ -106,7 +116,7 @@ impl Batches {
             requests.commits.reserve(INITIAL_CAPACITY / 2);
             requests.batch.commits.reserve(INITIAL_CAPACITY / 2);
         }
-        requests.byte_count += commit.count_bytes();
+        requests.add_commit_bytes(commit.count_bytes());
         requests
             .commits
             .push_back((requests.commits.len(), responder));
@@ -115,7 +125,7 @@ impl Batches {
 
     pub(crate) fn queue_part(&mut self, shard_index: usize, part: DirectPart) {
         let requests = self.get_open_batch(shard_index);
-        requests.byte_count += part.count_bytes();
+        requests.add_commit_bytes(part.count_bytes());
         requests.batch.parts.push(part);
     }
 
@@ -123,17 +133,18 @@ impl Batches {
     pub(crate) fn take_batch(&mut self, shard_index: usize) -> Requests {
         let requests = self.queues[shard_index].pop_front();
         let requests = requests.expect("each instance of run_batch has a batch");
-        self.unanswered_bytes[shard_index] += requests.byte_count;
+        self.unanswered_bytes[shard_index] += requests.byte_count - requests.large_byte_count;
         requests
     }
 
-    pub(crate) fn can_send(&self, shard_index: usize) -> bool {
-        self.unanswered_bytes[shard_index] < MAX_UNANSWERED_BYTES
+    pub(crate) fn can_send(&self, shard_index: usize, context: &Context) -> bool {
+        self.unanswered_bytes[shard_index] * context.count_members::<Gateway>()
+            < MAX_UNANSWERED_BYTES
     }
 
     /// Follows the reply to `requests`, or its timeout.
     pub(crate) fn end_batch(&mut self, shard_index: usize, requests: &Requests) {
-        self.unanswered_bytes[shard_index] -= requests.byte_count;
+        self.unanswered_bytes[shard_index] -= requests.byte_count - requests.large_byte_count;
     }
 }
 
@@ -244,6 +255,7 @@ impl Gateway {
     ) {
         self.commit_backlog
             .remove_request(shard_indices, byte_count);
+        self.large_commits.end_commit(shard_indices, byte_count);
         match convert_outcome(outcome) {
             Ok(response) => responder.respond(&response, context),
             Err(refusal) => responder.refuse(refusal, context),

@@ -8,10 +8,12 @@ mod backlog;
 mod batch;
 mod contended;
 mod generations;
+mod large_commits;
 pub mod limits;
 mod log_page;
 mod query;
 mod query_pacer;
+mod reservations;
 mod responses;
 mod rotation;
 mod routing;
@@ -36,12 +38,14 @@ use backlog::{Backlog, LeaseKind, count_read_bytes, count_request_bytes};
 use batch::{Batches, Requests, Retry};
 use contended::{DelayedReads, PreparedCommits, create_query};
 use generations::Generations;
+use large_commits::{LARGE_COMMIT_BYTES, LargeCommits};
 use lease::{Terms, Transfer};
 use limits::{refuse_as_invalid, validate_key, validate_transfer};
 use log_page::LogMerge;
 use pavane::prelude::*;
 use query::{Answer, Answers, Extension, Query, ShardQuery, clamp_length};
 use query_pacer::{Cost, QueryPacer, Ticket};
+use reservations::ReservationId;
 use responses::{convert_lease_outcome, convert_renewal, refuse_as_unavailable};
 use routing::{ReadRoute, Route, find_shard, plan_commit};
 use sequencer::{Snapshot, Transaction, Verdict};
@@ -56,6 +60,7 @@ use two_phase_commit::{
 choreography! {
     protocol Metastore;
     use protocol generations::GenerationRecording;
+    use protocol large_commits::LargeCommitAdmission;
     use protocol lease::Leasing;
     use protocol replicated_log::ReplicatedLog;
     use protocol rotation::LeaseRotation;
@@ -69,6 +74,12 @@ choreography! {
         include grantor: lease::Grantor,
         /// Those of the assignments and releases for which the sequencer did not answer.
         durable generations: Cell<Generations>,
+        /// The id and the size of each reservation, in the order of their arrival.
+        reservations: Vec<(ReservationId, usize)>,
+        /// One timer for each of them.
+        reservation_timers: Timers<ReservationId>,
+        /// The size of the reservations that it grants at once.
+        parameter large_commit_bytes: usize = LARGE_COMMIT_BYTES,
     }
 
     /// The entry point of clients. It stores nothing.
@@ -81,6 +92,8 @@ choreography! {
         batches: Batches,
         /// The commits on several shards in progress.
         transactions: Transactions,
+        /// The large commits in progress.
+        large_commits: LargeCommits,
         /// The commits in progress, by shard.
         commit_backlog: Backlog,
         /// The same for reads.
@@ -108,6 +121,8 @@ choreography! {
         parameter instance_limit: usize = 3 << 16,
         /// The same for scans and for log reads, whose responses can be large.
         parameter page_limit: usize = 1024,
+        /// The size of the large commits that all gateways together run at one shard.
+        parameter large_commit_bytes: usize = LARGE_COMMIT_BYTES,
         /// The items of a scan's first pass. A scan that finds more waits for a second one.
         parameter first_pass_length: usize = 256,
         /// While this many fetches of the newest cut run, further queries share the next one.
@@ -156,7 +171,12 @@ choreography! {
         writes: Vec<Write>,
     ) -> CommitResponse at gateway: Gateway limit (self.request_limit) {
         let commit: Commit = gateway.(Commit { client_id, request_id, conditions, writes });
-        match gateway.(self.admit_commit(commit, context)) {
+        let admission: Result<Route, Refusal> = gateway.(self.admit_commit(commit, context));
+        if let Some(ticket) = gateway.(admission.as_ref().ok().and_then(|route| self.large_commits.add_commit(route, context))) {
+            let result: Result<(), Refusal> = call large_commits::await_bytes(ticket) at gateway;
+            if let Err(refusal) = gateway.(result) { refuse gateway.(refusal); }
+        }
+        match gateway.(admission) {
             Err(refusal) => { refuse gateway.(refusal); }
             Ok(Route::OneShard(shard_index, commit)) => {
                 if gateway.(self.batches.open_batch(shard_index)) { spawn run_batch(shard_index) at gateway; }
@@ -214,7 +234,7 @@ choreography! {
     procedure run_batch(shard_index: usize) at gateway: Gateway {
         yield gateway;
         wait gateway.(context.is_batch_due(context.get_member_at::<Shard>(shard_index)));
-        wait gateway.(self.batches.can_send(shard_index) || self.has_stalled_shard(&[shard_index], context));
+        wait gateway.(self.batches.can_send(shard_index, context) || self.has_stalled_shard(&[shard_index], context));
         let mut requests: Requests = gateway.(self.batches.take_batch(shard_index));
         let shard: Shard = gateway.(context.get_member_at::<Shard>(shard_index));
         gateway.(requests.batch) -> shard.batch: Batch;

@@ -54,6 +54,7 @@ pub(crate) fn plan_commit(commit: Commit, context: &Context) -> Plan {
 }
 
 /// A commit, with the indices of its shards.
+#[pavane::data]
 pub(crate) enum Route {
     OneShard(usize, Commit),
     SeveralShards(Vec<usize>, Commit),

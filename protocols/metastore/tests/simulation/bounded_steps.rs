@@ -217,7 +217,8 @@ fn a_turn_takes_few_commits_with_many_keys() {
 
 #[test]
 fn a_shard_holds_a_bounded_number_of_bytes_for_the_commits_that_wait_for_a_lock() {
-    let mut cluster = Cluster::start(0, &[]);
+    // Otherwise they would wait at their gateway.
+    let mut cluster = Cluster::start(0, &[("large_commit_bytes", 1 << 30)]);
     let tag = format!("{{{}}}", find_key("tag", 0));
     cluster.isolated_nodes = vec![SEQUENCER, GATEWAYS[1]];
     let put = create_put(0, &[(&find_key("key", 1), "1")]);

@@ -8,6 +8,7 @@ mod contact;
 mod contention;
 mod history;
 mod hot_keys;
+mod large_commits;
 mod late_messages;
 mod leases;
 mod requests;

@@ -1,0 +1,294 @@
+//! Makes large commits wait at their gateway, because a shard drops the messages beyond its `backlog_bytes`.
+//!
+//! Each gateway has an even share of `large_commit_bytes` at each shard. A commit holds its bytes from its first
+//! attempt to its outcome, so its retries count too, and no timeout runs while it waits. A part that is large
+//! even for that share also needs a [reservation](crate::reservations).
+
+use crate::backlog::count_request_bytes;
+use crate::reservations;
+use crate::responses::refuse_as_unavailable;
+use crate::routing::{Route, find_shard_index};
+use crate::{Gateway, Shard};
+use pavane::prelude::*;
+use sequencer::Sequencer;
+use std::collections::BTreeMap;
+
+/// The default of `large_commit_bytes`. The shares, the reservations and the batches together fit `backlog_bytes`.
+pub(crate) const LARGE_COMMIT_BYTES: usize = 6 << 20;
+/// The keys and values of a commit on one shard are a *large part* from this size on.
+pub(crate) const MIN_LARGE_BYTES: usize = 8 << 10;
+/// A part counts as at most this fraction of its gateway's share. A larger one needs a reservation.
+const PART_DIVISOR: usize = 4;
+/// A commit waits for at most this multiple of `reply_timeout`, as long as the attempts on a silent shard take.
+const WAIT_FACTOR: u32 = 7;
+
+/// For a ticket.
+const DEQUEUED: Signal = Signal::new("large_commits.dequeued");
+
+#[pavane::data]
+#[derive(Copy, PartialOrd, Ord)]
+enum Phase {
+    /// No call of `dequeue_commits` has seen it.
+    New,
+    Queued,
+    Reserving,
+    Running,
+}
+
+#[pavane::data]
+struct LargeCommit {
+    phase: Phase,
+    /// As in `commit_backlog`.
+    shard_indices: Vec<usize>,
+    byte_count: usize,
+    /// The shard index and the size of each large part, by index.
+    parts: Vec<(usize, usize)>,
+    /// The indices of the shards that it has asked for reservations.
+    asked_indices: Vec<usize>,
+}
+
+/// The commits with a large part that one gateway has admitted.
+#[pavane::data]
+#[derive(Default)]
+pub struct LargeCommits {
+    by_ticket: BTreeMap<u64, LargeCommit>,
+    ticket_count: u64,
+    /// Whether one has arrived or ended since the last `dequeue_commits`.
+    has_changed: bool,
+    /// The stalled members at that time.
+    stalled_members: MemberSet,
+    /// The shard index and the ticket of each reservation that must be released.
+    pub(crate) ended_reservations: Vec<(usize, u64)>,
+}
+
+choreography! {
+    protocol LargeCommitAdmission;
+    use protocol reservations::Reserving;
+    use role crate::Gateway;
+
+    /// Waits until the commit with `ticket` may be sent. After a refusal it has left the backlogs.
+    procedure await_bytes(ticket: u64) -> Result<(), Refusal> at gateway: Gateway {
+        within gateway.(self.coordinator.reply_timeout * WAIT_FACTOR) {
+            let mut reserved_count: usize = gateway.(0);
+            loop {
+                wait gateway.(self.large_commits.is_dequeued(ticket));
+                // All gateways reserve in the order of the shards, so their waits form no cycle.
+                if let Some(part) = gateway.(self.begin_reservation(ticket, reserved_count, context)) {
+                    let is_reserved: bool = call reservations::reserve_bytes(part.0, ticket, part.1) at gateway;
+                    gateway.{
+                        if is_reserved {
+                            reserved_count += 1;
+                        } else if self.requeue_if_stalled(ticket, context) {
+                            reserved_count = 0;
+                        }
+                    }
+                } else {
+                    return gateway.(Ok(()));
+                }
+            }
+        }
+        return gateway.(Err(self.refuse_large_commit(ticket, context)));
+    }
+
+    on condition dequeue_commits at gateway: Gateway when (self.is_dequeue_due()) {
+        gateway.{ self.dequeue_commits(context); }
+    }
+}
+
+impl LargeCommit {
+    /// Removes its reservations, and returns them as elements of [`LargeCommits::ended_reservations`].
+    fn take_reservations(&mut self, ticket: u64) -> impl Iterator<Item = (usize, u64)> {
+        self.asked_indices
+            .drain(..)
+            .map(move |index| (index, ticket))
+    }
+}
+
+impl LargeCommits {
+    /// Queues the commit of `route` if it has a large part, and returns its ticket.
+    #[inline]
+    pub(crate) fn add_commit(&mut self, route: &Route, context: &Context) -> Option<u64> {
+        let (shard_indices, commit) = match route {
+            Route::OneShard(index, commit) => (std::slice::from_ref(index), commit),
+            Route::SeveralShards(indices, commit) => (&indices[..], commit),
+        };
+        if commit.count_bytes() < MIN_LARGE_BYTES {
+            return None;
+        }
+        let conditions =
+            (commit.conditions.iter()).map(|condition| (&condition.key, condition.key.len()));
+        let writes = commit
+            .writes
+            .iter()
+            .map(|write| (&write.key, write.count_bytes()));
+        let mut parts = BTreeMap::new();
+        for (key, byte_count) in conditions.chain(writes) {
+            *parts.entry(find_shard_index(key, context)).or_default() += byte_count;
+        }
+        parts.retain(|_, byte_count| *byte_count >= MIN_LARGE_BYTES);
+        if parts.is_empty() {
+            return None;
+        }
+        let large_commit = LargeCommit {
+            phase: Phase::New,
+            shard_indices: shard_indices.to_vec(),
+            byte_count: count_request_bytes(commit),
+            parts: Vec::from_iter(parts),
+            asked_indices: Vec::new(),
+        };
+        self.ticket_count += 1;
+        self.has_changed = true;
+        self.by_ticket.insert(self.ticket_count, large_commit);
+        Some(self.ticket_count)
+    }
+
+    fn is_dequeued(&self, ticket: u64) -> Condition {
+        (DEQUEUED.with(&ticket)).until(self.by_ticket[&ticket].phase == Phase::Reserving)
+    }
+
+    fn remove_commit(&mut self, ticket: u64) -> LargeCommit {
+        let mut commit = self
+            .by_ticket
+            .remove(&ticket)
+            .expect("the ticket is in use");
+        self.ended_reservations
+            .extend(commit.take_reservations(ticket));
+        self.has_changed = true;
+        commit
+    }
+
+    /// Ends a commit that was admitted with `byte_count`, if it is large. Those of equal size on the
+    /// same shards are interchangeable.
+    #[inline]
+    pub(crate) fn end_commit(&mut self, shard_indices: &[usize], byte_count: usize) {
+        if byte_count >= MIN_LARGE_BYTES
+            && let Some((&ticket, _)) = self.by_ticket.iter().find(|(_, commit)| {
+                (commit.phase, commit.byte_count) == (Phase::Running, byte_count)
+                    && commit.shard_indices == shard_indices
+            })
+        {
+            self.remove_commit(ticket);
+        }
+    }
+}
+
+impl Gateway {
+    fn compute_max_part_bytes(&self, context: &Context) -> usize {
+        (self.large_commit_bytes / context.count_members::<Self>() / PART_DIVISOR).max(1)
+    }
+
+    /// Whether the sequencer or a shard of `commit` is stalled.
+    fn is_stalled(&self, commit: &LargeCommit, context: &Context) -> bool {
+        let stalled = &self.coordinator.subscriber.contact.stalled_members;
+        !stalled.is_empty()
+            && (stalled.contains(context.get_single_member::<Sequencer>())
+                || self.has_stalled_shard(&commit.shard_indices, context))
+    }
+
+    fn is_dequeue_due(&self) -> bool {
+        let commits = &self.large_commits;
+        !commits.by_ticket.is_empty()
+            && (commits.has_changed
+                || commits.stalled_members != self.coordinator.subscriber.contact.stalled_members)
+    }
+
+    /// Dequeues the commits that fit the shares together with all earlier ones.
+    fn dequeue_commits(&mut self, context: &mut Context) {
+        let max_part_bytes = self.compute_max_part_bytes(context);
+        let mut commits = std::mem::take(&mut self.large_commits.by_ticket);
+        let mut loads = vec![0; context.count_members::<Shard>()];
+        for commit in commits
+            .values()
+            .filter(|commit| commit.phase >= Phase::Reserving)
+        {
+            // A transaction sends nothing while one of its shards is stalled.
+            if commit.shard_indices.len() == 1
+                || !self.has_stalled_shard(&commit.shard_indices, context)
+            {
+                for &(index, byte_count) in &commit.parts {
+                    loads[index] += byte_count.min(max_part_bytes);
+                }
+            }
+        }
+        for (ticket, commit) in commits
+            .iter_mut()
+            .filter(|(_, commit)| commit.phase < Phase::Reserving)
+        {
+            // A stalled group may be only slow, so it gets the commits that have the time for all attempts.
+            let is_blocked = match std::mem::replace(&mut commit.phase, Phase::Queued) {
+                Phase::New => {
+                    commit.shard_indices.len() > 1
+                        && self.has_stalled_shard(&commit.shard_indices, context)
+                }
+                _ => self.is_stalled(commit, context),
+            };
+            if is_blocked {
+                continue;
+            }
+            for &(index, byte_count) in &commit.parts {
+                loads[index] += byte_count.min(max_part_bytes);
+            }
+            if (commit.parts.iter())
+                .all(|&(index, _)| loads[index] <= max_part_bytes * PART_DIVISOR)
+            {
+                commit.phase = Phase::Reserving;
+                context.notify(DEQUEUED.with(ticket));
+            }
+        }
+        self.large_commits.by_ticket = commits;
+        self.large_commits.has_changed = false;
+        self.large_commits.stalled_members =
+            self.coordinator.subscriber.contact.stalled_members.clone();
+    }
+
+    /// Returns the next part that needs a reservation after `reserved_count` others. Without one, the commit runs.
+    fn begin_reservation(
+        &mut self,
+        ticket: u64,
+        reserved_count: usize,
+        context: &Context,
+    ) -> Option<(usize, usize)> {
+        let max_part_bytes = self.compute_max_part_bytes(context);
+        let commit = self.large_commits.by_ticket.get_mut(&ticket)?;
+        let part = (commit.parts.iter().filter(|part| part.1 > max_part_bytes)).nth(reserved_count);
+        match part {
+            None => commit.phase = Phase::Running,
+            Some(&(index, _)) if commit.asked_indices.len() == reserved_count => {
+                commit.asked_indices.push(index)
+            }
+            Some(_) => {}
+        }
+        part.copied()
+    }
+
+    /// Returns whether the commit with `ticket` has given up its reservations, and is queued again.
+    fn requeue_if_stalled(&mut self, ticket: u64, context: &Context) -> bool {
+        let is_stalled = self.is_stalled(&self.large_commits.by_ticket[&ticket], context);
+        if is_stalled {
+            let commit = LargeCommit {
+                phase: Phase::Queued,
+                ..self.large_commits.remove_commit(ticket)
+            };
+            self.large_commits.by_ticket.insert(ticket, commit);
+        }
+        is_stalled
+    }
+
+    /// Ends the commit with `ticket`, of which nothing was sent.
+    fn refuse_large_commit(&mut self, ticket: u64, context: &Context) -> Refusal {
+        let commit = self.large_commits.remove_commit(ticket);
+        self.commit_backlog
+            .remove_request(&commit.shard_indices, commit.byte_count);
+        if commit.shard_indices.len() > 1 {
+            self.instance_backlog
+                .remove_request(&commit.shard_indices, 0);
+        }
+        if self.is_stalled(&commit, context) {
+            return refuse_as_unavailable();
+        }
+        Refusal::new(
+            RefusalKind::Overloaded,
+            "too many large commits wait for a shard",
+        )
+    }
+}

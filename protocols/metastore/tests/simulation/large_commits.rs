@@ -1,0 +1,78 @@
+//! Bursts of large commits wait at the gateways. No shard drops them, so none ends as `unknown`.
+
+use crate::cluster::{Cluster, GATEWAYS};
+use crate::{create_put, find_key};
+use metastore::commit;
+use pavane::RefusalKind;
+use pavane_simulation::Simulation;
+use std::time::Duration;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Writes a value of 1 MB for each element of `shard_indices`.
+fn create_commit(request_id: u64, shard_indices: &[usize]) -> commit::Request {
+    let value = "x".repeat(1_000_000);
+    let keys = Vec::from_iter(shard_indices.iter().map(|&index| find_key("key", index)));
+    let pairs = Vec::from_iter(keys.iter().map(|key| (key.as_str(), value.as_str())));
+    create_put(request_id, &pairs)
+}
+
+fn verify_burst(gateway_count: usize, commit_count: u64, shard_indices: &[usize]) {
+    let mut cluster = Cluster::start_with_gateways(0, &[], gateway_count);
+    cluster.allows_shedding = true;
+    cluster.machines[0].sync_latency = Duration::from_millis(150);
+    cluster.machines[1].sync_latency = Duration::from_millis(20);
+    let gateways = cluster.list_gateways().into_iter().cycle();
+    let tokens = Vec::from_iter((0..commit_count).zip(gateways).map(|(id, gateway)| {
+        if id % gateway_count as u64 == 0 {
+            cluster.run_tick();
+        }
+        Simulation::send_request(&mut cluster, gateway, &create_commit(id, shard_indices))
+    }));
+    for token in tokens {
+        let result = cluster.wait_for_response::<commit::Request>(token);
+        assert_eq!(result.err(), None);
+    }
+    assert_eq!(cluster.shed_count, 0);
+}
+
+#[test]
+fn a_burst_of_puts_at_many_gateways_commits() {
+    verify_burst(8, 100, &[0]);
+}
+
+#[test]
+fn a_burst_of_transactions_commits() {
+    verify_burst(2, 100, &[0, 1]);
+}
+
+#[test]
+fn one_commit_at_each_gateway_may_exceed_the_backlog_of_a_shard() {
+    verify_burst(30, 30, &[0; 4]);
+    verify_burst(30, 30, &[0, 0, 1, 1]);
+}
+
+#[test]
+fn large_transactions_for_a_stopped_shard_end_in_time_and_block_no_other_shard() {
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.isolated_nodes = vec![1, GATEWAYS[1]];
+    let deadline = cluster.now + 15 * SECOND;
+    let tokens = Vec::from_iter((0..20).map(|request_id| {
+        cluster.run_for(SECOND / 100);
+        cluster.send_request(&create_commit(request_id, &[0, 1]))
+    }));
+    for (request_id, max_duration) in [(20, 3 * SECOND), (21, SECOND / 10)] {
+        let start_time = cluster.now;
+        cluster.call(&create_commit(request_id, &[0, 2])).unwrap();
+        assert!(cluster.now - start_time < max_duration);
+    }
+    for token in tokens {
+        let result = cluster.wait_for_response::<commit::Request>(token);
+        let kind = result.unwrap_err().kind;
+        assert!(
+            matches!(kind, RefusalKind::Unknown | RefusalKind::Unavailable),
+            "{kind:?}"
+        );
+    }
+    assert!(cluster.now < deadline, "{:?}", cluster.now);
+}

@@ -549,7 +549,7 @@ class MetastoreClient:
         self._watermark = ""
         self._has_found_loss = False
         self._has_read_log = False
-        # Whether a part of the history was discarded since the first page of the log.
+        # Whether a part of the history was discarded since the first `read_log`.
         self._has_found_discard = False
 
     def __getstate__(self) -> dict[str, Any]:
@@ -637,11 +637,11 @@ class MetastoreClient:
             generation = self._wait_for_call("get_assignment_generation", {}, deadline)
             request = {**request, "generation": generation}
         response = self._wait_for_call(name, request, deadline)
-        if name == "read_log" and request["limit"]:
+        if name == "read_log":
             if not self._has_read_log:
                 self._has_read_log, self._has_found_discard = True, False
             # It stays set, because any number of readers may share the client.
-            if self._has_found_discard:
+            if self._has_found_discard and request["limit"]:
                 raise LogDiscardedError(
                     "the store was restored, or a loss was accepted, after this client had read "
                     "the log; positions repeat, so read the log from its start with a new client"

@@ -179,6 +179,8 @@ class ClientTest(unittest.TestCase):
         self.client.commit_writes({"rollback": "new"})
         page = {"from": 1, "limit": 1}
         self.client.call_procedure("read_log", page)
+        bounds_reader = self.create_client()
+        bounds_reader.call_procedure("read_log", {"from": 1, "limit": 0})
         self.run_cluster_command("down")
         shutil.rmtree(nodes)
         shutil.rmtree(self.data_directory / "markers")
@@ -191,6 +193,7 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.client.read_keys(["rollback"])[0].value, "old")
         for _ in range(2):
             self.assertRaises(LogDiscardedError, self.client.call_procedure, "read_log", page)
+        self.assertRaises(LogDiscardedError, bounds_reader.call_procedure, "read_log", page)
 
     def test_all_attempts_of_an_assignment_have_one_generation(self) -> None:
         with mock.patch.object(self.client, "_run_call", side_effect=["7", "{}"]) as run_call:

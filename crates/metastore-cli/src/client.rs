@@ -336,10 +336,11 @@ impl StoreClient {
             return self.run_call(pool, &request, deadline).await;
         }
         let response = self.run_call(pool, request, deadline).await?;
-        let reads_entries = (request as &dyn Any)
-            .downcast_ref::<read_log::Request>()
-            .is_some_and(|request| request.limit > 0);
-        if reads_entries && !pool.witness.continue_log() {
+        // The bounds of the log are positions too, but asking for them skips no entry.
+        if let Some(request) = (request as &dyn Any).downcast_ref::<read_log::Request>()
+            && !pool.witness.continue_log()
+            && request.limit > 0
+        {
             return Err(StoreError::LogDiscarded);
         }
         Ok(response)

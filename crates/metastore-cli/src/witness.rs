@@ -15,7 +15,7 @@ pub(crate) struct Witness {
     watermark: Mutex<Watermark>,
     has_found_loss: AtomicBool,
     has_read_log: AtomicBool,
-    /// Whether a part of the history was discarded since the first page of the log. It stays set, because
+    /// Whether a part of the history was discarded since the first `read_log`. It stays set, because
     /// any number of readers may share the client.
     has_found_discard: AtomicBool,
 }
@@ -25,7 +25,7 @@ impl Witness {
         *lock_mutex(&self.watermark)
     }
 
-    /// Notes a page of the log. Returns false if an earlier page may belong to another history.
+    /// Notes the response to a `read_log`. Returns false if an earlier one may belong to another history.
     pub fn continue_log(&self) -> bool {
         let has_read_log = self.has_read_log.swap(true, Ordering::Relaxed);
         if !has_read_log {

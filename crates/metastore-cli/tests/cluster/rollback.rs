@@ -142,8 +142,11 @@ async fn clients_refuse_an_older_state_unless_an_operator_chose_it() {
             cluster.run_pavane(arguments);
         }
         send_requests().await;
-        for _ in 0..2 {
-            let result = read_log().await;
+        // The client at index 3 has only asked for the bounds of the log.
+        let first_page = clients[3]
+            .call(&read_log::Request { from: 1, limit: 1 })
+            .await;
+        for result in [read_log().await, read_log().await, first_page] {
             assert!(
                 matches!(result, Err(StoreError::LogDiscarded)),
                 "{result:?}"

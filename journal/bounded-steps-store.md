@@ -36,14 +36,14 @@ times out after `wait_timeout`. `a_shard_holds_a_bounded_number_of_bytes_for_the
 | `request_limit`, for commits and for reads | 8/9 | 512 |
 | 256 MiB of parameters | Commits 8/9. Reads and lease requests, which were not counted, a quarter of what is free | The same |
 | `frame_limit` | 8/9 of `instance_limit`. Further retries wait in their batch's frame | The same |
-| Lease requests | 8/9 of a third of `instance_limit` | The same |
+| Transfers, renewals and `get_lease` | 8/9 of a quarter, a sixth and a twelfth of `instance_limit` | The same |
 | The frames of storage nodes' transfers | Any | None |
 | `page_limit` | Any | An eighth |
 | The queues of paced queries | A waiting query holds nothing | The same |
 
-Until the probes know, a flood of requests on two shards fills the shares of both. A request that avoids one full shard may then use the capacity up to 11/12.
+Until the probes know, a flood of requests on two shards fills the shares of both. A request that avoids one full shard may then use [a reserve](bug-stopped-shard-exceeds-its-share.md).
 
-Not shared: the bytes of `assign_leases` while a storage node is silent, and `page_limit` in the seconds before a shard counts as stalled.
+Not shared: `page_limit` in the seconds before a shard counts as stalled.
 
 ## Test
 

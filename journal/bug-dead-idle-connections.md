@@ -16,3 +16,4 @@ packets ([latency-on-machines.md](latency-on-machines.md)), and shorter attempts
 
 `assignments::the_attempts_to_reach_a_storage_node_outlast_a_dead_connection_in_each_direction` in the store's simulation models both connections, and
 failed before the fix. It was not run on 1,000 nodes. A request for a storage node that is down is refused after 14 s instead of 8 s.
+[A later fix](bug-assignments-need-sequencer.md) restored the 8 s.

@@ -33,7 +33,7 @@ at 1, and a late release undid a new assignment. A delayed instruction or `pass_
 | Durable fields at each storage node | A node with an empty disk then refuses to serve, and can no longer be replaced |
 | The gateway passes on the highest release that its survey finds | It fails if all nodes restart, or if one does after the survey |
 | A generation names the processes, and is refused after any restart | Each restart of one of 665 nodes fails the running calls |
-| The sequencer's group stores the generations (chosen) | These requests need the sequencer |
+| The sequencer's group stores the generations (chosen) | These requests needed the sequencer, until [a later fix](bug-assignments-need-sequencer.md) |
 
 A gateway stores an instruction's generation before it sends the instruction, and a new process of a storage node fetches that of the last release before
 it acquires or hands off anything. So a process either starts after a release was stored and fetches it, or runs at that time, and must answer before the

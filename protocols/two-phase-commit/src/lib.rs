@@ -451,7 +451,9 @@ choreography! {
         let participant: Participant = coordinator.(shard);
         coordinator.(query) -> participant.query: KeyQuery;
         wait participant.(self.source.can_serve()) timeout (self.wait_timeout) else {}
-        wait participant.(self.can_read_values(&query.keys)) timeout (self.wait_timeout) else {}
+        if participant.(self.exceeds_reply_limit(&query.keys)) {
+            wait participant.(self.can_reply()) timeout (self.wait_timeout) else {}
+        }
 
         // A prepared write may already be acknowledged. Those after the mark can follow the reads.
         let mark: Mark = participant.(self.locks.mark_read(&query.keys, query.mark));

@@ -34,16 +34,9 @@ impl Participant {
         self.store.get_entry(key).value.len() >= MIN_LARGE_BYTES
     }
 
-    /// Holds unless the limit keeps the shard from reading all of `keys`.
-    pub(crate) fn can_read_values(&self, keys: &[Key]) -> Condition {
-        match self.can_reply() {
-            condition
-                if !condition.is_ready() && keys.iter().all(|key| self.has_large_value(key)) =>
-            {
-                condition
-            }
-            _ => Condition::Ready,
-        }
+    /// Whether the limit keeps the shard from reading all of `keys`.
+    pub(crate) fn exceeds_reply_limit(&self, keys: &[Key]) -> bool {
+        !self.can_reply().is_ready() && keys.iter().all(|key| self.has_large_value(key))
     }
 
     pub(crate) fn renew_reply_limit(&mut self, context: &mut Context) {

@@ -1,6 +1,7 @@
 //! What the checker explores: the store's requests on plain crashing roles, and the whole store.
 
 mod assignments;
+mod congestion;
 mod fleet;
 mod hot_keys;
 mod lease_model;
@@ -9,6 +10,7 @@ mod queries;
 mod races;
 mod script_model;
 mod scripts;
+mod slow_holders;
 mod whole_store;
 
 use crate::{
@@ -27,11 +29,13 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let groups = [
         list_plain_scenarios(),
         assignments::list_scenarios(),
+        congestion::list_scenarios(),
         hot_keys::list_scenarios(),
         leases::list_scenarios(),
         queries::list_scenarios(),
         races::list_scenarios(),
         scripts::list_scenarios(),
+        slow_holders::list_scenarios(),
         whole_store::list_scenarios(),
         vec![fleet::create_scenario()],
     ];

@@ -1,7 +1,7 @@
 //! Shards that end or restore one part in a step, or prepare one at a time.
 
-use super::driver::get;
-use super::{INTACT, create_scenario, create_transaction};
+use super::driver::{add_waiting_bytes, get};
+use super::{INTACT, create_put, create_scenario, create_transaction};
 use crate::Participant;
 use pavane::checker::prelude::*;
 
@@ -41,6 +41,18 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .add_node_invariant("the shard prepares one part at a time", |node| {
                 node.get_role::<Participant>()
                     .is_none_or(|shard| shard.store.get_parts().len() <= 1)
+            }),
+        create_writers("no-waiting-capacity")
+            .add_setup(Setup::request(
+                "participant",
+                add_waiting_bytes::Request {
+                    byte_count: 1 << 30,
+                },
+            ))
+            .add_request("driver", create_put(3, true))
+            .add_node_invariant("no attempt waits for a lock", |node| {
+                node.get_role::<Participant>()
+                    .is_none_or(|shard| !shard.locks.has_waiter())
             }),
     ]
 }

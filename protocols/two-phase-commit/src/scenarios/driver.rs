@@ -97,6 +97,12 @@ choreography! {
         return driver.(outcome);
     }
 
+    /// Stands for other attempts of `byte_count` bytes that wait at the shard.
+    on request add_waiting_bytes(byte_count: usize) -> () at participant: Participant {
+        participant.{ self.waiting_bytes += byte_count; }
+        return participant.(());
+    }
+
     /// Reads from any shard.
     on request get() -> Item at driver: Driver {
         let shard: Member = driver.(context.choose_member(&context.list_members::<Participant>()));

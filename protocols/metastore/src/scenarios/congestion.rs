@@ -1,0 +1,91 @@
+//! Requests that wait at a limit of a shard, or for a shard that does not answer.
+
+use super::{create_commit, create_plain_store, create_read, create_scan};
+use crate::{Gateway, commit, read_log};
+use pavane::checker::prelude::*;
+
+/// The size from which a value counts toward `reply_bytes_per_second`.
+const LARGE_VALUE_BYTES: usize = 4 << 10;
+/// The writes from which an attempt counts toward `step_weight_limit`.
+const HEAVY_WRITE_COUNT: usize = 256;
+/// A page of this many spans fills the queue of those that a shard loads.
+const SPAN_COUNT: u64 = 200;
+
+pub fn list_scenarios() -> Vec<Scenario> {
+    let mut scenarios =
+        vec![create_limited_replies("limited-reads").add_request("gateway", create_read(&[0]))];
+    let nightly_scenarios = [
+        create_limited_replies("limited-scan").add_request("gateway", create_scan(100)),
+        create_plain_store("heavy-commits", 1, 1)
+            .set_parameter("step_weight_limit", 1)
+            .add_request("gateway", create_heavy_transaction(1))
+            .add_request("gateway", create_heavy_transaction(2))
+            .limit_timeouts_in("admit_attempt", 1),
+        create_full_archive_queue(),
+        create_plain_store("paused-query", 1, 4)
+            .add_request("gateway", create_commit(1, &[], &[0]))
+            .add_request("gateway", create_read(&[0, 1]))
+            .limit_timeouts_in("query_snapshot", 2),
+        create_stalled_store("scans-at-stalled-shard", 1)
+            .set_parameter("page_limit", 2)
+            .add_request("gateway", create_scan(10))
+            .add_request("gateway", create_scan(10))
+            .add_node_invariant("one scan at most waits for a stalled shard", |node| {
+                node.get_role::<Gateway>()
+                    .is_none_or(|gateway| gateway.stalled_page_count <= 1)
+            }),
+        create_stalled_store("retry-at-stalled-shard", 2)
+            .add_request("gateway", create_commit(1, &[], &[0, 1]))
+            .limit_timeouts_in("commit_across_shards", 2),
+    ];
+    scenarios.extend(nightly_scenarios.map(|scenario| scenario.set_suite(Suite::Nightly)));
+    scenarios
+}
+
+/// The read of the setup has used up the reply limit of shard 0, and a put replaces its value.
+fn create_limited_replies(name: &str) -> Scenario {
+    let mut large_commit = create_commit(1, &[], &[0]);
+    large_commit.writes[0].value = Some(vec![b'v'; LARGE_VALUE_BYTES].into());
+    create_plain_store(name, 1, 2)
+        .set_parameter("reply_bytes_per_second", 1)
+        .add_setup(Setup::request("gateway", large_commit))
+        .add_setup(Setup::request("gateway", create_read(&[0])))
+        .add_request("gateway", create_commit(2, &[], &[0]))
+        .limit_starts("renew_reply_limit", 1)
+        .limit_timeouts(1)
+}
+
+fn create_heavy_transaction(request_id: u64) -> commit::Request {
+    create_commit(
+        request_id,
+        &[],
+        &[&[0; HEAVY_WRITE_COUNT][..], &[1]].concat(),
+    )
+}
+
+/// One log read fills the queue of spans, and another starts behind them. The disk supplies one batch.
+fn create_full_archive_queue() -> Scenario {
+    let create_read = |from, limit| read_log::Request { from, limit };
+    let scenario = create_plain_store("full-archive-queue", 1, 1)
+        .allow_archived_entries()
+        .set_parameter("min_retained_bytes", 1)
+        .add_request("gateway", create_read(1, 1000))
+        .add_request("gateway", create_read(SPAN_COUNT - 2, 10))
+        .limit_starts("load_entries", 1)
+        .limit_timeouts_in("query_snapshot", 1);
+    (1..=SPAN_COUNT).fold(scenario, |scenario, request_id| {
+        scenario
+            .add_setup(Setup::request(
+                "gateway",
+                create_commit(request_id, &[], &[0]),
+            ))
+            .add_setup(Setup::start("age_archive", Target::group("shard", 0)))
+    })
+}
+
+/// A shard is stalled once it has missed two probes.
+fn create_stalled_store(name: &str, timeout_limit: u64) -> Scenario {
+    create_plain_store(name, 1, timeout_limit)
+        .limit_starts("probe", 2)
+        .limit_timeouts_in("probe", 2)
+}

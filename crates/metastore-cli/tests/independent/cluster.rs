@@ -51,6 +51,14 @@ pub struct Node {
     pub problem: Option<String>,
     pub http_address: SocketAddr,
     pub data_directory: PathBuf,
+    pub broken_links: Vec<BrokenLink>,
+}
+
+/// A peer that does not answer a node directly.
+#[derive(Clone, Deserialize)]
+pub struct BrokenLink {
+    pub peer: String,
+    pub relay: Option<String>,
 }
 
 /// A running cluster. Dropping it kills the nodes, and deletes their data unless the thread panics.

@@ -14,7 +14,7 @@ use crate::cluster::Cluster;
 use crate::history::Counts;
 use crate::http::Connection;
 use crate::nemesis::Nemesis;
-use crate::settings::{Settings, TIMEOUT};
+use crate::settings::{Schedule, Settings, TIMEOUT};
 
 const THINK_TIME: Duration = Duration::from_millis(15);
 /// Enough concurrent log reads for a background load of several 100,000 commits per second.
@@ -120,7 +120,10 @@ fn record_history(run: &Run) -> (u64, Option<String>) {
                 });
             }
         }
-        nemesis.run_faults(deadline);
+        match run.settings.schedule {
+            Schedule::NodeFaults => nemesis.run_faults(deadline),
+            Schedule::BrokenLinks => nemesis.run_broken_links(deadline),
+        }
         load.and_then(BackgroundLoad::collect_violations)
     });
     nemesis.run_final_restart();

@@ -18,9 +18,23 @@ mod mutations;
 mod nemesis;
 mod settings;
 
+use settings::{Schedule, Settings};
+
 #[test]
 fn histories_under_faults_satisfy_the_guarantees() {
-    if let Err(failure) = driver::run_check(&settings::Settings::read_environment()) {
+    require_guarantees(&Settings::read_environment());
+}
+
+#[test]
+fn relayed_messages_preserve_the_guarantees() {
+    require_guarantees(&Settings {
+        schedule: Schedule::BrokenLinks,
+        ..Settings::read_environment()
+    });
+}
+
+fn require_guarantees(settings: &Settings) {
+    if let Err(failure) = driver::run_check(settings) {
         panic!(
             "the run failed with {} violations; its history and logs are in {}\n{}",
             failure.violations.len(),

@@ -7,8 +7,18 @@ use std::time::Duration;
 /// Bounds every wait for progress. It is long, since it only delays a failing run.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 
+/// The faults of a run.
+#[derive(Clone, Copy, Debug)]
+pub enum Schedule {
+    /// Every kind of `Fault`. Their partitions also drop relayed messages.
+    NodeFaults,
+    /// One broken link at a time, whose messages a third node relays.
+    BrokenLinks,
+}
+
 #[derive(Clone, Debug)]
 pub struct Settings {
+    pub schedule: Schedule,
     pub seed: u64,
     /// Faults continue for this long, and at least until each kind was injected once.
     pub min_duration: Duration,
@@ -42,6 +52,7 @@ impl Settings {
             "PAVANE_FAULT_RATE needs a positive PAVANE_FAULT_SECONDS"
         );
         Self {
+            schedule: Schedule::NodeFaults,
             seed: read_variable("PAVANE_FAULT_SEED").unwrap_or(1),
             min_duration: Duration::from_secs(seconds),
             topology_path: read_path_variable("PAVANE_FAULT_TOPOLOGY").unwrap_or_else(|| {

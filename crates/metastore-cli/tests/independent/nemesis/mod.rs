@@ -1,5 +1,6 @@
 //! Injects faults, within the fault model of `docs/guarantees.md`, and requires progress.
 
+mod broken_links;
 mod crashes;
 mod disk;
 mod operations;
@@ -189,6 +190,11 @@ impl<'a> Nemesis<'a> {
             Fault::Move => self.run_move(targets),
             Fault::HotKeys => self.run_hot_keys(&targets),
         }
+        self.verify_service();
+    }
+
+    /// Requires that every gateway answers reads, and that every shard commits.
+    fn verify_service(&mut self) {
         // The reads go first, since a commit could hide that an earlier one was lost.
         self.run_probes(Client::read_at_all_gateways);
         self.commit_on_all_shards();

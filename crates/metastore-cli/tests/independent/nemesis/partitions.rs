@@ -116,7 +116,7 @@ impl Nemesis<'_> {
         ))
     }
 
-    fn set_partition(&self, node: &Node, partition: &Value) {
+    pub(super) fn set_partition(&self, node: &Node, partition: &Value) {
         let mut connection = self.run.cluster.create_connection(node);
         let result = connection.post_json("/partition", partition, TIMEOUT);
         assert_eq!(result.unwrap().0, 200, "{} refused a partition", node.name);

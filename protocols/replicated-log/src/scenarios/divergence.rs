@@ -90,7 +90,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             .limit_starts("catch_up", 1)
             .expect_node("a chunk shows the divergence", |node| {
                 has_diverged(node) && node.get_role::<Replica>().is_some_and(|replica| {
-                    replica.epoch.term > 0 && replica.get_last() == Position { term: 1, index: 2 }
+                    replica.epoch.previous.term > 1 && replica.get_last() == Position { term: 1, index: 2 }
                 })
             }),
         allow_returning_disk(compact_log(create_lossy_scenario("compacted-newer-disk", 2)))

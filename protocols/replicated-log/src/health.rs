@@ -181,7 +181,11 @@ pub struct Health {
 }
 
 impl Health {
-    fn count_reports(&self, predicate: impl Fn(&HealthReport) -> bool) -> usize {
+    pub(crate) fn has_round_trips(&self) -> bool {
+        !self.round_trips.0.is_empty()
+    }
+
+    pub(crate) fn count_reports(&self, predicate: impl Fn(&HealthReport) -> bool) -> usize {
         self.reports.count_values(|(report, _)| predicate(report))
     }
 

@@ -13,9 +13,9 @@ const MAX_ROUND_TRIP_COUNT: u64 = 10;
 #[pavane::data]
 #[derive(Default)]
 pub struct Contact {
-    ping_count: u64,
+    pub(crate) ping_count: u64,
     /// The `ping_count` when a source or the sequencer last answered.
-    answered_count: u64,
+    pub(crate) answered_count: u64,
     /// The pings that were sent while that answer was under way.
     round_trip_count: u64,
     /// For each subscriber, the last ping that it has answered since then.

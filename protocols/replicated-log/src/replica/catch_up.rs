@@ -59,7 +59,7 @@ pub struct PullBackoff {
     /// Each timeout halves the size of the next chunks and doubles their timeout. A fast reply undoes that.
     exponent: u32,
     /// Whether a pull has timed out since the log last reached the end of a source's.
-    is_retry: bool,
+    pub(crate) is_retry: bool,
     /// [`Context::get_idle_time`] at the start of the pull, if `exponent` is positive.
     start_us: u64,
 }

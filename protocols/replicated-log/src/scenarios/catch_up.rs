@@ -5,7 +5,7 @@ use super::operator::create_write;
 use crate::Replica;
 use pavane::checker::prelude::*;
 
-fn test_replica(predicate: fn(&Replica) -> bool) -> impl Fn(&NodeView) -> bool {
+pub fn test_replica(predicate: fn(&Replica) -> bool) -> impl Fn(&NodeView) -> bool {
     move |node| node.get_role().is_some_and(predicate)
 }
 

@@ -1,6 +1,7 @@
 //! The checker scenarios of the log.
 
 mod bounds;
+mod candidates;
 mod catch_up;
 mod divergence;
 mod lost_disks;
@@ -8,6 +9,7 @@ mod nightly;
 mod operator;
 mod properties;
 mod quick;
+mod stored_history;
 mod timeouts;
 mod transfer;
 
@@ -31,11 +33,13 @@ pub fn bootstrap_log(target: Target) -> Setup {
 pub fn list_scenarios() -> Vec<Scenario> {
     [
         quick::list_scenarios(),
+        candidates::list_scenarios(),
         catch_up::list_scenarios(),
         divergence::list_scenarios(),
         lost_disks::list_scenarios(),
         nightly::list_scenarios(),
         operator::list_scenarios(),
+        stored_history::list_scenarios(),
         timeouts::list_scenarios(),
         transfer::list_scenarios(),
     ]

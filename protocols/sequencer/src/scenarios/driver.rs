@@ -1,6 +1,8 @@
 //! The smallest users of the sequencer: logs that only count their entries, and their clients.
 
-use crate::{HistoryResponse, HistoryStatus, Progress, SessionId, Source};
+use crate::{
+    HistoryResponse, HistoryStatus, Progress, SessionId, Snapshot, Source, Transaction, Verdict,
+};
 use pavane::prelude::*;
 
 choreography! {
@@ -11,6 +13,8 @@ choreography! {
     role Writer[] {
         include source: crate::Source,
         durable count: Cell<u64>,
+        /// The position of the last transaction, or 0.
+        durable transaction_position: Cell<u64>,
     }
 
     role Client[] {
@@ -25,11 +29,22 @@ choreography! {
     node sequencer { Sequencer }
 
     on start restore at writer: Writer {
-        writer.{ self.source.set_progress(get_progress(*self.count)); }
+        writer.{
+            self.source.set_progress(get_progress(*self.count));
+            if *self.transaction_position > 0 {
+                self.source.restore_transactions(Vec::new(), *self.transaction_position, context);
+            }
+        }
     }
 
     on condition take_slices at writer: Writer when (!self.source.inbox.is_empty()) {
-        writer.{ while self.source.take_slice(|_| false).is_some() {} }
+        writer.{
+            while let Some(slice) = self.source.take_slice(|_| true) {
+                if let Some(decision) = slice.decisions.last() {
+                    self.transaction_position.set(decision.position);
+                }
+            }
+        }
     }
 
     /// Stands for `pavane cluster accept-loss` before the start of the sequencer.
@@ -57,6 +72,36 @@ choreography! {
             }
         }
         return client.(());
+    }
+
+    on request ping_cluster() at client: Client {
+        call crate::check_contact() at client;
+    }
+
+    /// Reports that the log is served only from `position`.
+    on request drop_entries(position: u64) at writer: Writer {
+        writer.{ self.source.set_log_start(position); }
+    }
+
+    on request verify_first_position(expected: u64) at client: Client {
+        let snapshot: Option<Snapshot> = call crate::fetch_snapshot(false) at client;
+        client.{ assert_eq!(snapshot.map(|snapshot| snapshot.first_position), Some(expected)); }
+    }
+
+    /// Commits a transaction of the only log, which stores no prepared part.
+    on request commit_transaction() at client: Client {
+        let writer: Writer = client.(context.get_single_member::<Writer>());
+        writer.(self.source.list_vote_sessions(context)) -> client.sessions: MemberMap<SessionId>;
+        let transaction: Transaction = client.(Transaction {
+            id: Default::default(),
+            base_cut: 0,
+            sources: context.list_members::<Writer>(),
+            sessions,
+            uncovered: MemberMap::new(),
+            byte_count: 1,
+        });
+        let verdicts: Vec<Verdict> = call crate::decide(vec![transaction]) at client;
+        client.{ assert!(matches!(verdicts[..], [Verdict::Committed { .. }])); }
     }
 
     /// Appends one entry to any log, and returns its position.

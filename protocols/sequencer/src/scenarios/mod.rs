@@ -1,7 +1,10 @@
 //! What the checker explores. Transactions are covered by the scenarios of `two-phase-commit`.
 
 mod availability;
+mod claims;
 mod driver;
+mod positions;
+mod status;
 
 pub use driver::{describe_system, nodes};
 
@@ -16,6 +19,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let mut scenarios = list_order_scenarios();
     scenarios.extend(list_history_scenarios());
     scenarios.extend(availability::list_scenarios());
+    scenarios.extend(claims::list_scenarios());
+    scenarios.extend(positions::list_scenarios());
+    scenarios.extend(status::list_scenarios());
     scenarios.extend(list_witness_scenarios());
     scenarios.push(create_accepted_source_loss());
     scenarios

@@ -145,6 +145,8 @@ pub struct DiskReport {
     pub lagging_replicas: MemberMap<()>,
     /// Whether such a replica lacks an entry that it has announced to the candidate.
     pub has_older_backup: bool,
+    /// The restored replicas with a complete log that lacks the candidate's last entry.
+    pub shorter_backups: MemberMap<()>,
     pub voting_replicas: MemberMap<()>,
     /// Whether one of them postpones its election until it has rebuilt its role.
     pub has_rebuilding_voter: bool,
@@ -169,6 +171,7 @@ impl Join for DiskReport {
     fn join(mut self, other: Self) -> Self {
         (self.incomplete_replicas).merge(&other.incomplete_replicas, |(), ()| {});
         (self.lagging_replicas).merge(&other.lagging_replicas, |(), ()| {});
+        (self.shorter_backups).merge(&other.shorter_backups, |(), ()| {});
         (self.voting_replicas).merge(&other.voting_replicas, |(), ()| {});
         (self.start_times_ms).merge(&other.start_times_ms, |own, &other| *own = other.max(*own));
         let (operator_time_ms, accepts_loss) = (self.operator_time_ms, self.accepts_loss)

@@ -77,14 +77,18 @@ impl Replica {
             |is_selected: bool| is_selected.then_some((member, ())).into_iter().collect();
         let is_incomplete = self.is_log_incomplete(context);
         let is_restored = self.get_restore_stage() == RestoreStage::Restored;
+        let is_complete_backup = is_restored && !is_incomplete;
+        let lacks_commit =
+            self.get_last() < proposal.commit || !self.matches_leader(proposal.commit);
         let is_covered = (self.lost_log_end).is_some_and(|end| end <= proposal.request.ballot.last);
         let start_time = (self.start_time_ms > 0).then_some((member, self.start_time_ms));
         DiskReport {
             incomplete_replicas: select_self(is_incomplete && !is_covered && !self.accepts_loss),
-            lagging_replicas: select_self(
-                is_restored && !is_incomplete && !self.matches_leader(proposal.commit),
+            lagging_replicas: select_self(is_complete_backup && lacks_commit),
+            has_older_backup: is_complete_backup && self.is_outdated(proposal, context),
+            shorter_backups: select_self(
+                is_complete_backup && self.get_last() < proposal.request.ballot.last,
             ),
-            has_older_backup: is_restored && !is_incomplete && self.is_outdated(proposal, context),
             voting_replicas: select_self(self.is_reported_as_voting()),
             has_rebuilding_voter: self.is_voting() && self.is_rebuilding(context),
             has_preferred_replica: is_preferred,
@@ -113,6 +117,7 @@ impl Replica {
             return false;
         };
         self.can_campaign(ballot)
+            && !self.drop_uncommitted_entry(disks, context)
             && !self.defer_recovery(disks, context)
             && self.verify_checkpoint(disks, context)
     }

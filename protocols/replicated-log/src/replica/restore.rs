@@ -1,6 +1,7 @@
 //! Keeping a replica that an operator has restored apart from those that were not restored.
 
 use crate::Replica;
+use crate::messages::DiskReport;
 use pavane::prelude::*;
 
 /// The last `restore` or `accept-loss` that a log has started with.
@@ -46,6 +47,34 @@ impl Replica {
         } else if is_new {
             self.set_restore_stage(RestoreStage::Restored);
         }
+    }
+
+    /// Drops the last entry of this log, which is the longest, if `disks` shows that no majority had it at the
+    /// time of the backup. Returns whether it did. The discarded history may have replaced that entry, and
+    /// its clients may know other contents under the same versions.
+    pub(super) fn drop_uncommitted_entry(
+        &mut self,
+        disks: &DiskReport,
+        context: &mut Context,
+    ) -> bool {
+        let index = self.get_last().index;
+        // After `accept-loss`, the disks may be from different times.
+        let is_uncommitted = self.get_restore_stage() == RestoreStage::Restored
+            && !disks.has_acceptance
+            && 2 * disks.shorter_backups.len() >= context.get_group_size();
+        if is_uncommitted {
+            assert!(
+                index > self.find_proven_commit().index,
+                "backups that lack the committed entry {index} allow no recovery"
+            );
+            context.log_notice(format!(
+                "dropping entry {index}, which was not committed at the time of the backup"
+            ));
+            self.log.truncate(index);
+            self.log_end.set(self.get_last());
+            self.has_verified_checkpoint = false;
+        }
+        is_uncommitted
     }
 
     /// A restored replica is not voting, so it votes only in `recover`.

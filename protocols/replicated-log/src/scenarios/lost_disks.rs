@@ -38,7 +38,7 @@ fn create_returning_disk() -> Scenario {
 }
 
 /// Every replica that knew of the write may forget it, so only a monitor can show its loss.
-fn create_lost_majority(name: &str, size: usize, bounds: Bounds) -> Scenario {
+pub fn create_lost_majority(name: &str, size: usize, bounds: Bounds) -> Scenario {
     const WRITE_INDEX: u64 = 2;
 
     create_scenario(name, size, bounds).add_monitor(

@@ -1,5 +1,6 @@
 //! The checker scenarios of the log.
 
+mod backups;
 mod bounds;
 mod candidates;
 mod catch_up;
@@ -33,6 +34,7 @@ pub fn bootstrap_log(target: Target) -> Setup {
 pub fn list_scenarios() -> Vec<Scenario> {
     [
         quick::list_scenarios(),
+        backups::list_scenarios(),
         candidates::list_scenarios(),
         catch_up::list_scenarios(),
         divergence::list_scenarios(),

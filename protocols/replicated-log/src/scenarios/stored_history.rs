@@ -29,45 +29,51 @@ fn reports_end_of_complete_log(replica: &Replica) -> bool {
 fn create_recorded_recovery() -> Scenario {
     const START_TIME_MS: u64 = 10;
 
-    create_scenario("recorded-recovery", 2, EMPTIED)
-        .limit_starts("recover", 1)
-        .map_recoveries(KIND, |_, recovery| {
-            vec![Recovery {
-                start_time_ms: START_TIME_MS,
-                ..recovery
-            }]
-        })
-        .add_node_invariant(
-            "exactly a complete log reports its end",
-            test_replica(reports_end_of_complete_log),
-        )
-        .add_node_invariant(
-            "a voting replica has a complete log",
-            test_replica(|replica| !replica.is_voting() || !*replica.has_lost_log),
-        )
-        .add_node_invariant(
-            "a log with an entry of an epoch has its start",
-            test_replica(|replica| {
-                let term = replica.get_last().term;
-                term <= 1
-                    || replica.epoch_starts.get(&term) == Some(&Position { term: 1, index: 1 })
-            }),
-        )
-        .add_event_monitor(
-            "exactly a recovery after the bootstrap raises the term to the time",
-            |(): &mut (), event: &Elected| match (event.last.index, event.term) {
-                (0, 1) | (1, START_TIME_MS) => Ok(()),
-                (index, term) => Err(format!("term {term} begins after index {index}")),
-            },
-        )
-        .expect_views(
-            "both replicas vote after the recovery",
-            |node| {
-                let replica = node.get_role::<Replica>()?;
-                (replica.is_voting() && replica.get_last().term > 1).then_some(())
-            },
-            |voters: &[()]| voters.len() == 2,
-        )
+    create_scenario(
+        "recorded-recovery",
+        2,
+        Bounds {
+            disks: &[Disk::Empty, Disk::Intact],
+            ..EMPTIED
+        },
+    )
+    .limit_starts("recover", 1)
+    .map_recoveries(KIND, |_, recovery| {
+        vec![Recovery {
+            start_time_ms: START_TIME_MS,
+            ..recovery
+        }]
+    })
+    .add_node_invariant(
+        "exactly a complete log reports its end",
+        test_replica(reports_end_of_complete_log),
+    )
+    .add_node_invariant(
+        "a voting replica has a complete log",
+        test_replica(|replica| !replica.is_voting() || !*replica.has_lost_log),
+    )
+    .add_node_invariant(
+        "a log with an entry of an epoch has its start",
+        test_replica(|replica| {
+            let term = replica.get_last().term;
+            term <= 1 || replica.epoch_starts.get(&term) == Some(&Position { term: 1, index: 1 })
+        }),
+    )
+    .add_event_monitor(
+        "exactly a recovery after the bootstrap raises the term to the time",
+        |(): &mut (), event: &Elected| match (event.last.index, event.term) {
+            (0, 1) | (1, START_TIME_MS) => Ok(()),
+            (index, term) => Err(format!("term {term} begins after index {index}")),
+        },
+    )
+    .expect_views(
+        "both replicas vote after the recovery",
+        |node| {
+            let replica = node.get_role::<Replica>()?;
+            (replica.is_voting() && replica.get_last().term > 1).then_some(())
+        },
+        |voters: &[()]| voters.len() == 2,
+    )
 }
 
 /// The setup drops the entries of two terms. A replica returns to any earlier disk, and catches up.

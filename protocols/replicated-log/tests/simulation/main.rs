@@ -7,10 +7,12 @@ mod catch_up;
 mod cluster;
 mod faults;
 mod leader_change;
+mod migration;
 mod old_disks;
 mod recovery;
 mod slow_catch_up;
 mod transfer;
+mod uncommitted_backups;
 
 use cluster::Cluster;
 use pavane_core::ParameterValue;

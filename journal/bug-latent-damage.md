@@ -26,18 +26,22 @@ because it might lack a commit. A replica now first replays the intact batches. 
 show where the log ended, if they reach the offset in `markers/`. For a candidate with that entry, the replica votes as if it still had its log. Repairing the damaged
 record from a peer was rejected: the write-ahead logs of two replicas batch their entries differently, and hold their own terms.
 
+That end was first kept only in memory, because a later copy of the directory would vouch with an old one. A second restart before the recovery then stopped the shard.
+It is now in `lost-log.json`, with a hash of the progress record in `markers/`. That record is replaced before the replica acknowledges anything again, on any directory, so an old end no longer matches.
+
 A group of two never had a majority of other replicas, so it deferred each repair 20 times, and never replaced an unreadable log. Both of its replicas have every commit, so one suffices.
 
 **What remains.** These cases are still refusals, with the files kept. `accept-loss` continues from the intact replica.
 
 | Case | Reason |
 |---|---|
-| The intact replica lacks an entry, or all replicas are damaged | No entry is copied out of a damaged log. That is possible, and was not built |
+| The intact replica lacks an entry that is damaged on all others | No copy of it exists, so no fix is possible |
+| It lacks another entry, or all replicas are damaged | No entry is copied out of a damaged log. That is possible, and was not built: the damaged record may hold a truncation, so the entries before it prove nothing, and catch-up would need sources with gaps |
 | The damage is in the last record that changed the log, or in the manifest or the start of the checkpoint; or 0.4.0 wrote the log | Nothing proves the end |
-| A damaged replica restarts again before the recovery | The end is not stored, because a later copy of the directory would vouch with an old one |
 
 Nothing finds damage that nobody reads.
 
 **Tests.** `crates/metastore-cli/tests/cluster/damaged_logs.rs`, `intact_records_omit_exactly_the_damaged_batches`, and the scenario `damaged-majority-3` with its mutation.
+`majority_with_damaged_logs_supplies_the_commit_that_the_intact_replica_missed` is expected to fail.
 
 **Cost.** The group is without a leader for one recovery each time that the damaged replica leads and reads its damage. Each record of a replica has about 30 more bytes.

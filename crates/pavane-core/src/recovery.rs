@@ -36,8 +36,8 @@ pub struct Recovery {
     pub id: RecoveryId,
     /// Whether the node's disk is known to be empty or possibly outdated, although the node has stored data before.
     pub has_lost_disk: bool,
-    /// If this start has set a corrupt replicated log aside, the term and index of its last entry, where
-    /// the intact records prove them.
+    /// If the node has set a corrupt replicated log aside and not voted since, the term and index of its
+    /// last entry, where the intact records prove them.
     pub lost_log_end: Option<(u64, u64)>,
     /// The Unix time at which an operator last restored the state or accepted its loss, or 0.
     pub operator_time_ms: u64,

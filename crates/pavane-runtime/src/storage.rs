@@ -106,7 +106,9 @@ pub(crate) fn recover_node(
         }
         result => return result,
     };
-    history.lost_log_end = find_log_end(&directory, history, create_node());
+    if let Some(end) = find_log_end(&directory, history, create_node()) {
+        history.save_lost_log_end(end)?;
+    }
     let destination = directory.set_aside_files()?;
     tracing::error!(%error, destination = %destination.display(), "set corrupt files aside; rejoining with an empty disk");
     replay_log(false, Some(&repair), history)

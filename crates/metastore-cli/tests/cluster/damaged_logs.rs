@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use metastore::{Write, read_log};
 use metastore_cli::StoreClient;
 
-use crate::support::{Cluster, wait_until};
+use crate::support::{Cluster, expect_success, wait_until};
 
 const COMMIT_COUNT: u64 = 400;
 const VALUE_BYTES: usize = 256 << 10;
@@ -162,6 +162,46 @@ async fn majority_with_damaged_logs_recovers_from_a_current_replica() {
     for number in 1..=4 {
         verify_log_entry(&client, number).await;
     }
+}
+
+#[tokio::test]
+async fn majority_with_damaged_logs_recovers_after_a_further_restart() {
+    let cluster = start_cluster();
+    let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
+    wait_until(|| cluster.wait_for_leader("shard-0") == names[0]);
+    replicate_values(&cluster, &client, &names).await;
+    cluster.apply_action("kill", &names);
+    for (name, number) in names[1..].iter().zip([3, 2]) {
+        damage_value(&cluster, name, number);
+        cluster.run_pavane(&["start", name]);
+        assert!(get_node_path(&cluster, name).join("corrupt-1").exists());
+    }
+    cluster.apply_action("kill", &names[1..]);
+    cluster.run_pavane(&["up"]);
+    for number in 1..=4 {
+        verify_log_entry(&client, number).await;
+    }
+}
+
+/// Each entry is intact on two replicas, but no replica copies one from a log that was set aside.
+#[tokio::test]
+#[should_panic(expected = "its stored data is lost")]
+async fn majority_with_damaged_logs_supplies_the_commit_that_the_intact_replica_missed() {
+    let cluster = start_cluster();
+    let (client, names) = (cluster.create_client(), SHARD_REPLICAS.map(str::to_owned));
+    replicate_values(&cluster, &client, &names).await;
+    cluster.apply_action("kill", &names[2..]);
+    commit_value(&client, 5).await;
+    cluster.apply_action("kill", &names[..2]);
+    damage_value(&cluster, &names[0], 3);
+    damage_value(&cluster, &names[1], 2);
+    cluster.apply_action("start", &names);
+    let output = cluster
+        .create_pavane_command(&["up", "--timeout", "5"])
+        .output();
+    // A panic would keep its directory.
+    drop(cluster);
+    expect_success(output.unwrap());
 }
 
 #[tokio::test]

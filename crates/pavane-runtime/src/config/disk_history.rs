@@ -7,8 +7,10 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use pavane_core::Recovery;
+use serde::{Deserialize, Serialize};
 
 use super::former_address::Announcer;
+use super::markers;
 use super::progress::{Progress, RestoreTimes};
 use super::{
     ClusterDirectory, ConfigError, Manifest, NodeEntry, StorageMarker, write_file_atomically,
@@ -18,6 +20,17 @@ use super::{
 const START_FILE: &str = "start";
 /// Exists from a replica's start with an empty or outdated log until it votes.
 const INCOMPLETE_FILE: &str = "incomplete";
+const LOST_LOG_FILE: &str = "lost-log.json";
+const LOST_LOG_VERSION: u32 = 1;
+
+/// Describes the last log that a replica has set aside as corrupt.
+#[derive(Serialize, Deserialize)]
+struct LostLog {
+    /// See [`Recovery::lost_log_end`].
+    end: (u64, u64),
+    /// `end` covers all acknowledged entries only while this equals [`Progress::hash_record`].
+    record_hash: u64,
+}
 
 /// The markers of one node.
 pub(crate) struct DiskHistory {
@@ -44,7 +57,7 @@ pub(crate) struct DiskHistory {
     is_restore_pending: bool,
     announcer: Option<Announcer>,
     /// See [`Recovery::lost_log_end`].
-    pub lost_log_end: Option<(u64, u64)>,
+    lost_log_end: Option<(u64, u64)>,
 }
 
 fn read_start_stamp(path: &Path) -> Option<u64> {
@@ -134,6 +147,11 @@ impl DiskHistory {
             progress.ignore_record_before_restore(restore.time_ms);
         }
         expects_data &= !(is_restored && restore.is_unwritten);
+        // Without a readable file, the replica only counts as a lost disk.
+        let lost_log_end = markers::load_marker::<LostLog>(&node_directory.join(LOST_LOG_FILE))
+            .unwrap_or_default()
+            .filter(|log| Some(log.record_hash) == progress.hash_record())
+            .map(|log| log.end);
         Ok(Self {
             announcer: Announcer::spawn(directory, node, manifest)?,
             is_restore_pending: is_restored && !accepts_loss && is_replicated,
@@ -146,7 +164,7 @@ impl DiskHistory {
                 has_voted: saved_marker.is_some_and(|marker| marker.has_voted),
                 max_start_time_ms: saved_marker.map_or(0, |marker| marker.max_start_time_ms),
             },
-            lost_log_end: None,
+            lost_log_end,
             saved_marker,
             expects_data,
             accepts_loss,
@@ -239,6 +257,15 @@ impl DiskHistory {
     /// Returns whether a log that ends at `end_offset` has every entry that this replica has acknowledged.
     pub fn is_current(&self, end_offset: u64) -> bool {
         !self.is_incomplete && self.progress.is_current(end_offset)
+    }
+
+    /// Makes `end` the [`Recovery::lost_log_end`] of this start, and of each later one until the replica votes.
+    pub fn save_lost_log_end(&mut self, end: (u64, u64)) -> Result<(), ConfigError> {
+        self.lost_log_end = Some(end);
+        self.progress.hash_record().map_or(Ok(()), |record_hash| {
+            let path = self.get_path(LOST_LOG_FILE);
+            markers::save_marker(&path, LOST_LOG_VERSION, LostLog { end, record_hash })
+        })
     }
 
     /// Returns whether this replica has not voted since a start with an empty or outdated log, whose loss
@@ -377,6 +404,33 @@ mod tests {
             load_history().record_start(100).unwrap().start_time_ms,
             future_ms
         );
+    }
+
+    #[test]
+    fn end_of_a_lost_log_applies_to_each_start_until_the_replica_votes() {
+        let temporary = tempfile::tempdir().unwrap();
+        let (directory, manifest) = create_cluster(temporary.path());
+        let load_history = |manifest: &Manifest| {
+            DiskHistory::load(&directory, &manifest.nodes[0], manifest, true, false).unwrap()
+        };
+        let run_node = |start_offset, is_joining| {
+            let mut history = load_history(&manifest);
+            let recovery = history.record_start(start_offset).unwrap();
+            history.record_sync(start_offset + 100, is_joining).unwrap();
+            recovery.lost_log_end
+        };
+        assert_eq!(run_node(0, false), None);
+        load_history(&manifest).save_lost_log_end((1, 5)).unwrap();
+        assert_eq!(run_node(0, true), Some((1, 5)));
+
+        let mut moved_manifest = manifest.clone();
+        moved_manifest.nodes[0].generation += 1;
+        assert_eq!(load_history(&moved_manifest).lost_log_end, None);
+
+        assert_eq!(run_node(100, false), Some((1, 5)));
+        // The directory is emptied or rolled back, except for the stored end.
+        assert_eq!(run_node(0, true), None);
+        assert_eq!(run_node(100, true), None);
     }
 
     #[test]

@@ -217,6 +217,15 @@ impl Progress {
                     && (is_original || is_exact))
     }
 
+    /// Identifies the latest record, unless that is a copy or of another generation. The result
+    /// changes before the node acknowledges a further entry, on any directory.
+    pub fn hash_record(&self) -> Option<u64> {
+        let (path, record) = self.record.as_ref()?;
+        (record.generation == self.node.generation
+            && record.record_file_id == read_record_id(path, record.version))
+        .then(|| Recovery::derive_id(record))
+    }
+
     /// Returns whether the directory is new, or of release 0.3.0 or earlier.
     pub fn lacks_lineage(&self) -> bool {
         self.lineage.id == 0

@@ -1,5 +1,8 @@
 //! Leadership moves under load without an election timeout, in one term for each move.
 
+use std::io::{self, Write};
+use std::net::TcpStream;
+
 use serde_json::Value;
 
 use crate::durability::run_under_load;
@@ -60,4 +63,31 @@ fn killed_leader_is_replaced_and_leads_again_after_its_start() {
         wait_until(|| find_leader(&cluster, "shard-0").is_some_and(|(_, name)| name == leader));
         wait_for_commits();
     });
+}
+
+fn count_connections(address: &str) -> u64 {
+    let mut stream = TcpStream::connect(address).unwrap();
+    write!(stream, "GET /metrics HTTP/1.1\r\nConnection: close\r\n\r\n").unwrap();
+    let text = io::read_to_string(stream).unwrap();
+    let count = (text.lines()).find_map(|line| line.strip_prefix("pavane_connections "));
+    count.unwrap().parse().unwrap()
+}
+
+/// Each gateway sends its status probes only to the leader, unless that is silent for `probe_timeout`.
+#[test]
+fn gateways_reconnect_to_a_restarted_replica_before_it_leads() {
+    const GATEWAY_COUNT: u64 = 8;
+
+    let topology = format!(
+        "group = [{{ kind = 'shard', replicas = 1 }}, {{ kind = 'sequencer', replicas = 3 }}, {{ kind = 'gateway', count = {GATEWAY_COUNT} }}]\n\
+         runtime = {{ probe_timeout = '5s' }}\n\
+         parameters = {{ health_interval = '1h' }}"
+    );
+    let cluster = Cluster::start_topology(topology.parse().unwrap());
+    let is_follower = |node: &Value| node["kind"] == "sequencer" && node["is_leader"] != true;
+    let name = &cluster.list_nodes("name", is_follower)[0];
+    let address = &cluster.list_nodes("http_address", |node| node["name"] == **name)[0];
+    cluster.run_pavane(&["kill", name]);
+    cluster.run_pavane(&["start", name]);
+    wait_until(|| count_connections(address) > GATEWAY_COUNT);
 }

@@ -263,6 +263,11 @@ impl Peers {
         self.link_checks.periodic_ping_time = Some(Duration::ZERO);
     }
 
+    /// Connects to the node `index` unless a connection exists. A missing answer starts no search for a relay.
+    pub fn reconnect_peer(&mut self, connections: &mut Connections, index: usize) {
+        self.send_link_packet(connections, index, Route::Current, LinkPacket::Ping);
+    }
+
     /// Pings the other replicas directly, and forgets their earlier answers.
     pub fn probe_replicas(&mut self, connections: &mut Connections) {
         self.link_checks.linked_replicas.clear();

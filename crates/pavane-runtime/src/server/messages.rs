@@ -145,6 +145,9 @@ impl Server {
                     self.metrics.probe_count += 1;
                     self.send_packet(node_index, Packet::Probe, Bytes::new());
                 }
+                RouterOutput::Reconnect { node_index } => {
+                    self.peers.reconnect_peer(&mut self.connections, node_index);
+                }
                 RouterOutput::Send {
                     node_index,
                     message,

@@ -15,12 +15,18 @@ use pavane_core::{Header, Message};
 const HOLD_TIMEOUT: Duration = Duration::from_secs(5);
 /// The bytes held for one group, past which the oldest messages are dropped.
 const MAX_HELD_BYTES: usize = 8 << 20;
+/// The time from the failure of a connection to a replica until the next attempt without a message for it.
+const RECONNECTION_DELAY: Duration = Duration::from_secs(1);
+/// The least time between two such attempts, so that the return of many replicas causes no burst of handshakes.
+const RECONNECTION_INTERVAL: Duration = Duration::from_millis(50);
 
 /// An action for the event loop.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum RouterOutput {
     /// Ask this node whether it is the leader.
     Probe { node_index: usize },
+    /// Connect to this replica, unless a connection exists.
+    Reconnect { node_index: usize },
     /// Send a message that was held.
     Send { node_index: usize, message: Message },
     /// Earlier messages to this group may be lost, and a retry can now reach its leader.
@@ -118,11 +124,21 @@ fn get_held_bytes(message: &Message) -> usize {
     size_of::<Message>() + message.payload.len()
 }
 
+/// A replica whose connection has failed. If it became the leader without connections, all its peers would
+/// begin their TLS handshakes at once, while their requests wait.
+struct Reconnection {
+    time: Duration,
+    group_index: usize,
+    node_index: usize,
+}
+
 pub(super) struct Router {
     probe_timeout: Duration,
     routes: HashMap<usize, Route>,
     /// No deadline of a route is earlier.
     next_deadline: Option<Duration>,
+    /// Ascending by time, with at most one for each node.
+    reconnections: VecDeque<Reconnection>,
     outputs: VecDeque<RouterOutput>,
 }
 
@@ -141,6 +157,7 @@ impl Router {
             probe_timeout,
             routes: HashMap::default(),
             next_deadline: None,
+            reconnections: VecDeque::new(),
             outputs: VecDeque::new(),
         }
     }
@@ -150,7 +167,11 @@ impl Router {
     }
 
     pub fn get_next_deadline(&self) -> Option<Duration> {
+        let reconnection_time = self.reconnections.front().map(|first| first.time);
         self.next_deadline
+            .into_iter()
+            .chain(reconnection_time)
+            .min()
     }
 
     /// Returns `message` with the node to send it to, or holds it until a leader is known.
@@ -253,6 +274,16 @@ impl Router {
     pub fn handle_failure(&mut self, group_index: usize, node_index: usize, now: Duration) {
         self.remove_hint(group_index, node_index, now);
         self.count_notices(group_index, node_index, NOTICE_COUNT);
+        if self.routes.contains_key(&group_index)
+            && !(self.reconnections.iter()).any(|other| other.node_index == node_index)
+        {
+            let last_time = self.reconnections.back().map_or(now, |last| last.time);
+            self.reconnections.push_back(Reconnection {
+                time: (now + RECONNECTION_DELAY).max(last_time + RECONNECTION_INTERVAL),
+                group_index,
+                node_index,
+            });
+        }
     }
 
     /// Records that `node_index` has stopped leading, or has answered a probe as a follower.
@@ -293,8 +324,19 @@ impl Router {
         }
     }
 
-    /// Probes the groups whose leader is unknown or silent.
+    /// Probes the groups whose leader is unknown or silent, and reconnects to the replicas of those in use.
     pub fn handle_time(&mut self, now: Duration) {
+        while let Some(Reconnection {
+            group_index,
+            node_index,
+            ..
+        }) = self.reconnections.pop_front_if(|first| first.time <= now)
+        {
+            if now < self.routes[&group_index].last_use_time + HOLD_TIMEOUT {
+                self.outputs
+                    .push_back(RouterOutput::Reconnect { node_index });
+            }
+        }
         if self.next_deadline.is_none_or(|deadline| now < deadline) {
             return;
         }
@@ -335,7 +377,7 @@ impl Router {
 mod tests {
     use pavane_core::{Delivery, FrameId, Header, Iteration, Member, PartId};
 
-    use super::RouterOutput::{LeaderChange, Probe, Send};
+    use super::RouterOutput::{LeaderChange, Probe, Reconnect, Send};
     use super::*;
 
     const GROUP: usize = 1;
@@ -471,6 +513,25 @@ mod tests {
         assert_eq!(fixture.advance_time(0), PROBES);
         // The same leader again: its connection broke, so messages may be lost.
         assert_eq!(fixture.announce_leader(3, 5), [create_change(&[])]);
+    }
+
+    #[test]
+    fn failed_replicas_are_reconnected_one_at_a_time_while_their_group_is_in_use() {
+        let mut fixture = Fixture::with_leader();
+        fixture.router.handle_role_message(GROUP, 3);
+        for node_index in [4, 5, 4] {
+            fixture
+                .router
+                .handle_failure(GROUP, node_index, fixture.now);
+        }
+        assert_eq!(fixture.advance_time(999), []);
+        assert_eq!(fixture.router.get_next_deadline(), Some(RECONNECTION_DELAY));
+        assert_eq!(fixture.advance_time(1), [Reconnect { node_index: 4 }]);
+        assert_eq!(fixture.advance_time(50), [Reconnect { node_index: 5 }]);
+        assert_eq!(fixture.advance_time(3_000), []);
+        fixture.router.handle_failure(GROUP, 4, fixture.now);
+        assert_eq!(fixture.advance_time(1_000), []);
+        assert_eq!(fixture.router.get_next_deadline(), None);
     }
 
     #[test]

@@ -10,7 +10,6 @@
 | The mutation had `fails_expectation`, and a `sometimes` property was unreached | It may be unreachable in the original too. No test covered the key |
 
 **Fix.** An undecided wait is `incomplete`, as in every other report. An unreached property counts only if the scenario then passes without the mutation.
-Running the original for every mutation was rejected: it would double the time, and a trace already shows the cause.
 
 **Siblings.** `pavane mutants` runs each scenario without a mutant first, and counts an undecided wait as `incomplete`. Its test once failed under load, because the
 decoupled engine joined the race. That engine delivers an answered message again, to test that this has no effect, and so turns a mutant that only a duplicate

@@ -141,6 +141,9 @@ pub struct ReplayArguments {
     /// Reports a step that runs longer than this as non-termination [default: 30]
     #[arg(long, value_name = "SECONDS", value_parser = CheckArguments::parse_seconds)]
     pub step_timeout: Option<Duration>,
+    /// Follows the trace of a mutation as far as the code without it allows, and prints nothing
+    #[arg(long, hide = true)]
+    pub without_mutation: bool,
 }
 
 impl CheckArguments {

@@ -38,6 +38,9 @@ pub fn run_main(package: &str, system: System, scenarios: Vec<Scenario>) -> Exit
         Command::Check(arguments) if arguments.list => list_scenarios(&checker, &arguments),
         Command::Check(arguments) if arguments.conformance => run_conformance(&checker, &arguments),
         Command::Check(arguments) => run_check(&checker, &arguments),
+        Command::Replay(arguments) if arguments.without_mutation => checker
+            .follow_trace(&arguments.trace)
+            .map(|violation| get_exit_code(violation.is_some(), false)),
         Command::Replay(arguments) => run_replay(&checker, &arguments),
     };
     ExitCode::from(result.unwrap_or_else(|message| {

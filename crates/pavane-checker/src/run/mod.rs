@@ -393,14 +393,21 @@ impl Checker {
     /// If a property fails, or the file or its scenario does not exist.
     pub fn assert_trace_passes(&self, path: impl AsRef<Path>) {
         let path = path.as_ref();
-        let trace = Trace::load(path).unwrap_or_else(|error| panic!("{error}"));
-        let result = self.run_trace(&trace, &[], None, trace::replay_leniently);
-        if let Err(violation) = result
-            .unwrap_or_else(|error| panic!("{}: {error}", path.display()))
-            .0
-        {
-            panic!("{}: {violation}", path.display());
+        match self.follow_trace(path) {
+            Ok(None) => {}
+            Ok(Some(violation)) => panic!("{}: {violation}", path.display()),
+            Err(error) => panic!("{error}"),
         }
+    }
+
+    /// Returns the violation on the steps of the trace at `path` that the current code can take.
+    fn follow_trace(&self, path: &Path) -> Result<Option<Violation>, String> {
+        let trace = Trace::load(path).map_err(|error| error.to_string())?;
+        let result = self.run_trace(&trace, &[], None, trace::replay_leniently);
+        Ok(result
+            .map_err(|error| format!("{}: {error}", path.display()))?
+            .0
+            .err())
     }
 
     /// A test: checks the scenario `name`, at every size, on two threads.

@@ -406,8 +406,15 @@ impl Plan {
         }
         for (earlier, later) in &limits.timer_orders {
             let earlier_key = self.find_procedure(earlier)?;
-            if earlier_key == self.find_procedure(later)? {
-                return Err(format!("`order_timers` names `{earlier}` twice"));
+            let later_key = self.find_procedure(later)?;
+            let mut predecessors = vec![earlier_key];
+            while let Some(key) = predecessors.pop() {
+                if key == later_key {
+                    return Err(format!(
+                        "`order_timers({earlier:?}, {later:?})` closes a cycle, in which no timer could start"
+                    ));
+                }
+                predecessors.extend(&self.procedures[&key].earlier_timers);
             }
             self.get_rule(later)?.earlier_timers.push(earlier_key);
         }

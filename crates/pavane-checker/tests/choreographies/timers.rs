@@ -49,3 +49,17 @@ fn timers_fire_in_any_order_unless_the_scenario_orders_them() {
     let report = assert_passes(describe_system(), scenario.order_timers("renew", "expire"));
     assert!(report.contracts[0].contains("`renew` precedes that of `expire`"));
 }
+
+#[test]
+fn a_cycle_of_ordered_timers_is_refused() {
+    let scenario = Scenario::new("cycle")
+        .add_nodes(nodes::holder(), 1)
+        .order_timers("renew", "expire")
+        .order_timers("expire", "renew");
+    let error =
+        pavane::checker::system::SystemMachine::new(&describe_system(), &scenario, &[]).err();
+    assert!(
+        error.as_ref().is_some_and(|error| error.contains("cycle")),
+        "{error:?}"
+    );
+}

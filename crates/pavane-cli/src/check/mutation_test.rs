@@ -1,5 +1,7 @@
 //! `pavane check --mutations`: every mutation must be caught, and its trace must replay.
 
+use std::rc::Rc;
+
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 
@@ -16,7 +18,7 @@ enum Outcome {
     Caught,
     /// The scenario passed, or only missed a `sometimes` property, so there is no trace.
     Survived,
-    /// The trace did not reproduce the violation, or two replays printed different bytes.
+    /// The violation has no trace, or its trace did not reproduce it, or two replays printed different bytes.
     NotReproduced,
     Incomplete,
     Error,
@@ -57,6 +59,8 @@ struct Candidate<'a> {
     package: &'a ProtocolPackage,
     mutation: Mutation,
     overlay: Overlay,
+    /// The checker without any mutation.
+    original: Rc<Checker<'a>>,
 }
 
 pub fn list_scenario_names(checker: &Checker, flags: &Flags) -> Result<Vec<String>> {
@@ -74,22 +78,24 @@ pub fn list_scenario_names(checker: &Checker, flags: &Flags) -> Result<Vec<Strin
 fn list_candidates<'a>(package: &'a ProtocolPackage, flags: &Flags) -> Result<Vec<Candidate<'a>>> {
     let mut candidates = Vec::new();
     for mutation in load_mutations(&package.directory)? {
-        candidates.push(Candidate {
-            package,
-            overlay: mutation.apply_patches()?,
-            mutation,
-        });
+        candidates.push((mutation.apply_patches()?, mutation));
     }
     if candidates.is_empty() {
-        return Ok(candidates);
+        return Ok(Vec::new());
     }
-    let checker = Checker::build(package, &Overlay::new())?;
+    let checker = Rc::new(Checker::build_private(package)?);
     let is_filtered = flags.has_flag("suite") || flags.has_flag("scenario");
     let selected_names = is_filtered
         .then(|| list_scenario_names(&checker, flags))
         .transpose()?;
     let mut selected = Vec::new();
-    for candidate in candidates {
+    for (overlay, mutation) in candidates {
+        let candidate = Candidate {
+            package,
+            mutation,
+            overlay,
+            original: checker.clone(),
+        };
         let mut scenario_flags = Flags::default();
         scenario_flags.set_flag("scenario", Some(&candidate.mutation.scenario));
         let names = list_scenario_names(&checker, &scenario_flags).with_context(|| {
@@ -106,13 +112,12 @@ fn list_candidates<'a>(package: &'a ProtocolPackage, flags: &Flags) -> Result<Ve
     Ok(selected)
 }
 
-/// Returns the outcome of a mutation that fails an expectation. No trace shows that the mutation is the
-/// cause, so the scenario must pass without it.
+/// Returns the outcome of a violation if no trace shows that the mutation is its cause. The scenario
+/// must then pass without it.
 fn check_original(candidate: &Candidate, mut flags: Flags) -> Result<Outcome> {
     let scenario = &candidate.mutation.scenario;
     flags.set_flag("scenario", Some(scenario));
-    let checker = Checker::build_private(candidate.package)?;
-    match checker.collect_scenarios(&flags)?.0 {
+    match candidate.original.collect_scenarios(&flags)?.0 {
         Verdict::Passed => Ok(Outcome::Caught),
         Verdict::Incomplete => Ok(Outcome::Incomplete),
         Verdict::Violation | Verdict::Error => {
@@ -134,12 +139,17 @@ fn test_mutation(candidate: &Candidate, flags: &Flags) -> Result<(Outcome, Optio
         .iter()
         .filter(|report| report["result"] == "violation");
     let Some(trace_path) = violations.find_map(|report| report["trace_path"].as_str()) else {
-        let has_expected_failure = candidate.mutation.fails_expectation
-            && (scenarios.iter()).any(|report| report["violation"]["kind"] == "vacuous");
+        let has_kind = |kind| {
+            scenarios
+                .iter()
+                .any(|report| report["violation"]["kind"] == kind)
+        };
+        let has_expected_failure = candidate.mutation.fails_expectation && has_kind("vacuous");
         let outcome = match verdict {
             Verdict::Violation if has_expected_failure => {
                 check_original(candidate, original_flags)?
             }
+            Verdict::Violation if has_kind("join_law") => Outcome::NotReproduced,
             Verdict::Passed | Verdict::Violation => Outcome::Survived,
             Verdict::Incomplete => Outcome::Incomplete,
             Verdict::Error => Outcome::Error,
@@ -152,10 +162,18 @@ fn test_mutation(candidate: &Candidate, flags: &Flags) -> Result<(Outcome, Optio
     let replay = checker.capture_output("replay", &replay_flags)?;
     let is_reproduced = replay.0 == Verdict::Violation
         && replay == checker.capture_output("replay", &replay_flags)?;
-    let outcome = if is_reproduced {
+    replay_flags.set_flag("without-mutation", None);
+    let outcome = if !is_reproduced {
+        Outcome::NotReproduced
+    } else if candidate
+        .original
+        .capture_output("replay", &replay_flags)?
+        .0
+        == Verdict::Passed
+    {
         Outcome::Caught
     } else {
-        Outcome::NotReproduced
+        check_original(candidate, original_flags)?
     };
     Ok((outcome, Some(trace_path.to_owned())))
 }

@@ -279,9 +279,10 @@ impl<'a> Runner<'a> {
                 counts.run_count += 1.0;
                 counts.catch_count += f64::from(run.result == Outcome::Caught);
             }
+            let lacks_field = (run.message.iter()).any(|text| text.contains("unknown field `"));
             result.merge_result(match run.result {
                 // The checker refuses a volatile field of a role that the scenario lacks.
-                Outcome::Error if volatile_field.is_some() => continue,
+                Outcome::Error if volatile_field.is_some() && lacks_field => continue,
                 Outcome::Incomplete if !baseline.is_complete => Outcome::Survived.into(),
                 Outcome::Survived => Outcome::Survived.into(),
                 _ => run,

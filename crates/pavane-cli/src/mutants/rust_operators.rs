@@ -147,7 +147,12 @@ impl Generator {
             _ if part == range => format!("replace {code} with `{new_text}`"),
             _ => format!("replace {old_code} with `{new_text}` in {code}"),
         };
-        self.replace_expression(expression, format!("{prefix}{new_text}{suffix}"), change);
+        // These bind less tightly than the operator that they replace.
+        let replacement = match (&text[part], new_text) {
+            ("*", "+") | ("&", "|") => format!("({prefix}{new_text}{suffix})"),
+            _ => format!("{prefix}{new_text}{suffix}"),
+        };
+        self.replace_expression(expression, replacement, change);
     }
 
     fn mutate_binary(&mut self, expression: &Expr, binary: &syn::ExprBinary) {

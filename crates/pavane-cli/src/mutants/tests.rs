@@ -194,3 +194,15 @@ fn explanation_needs_a_reason_and_matches_only_its_mutants() {
     );
     assert_eq!(count_matches("reason = ' '"), None);
 }
+
+#[test]
+fn a_diff_has_the_grouping_of_the_tested_expression() {
+    let mutants = generate_from_text("fn compute_price() -> Price { base - count * rebate }");
+    assert!(
+        mutants[1]
+            .format_diff()
+            .ends_with("{ base - (count + rebate) }\n"),
+        "{}",
+        mutants[1].format_diff()
+    );
+}

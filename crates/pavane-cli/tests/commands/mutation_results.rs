@@ -31,7 +31,8 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let wait = create_scenario("wait")
         .add_setup(Setup::request("server", open_server::Request {}))
         .add_request("server", await_server::Request {});
-    vec![expect_starts("one", 1), expect_starts("two", 2), expect_starts("three", 3), wait]
+    let failing = create_scenario("failing").add_node_invariant("it never holds", |_| false);
+    vec![failing, expect_starts("one", 1), expect_starts("two", 2), expect_starts("three", 3), wait]
 }
 "#;
 
@@ -45,6 +46,7 @@ fn only_a_violation_that_the_mutation_causes_catches_it() {
         ("one", "start_count", true, 1, "survived"),
         // No run has three starts, with or without the mutation.
         ("three", "start_count", true, 2, "error"),
+        ("failing", "start_count", false, 2, "error"),
         // The ticks leave the wait undecided.
         ("wait", "is_open", false, 3, "incomplete"),
         ("wait", "is_open", true, 3, "incomplete"),

@@ -128,6 +128,8 @@ pub enum ActionKind {
     Start {
         /// Whether the fault-free continuation starts it.
         is_fair: bool,
+        /// Whether it is the expiry of a timer that a step can set again.
+        is_resettable: bool,
     },
     /// A start or wake that may never happen, because it needs a certain rank or a flag of a fault,
     /// or stands for any number of starts.
@@ -154,6 +156,15 @@ pub struct ActionInfo {
     pub budgets: BudgetMask,
     /// The gather whose replies the step can read; see [`Outcome::is_partial`].
     pub gather: Option<u64>,
+}
+
+/// The latest part of a run at one node.
+#[derive(Debug)]
+pub struct RecentSteps<'a> {
+    /// The current state.
+    pub state: &'a [u8],
+    /// Earlier states, each with the input that it took.
+    pub steps: Vec<(&'a [u8], NodeInput<'a>)>,
 }
 
 /// What the engines need to know about one state of one node.
@@ -397,14 +408,9 @@ pub trait Machine: Send + Sync {
         unreachable!("this machine has no join gathers")
     }
 
-    /// Lists the timeouts and abandonments among the actions of `state` whose time none of `steps` has
-    /// restarted. `steps` holds earlier states of `node`, each with the input that it took.
-    fn list_overdue_actions(
-        &self,
-        _node: usize,
-        _state: &[u8],
-        _steps: &[(&[u8], NodeInput<'_>)],
-    ) -> Vec<usize> {
+    /// Lists the node and the index of each timeout, abandonment and resettable timer whose time the recent
+    /// steps of `nodes` have restarted. A loop that waits for a timeout postpones abandonments too.
+    fn list_postponed_actions(&self, _nodes: &[RecentSteps<'_>]) -> Vec<(usize, usize)> {
         Vec::new()
     }
 

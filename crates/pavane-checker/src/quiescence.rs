@@ -11,7 +11,7 @@ use std::cell::Cell;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::history::History;
+use self::history::{History, list_postponed_steps};
 use crate::machine::{ActionKind, Item, MessageKind, PlacementMask, ViewPropertyKind};
 use crate::semantics::{EnabledStep, GlobalState, Input, Semantics, Step, StepList};
 use crate::transitions::{Cause, MessageId, Transition, Transitions};
@@ -267,7 +267,10 @@ fn list_optional_steps<'a>(
             };
             let is_due = overdue.is_none_or(|overdue| overdue.contains(&step));
             let destination = match action.kind {
-                ActionKind::Start { is_fair: true } => &mut list.steps,
+                ActionKind::Start {
+                    is_fair: true,
+                    is_resettable,
+                } if is_due || !is_resettable => &mut list.steps,
                 ActionKind::Timeout if is_due => &mut list.steps,
                 ActionKind::Abandon if is_due => &mut abandonments,
                 _ => continue,
@@ -371,11 +374,41 @@ fn list_timer_steps(transitions: &Transitions, state: &GlobalState) -> Vec<Step>
     steps
 }
 
-fn is_start(transitions: &Transitions, state: &GlobalState, step: Step) -> bool {
-    let actions = &transitions
-        .get_details(state.nodes[step.node as usize])
-        .actions;
-    matches!(step.input, Input::Action(index) if matches!(actions[index as usize].kind, ActionKind::Start { .. }))
+/// Lists the timer steps that a cluster can take next. With `is_busy`, mandatory steps have not ceased.
+fn list_due_steps(
+    transitions: &Transitions,
+    state: &GlobalState,
+    history: &mut History<'_>,
+    is_busy: bool,
+) -> Vec<Step> {
+    let mut steps = list_timer_steps(transitions, state);
+    let get_kind = |step: &Step| {
+        let Input::Action(index) = step.input else {
+            unreachable!("a timer step is an action");
+        };
+        transitions
+            .get_details(state.nodes[step.node as usize])
+            .actions[index as usize]
+            .kind
+    };
+    let is_always_due = |step: &Step| {
+        matches!(
+            get_kind(step),
+            ActionKind::Start {
+                is_resettable: false,
+                ..
+            }
+        )
+    };
+    let has_kind = |kind| steps.iter().any(|step| get_kind(step) == kind);
+    if is_busy && !steps.iter().all(is_always_due) {
+        let overdue = history.list_overdue_steps(transitions, state);
+        steps.retain(|step| is_always_due(step) || overdue.contains(step));
+    } else if has_kind(ActionKind::Abandon) && has_kind(ActionKind::Timeout) {
+        let postponed = list_postponed_steps(transitions, state, []);
+        steps.retain(|step| !postponed.contains(step));
+    }
+    steps
 }
 
 /// Like [`select_step`], and runs only the input that it picks among `steps`. With
@@ -445,12 +478,7 @@ fn run_timers<'a>(
         mandatory_count += 1;
         if steps.is_empty() || mandatory_count > STEPS_BETWEEN_TIMERS_PER_NODE * state.nodes.len() {
             (timer_count, mandatory_count) = (timer_count + 1, 0);
-            let mut timers = list_timer_steps(transitions, &state);
-            let is_start = |&step: &Step| is_start(transitions, &state, step);
-            if !steps.is_empty() && !timers.iter().all(is_start) {
-                let overdue = history.list_overdue_steps(transitions, &state);
-                timers.retain(|step| is_start(step) || overdue.contains(step));
-            }
+            let mut timers = list_due_steps(transitions, &state, history, !steps.is_empty());
             let is_unlimited = |&step: &Step| !is_limited_start(transitions, &state, step);
             if timer_count <= CHECKED_TIMER_STEP_COUNT && timers.iter().any(is_unlimited) {
                 timers.retain(is_unlimited);

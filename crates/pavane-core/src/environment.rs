@@ -70,6 +70,8 @@ pub struct Observations {
     pub activities: Vec<crate::Activity>,
     /// The frame and the slot of each timeout that was armed, under the same condition.
     pub started_timeouts: Vec<(crate::FrameId, u8)>,
+    /// The procedure's part and the key of each `Timer` that was set, under the same condition.
+    pub started_timers: Vec<(crate::PartId, Vec<u8>)>,
 }
 
 /// The arena from which payloads are split, so that a small message allocates nothing.

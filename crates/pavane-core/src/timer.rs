@@ -198,6 +198,8 @@ pub trait TimerSource {
     fn get_deadline(&self) -> Option<Duration>;
     /// Lists at most `limit` armed keys, earliest first.
     fn list_keys(&self, limit: usize) -> Vec<Vec<u8>>;
+    /// Lists the armed keys whose deadline is after `time`.
+    fn list_keys_after(&self, time: Duration) -> Vec<Vec<u8>>;
     /// Disarms a key that `list_keys` returned.
     fn disarm_key(&mut self, key: &[u8]);
 }
@@ -215,6 +217,11 @@ impl<K: Data + Ord + Clone> TimerSource for Timers<K> {
             .collect()
     }
 
+    fn list_keys_after(&self, time: Duration) -> Vec<Vec<u8>> {
+        let entries = self.queue.iter().filter(|entry| entry.0 > time);
+        entries.map(|entry| encode(&entry.1)).collect()
+    }
+
     fn disarm_key(&mut self, key: &[u8]) {
         self.cancel(&decode(key).expect("list_keys encoded the key"));
     }
@@ -227,6 +234,10 @@ impl TimerSource for Timer {
 
     fn list_keys(&self, limit: usize) -> Vec<Vec<u8>> {
         vec![Vec::new(); limit.min(self.is_set.into())]
+    }
+
+    fn list_keys_after(&self, time: Duration) -> Vec<Vec<u8>> {
+        self.list_keys((self.deadline > time).into())
     }
 
     fn disarm_key(&mut self, _: &[u8]) {

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use crate::machine::{ActionKind, Item, NodeInput};
+use super::list_timer_steps;
+use crate::machine::{Item, NodeInput, RecentSteps};
 use crate::semantics::{EnabledStep, GlobalState, Input, Step};
 use crate::transitions::{Cause, StateId, Transitions};
 
@@ -48,7 +49,7 @@ impl<'a> History<'a> {
         })
     }
 
-    /// Lists the timeouts and abandonments of `state` that expire although other steps never cease.
+    /// Lists the starts, timeouts and abandonments of `state` that expire although other steps never cease.
     /// The test runs the latest steps again, so it lists none until as many further ones are added.
     pub fn list_overdue_steps(
         &mut self,
@@ -62,38 +63,45 @@ impl<'a> History<'a> {
         self.tested_count = self.steps.len();
         let recent = self.steps.iter().rev().take(step_count);
         let recent = HashSet::<_>::from_iter(recent.map(|(id, enabled)| (*id, enabled.step.input)));
-        let mut inputs = vec![Vec::new(); state.nodes.len()];
-        for (id, input) in recent {
-            let source = transitions.get_state(id);
-            inputs[source.node].extend(input.get_cause().map(|cause| {
+        let postponed = list_postponed_steps(transitions, state, recent);
+        let mut steps = list_timer_steps(transitions, state);
+        steps.retain(|step| !postponed.contains(step));
+        steps
+    }
+}
+
+/// See [`Machine::list_postponed_actions`](crate::machine::Machine::list_postponed_actions).
+pub(super) fn list_postponed_steps(
+    transitions: &Transitions,
+    state: &GlobalState,
+    recent: impl IntoIterator<Item = (StateId, Input)>,
+) -> Vec<Step> {
+    let records = state.nodes.iter().map(|&id| transitions.get_state(id));
+    let key = records.clone().fold(0, |key: u128, record| {
+        key.rotate_left(1) ^ !record.fingerprint
+    });
+    let mut nodes = Vec::from_iter(records.map(|record| RecentSteps {
+        state: &record.bytes,
+        steps: Vec::new(),
+    }));
+    for (id, input) in recent {
+        let source = transitions.get_state(id);
+        nodes[source.node]
+            .steps
+            .extend(input.get_cause().map(|cause| {
                 let input = match cause {
                     Cause::Action(index) => NodeInput::Action(index),
                     Cause::Message(id) => NodeInput::Message(&transitions.get_message(id).bytes),
                 };
                 (&*source.bytes, input)
             }));
-        }
-        let mut steps = Vec::new();
-        for ((&id, inputs), node) in state.nodes.iter().zip(inputs).zip(0..) {
-            let mut kinds = transitions
-                .get_details(id)
-                .actions
-                .iter()
-                .map(|action| action.kind);
-            if !kinds.any(|kind| matches!(kind, ActionKind::Timeout | ActionKind::Abandon)) {
-                continue;
-            }
-            let record = transitions.get_state(id);
-            let indices = transitions.run_guarded(!record.fingerprint, |machine| {
-                machine.list_overdue_actions(record.node, &record.bytes, &inputs)
-            });
-            // The call only repeats steps that have not failed.
-            steps.extend(indices.into_iter().flatten().map(|index| Step {
-                node,
-                input: Input::Action(index as u32),
-                outcome: 0,
-            }));
-        }
-        steps
     }
+    // The call only repeats steps that have not failed.
+    let actions = transitions.run_guarded(key, |machine| machine.list_postponed_actions(&nodes));
+    let create_step = |(node, index)| Step {
+        node: node as u32,
+        input: Input::Action(index as u32),
+        outcome: 0,
+    };
+    actions.into_iter().flatten().map(create_step).collect()
 }

@@ -300,6 +300,7 @@ impl SystemMachine {
             (Core::StartOnCondition | Core::StartOnTimer, Some(budgets)) => create(
                 ActionKind::Start {
                     is_fair: rule.is_fair,
+                    is_resettable: action.get_timer_key().is_some(),
                 },
                 budgets,
             ),
@@ -519,13 +520,8 @@ impl Machine for SystemMachine {
         Envelope::encode_remote(left)
     }
 
-    fn list_overdue_actions(
-        &self,
-        node: usize,
-        state: &[u8],
-        steps: &[(&[u8], NodeInput<'_>)],
-    ) -> Vec<usize> {
-        self.select_overdue_actions(node, state, steps)
+    fn list_postponed_actions(&self, nodes: &[RecentSteps<'_>]) -> Vec<(usize, usize)> {
+        self.select_postponed_actions(nodes)
     }
 
     fn hash_content(&self, item: Item<'_>) -> u128 {

@@ -10,6 +10,7 @@ use super::encoding::{ClientRequest, Envelope, StateHeader};
 use super::old_disks::attach_setup_disks;
 use super::plan::{ProcedureKey, get_procedure_key};
 use super::steps::NodeAction;
+use super::timing::RANKED_PLACEMENT;
 use crate::machine::{InitialState, Machine, NodeInput, Outcome, Readiness, ViewPropertyKind};
 use crate::scenario::SetupStep;
 use crate::violation::{Violation, ViolationKind};
@@ -122,7 +123,7 @@ fn encode_request(
 }
 
 impl SetupRun<'_> {
-    /// Takes the first outcome.
+    /// Takes the first outcome that a node without faults has.
     fn apply_outcomes(&mut self, node: usize, mut outcomes: Vec<Outcome>) -> Result<(), Violation> {
         let in_setup = |violation: Violation| {
             let name = &self.machine.plan.layout.nodes[node].name;
@@ -131,7 +132,10 @@ impl SetupRun<'_> {
                 format!("{} (at {name}, before the search)", violation.message),
             )
         };
-        let outcome = outcomes.swap_remove(0);
+        let index = outcomes
+            .iter()
+            .position(|outcome| outcome.excluded_placements & RANKED_PLACEMENT == 0);
+        let outcome = outcomes.swap_remove(index.unwrap_or(0));
         outcome.violation.map(in_setup).map_or(Ok(()), Err)?;
         (self.machine).record_setup_disk(node, &outcome.state, &mut self.disks[node]);
         self.state.nodes[node] = outcome.state;
@@ -213,16 +217,21 @@ impl SetupRun<'_> {
         Ok(())
     }
 
+    /// Unless `is_requested`, it skips the actions that need a fault or another rank.
     fn find_action(
         &self,
         node: usize,
+        is_requested: bool,
         accepts: impl Fn(ActionKind, Option<ProcedureKey>) -> bool,
     ) -> Option<usize> {
-        let list =
-            |header: StateHeader, core: &mut _| self.machine.list_actions(node, &header, core);
-        let actions = self.machine.read_node(node, &self.state.nodes[node], list);
-        actions.iter().position(|action| {
-            matches!(action, NodeAction::Core(core) if accepts(core.kind, core.part.map(get_procedure_key)))
+        self.machine.read_node(node, &self.state.nodes[node], |header: StateHeader, core| {
+            core.set_timing(Default::default());
+            let actions = self.machine.list_actions(node, &header, core);
+            let tests_hints = !is_requested && core.get_timing_reads().combination_count > 0;
+            actions.iter().position(|action| {
+                matches!(action, NodeAction::Core(own) if accepts(own.kind, own.part.map(get_procedure_key)))
+                    && (!tests_hints || self.machine.is_enabled_without_faults(node, core, action))
+            })
         })
     }
 
@@ -260,7 +269,7 @@ impl SetupRun<'_> {
             unsettled_nodes.extend(&nodes);
             for &node in &nodes {
                 let is_internal = |kind, _| matches!(kind, ActionKind::Wake | ActionKind::Receive);
-                if let Some(action) = self.find_action(node, is_internal) {
+                if let Some(action) = self.find_action(node, false, is_internal) {
                     self.run_input(node, NodeInput::Action(action))?;
                 } else if let Some(message) = self.take_message(node) {
                     self.run_input(node, NodeInput::Message(&message))?;
@@ -274,7 +283,7 @@ impl SetupRun<'_> {
                     matches!(kind, ActionKind::StartOnCondition | ActionKind::Sleep)
                         && !key.is_some_and(|key| self.excluded.contains(&key))
                 };
-                if let Some(action) = self.find_action(node, is_condition) {
+                if let Some(action) = self.find_action(node, false, is_condition) {
                     if remaining_steps < STEP_LIMIT_PER_NODE / 10 {
                         let cause =
                             self.machine
@@ -305,7 +314,7 @@ impl SetupRun<'_> {
         };
         let found = nodes
             .iter()
-            .find_map(|&node| Some((node, self.find_action(node, is_start)?)));
+            .find_map(|&node| Some((node, self.find_action(node, true, is_start)?)));
         let message = || {
             create_error(format!(
                 "`{name}` cannot start at any of the nodes {nodes:?}"

@@ -124,7 +124,30 @@ fn enumerate_timings(mut run: impl FnMut(Timing) -> (Vec<Outcome>, TimingReads))
     outcomes
 }
 
+/// The placement of the setup, under which a node's rank is its index in its group.
+pub(super) const RANKED_PLACEMENT: PlacementMask = 1;
+
 impl SystemMachine {
+    fn get_own_rank(&self, index: usize) -> u32 {
+        (index
+            - self
+                .plan
+                .get_group_nodes(self.plan.layout.nodes[index].group)
+                .start) as u32
+    }
+
+    /// Returns whether node `index` has `action` without a fault, under [`RANKED_PLACEMENT`].
+    pub(super) fn is_enabled_without_faults(
+        &self,
+        index: usize,
+        node: &mut Node,
+        action: &NodeAction,
+    ) -> bool {
+        let texts = describe_fault_free_actions(node, self.get_own_rank(index).into());
+        node.set_timing(Timing::default());
+        texts.contains(&Self::describe_node_action(action))
+    }
+
     /// Returns the placements under which node `index` cannot have `reads` unless there is a fault.
     pub(super) fn find_excluded_placements(
         &self,
@@ -134,10 +157,7 @@ impl SystemMachine {
         match reads.rank {
             _ if reads.has_fault_flag => ALL_PLACEMENTS,
             Some(rank) => {
-                let group = self
-                    .plan
-                    .get_group_nodes(self.plan.layout.nodes[index].group);
-                let own_rank = (index - group.start) as u32;
+                let own_rank = self.get_own_rank(index);
                 u8::from(rank != Some(own_rank)) | u8::from(rank.is_some()) << 1
             }
             None => 0,
@@ -175,19 +195,23 @@ pub(super) fn find_timing_dependence(
     Some(Violation::new(ViolationKind::Nondeterminism, message))
 }
 
+/// Describes the actions of `node` without faults, where `combination` selects only the rank.
+fn describe_fault_free_actions(node: &mut Node, combination: u64) -> Vec<String> {
+    node.set_timing(Timing {
+        combination,
+        is_fault_free: true,
+        ..Timing::default()
+    });
+    let enabled = node.list_actions().into_iter().map(NodeAction::Core);
+    Vec::from_iter(enabled.map(|action| SystemMachine::describe_node_action(&action)))
+}
+
 /// Returns for each of `actions`, which `node` has just listed, whether a node without faults lacks it
 /// at some rank.
 pub(super) fn find_hinted_actions(node: &mut Node, actions: &[NodeAction]) -> Vec<bool> {
     let mut are_hinted = vec![false; actions.len()];
     for combination in 0..COMBINATION_LIMIT {
-        node.set_timing(Timing {
-            combination,
-            is_fault_free: true,
-            ..Timing::default()
-        });
-        let enabled = node.list_actions().into_iter().map(NodeAction::Core);
-        let texts =
-            Vec::from_iter(enabled.map(|action| SystemMachine::describe_node_action(&action)));
+        let texts = describe_fault_free_actions(node, combination);
         for (action, is_hinted) in actions.iter().zip(&mut are_hinted) {
             *is_hinted |= matches!(action, NodeAction::Core(action) if action.part.is_some())
                 && !texts.contains(&SystemMachine::describe_node_action(action));

@@ -3,12 +3,12 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
-use pavane_core::{ActionKind, FrameId, encode};
+use pavane_core::{ActionKind, FrameId, Name, PartId, encode};
 
 use super::SystemMachine;
 use super::encoding::Envelope;
 use super::steps::NodeAction;
-use crate::machine::{Item, NodeInput};
+use crate::machine::{Item, RecentSteps};
 
 /// Removes the id of the instance of `frame` from the names that `bytes` encodes.
 fn remove_instance_id(mut bytes: &[u8], frame: FrameId) -> Vec<u8> {
@@ -25,50 +25,114 @@ fn remove_instance_id(mut bytes: &[u8], frame: FrameId) -> Vec<u8> {
     output
 }
 
+/// What the recent steps of a node can have restarted.
+#[derive(Default)]
+struct RestartedWaits {
+    /// The frames that have acted.
+    frames: BTreeSet<FrameId>,
+    timeouts: BTreeSet<(FrameId, u8)>,
+    timers: BTreeSet<(PartId, Vec<u8>)>,
+}
+
+impl RestartedWaits {
+    fn has_action(&self, action: &NodeAction) -> bool {
+        let NodeAction::Core(action) = action else {
+            return false;
+        };
+        match action.kind {
+            ActionKind::Abandon => action
+                .frame
+                .is_some_and(|frame| self.frames.contains(&frame)),
+            ActionKind::Timeout => action
+                .frame
+                .zip(action.get_timeout_slot())
+                .is_some_and(|timeout| self.timeouts.contains(&timeout)),
+            _ => action
+                .part
+                .zip(action.get_timer_key())
+                .is_some_and(|(part, key)| self.timers.contains(&(part.id, key.to_vec()))),
+        }
+    }
+}
+
 impl SystemMachine {
-    /// Lists the frames that can act in a step, each without a slot, and the timeouts that it can arm.
-    fn list_restarted_waits(
-        &self,
-        index: usize,
-        state: &[u8],
-        input: NodeInput<'_>,
-    ) -> Vec<(FrameId, Option<u8>)> {
-        let waits = RefCell::new(Vec::new());
-        self.list_outcomes(index, state, input, |step, node| {
-            node.set_tracing(true);
-            step.run_input(node, input);
-            let observations = node.get_observations();
-            let frames =
-                (observations.activities.iter()).map(|activity| (activity.name.frame, None));
-            let timeouts =
-                (observations.started_timeouts.iter()).map(|&(frame, slot)| (frame, Some(slot)));
-            waits.borrow_mut().extend(frames.chain(timeouts));
-        });
+    fn collect_restarted_waits(&self, index: usize, recent: &RecentSteps<'_>) -> RestartedWaits {
+        let waits = RefCell::new(RestartedWaits::default());
+        for &(state, input) in &recent.steps {
+            self.list_outcomes(index, state, input, |step, node| {
+                node.set_tracing(true);
+                step.run_input(node, input);
+                let (observations, mut waits) = (node.get_observations(), waits.borrow_mut());
+                waits.frames.extend(
+                    observations
+                        .activities
+                        .iter()
+                        .map(|activity| activity.name.frame),
+                );
+                waits.timeouts.extend(&observations.started_timeouts);
+                waits
+                    .timers
+                    .extend(observations.started_timers.iter().cloned());
+            });
+        }
         waits.into_inner()
     }
 
-    /// See [`Machine::list_overdue_actions`](crate::machine::Machine::list_overdue_actions).
-    pub(super) fn select_overdue_actions(
+    /// Adds to `waits` the frames that keepalives for `receivers` reach.
+    fn follow_keepalives(
         &self,
-        index: usize,
-        state: &[u8],
-        steps: &[(&[u8], NodeInput<'_>)],
-    ) -> Vec<usize> {
-        let list_waits = |&(state, input): &_| self.list_restarted_waits(index, state, input);
-        let restarted = BTreeSet::from_iter(steps.iter().flat_map(list_waits));
-        let actions = self.read_node(index, state, |header, node| {
-            self.list_actions(index, &header, node)
-        });
-        let is_overdue = |&position: &usize| match &actions[position] {
-            NodeAction::Core(action)
-                if matches!(action.kind, ActionKind::Timeout | ActionKind::Abandon) =>
+        nodes: &[RecentSteps<'_>],
+        mut receivers: Vec<Name>,
+        waits: &mut [RestartedWaits],
+    ) {
+        let mut visited = BTreeSet::new();
+        while let Some(Name { member, frame }) = receivers.pop() {
+            let group_nodes = member
+                .get_group_index()
+                .map(|group| self.plan.get_group_nodes(group));
+            for index in group_nodes
+                .into_iter()
+                .flatten()
+                .chain(member.get_node_index())
             {
-                (action.frame)
-                    .is_none_or(|frame| !restarted.contains(&(frame, action.get_timeout_slot())))
+                if visited.insert((index, frame)) {
+                    waits[index].frames.extend(self.read_node(
+                        index,
+                        nodes[index].state,
+                        |_, node| node.trace_keepalive(frame, &mut receivers),
+                    ));
+                }
             }
-            _ => false,
-        };
-        (0..actions.len()).filter(is_overdue).collect()
+        }
+    }
+
+    /// See [`Machine::list_postponed_actions`](crate::machine::Machine::list_postponed_actions).
+    pub(super) fn select_postponed_actions(
+        &self,
+        nodes: &[RecentSteps<'_>],
+    ) -> Vec<(usize, usize)> {
+        let (mut waits, mut actions, mut receivers) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, recent) in nodes.iter().enumerate() {
+            let restarted = self.collect_restarted_waits(index, recent);
+            self.read_node(index, recent.state, |header, node| {
+                let own_actions = self.list_actions(index, &header, node);
+                let timed_frames = own_actions.iter().filter_map(|action| match action {
+                    NodeAction::Core(action) if action.kind == ActionKind::Timeout => action.frame,
+                    _ => None,
+                });
+                for frame in timed_frames.chain(restarted.frames.iter().copied()) {
+                    receivers.extend(node.list_keepalive_receivers(frame));
+                }
+                actions.push(own_actions);
+            });
+            waits.push(restarted);
+        }
+        self.follow_keepalives(nodes, receivers, &mut waits);
+        let pairs = (0..nodes.len())
+            .flat_map(|index| (0..actions[index].len()).map(move |action| (index, action)));
+        pairs
+            .filter(|&(index, action)| waits[index].has_action(&actions[index][action]))
+            .collect()
     }
 
     /// Encodes the fields and frames of a state, or the address and payload of a message, without ids of frames.

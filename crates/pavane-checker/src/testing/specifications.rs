@@ -8,7 +8,10 @@ use super::typed_machine::{Encoded, TypedMachine, TypedOutcome, Value, create_la
 use crate::machine::*;
 
 const OPTIONAL_ACTION: ActionInfo = ActionInfo {
-    kind: ActionKind::Start { is_fair: false },
+    kind: ActionKind::Start {
+        is_fair: false,
+        is_resettable: false,
+    },
     budgets: 0,
     gather: None,
 };

@@ -18,9 +18,11 @@ mod network;
 mod old_disks;
 mod own_messages;
 mod renamings;
+mod renewed_waits;
 mod reports;
 mod request_names;
 mod setup;
+mod setup_hints;
 mod signals;
 mod starts;
 #[path = "../choreographies/support.rs"]

@@ -63,6 +63,14 @@ impl Action {
         }
     }
 
+    /// Returns the encoded key of the `Timer` or `Timers` that the action fires.
+    pub fn get_timer_key(&self) -> Option<&[u8]> {
+        match (&self.target, &self.part?.trigger.as_ref()?.kind) {
+            (Target::Trigger { key, .. }, TriggerKind::Timer(_)) => Some(key),
+            _ => None,
+        }
+    }
+
     fn create_for_role(kind: ActionKind, host_index: usize, target: Target) -> Self {
         Self {
             kind,
@@ -241,6 +249,19 @@ impl Host {
                 host_index,
                 Target::Channels,
             ));
+        }
+    }
+
+    /// Records the timers that the current step has set. Decoding has made all others due.
+    pub fn observe_timers(&mut self, surroundings: &mut Surroundings) {
+        let environment = &mut surroundings.environment;
+        for trigger in &self.triggers {
+            if let TriggerKind::Timer(get_source) = trigger.info.kind {
+                let keys =
+                    get_source(self.role.get_role(trigger.part)).list_keys_after(environment.now);
+                let timers = keys.into_iter().map(|key| (trigger.part.id, key));
+                environment.observations.started_timers.extend(timers);
+            }
         }
     }
 

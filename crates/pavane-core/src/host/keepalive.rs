@@ -4,7 +4,7 @@
 //! passes one on to its own names, which may wait for it in turn.
 
 use super::{Host, Surroundings};
-use crate::{Delivery, Header, Iteration, Message, Name, Output, PartId};
+use crate::{Delivery, FrameId, Header, Iteration, Message, Name, Output, PartId};
 use std::time::Duration;
 
 /// A frame sends keepalives at most this often per `abandon_timeout`.
@@ -68,17 +68,11 @@ impl Host {
 
     /// Restarts the `abandon_timeout` of the frame with `header`, and of its calls.
     pub(super) fn handle_keepalive(&mut self, surroundings: &Surroundings, header: &Header) {
-        let Some(slot) = self
-            .entries
-            .find_slot(header.frame)
-            .filter(|_| !header.frame.is_durable())
-        else {
+        let Some(slot) = self.find_volatile_slot(header.frame) else {
             return;
         };
         let now = surroundings.environment.now;
-        let handles = self.list_descendants(slot).into_iter();
-        let mut slots =
-            Vec::from_iter(handles.filter_map(|handle| self.entries.resolve_handle(handle)));
+        let mut slots = self.list_kept_slots(slot);
         for &slot in &slots {
             let deadline = &mut self.entries.slots[slot].abandon_deadline;
             *deadline = now
@@ -94,5 +88,58 @@ impl Host {
                 .into_iter()
                 .for_each(|slot| self.send_keepalives(slot, hop_count + 1));
         }
+    }
+
+    fn find_volatile_slot(&self, frame: FrameId) -> Option<usize> {
+        self.entries
+            .find_slot(frame)
+            .filter(|_| !frame.is_durable())
+    }
+
+    /// Lists the frames whose `abandon_timeout` a keepalive for the one at `slot` restarts.
+    fn list_kept_slots(&self, slot: usize) -> Vec<usize> {
+        let handles = self.list_descendants(slot).into_iter();
+        Vec::from_iter(handles.filter_map(|handle| self.entries.resolve_handle(handle)))
+    }
+
+    fn list_addressed_names(&self, slots: impl Iterator<Item = usize>) -> Vec<Name> {
+        let frames = slots.flat_map(|slot| &self.entries.slots[slot].frame);
+        frames
+            .flat_map(|frame| frame.list_skipped_names())
+            .map(|(_, name)| name)
+            .collect()
+    }
+
+    /// See [`Node::list_keepalive_receivers`](crate::Node::list_keepalive_receivers).
+    pub fn list_keepalive_receivers(&self, frame: FrameId) -> Vec<Name> {
+        let is_in_loop = |&slot: &usize| {
+            self.entries.slots[slot]
+                .frame
+                .as_ref()
+                .is_some_and(|frame| frame.is_in_loop())
+        };
+        // `find_slot` omits a frame that receives nothing.
+        let entries = self
+            .entries
+            .slots
+            .iter()
+            .filter(|(_, entry)| entry.id == frame && !frame.is_durable());
+        let callers = entries.flat_map(|(slot, _)| self.list_callers(slot));
+        self.list_addressed_names(callers.skip_while(|slot| !is_in_loop(slot)))
+    }
+
+    /// See [`Node::trace_keepalive`](crate::Node::trace_keepalive).
+    pub fn trace_keepalive(&self, frame: FrameId, receivers: &mut Vec<Name>) -> Vec<FrameId> {
+        let Some(slot) = self.find_volatile_slot(frame) else {
+            return Vec::new();
+        };
+        let slots = self.list_kept_slots(slot);
+        receivers.extend(
+            self.list_addressed_names(slots.iter().copied().chain(self.list_callers(slot).skip(1))),
+        );
+        slots
+            .iter()
+            .map(|&slot| self.entries.slots[slot].id)
+            .collect()
     }
 }

@@ -6,8 +6,8 @@
 use super::Node;
 use crate::context::EntryReads;
 use crate::{
-    Action, Fidelity, HintValues, Message, Observations, PartId, Readiness, Rejection, Timing,
-    TimingReads, encode_into,
+    Action, Fidelity, FrameId, HintValues, Message, Name, Observations, PartId, Readiness,
+    Rejection, Timing, TimingReads, encode_into,
 };
 use borsh::BorshDeserialize;
 use std::io;
@@ -30,6 +30,21 @@ impl Node {
             .take(self.count_active_hosts())
             .enumerate();
         hosts.filter_map(|(host_index, host)| host.find_collection(host_index))
+    }
+
+    /// Lists the names that get keepalives on a production node while `frame` keeps taking steps.
+    pub fn list_keepalive_receivers(&self, frame: FrameId) -> Vec<Name> {
+        self.list_hosts()
+            .flat_map(|host| host.list_keepalive_receivers(frame))
+            .collect()
+    }
+
+    /// Lists the frames that a keepalive for `frame` keeps from being abandoned, and appends the names
+    /// to which it is passed on to `receivers`.
+    pub fn trace_keepalive(&self, frame: FrameId, receivers: &mut Vec<Name>) -> Vec<FrameId> {
+        self.list_hosts()
+            .flat_map(|host| host.trace_keepalive(frame, receivers))
+            .collect()
     }
 
     /// Returns whether the node has stored `message` and would answer a copy with a deferral.
@@ -143,6 +158,9 @@ impl Node {
         for host_index in 0..self.count_hosts() {
             let is_replicated = host_index == self.hosts.len();
             let (host, mut surroundings) = self.get_host(host_index);
+            if surroundings.environment.is_tracing {
+                host.observe_timers(&mut surroundings);
+            }
             let log = surroundings.environment.entry_reads.simulated_log.as_mut();
             host.settle_changes(is_replicated, log.map(|log| &mut log.payloads));
             host.verify_notifications(&mut surroundings);

@@ -205,7 +205,10 @@ impl TypedMachine for LogProtocol {
             .filter(|tenure| !tenure.1)
             .map(|tenure| &tenure.0[..]);
         let create_action = |budget: u32| ActionInfo {
-            kind: ActionKind::Start { is_fair: false },
+            kind: ActionKind::Start {
+                is_fair: false,
+                is_resettable: false,
+            },
             budgets: 1 << budget,
             gather: None,
         };

@@ -1,0 +1,117 @@
+//! A loop keeps the names that wait for it from being abandoned, and a timer that it sets from expiring.
+
+use pavane::checker::prelude::*;
+use pavane::checker::violation::ViolationKind;
+use pavane::prelude::*;
+
+use crate::support::{assert_fails, assert_passes};
+
+const DELAY: Duration = Duration::from_millis(20);
+
+choreography! {
+    protocol Polling;
+
+    role Front { expired_key: Option<u8>, timers: Timers<u8> }
+    role Back { is_ready: bool }
+
+    node front { Front }
+    node back { Back }
+
+    on request fetch(is_sleeping: bool) at front: Front {
+        let back: Back = front.(context.get_single_member::<Back>());
+        front.(is_sleeping) -> back.is_sleeping: bool;
+        call poll(is_sleeping) at back;
+        back.(()) -> front._: ();
+    }
+
+    on request fetch_through_relay() at front: Front {
+        let relay: Front = front.(front);
+        front.(()) -> relay._: ();
+        let back: Back = relay.(context.get_single_member::<Back>());
+        relay.(()) -> back._: ();
+        while back.(!self.is_ready) { sleep back.(DELAY); }
+        back.(()) -> relay._: ();
+        relay.(()) -> front._: ();
+    }
+
+    /// Its message is discarded, and the loop belongs to another instance.
+    on request fetch_beside_loop(is_sleeping: bool) at back: Back {
+        spawn poll(is_sleeping) at back;
+        let front: Front = back.(context.get_single_member::<Front>());
+        back.(()) -> front._: () when (self.expired_key.is_some());
+        front.(()) -> back._: ();
+    }
+
+    procedure poll(is_sleeping: bool) at back: Back {
+        while back.(!self.is_ready) {
+            if back.(is_sleeping) {
+                sleep back.(DELAY);
+            } else {
+                wait back.(self.is_ready) timeout (DELAY) else {}
+            }
+        }
+    }
+
+    on request await_timer(renewed_key: u8) at front: Front {
+        front.{ self.timers.set(0, 100 * DELAY, context); }
+        while front.(self.expired_key != Some(0)) {
+            front.{ self.timers.set(renewed_key, 100 * DELAY, context); }
+            sleep front.(DELAY);
+        }
+    }
+
+    on timer expire(key: u8) at front: Front from self.timers {
+        front.{ self.expired_key = Some(key); }
+    }
+}
+
+fn create_scenario(kind_name: &str, request: impl pavane::Call) -> Scenario {
+    Scenario::new("polling")
+        .add_nodes(nodes::front(), 1)
+        .add_nodes(nodes::back(), 1)
+        .add_request(kind_name, request)
+        .limit_abandonments(0)
+        .allow_waiting_frames("fetch")
+        .allow_waiting_frames("fetch_through_relay")
+        .allow_waiting_frames("poll")
+}
+
+#[test]
+fn a_request_that_waits_for_an_endless_loop_is_never_answered() {
+    let fetch = |is_sleeping| create_scenario("front", fetch::Request { is_sleeping });
+    for (scenario, expected) in [
+        (fetch(true), ViolationKind::Livelock),
+        (fetch(true).require_progress(&[]), ViolationKind::Livelock),
+        (fetch(false), ViolationKind::Deadlock),
+        (
+            create_scenario("front", fetch_through_relay::Request {}),
+            ViolationKind::Livelock,
+        ),
+    ] {
+        assert_fails(describe_system(), scenario, expected);
+    }
+}
+
+#[test]
+fn an_unrelated_loop_prevents_no_abandonment() {
+    for is_sleeping in [true, false] {
+        assert_passes(
+            describe_system(),
+            create_scenario("back", fetch_beside_loop::Request { is_sleeping }),
+        );
+    }
+}
+
+#[test]
+fn only_the_timer_that_a_loop_sets_never_expires() {
+    let list_scenarios = |renewed_key| {
+        let scenario = create_scenario("front", await_timer::Request { renewed_key });
+        [scenario.clone().require_progress(&["expire"]), scenario]
+    };
+    for scenario in list_scenarios(0) {
+        assert_fails(describe_system(), scenario, ViolationKind::Livelock);
+    }
+    for scenario in list_scenarios(1) {
+        assert_passes(describe_system(), scenario);
+    }
+}

@@ -239,3 +239,17 @@ impl fmt::Debug for History {
             .finish()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn payloads_share_segments_that_trimming_frees() {
+        let mut history = History::default();
+        (0..100).for_each(|number| history.push(number, &[0; SEGMENT_BYTES / 10 - HEADER_BYTES]));
+        assert_eq!(history.segments.len(), 10);
+        history.drop_prefix(75);
+        assert_eq!(history.segments.len(), 3);
+    }
+}

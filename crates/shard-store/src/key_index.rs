@@ -250,4 +250,13 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn removals_free_their_blocks() {
+        let mut index = KeyIndex::default();
+        let keys = Vec::from_iter((0..10_000u32).map(u32::to_be_bytes));
+        keys.iter().for_each(|key| index.insert(key));
+        keys.iter().for_each(|key| index.remove(key));
+        assert!(index.blocks.is_empty());
+    }
 }

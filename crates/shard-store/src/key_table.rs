@@ -233,4 +233,35 @@ mod tests {
             table.arena.count_bytes()
         );
     }
+
+    #[test]
+    fn a_moved_entry_does_not_take_the_bucket_of_a_key_with_the_same_tag() {
+        let mut keys_by_tag = BTreeMap::new();
+        let pair = (1u32..).map(u32::to_be_bytes).find_map(|key| {
+            let hash = xxh3_64(&key);
+            Some([
+                keys_by_tag.insert((get_partition_index(hash), hash >> Handle::BITS), key)?,
+                key,
+            ])
+        });
+        let ([first, second], mut table) = (pair.unwrap(), KeyTable::default());
+        // The arena moves its last entries once enough earlier ones are free.
+        let others = (1..20_000).map(|number| (u32::MAX - number).to_be_bytes());
+        let insertions = others.clone().chain([first, second]).map(|key| (key, 1));
+        for (key, version) in insertions.chain(others.map(|key| (key, 0))) {
+            table.set_entry(
+                Entry {
+                    version,
+                    key: &key,
+                    value: &[],
+                },
+                0,
+                |_| {},
+            );
+        }
+        assert_eq!(
+            [first, second].map(|key| table.get_entry(&key).version),
+            [1, 1]
+        );
+    }
 }

@@ -138,4 +138,11 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn the_first_handle_under_the_hash_zero_is_no_empty_bucket() {
+        let mut partition = Partition::default();
+        partition.insert_handle(0, Handle::from_bits(0));
+        assert!(partition.find_handle(0, |_| true).is_some());
+    }
 }

@@ -1,3 +1,5 @@
+mod stored_formats;
+
 use super::*;
 use crate::{Action, Condition, Header, Part, Write};
 use pavane::{PHASE_COUNT, decode, encode};

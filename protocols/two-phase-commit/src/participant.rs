@@ -447,3 +447,54 @@ impl Participant {
         old_weight - self.locks.get_weight()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Condition, Write};
+    use pavane::__private::{Parameters, Role};
+    use pavane::{decode, encode};
+
+    #[test]
+    fn a_part_weighs_one_more_for_each_condition_write_and_kibibyte() {
+        let commit = Commit {
+            conditions: vec![
+                Condition {
+                    key: "a".into(),
+                    version: None
+                };
+                2
+            ],
+            writes: vec![Write {
+                key: "b".into(),
+                value: Some(vec![0; 4 << 10].into()),
+            }],
+            ..Commit::default()
+        };
+        assert_eq!(compute_weight(&commit), 1 + 2 + 1 + 4);
+    }
+
+    #[test]
+    fn the_undecided_parts_of_version_0_1_0_move_into_the_store() {
+        let id = TransactionId::default();
+        let header = Header {
+            id,
+            coordinator: Member::from_node(1),
+            base_cut: 2,
+            start_cut: 3,
+        };
+        let legacy_part = (
+            Commit::default(),
+            0u8,
+            Vec::<u32>::new(),
+            true,
+            header,
+            false,
+        );
+        let mut prepared = Table::default();
+        prepared.insert(id, decode(&encode(&legacy_part)).unwrap());
+        let mut shard = Participant::create(&Parameters::default());
+        shard.migrate_parts(prepared);
+        assert_eq!(shard.find_header(id), Some(header));
+    }
+}

@@ -326,4 +326,37 @@ mod tests {
         assert_eq!(describe_read(0, 1001), (1000, 1));
         assert_eq!(describe_read(1, 1001), (1002, 0));
     }
+
+    #[test]
+    fn the_byte_limit_drops_the_oldest_entries_and_leaves_newer_ones_their_time() {
+        let mut queue = UndoQueue::new(0, 0);
+        let value = &vec![0; BYTE_LIMIT / 5];
+        for index in 0..6 {
+            queue.push(
+                Location::Index(index),
+                Entry {
+                    version: index + 1,
+                    key: b"key",
+                    value,
+                },
+            );
+            if index == 2 {
+                queue.expire_elements();
+            }
+        }
+        let list_versions = |queue: &UndoQueue| {
+            Vec::from_iter((0..6).filter_map(|count| {
+                let frontier = Frontier {
+                    count,
+                    transaction_position: 0,
+                    end_position: 0,
+                };
+                let entries = queue.restore_entries(&frontier, &select_prefix(b""))?;
+                Some(entries.values().next()?.version)
+            }))
+        };
+        assert_eq!(list_versions(&queue), [3, 4, 5, 6]);
+        queue.expire_elements();
+        assert_eq!(list_versions(&queue), [4, 5, 6]);
+    }
 }

@@ -6,6 +6,8 @@
 
 mod early;
 mod reader;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 pub use early::EarlyBlock;

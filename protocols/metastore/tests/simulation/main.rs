@@ -2,6 +2,7 @@
 
 mod assignments;
 mod batching;
+mod boundaries;
 mod bounded_steps;
 mod cluster;
 mod contact;

@@ -48,6 +48,10 @@ choreography! {
     protocol TwoPhaseCommitDriver;
     use protocol crate::TwoPhaseCommit;
     use protocol first_attempt::FirstAttempts;
+    use protocol super::lock_table::LockTable;
+    use protocol super::slices::SliceSteps;
+    use role super::slices::SliceReceiver;
+    use role super::lock_table::Arbiter;
     use role crate::Participant;
     use role sequencer::Sequencer;
 
@@ -63,6 +67,8 @@ choreography! {
     node driver { Driver }
     node participant { Participant }
     node sequencer { Sequencer }
+    node arbiter { Arbiter }
+    node slice_receiver { SliceReceiver }
 
     /// Commits on every shard.
     on request transact(update: Update) -> Outcome at driver: Driver {

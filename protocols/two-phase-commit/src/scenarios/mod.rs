@@ -1,10 +1,13 @@
 //! What the checker explores, on plain crashing roles.
 
+mod attempts;
 mod bounded_steps;
 mod direct;
 mod driver;
 pub mod first_attempt;
+mod lock_table;
 mod model;
+mod slices;
 
 pub use driver::{describe_system, nodes};
 pub use model::Model;
@@ -29,6 +32,9 @@ pub fn list_scenarios() -> Vec<Scenario> {
     scenarios.extend(list_hot_key_scenarios());
     scenarios.extend(bounded_steps::list_scenarios());
     scenarios.extend(direct::list_scenarios());
+    scenarios.extend(lock_table::list_scenarios());
+    scenarios.extend(slices::list_scenarios());
+    scenarios.extend(attempts::list_scenarios());
     scenarios.extend(list_larger_scenarios());
     scenarios
 }

@@ -1,0 +1,211 @@
+use super::*;
+use crate::{Append, Commit, RetryLimits, Store, Write};
+use pavane::bytes::Bytes;
+use sequencer::Run;
+use std::{ops::Range, time::Duration};
+
+/// The only shard of a cluster. The request id of each commit is its position.
+struct Shard {
+    store: Store,
+    archive: Archive,
+    writer: ArchiveWriter,
+    reader: ArchiveReader,
+    /// The changes of the store in each entry of the log.
+    entries: Vec<Bytes>,
+    runs: Vec<Run>,
+    commit_count: u64,
+}
+
+impl Shard {
+    fn start() -> Self {
+        let state = LogState {
+            entries: 0..0,
+            uncovered_indices: 0..0,
+            transaction_position: 0,
+        };
+        let mut shard = Self {
+            store: Store::default(),
+            archive: Archive::default(),
+            writer: ArchiveWriter::new(&Archive::default(), 1, std::iter::empty(), &state),
+            reader: ArchiveReader::default(),
+            entries: Vec::new(),
+            runs: Vec::new(),
+            commit_count: 0,
+        };
+        shard.update_archive();
+        shard
+    }
+
+    fn get_state(&self) -> LogState {
+        LogState {
+            entries: 0..self.entries.len() as u64,
+            uncovered_indices: self.runs.len() as u64..self.commit_count,
+            transaction_position: 0,
+        }
+    }
+
+    fn append_entry(&mut self) {
+        let mut changes = Vec::new();
+        if self.store.has_changes() {
+            self.store.take_changes(&mut changes, None);
+        }
+        self.entries.push(changes.into());
+    }
+
+    fn update_archive(&mut self) {
+        let state = self.get_state();
+        self.writer
+            .update_archive(&mut self.archive, &mut self.store, 1, &state);
+        self.append_entry();
+    }
+
+    fn append_commit(&mut self, value_length: usize) {
+        let (index, version) = (self.commit_count, self.commit_count + 1);
+        let write = Write {
+            key: "key".into(),
+            value: Some(vec![version as u8; value_length].into()),
+        };
+        let commit = &Commit {
+            request_id: version,
+            writes: vec![write],
+            ..Commit::default()
+        };
+        let limits = RetryLimits {
+            outcome_window: 1,
+            min_outcome_count: 0,
+            expired_end: 0,
+            idle_client_limit: 1,
+        };
+        self.store.append_commit(
+            Append::Single {
+                commit,
+                index,
+                version,
+                content_hash: None,
+            },
+            limits,
+            |_| {},
+        );
+        self.commit_count += 1;
+        self.append_entry();
+    }
+
+    fn cover_commit(&mut self) {
+        let first_index = self.runs.len() as u64;
+        let run = Run {
+            first_index,
+            first_position: first_index + 1,
+            length: 1,
+        };
+        self.runs.push(run);
+        self.writer.add_run(run);
+        self.update_archive();
+    }
+
+    fn run_commit(&mut self, value_length: usize) {
+        self.append_commit(value_length);
+        self.cover_commit();
+    }
+
+    fn advance_time(&mut self) {
+        let (state, limits) = (
+            self.get_state(),
+            ArchiveLimits {
+                retention: Duration::from_secs(10),
+                byte_count: u64::MAX,
+            },
+        );
+        self.writer
+            .advance_time(&mut self.archive, &mut self.store, limits, &state);
+        self.append_entry();
+    }
+
+    fn list_loaded_ids(&self, positions: Range<u64>) -> Vec<u64> {
+        let mut ids = Vec::new();
+        self.reader
+            .visit_commits(&self.archive, positions, |position, payload| {
+                ids.push(payload.to_fragment(position).entry.request_id);
+                true
+            });
+        ids
+    }
+
+    fn read_ids(&mut self, positions: Range<u64>) -> Vec<u64> {
+        self.reader
+            .request_page(&self.archive, positions.clone(), usize::MAX);
+        while let Some(index) = self.reader.get_next_index() {
+            let changes = &self.entries[index as usize..];
+            self.reader
+                .add_entries(&mut self.archive, changes.len() as u64, changes);
+        }
+        self.list_loaded_ids(positions)
+    }
+}
+
+#[test]
+fn a_new_leader_continues_the_open_span() {
+    let mut shard = Shard::start();
+    shard.run_commit(1);
+    shard.advance_time();
+    shard.run_commit(1);
+    shard.writer = ArchiveWriter::new(
+        &shard.archive,
+        1,
+        shard.runs.iter().copied(),
+        &shard.get_state(),
+    );
+    shard.run_commit(1);
+    shard.advance_time();
+    assert_eq!(shard.read_ids(1..4), [1, 2, 3]);
+}
+
+#[test]
+fn a_span_ends_at_its_size() {
+    let mut shard = Shard::start();
+    (0..4).for_each(|_| shard.run_commit(150 << 10));
+    let spans = shard.archive.iter_spans(1).map(|span| span.start..span.end);
+    assert_eq!(Vec::from_iter(spans), [1..3, 3..5]);
+}
+
+#[test]
+fn spans_and_their_entries_expire_although_some_commit_always_lacks_a_position() {
+    let mut shard = Shard::start();
+    shard.append_commit(1);
+    for _ in 0..40 {
+        shard.run_commit(1);
+        shard.advance_time();
+    }
+    assert_eq!(shard.archive.get_first_position(), Some(31));
+    assert!(shard.archive.get_retained_index() > Some(shard.entries.len() as u64 / 2));
+    assert_eq!(shard.read_ids(31..41), Vec::from_iter(31..41));
+}
+
+#[test]
+fn a_shard_without_commits_releases_its_entries() {
+    let mut shard = Shard::start();
+    (0..400).for_each(|_| shard.advance_time());
+    assert!(shard.archive.get_retained_index() > Some(250));
+}
+
+#[test]
+fn the_archive_begins_after_a_span_that_lacks_its_commits() {
+    let mut shard = Shard::start();
+    shard.append_commit(1);
+    shard.entries.fill(Bytes::new());
+    shard.cover_commit();
+    shard.advance_time();
+    assert!(shard.read_ids(1..2).is_empty());
+    assert_eq!(shard.archive.get_first_position(), Some(2));
+}
+
+#[test]
+fn a_full_cache_drops_only_its_oldest_spans() {
+    let mut shard = Shard::start();
+    for _ in 0..4 {
+        // They count as 10 MiB.
+        (0..5 << 10).for_each(|_| shard.append_entry());
+        shard.run_commit(1);
+    }
+    assert!(shard.read_ids(1..5).is_empty());
+    assert_eq!(shard.list_loaded_ids(2..5), [2, 3, 4]);
+}

@@ -1,0 +1,101 @@
+//! The values and boundaries on which stored data depends.
+
+use super::*;
+use crate::forgotten::LegacyFloors;
+use crate::legacy_outcomes::LegacyOutcome;
+use crate::outcomes::hash_client_id;
+use crate::record::{read_integer, write_integer};
+
+/// The tag of a client in a checkpoint of version 0.2.0.
+const CLASSIFIED_CLIENT_TAG: u8 = 6;
+
+fn is_expired(store: &Store, client: u8, request_id: u64) -> bool {
+    get_status(store, &create_commit(client, request_id, Vec::new())) == RequestStatus::Expired
+}
+
+#[test]
+fn integers_around_each_power_of_two_survive_their_encoding() {
+    for value in (0..u64::BITS).flat_map(|shift| [(1 << shift) - 1, 1 << shift]) {
+        let mut bytes = Vec::new();
+        write_integer(value, &mut bytes);
+        let mut input = &bytes[..];
+        assert_eq!((read_integer(&mut input).unwrap(), input.len()), (value, 0));
+    }
+}
+
+#[test]
+fn a_content_hash_keeps_its_stored_value_and_ignores_overwritten_writes() {
+    let hash_values = |values: &[&str]| {
+        let writes = values.iter().map(|&value| Write {
+            key: "key".into(),
+            value: Some(value.into()),
+        });
+        create_commit(0, 1, writes.collect()).hash_content()
+    };
+    assert_eq!(hash_values(&["new"]), 108_287_764_347_569);
+    assert_eq!(hash_values(&["old", "new"]), hash_values(&["new"]));
+}
+
+#[test]
+fn a_floor_of_version_0_2_0_covers_the_lower_ids_that_its_client_can_have_used() {
+    for has_counter_id in [false, true] {
+        let floor = LegacyOutcome {
+            request_id: MICROSECONDS,
+            location: None,
+            version: 0,
+        };
+        let record = (
+            ClientId::from(vec![7]),
+            [0u64; 2],
+            Some(floor),
+            has_counter_id,
+        );
+        let mut store = Store::default();
+        store
+            .apply_chunk(&encode(&(CLASSIFIED_CLIENT_TAG, 0u32, record)))
+            .unwrap();
+        store.migrate_outcomes();
+        let request_ids = [5, 1 << 45, MICROSECONDS - 1, MICROSECONDS + 1, 1 << 55];
+        assert_eq!(
+            request_ids.map(|request_id| is_expired(&store, 7, request_id)),
+            [has_counter_id, has_counter_id, true, false, false]
+        );
+    }
+}
+
+#[test]
+fn a_client_that_version_0_2_0_evicted_stays_refused() {
+    let floors = LegacyFloors {
+        timestamp: 0,
+        counter: 5,
+    };
+    let eviction = decode(&encode(&(vec![0u32], vec![hash_client_id(&[7])], floors))).unwrap();
+    let mut store = Store::default();
+    let Contents {
+        legacy_outcomes,
+        outcomes,
+        ..
+    } = &mut store.contents;
+    legacy_outcomes.apply_eviction(eviction, outcomes);
+    assert!(is_expired(&store, 7, 5));
+    assert!(!is_expired(&store, 7, 6) && !is_expired(&store, 8, 5));
+}
+
+#[test]
+fn a_rebuild_keeps_the_index_of_an_empty_queue_of_outcomes() {
+    let (mut store, mut rebuilt) = (Store::default(), Store::default());
+    record_conflict(&mut store, &create_commit(0, 1, Vec::new()), LIMITS);
+    store.contents.outcomes.drop_prefix(1);
+    rebuilt.begin_rebuild();
+    for phase in 0..PHASE_COUNT {
+        store.set_phase(phase);
+        rebuilt.set_phase(phase);
+        let (mut cursor, mut is_last) = (Vec::new(), false);
+        while !is_last {
+            let mut chunk = Vec::new();
+            is_last = store.write_chunk(&mut cursor, 1 << 10, &mut chunk);
+            rebuilt.apply_chunk(&chunk).unwrap();
+        }
+    }
+    assert_eq!(rebuilt.get_outcome_range(), 1..1);
+}

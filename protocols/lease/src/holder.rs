@@ -259,3 +259,26 @@ impl Holder {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use pavane::__private::{Parameters, Role};
+
+    #[test]
+    fn a_handoff_makes_four_quick_attempts_and_then_backs_off() {
+        let handoff = Transfer {
+            client_id: "client".into(),
+            request_id: 1,
+            key: "key".into(),
+            token: Some(1),
+            terms: Some(crate::Terms {
+                holder: "successor".into(),
+                ttl_ms: 10_000,
+            }),
+        };
+        let holder = Holder::create(&Parameters::default());
+        let timeouts = [0, 3, 4, 5].map(|index| holder.get_transfer_timeout(&handoff, index));
+        assert_eq!(timeouts, [1, 1, 2, 3].map(Duration::from_secs));
+    }
+}

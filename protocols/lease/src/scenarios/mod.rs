@@ -3,6 +3,7 @@
 
 mod driver;
 mod renewals;
+mod tokens;
 
 pub use driver::{describe_system, nodes};
 
@@ -89,6 +90,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
         create_race_with_readers("four-handoffs", 4, 2).set_suite(Suite::Extended),
     ];
     scenarios.extend(renewals::list_scenarios());
+    scenarios.extend(tokens::list_scenarios());
     scenarios.extend(list_direct_scenarios());
     scenarios.extend((2..=10).map(|user_count| {
         create_race(&format!("race-{user_count}"), user_count, 1).set_suite(Suite::Nightly)

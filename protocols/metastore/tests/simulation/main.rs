@@ -11,6 +11,7 @@ mod history;
 mod hot_keys;
 mod large_commits;
 mod late_messages;
+mod lease_faults;
 mod leases;
 mod requests;
 mod retries;

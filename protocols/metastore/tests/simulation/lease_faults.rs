@@ -1,0 +1,81 @@
+//! Leases beside a stale token, a dead gateway or one broken link.
+
+use crate::cluster::{Cluster, GATEWAYS};
+use metastore::{
+    LeaseResponse, acquire_lease, assign_leases, get_holder_statistics, get_lease, renew_lease,
+};
+use std::time::Duration;
+
+const TTL_MS: u64 = 1000;
+const TTL: Duration = Duration::from_millis(TTL_MS);
+
+fn assign_names(cluster: &mut Cluster) {
+    let names = (0..30).map(|index| format!("disk{index}").into()).collect();
+    let request = assign_leases::Request {
+        names,
+        ttl_ms: TTL_MS,
+        handoff_interval_ms: None,
+        generation: None,
+    };
+    cluster.call(&request).unwrap();
+}
+
+#[track_caller]
+fn assert_all_held(cluster: &mut Cluster) {
+    let statistics = cluster.call(&get_holder_statistics::Request {}).unwrap();
+    assert_eq!((statistics.held_count, statistics.loss_count), (30, 0));
+}
+
+#[test]
+fn the_renewals_of_another_token_postpone_no_expiry() {
+    let mut cluster = Cluster::start(0, &[]);
+    let request = acquire_lease::Request {
+        client_id: "holder".into(),
+        request_id: 1,
+        name: "disk".into(),
+        holder: "holder".into(),
+        ttl_ms: TTL_MS,
+    };
+    let Ok(LeaseResponse::Granted { token }) = cluster.call(&request) else {
+        panic!("the free lease is not granted");
+    };
+    for _ in 0..5 {
+        cluster.run_for(TTL / 4);
+        let renewal = renew_lease::Request {
+            name: "disk".into(),
+            token: token + 1,
+        };
+        assert_eq!(cluster.call(&renewal), Ok(LeaseResponse::Conflict));
+    }
+    assert_eq!(
+        cluster.call(&get_lease::Request {
+            name: "disk".into()
+        }),
+        Ok(None)
+    );
+}
+
+#[test]
+fn an_acquisition_leaves_a_dead_gateway() {
+    for gateway in GATEWAYS {
+        let mut cluster = Cluster::start(0, &[]);
+        cluster.isolated_nodes = vec![gateway];
+        assign_names(&mut cluster);
+        cluster.run_for(TTL * 6);
+        assert_all_held(&mut cluster);
+    }
+}
+
+#[test]
+fn the_renewals_that_one_shard_misses_are_repeated_at_another_gateway() {
+    let mut cluster = Cluster::start(0, &[]);
+    assign_names(&mut cluster);
+    for gateway in GATEWAYS {
+        cluster.run_for(TTL);
+        cluster.broken_links = vec![(gateway, 0)];
+        cluster.run_for(TTL * 3);
+        cluster.broken_links.clear();
+    }
+    cluster.run_for(TTL);
+    assert_all_held(&mut cluster);
+}

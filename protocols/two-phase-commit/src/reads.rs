@@ -1,7 +1,7 @@
 //! The local code of a [`Participant`] for reads: of the newest value, at a cut, and of the log.
 
 use crate::participant::TRANSACTION_APPLIED;
-use crate::undo::{MAX_INDEXED_COUNT, Selection};
+use crate::undo::Selection;
 use crate::{Coordinator, Item, Key, Mark, Participant, Value};
 use pavane::prelude::*;
 use sequencer::{Frontier, SessionId};
@@ -9,8 +9,6 @@ use shard_store::Entry;
 
 /// A batch of reads ends after this many bytes of values.
 const BATCH_BYTES: usize = 1 << 20;
-/// The weight of a read at a distant frontier that decodes few entries.
-const INDEXED_READ_WEIGHT: usize = 128;
 
 /// Asks for the newest values of keys on one shard, each by itself.
 #[pavane::data]
@@ -223,23 +221,12 @@ impl Participant {
     }
 
     /// Returns whether many writes follow `frontier`. Such a read indexes some, and counts toward its turn.
-    fn prepare_read(&mut self, frontier: &Frontier, key_count: usize) -> bool {
+    fn prepare_read(&mut self, frontier: &Frontier) -> bool {
         let is_distant = self.undo_queue.is_distant(frontier);
         if is_distant {
-            let is_expensive =
-                self.undo_queue.build_index(frontier) || key_count > MAX_INDEXED_COUNT;
-            self.count_distant_read(is_expensive);
+            self.heavy_weight += self.undo_queue.build_index(frontier);
         }
         is_distant
-    }
-
-    fn count_distant_read(&mut self, is_expensive: bool) {
-        let weight = if is_expensive {
-            self.step_weight_limit
-        } else {
-            INDEXED_READ_WEIGHT
-        };
-        self.heavy_weight = self.heavy_weight.saturating_add(weight);
     }
 
     /// Returns the items of `keys` at `frontier`, or `None` if those versions are no longer kept.
@@ -249,8 +236,10 @@ impl Participant {
         keys: &[Key],
         limit: PageLimit,
     ) -> Option<Page<Item>> {
-        self.prepare_read(frontier, keys.len());
         let selection = Selection::Keys(keys.iter().map(|key| &**key).collect());
+        if self.prepare_read(frontier) {
+            self.heavy_weight += self.undo_queue.compute_weight(frontier, &selection);
+        }
         let restored = self.undo_queue.restore_entries(frontier, &selection)?;
         let mut page = Page::new();
         for key in keys {
@@ -274,33 +263,33 @@ impl Participant {
         start: &[u8],
         limit: PageLimit,
     ) -> Option<Page<Item>> {
-        if !self.prepare_read(frontier, 0) {
-            return Some(self.scan_range(frontier, (prefix, start, None), limit)?.0);
+        if !self.prepare_read(frontier) {
+            return self.scan_range(frontier, (prefix, start, None), limit);
         }
         // Only the keys up to the end of the page are restored. Some of the newest may not have existed yet.
         let mut key_count = limit.length.saturating_add(2);
         loop {
             let keys = self.list_keys_from(prefix, start, key_count);
             let end = keys.get(key_count - 1).map(|key| &**key);
-            let (page, restored_count) = self.scan_range(frontier, (prefix, start, end), limit)?;
+            let page = self.scan_range(frontier, (prefix, start, end), limit)?;
+            let selection = Selection::Range { prefix, start, end };
+            self.heavy_weight += self.undo_queue.compute_weight(frontier, &selection);
             if page.is_truncated || end.is_none() {
-                self.count_distant_read(restored_count > MAX_INDEXED_COUNT);
                 return Some(page);
             }
             key_count = key_count.saturating_mul(16);
         }
     }
 
-    /// Returns the page of the keys with `prefix` from `start` to `end`, and the number of restored keys.
+    /// Returns the page of the keys with `prefix` from `start` to `end`.
     fn scan_range(
         &self,
         frontier: &Frontier,
         (prefix, start, end): (&[u8], &[u8], Option<&[u8]>),
         limit: PageLimit,
-    ) -> Option<(Page<Item>, usize)> {
+    ) -> Option<Page<Item>> {
         let selection = Selection::Range { prefix, start, end };
         let restored = self.undo_queue.restore_entries(frontier, &selection)?;
-        let restored_count = restored.len();
         let mut restored = restored.into_values().peekable();
         let mut page = Page::new();
         let mut add_entry =
@@ -314,6 +303,6 @@ impl Participant {
                 && add_entry(restored.next_if(|entry| entry.key == key).unwrap_or(newest))
         });
         restored.all(add_entry);
-        Some((page, restored_count))
+        Some(page)
     }
 }

@@ -12,10 +12,19 @@ const ELEMENT_BYTES: usize = 52;
 /// The consecutive elements that share an [`Index`].
 const BLOCK_LENGTH: u64 = 1 << 13;
 /// A read decodes a whole block if it needs more of its keys than this.
-pub(crate) const MAX_INDEXED_COUNT: usize = 32;
+const MAX_INDEXED_COUNT: usize = 32;
+/// A read uses indices if this many elements follow its frontier.
+const MIN_DISTANT_COUNT: usize = 256;
+/// Decoding this many elements takes about as long as indexing or finding one.
+const DECODED_COUNT_PER_WEIGHT: usize = 16;
 
-/// The numbers of each key's elements in one block.
-type Index = BTreeMap<Vec<u8>, Vec<u64>>;
+/// The numbers of each key's elements in one block, below `end`.
+#[pavane::data]
+#[derive(Default)]
+struct Index {
+    numbers: BTreeMap<Vec<u8>, Vec<u64>>,
+    end: u64,
+}
 
 /// The keys of a read.
 pub(crate) enum Selection<'a> {
@@ -165,7 +174,7 @@ impl UndoQueue {
                     }
                 }
             };
-            match self.search_index(numbers.start, frontier, selection) {
+            match self.search_index(&numbers, frontier, selection) {
                 Some(found) => found
                     .into_iter()
                     .for_each(|number| add_entries(number..number + 1)),
@@ -199,35 +208,55 @@ impl UndoQueue {
 
     /// Whether so many elements follow `frontier` that a read needs indices.
     pub(crate) fn is_distant(&self, frontier: &Frontier) -> bool {
-        (self.elements.len() - self.count_visible_prefix(frontier)) as u64 >= 2 * BLOCK_LENGTH
+        self.elements.len() - self.count_visible_prefix(frontier) >= MIN_DISTANT_COUNT
     }
 
-    /// Builds the index of one complete block after `frontier`. Returns whether one lacked it.
-    pub(crate) fn build_index(&mut self, frontier: &Frontier) -> bool {
-        let Some(numbers) = self.iter_blocks(frontier).find(|numbers| {
-            numbers.end.is_multiple_of(BLOCK_LENGTH)
-                && !self.indices.contains_key(&(numbers.start / BLOCK_LENGTH))
-        }) else {
-            return false;
+    /// Returns the index that covers `numbers`, which are in one block.
+    fn find_index(&self, numbers: &Range<u64>) -> Option<&Index> {
+        (self.indices.get(&(numbers.start / BLOCK_LENGTH))).filter(|index| index.end >= numbers.end)
+    }
+
+    /// Completes the index of one block after `frontier`. Returns the number of elements that it lacked.
+    pub(crate) fn build_index(&mut self, frontier: &Frontier) -> usize {
+        let mut blocks = self.iter_blocks(frontier);
+        let Some(numbers) = blocks.find(|numbers| self.find_index(numbers).is_none()) else {
+            return 0;
         };
-        let mut index = Index::new();
-        let start = self.entries.start.max(numbers.end - BLOCK_LENGTH);
+        let block = numbers.start / BLOCK_LENGTH;
+        let mut index = self.indices.remove(&block).unwrap_or_default();
+        let start = index.end.max(block * BLOCK_LENGTH).max(self.entries.start);
         for (number, entry) in self.iter_entries(start..numbers.end) {
-            index.entry(entry.key.to_vec()).or_default().push(number);
+            index
+                .numbers
+                .entry(entry.key.to_vec())
+                .or_default()
+                .push(number);
         }
-        self.indices.insert(start / BLOCK_LENGTH, index);
-        true
+        index.end = numbers.end;
+        self.indices.insert(block, index);
+        (start..numbers.end).count()
     }
 
-    /// Lists the first element after `frontier` of each selected key, in the block of the number `start`.
-    /// Returns `None` if that block has no index, or if it is cheaper to decode all of it.
+    /// Returns the work of [`Self::restore_entries`], in the unit of `step_weight_limit`.
+    pub(crate) fn compute_weight(&self, frontier: &Frontier, selection: &Selection) -> usize {
+        let weights = self.iter_blocks(frontier).map(|numbers| {
+            match self.search_index(&numbers, frontier, selection) {
+                Some(found) => 1 + found.len(),
+                None => numbers.count() / DECODED_COUNT_PER_WEIGHT,
+            }
+        });
+        weights.sum()
+    }
+
+    /// Lists the first element after `frontier` of each selected key, among the `numbers` of one block.
+    /// Returns `None` if they have no index, or if it is cheaper to decode all of them.
     fn search_index(
         &self,
-        start: u64,
+        numbers: &Range<u64>,
         frontier: &Frontier,
         selection: &Selection,
     ) -> Option<Vec<u64>> {
-        let index = self.indices.get(&(start / BLOCK_LENGTH))?;
+        let (index, start) = (&self.find_index(numbers)?.numbers, numbers.start);
         let lists: Vec<_> = match *selection {
             Selection::Keys(ref keys) if keys.len() > MAX_INDEXED_COUNT => return None,
             Selection::Keys(ref keys) => keys.iter().filter_map(|&key| index.get(key)).collect(),
@@ -281,11 +310,11 @@ mod tests {
                 transaction_position,
                 end_position: 0,
             };
-            while indexed.build_index(&frontier) {}
+            while indexed.build_index(&frontier) > 0 {}
             let keys = Selection::Keys([&b"1"[..], b"2", b"4"].into());
             assert!(
                 indexed
-                    .search_index(2 * BLOCK_LENGTH, &frontier, &keys)
+                    .search_index(&(2 * BLOCK_LENGTH..3 * BLOCK_LENGTH), &frontier, &keys)
                     .is_some()
             );
             for selection in [keys, select_prefix(b"1"), select_prefix(b"")] {
@@ -297,6 +326,40 @@ mod tests {
             }
             queue.drop_oldest(5000);
             indexed.drop_oldest(5000);
+        }
+    }
+
+    #[test]
+    fn the_index_of_a_growing_block_is_cheap_and_changes_no_result() {
+        let (mut queue, mut indexed) = (UndoQueue::new(0, 0), UndoQueue::new(0, 0));
+        let selection = Selection::Keys([&b"1"[..], b"500", b"900"].into());
+        let mut indexed_count = 0;
+        for number in 0..20_000 {
+            let key = (number % 1000).to_string();
+            let entry = Entry {
+                version: number + 1,
+                key: key.as_bytes(),
+                value: &[],
+            };
+            queue.push(Location::Index(number), entry);
+            indexed.push(Location::Index(number), entry);
+            if number % 300 > 0 {
+                continue;
+            }
+            let frontier = Frontier {
+                count: number.saturating_sub(700),
+                transaction_position: 0,
+                end_position: 0,
+            };
+            let list_versions = |queue: &UndoQueue| {
+                let entries = queue.restore_entries(&frontier, &selection).unwrap();
+                Vec::from_iter(entries.values().map(|entry| entry.version))
+            };
+            assert_eq!(list_versions(&indexed), list_versions(&queue));
+            indexed_count += indexed.build_index(&frontier) + indexed.build_index(&frontier);
+            assert_eq!(list_versions(&indexed), list_versions(&queue));
+            assert_eq!(indexed_count as u64, number + 1);
+            assert!(indexed.compute_weight(&frontier, &selection) <= 5);
         }
     }
 

@@ -338,3 +338,39 @@ fn a_burst_of_large_puts_waits_at_the_gateways_and_is_not_shed() {
     let tokens = Vec::from_iter((0..100).map(send_put));
     assert_all_commit(&mut cluster, tokens);
 }
+
+#[test]
+fn a_turn_takes_few_wide_reads_whose_cuts_precede_some_thousand_writes() {
+    const READ_COUNT: usize = 100;
+    let mut cluster = Cluster::start(0, &[]);
+    let tag = format!("{{{}}}", find_key("tag", 0));
+    let keys = Vec::from_iter((0..8000).map(|index| format!("{tag}{index}")));
+    let pairs = Vec::from_iter(keys.iter().map(|key| (key.as_str(), "value")));
+    cluster.call(&create_put(1, &pairs[..5])).unwrap();
+    let read = read::Request {
+        keys: keys[..40].iter().map(|key| key.as_str().into()).collect(),
+    };
+    let expected = cluster.call(&read);
+    let tokens = [(); READ_COUNT].map(|()| cluster.send_request(&read));
+    let mut queries = Vec::new();
+    for _ in 0..30 {
+        cluster.run_tick();
+        queries.extend(
+            cluster.take_messages(|sender, receiver| GATEWAYS.contains(&sender) && receiver == 0),
+        );
+    }
+    cluster.call(&create_put(2, &pairs)).unwrap();
+
+    cluster.deliver_messages(queries);
+    cluster.run_tick();
+    let answers = cluster.take_messages(|sender, _| sender == 0);
+    assert!(
+        answers.len() < READ_COUNT / 2,
+        "one turn gave {} answers",
+        answers.len()
+    );
+    cluster.deliver_messages(answers);
+    for token in tokens {
+        assert_eq!(cluster.wait_for_response::<read::Request>(token), expected);
+    }
+}

@@ -5,6 +5,7 @@ use std::fs;
 use pavane::runtime::tls::Certificates;
 
 use crate::placement::{Machines, OPERATOR, copy_path, format_topology};
+use crate::processes::assert_failure;
 use crate::support::expect_success;
 
 fn read_authorities(machines: &Machines) -> [String; 3] {
@@ -86,4 +87,18 @@ fn install_does_not_bring_back_an_authority_that_was_removed_without_a_history()
     let expected = read_authorities(&machines);
     machines.expect_refusal(OPERATOR, "certificates install", "are outdated");
     assert_eq!(read_authorities(&machines), expected);
+}
+
+#[test]
+fn new_host_is_refused_between_the_addition_of_an_authority_and_the_renewal() {
+    let machines = Machines::start("tls = true\n");
+    let topology = "tls = true\n".to_owned() + &format_topology(&[1, 2, 3, 4]);
+    machines.run_pavane(OPERATOR, "certificates add-authority");
+    let read_certificate = || fs::read(machines.get_path("operator/tls/node.pem")).unwrap();
+    let expected = read_certificate();
+    assert_failure(machines.run_init(&topology), "certificates renew");
+    assert_eq!(read_certificate(), expected);
+    machines.run_pavane(OPERATOR, "init");
+    machines.run_pavane(OPERATOR, "certificates renew");
+    expect_success(machines.run_init(&topology));
 }

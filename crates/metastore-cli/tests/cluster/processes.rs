@@ -169,3 +169,27 @@ fn pid_file_that_a_move_or_a_copy_leaves_does_not_prove_a_stop() {
     // The node will start with the files of this directory.
     machines.run_pavane("m2", "certificates renew");
 }
+
+#[test]
+#[ignore = "needs root"]
+fn commands_that_create_files_refuse_the_cluster_of_another_user_as_root() {
+    let cluster = Cluster::start("single");
+    chown(cluster.get_directory().join("markers"), Some(65534), None).unwrap();
+    for command in ["status", "pause", "resume", "down"] {
+        cluster.run_pavane(&[command]);
+    }
+    for command in [
+        "init",
+        "up",
+        "start gateway-0",
+        "restart",
+        "accept-loss",
+        "restore backup",
+        "rollback",
+        "move gateway-0",
+        "replace a",
+    ] {
+        let mut command = cluster.create_pavane_command(&Vec::from_iter(command.split(' ')));
+        assert_failure(command.output().unwrap(), "run this command as that user");
+    }
+}

@@ -184,7 +184,13 @@ pub fn cover_new_hosts(previous: &Cluster, manifest: &Manifest, build: &Build) -
         return Ok(());
     }
     let (mut certificates, hosts) = (Certificates::load(&directory)?, manifest.list_hosts());
+    let keeps_issuer = certificates.is_issued_by_authority_key();
     let is_extended = certificates.cover_hosts(&hosts).map_err(Error::msg)?;
+    ensure!(
+        keeps_issuer || !is_extended,
+        "a new host needs a new tls/node.pem, which the added authority would issue; give the clients tls/ca.pem, \
+         and run `pavane cluster certificates renew` first"
+    );
     for (index, node) in manifest.nodes.iter().enumerate() {
         let host = node.get_host();
         let is_new = previous

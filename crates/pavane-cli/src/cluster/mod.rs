@@ -7,6 +7,7 @@ mod directory_copy;
 mod install;
 mod majority;
 mod node_exchange;
+mod owner;
 mod process;
 mod relocation;
 mod resolve;
@@ -379,6 +380,7 @@ fn raise_file_limit() -> Result<()> {
 }
 
 pub fn run_cluster(command: ClusterCommand) -> Result<()> {
+    owner::verify_user(&command)?;
     raise_file_limit()?;
     process::hide_inherited_descriptors().context("cannot inspect /proc/self/fd")?;
     match command {

@@ -33,7 +33,7 @@ pub struct MoveArguments {
     #[arg(long)]
     no_start: bool,
     #[command(flatten)]
-    directory: DirectoryArgument,
+    pub(super) directory: DirectoryArgument,
     #[command(flatten)]
     timeout: TimeoutArgument,
 }

@@ -24,7 +24,7 @@ pub struct OfflineArguments {
     #[arg(long)]
     skip_unreachable: bool,
     #[command(flatten)]
-    directory: DirectoryArgument,
+    pub(super) directory: DirectoryArgument,
 }
 
 /// Protocols derive counters that never repeat from this time, so it must exceed all earlier ones.

@@ -391,6 +391,13 @@ impl Certificates {
         self.find_authority_key().is_some()
     }
 
+    /// Returns whether `ca.key` has issued `node.pem`. Otherwise clients may not accept its certificates yet.
+    pub fn is_issued_by_authority_key(&self) -> bool {
+        let mut verifier = self.clone();
+        verifier.remove_old_authorities().is_ok()
+            && verifier.verify_issuer(self, Identity::Node).is_ok()
+    }
+
     fn append_authority(&mut self, key: &KeyPair) -> Result<(), String> {
         let certificate = create_authority_parameters(key)
             .self_signed(key)

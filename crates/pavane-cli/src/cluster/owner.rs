@@ -1,0 +1,48 @@
+//! Keeps root from creating files that the user of the nodes cannot open.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
+use anyhow::{Result, ensure};
+
+use super::{ClusterCommand, DirectoryArgument};
+
+/// Returns the data directory of `command`, if that creates files in it or starts nodes.
+fn find_changed_directory(command: &ClusterCommand) -> Option<&DirectoryArgument> {
+    use ClusterCommand::*;
+    match command {
+        Up { directory, .. }
+        | Init { directory, .. }
+        | Restart { directory, .. }
+        | Rollback(directory) => Some(directory),
+        Restore { arguments, .. } | AcceptLoss(arguments) => Some(&arguments.directory),
+        Move { arguments, .. } | Replace { arguments, .. } => Some(&arguments.directory),
+        Start { nodes, .. } => Some(&nodes.directory),
+        Status { .. }
+        | Address { .. }
+        | Down(_)
+        | Backup { .. }
+        | Kill(_)
+        | Pause(_)
+        | Resume(_)
+        | Resolve(_)
+        | Certificates(_) => None,
+    }
+}
+
+/// Fails if root runs a `command` that would lock out the user of the nodes, which create `markers/`.
+pub fn verify_user(command: &ClusterCommand) -> Result<()> {
+    if rustix::process::geteuid().is_root()
+        && let Some(DirectoryArgument { data_dir }) = find_changed_directory(command)
+        && let Ok(metadata) = fs::metadata(data_dir.join("markers"))
+    {
+        ensure!(
+            metadata.uid() == 0,
+            "the nodes in {0} run as user {1}, who could not open the files that root creates; run this command as that user. \
+             To run the nodes as root, first run `chown -R root {0}`",
+            data_dir.display(),
+            metadata.uid()
+        );
+    }
+    Ok(())
+}

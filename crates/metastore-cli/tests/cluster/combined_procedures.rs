@@ -167,3 +167,19 @@ fn copied_links_to_the_disks_of_another_machine_are_ignored() {
     link_absent_disk("shard-1-0");
     machines.expect_refusal("m4", "accept-loss", "shard-");
 }
+
+#[test]
+fn backup_fails_without_the_disk_of_a_moved_replica() {
+    let machines = Machines::start("");
+    expect_success(machines.run_init(&format_topology(&[1, 2, 3, 4])));
+    machines.distribute_files("m4");
+    machines.run_pavane("m4", "move shard-1-0 --to m4");
+    machines.run_on_each(&["m1", "m2", "m3", "m4"], "down");
+    for name in ["m1", "m2", "m3", "m4"] {
+        _ = fs::remove_dir_all(machines.get_path(&format!("{name}/nodes/shard-1-0")));
+    }
+    fs::create_dir(machines.get_path("m4/nodes/shard-1-0")).unwrap();
+    machines.run_on_each(&NAMES, "backup BACKUP");
+    let arguments = format!("backup {}", machines.get_path("backup-m4").display());
+    machines.expect_refusal("m4", &arguments, "`shard-1-0` is missing");
+}

@@ -294,3 +294,71 @@ fn old_hosts_that_no_moved_node_reaches_do_not_serve() {
     drop(machines);
     assert!(!is_serving, "the old hosts serve");
 }
+
+impl Machines {
+    /// Renames the entry `source` of each machine's data directory.
+    fn rename_entries(&self, source: &str, destination: &str) {
+        for root in NAMES.map(|name| self.get_path(name)) {
+            fs::rename(root.join(source), root.join(destination)).unwrap();
+        }
+    }
+
+    /// Starts all machines, and returns whether the first shard serves. Otherwise it reports lost data.
+    fn is_serving_after_start(&self) -> bool {
+        for name in NAMES {
+            self.start_machine(name);
+        }
+        let mut is_serving = false;
+        wait_until(|| {
+            is_serving = self.get_fields("state")["shard-0-0"] == "serving";
+            let problem = self.get_fields("problem")["shard-0-0"].to_string();
+            is_serving || problem.contains("its stored data is lost")
+        });
+        is_serving
+    }
+}
+
+#[test]
+fn acceptance_on_unmounted_disks_ends_with_a_start_on_the_real_ones() {
+    let machines = Machines::start("");
+    machines.stop_machines(&NAMES);
+    machines.rename_entries("nodes", "disk");
+    for name in NAMES {
+        machines.run_pavane(name, "accept-loss");
+    }
+    machines.rename_entries("nodes", "mount-point");
+    machines.rename_entries("disk", "nodes");
+    machines.start_machines(&NAMES);
+    machines.stop_machines(&NAMES);
+
+    machines.rename_entries("nodes", "disk");
+    machines.rename_entries("mount-point", "nodes");
+    assert!(!machines.is_serving_after_start());
+    machines.stop_machines(&NAMES);
+    machines.rename_entries("nodes", "mount-point");
+    machines.rename_entries("disk", "nodes");
+    machines.start_machines(&NAMES);
+    machines.verify_keys();
+}
+
+/// An open bug. It is expected to fail.
+#[test]
+#[should_panic(expected = "the original directories are refused")]
+fn original_directories_serve_after_a_start_without_their_markers() {
+    let machines = Machines::start("");
+    machines.stop_machines(&NAMES);
+    machines.rename_entries("markers", "original");
+    assert!(!machines.is_serving_after_start());
+    machines.stop_machines(&NAMES);
+    machines.rename_entries("markers", "new");
+    machines.rename_entries("original", "markers");
+    let is_serving = machines.is_serving_after_start();
+    machines.stop_machines(&NAMES);
+    for name in NAMES {
+        machines.run_pavane(name, "accept-loss");
+    }
+    machines.start_machines(&NAMES);
+    machines.verify_keys();
+    drop(machines);
+    assert!(is_serving, "the original directories are refused");
+}

@@ -80,6 +80,26 @@ async fn send_request(client: &StoreClient, kind: usize) -> Result<(), StoreErro
     }
 }
 
+/// An open bug. It is expected to fail: only a client that has seen the later state can notice.
+#[tokio::test]
+#[should_panic(expected = "the older state is served")]
+async fn new_client_is_not_served_after_a_rollback_of_every_disk() {
+    let cluster = Cluster::start("single");
+    let replicas = cluster.list_nodes("name", |node| node["group"].is_string());
+    create_snapshot(&cluster, &replicas);
+    commit_write(&cluster.create_client(), "key", Vec::new())
+        .await
+        .unwrap();
+    roll_back_replicas(&cluster, &replicas);
+    let items = cluster
+        .create_client()
+        .read_keys(vec!["key".into()])
+        .await
+        .unwrap();
+    drop(cluster);
+    assert!(items[0].value.is_some(), "the older state is served");
+}
+
 #[tokio::test]
 async fn clients_refuse_an_older_state_unless_an_operator_chose_it() {
     let cluster = Cluster::start("small");

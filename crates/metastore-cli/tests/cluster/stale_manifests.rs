@@ -218,8 +218,10 @@ fn start_does_not_repeat_a_move_that_a_restore_has_discarded() {
     machines.run_pavane("m1", "up --machine m1");
     let get_address = |name| machines.run_pavane(name, "address shard-0-2");
     wait_until(|| get_address("m1") == get_address("m4"));
+    let address = get_address("m1");
+    drop(machines);
     assert!(
-        get_address("m1").contains("127.0.0.3"),
+        address.contains("127.0.0.3"),
         "the discarded move was repeated"
     );
 }

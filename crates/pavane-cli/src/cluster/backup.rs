@@ -95,7 +95,11 @@ pub fn list_stored_groups(cluster: &Cluster) -> Result<Vec<Vec<(&NodeEntry, Stor
         let mut group = Vec::new();
         // A moved node leaves its marker behind.
         for node in (replicas.iter())
-            .filter(|node| node.generation == 0 || machines.contains(&node.machine))
+            .filter(|node| {
+                node.generation == 0
+                    || machines.contains(&node.machine)
+                    || directory.has_recorded_log(node, manifest.cluster_id)
+            })
             .filter(|node| !has_copied_link(cluster, node))
         {
             group.extend(

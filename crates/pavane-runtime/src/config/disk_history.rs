@@ -213,8 +213,7 @@ impl DiskHistory {
             self.marker.restore_time_ms = restore_time_ms;
         }
         if !has_lost_disk && !self.is_restore_pending && (!is_log_empty || self.is_replicated) {
-            self.progress
-                .begin_recording(end_offset, self.restore_times)?;
+            self.begin_recording(end_offset)?;
         }
         // A later start could take the directory for current: one without a lineage by the placement
         // record of this start, and that of a replica by the entries that it copies without voting.
@@ -247,6 +246,16 @@ impl DiskHistory {
             restore_time_ms,
             accepts_loss: self.accepts_loss,
         })
+    }
+
+    /// Declares this directory the current one. A restore marker in any other one no longer applies.
+    fn begin_recording(&mut self, end_offset: u64) -> Result<(), ConfigError> {
+        let time_ms = self
+            .directory
+            .load_latest_restore_time_ms(&self.node.name)?;
+        self.marker.restore_time_ms = time_ms.max(self.marker.restore_time_ms);
+        self.progress
+            .begin_recording(end_offset, self.restore_times)
     }
 
     /// See [`pavane_core::NodeKind::has_unreplicated_data`].
@@ -288,8 +297,7 @@ impl DiskHistory {
     pub fn record_sync(&mut self, end_offset: u64, is_joining: bool) -> Result<(), ConfigError> {
         self.is_restore_pending &= is_joining;
         if !is_joining && !self.progress.is_recording() {
-            self.progress
-                .begin_recording(end_offset, self.restore_times)?;
+            self.begin_recording(end_offset)?;
         }
         if self.node.group.is_none() && !self.is_replicated {
             self.record_bootstrap();

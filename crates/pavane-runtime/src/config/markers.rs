@@ -72,6 +72,22 @@ impl ClusterDirectory {
         self.get_node_directory(name).join("restore.json")
     }
 
+    /// It holds a copy of the latest restore marker, since the node may start on another directory.
+    fn get_latest_restore_path(&self, name: &str) -> PathBuf {
+        self.get_root().join(format!("markers/{name}.restore"))
+    }
+
+    /// Returns the time of the latest restore marker in any directory of the node called `name`, or 0.
+    pub(super) fn load_latest_restore_time_ms(&self, name: &str) -> Result<u64, ConfigError> {
+        let path = self.get_latest_restore_path(name);
+        let marker: Option<RestoreMarker> = if is_damaged(&path) {
+            None
+        } else {
+            load_marker(&path)?
+        };
+        Ok(marker.map_or(0, |marker| marker.time_ms))
+    }
+
     /// Reads the storage marker of the node called `name`. A damaged one still shows that the node has stored data.
     pub fn load_storage_marker(&self, name: &str) -> Result<Option<StorageMarker>, ConfigError> {
         let path = self.get_storage_marker_path(name);
@@ -168,6 +184,7 @@ impl ClusterDirectory {
         } else {
             1
         };
+        save_marker(&self.get_latest_restore_path(name), version, marker)?;
         save_marker(&self.get_restore_marker_path(name), version, marker)
     }
 }

@@ -129,7 +129,13 @@ impl Progress {
             .join("lineage.json");
         let record_directory =
             (directory.get_root()).join(format!("markers/{}.progress", node.name));
-        let entries = fs::read_dir(&record_directory).into_iter().flatten();
+        // A start without a record outdates the directory for good.
+        let entries = match fs::read_dir(&record_directory) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                return Err(ConfigError::from_io(&record_directory, error));
+            }
+            result => result.into_iter().flatten(),
+        };
         let mut record_names: Vec<_> = entries
             .filter_map(|entry| RecordName::parse(entry.ok()?.file_name().to_str()?))
             .collect();
@@ -363,6 +369,16 @@ impl Progress {
         file.write_all_at(&pavane_core::encode(record), 0)
             .and_then(|()| if needs_sync { file.sync_data() } else { Ok(()) })
             .map_err(|error| ConfigError::from_io(path, error))
+    }
+}
+
+impl ClusterDirectory {
+    /// Returns whether `node` has synced a log here, which may be missing, and has not left it behind since.
+    pub fn has_recorded_log(&self, node: &NodeEntry, cluster_id: ClusterId) -> bool {
+        let min_generation = node.min_data_generation.max(node.data_move_generation);
+        Progress::load(self, node, cluster_id).is_ok_and(|progress| {
+            (progress.record.iter()).any(|(_, record)| record.generation >= min_generation)
+        })
     }
 }
 

@@ -132,6 +132,33 @@ fn collect_references(tokens: TokenStream, references: &mut References) {
     }
 }
 
+/// If `references` has a cast, adds the discriminants of each enum or variant that it or `owner` names.
+fn add_cast_references(owner: &str, references: &mut References) {
+    if references.contains(&(Prefix::Nothing, "as".to_owned())) {
+        let names = (references.iter().map(|(_, name)| name.as_str()))
+            .chain(owner.split(|character: char| !character.is_alphanumeric()))
+            .filter(|name| name.starts_with(char::is_uppercase));
+        references.extend(Vec::from_iter(
+            names.map(|name| (Prefix::Path, format!("{name} as"))),
+        ));
+    }
+}
+
+fn create_definition(module: usize, owner: &str, ident: &Ident, tokens: TokenStream) -> Definition {
+    let (mut hasher, mut references) = (Xxh3::new(), References::new());
+    hash_tokens(tokens.clone(), &mut hasher);
+    collect_references(tokens, &mut references);
+    add_cast_references(owner, &mut references);
+    let ident = ident.unraw().to_string();
+    Definition {
+        name: format!("{owner}{ident}"),
+        module,
+        is_associated: !owner.is_empty(),
+        hash: hasher.digest(),
+        references,
+    }
+}
+
 /// Lists each identifier that follows `fn` or `const` in `tokens`.
 fn list_spelled_items(tokens: TokenStream) -> Vec<Ident> {
     let (mut idents, mut follows_keyword) = (Vec::new(), false);
@@ -253,6 +280,7 @@ impl CrateIndex {
                 self.dependencies.add_imports(module, None, &item.tree);
                 self.add_imports(module, &[], &item.tree)
             }
+            Item::Enum(item) => self.add_discriminants(module, item),
             Item::Struct(item) => _ = self.struct_names.insert(item.ident.to_string()),
             Item::Impl(block) if !is_test_code(&block.attrs) => {
                 let ty = format_tokens(&block.self_ty);
@@ -299,6 +327,36 @@ impl CrateIndex {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// Adds the number that a cast gives each variant, for [`add_cast_references`].
+    fn add_discriminants(&mut self, module: usize, item: &syn::ItemEnum) {
+        if item
+            .variants
+            .iter()
+            .any(|variant| !variant.fields.is_empty())
+        {
+            return;
+        }
+        let (mut base, mut offset) = (quote!(0), 0_usize);
+        for variant in &item.variants {
+            if let Some((_, value)) = &variant.discriminant {
+                (base, offset) = (value.to_token_stream(), 0);
+            }
+            for key in [&item.ident, &variant.ident] {
+                let definition = create_definition(
+                    module,
+                    &format!("{}::", item.ident),
+                    &variant.ident,
+                    quote!(#base + #offset),
+                );
+                self.by_ident
+                    .entry(format!("{key} as"))
+                    .or_default()
+                    .push(definition);
+            }
+            offset += 1;
         }
     }
 
@@ -368,17 +426,8 @@ impl CrateIndex {
     }
 
     fn add_definition(&mut self, module: usize, owner: &str, ident: &Ident, tokens: TokenStream) {
-        let (mut hasher, mut references) = (Xxh3::new(), References::new());
-        hash_tokens(tokens.clone(), &mut hasher);
-        collect_references(tokens, &mut references);
+        let definition = create_definition(module, owner, ident, tokens);
         let ident = ident.unraw().to_string();
-        let definition = Definition {
-            name: format!("{owner}{ident}"),
-            module,
-            is_associated: !owner.is_empty(),
-            hash: hasher.digest(),
-            references,
-        };
         self.by_ident.entry(ident).or_default().push(definition);
     }
 
@@ -410,6 +459,7 @@ impl CrateIndex {
     pub fn hash_reachable_items(&self, file: &Path, tokens: TokenStream) -> BTreeMap<String, u32> {
         let mut roots = References::new();
         collect_references(tokens, &mut roots);
+        add_cast_references("", &mut roots);
         let modules =
             (0..self.module_files.len()).filter(|&module| self.module_files[module] == file);
         let roots = modules.flat_map(|module| roots.iter().map(move |root| (module, root.clone())));

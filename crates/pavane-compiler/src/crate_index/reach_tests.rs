@@ -69,6 +69,20 @@ fn only_a_method_that_runs_without_its_name_counts_by_its_type() {
 }
 
 #[test]
+fn a_cast_reaches_the_discriminants_of_an_enum() {
+    let source = "enum Vote { No = VALUE, Yes } impl Vote { fn encode(self) -> u8 { self as u8 } }";
+    for (code, expected) in [
+        ("code == Vote::Yes as u8", true),
+        ("code == Yes as u8", true),
+        ("code == vote.encode()", true),
+        ("vote == Vote::Yes", false),
+    ] {
+        let files = [("app/src/lib.rs", source)];
+        assert_eq!(is_edit_noticed(code, &files), expected, "{code}");
+    }
+}
+
+#[test]
 fn references_reach_into_path_dependencies() {
     let codes = "pub const COMMIT: u8 = base::FIRST; pub struct Decision(u8);
         impl Decision { pub const YES: u8 = VALUE; pub fn is_commit(&self) -> bool { self.0 == VALUE } }

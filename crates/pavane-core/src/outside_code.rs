@@ -46,6 +46,14 @@ impl OutsideCode {
             .map(undo_edits)
             .collect()
     }
+
+    /// Like [`describe_edits`], for the new order with `hash` of the fields or variants in `field_name`.
+    /// A derived `Ord` follows that order.
+    pub(crate) fn describe_reordering(&self, field_name: &str, hash: u32) -> Option<String> {
+        let name = format!("order in {field_name}");
+        let is_declared = self.compatible_edits.contains(&(name.as_str(), 0, hash));
+        describe_edits(&[(name.clone(), 0)].into(), &[(name, hash)].into()).filter(|_| !is_declared)
+    }
 }
 
 impl ProcedureInfo {

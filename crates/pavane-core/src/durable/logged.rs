@@ -58,6 +58,9 @@ pub struct Logged<T> {
     /// Whether changes were replayed since the last whole value or matching checksum.
     #[borsh(skip)]
     has_unverified_changes: bool,
+    /// See [`Durable::get_replay_reordering`].
+    #[borsh(skip)]
+    reordering_hash: Option<u32>,
     #[borsh(skip)]
     binding: Binding,
 }
@@ -141,6 +144,9 @@ impl<T: Changeable> Durable for Logged<T> {
             self.is_converted |= !conversion.is_type_unchanged(0);
             match u8::deserialize(&mut changes)? {
                 CHANGE_TAG => {
+                    self.reordering_hash = self
+                        .get_replay_reordering()
+                        .or_else(|| conversion.hash_reordering());
                     (self.value).apply_change(conversion.read_value(1, &mut changes)?);
                     (self.has_logged_changes, self.has_unverified_changes) = (true, true);
                 }
@@ -189,6 +195,10 @@ impl<T: Changeable> Durable for Logged<T> {
 
     fn is_replay_verified(&self) -> Option<bool> {
         Some(!self.has_unverified_changes)
+    }
+
+    fn get_replay_reordering(&self) -> Option<u32> {
+        self.reordering_hash.filter(|_| self.has_unverified_changes)
     }
 
     fn supersede_logged_changes(&mut self) {

@@ -146,6 +146,13 @@ pub trait Durable: Value {
         None
     }
 
+    /// If the user's code has applied unverified changes to types whose fields or variants were
+    /// reordered, returns a hash of their new order.
+    #[doc(hidden)]
+    fn get_replay_reordering(&self) -> Option<u32> {
+        None
+    }
+
     /// Makes the next record hold the whole value, if the user's code would otherwise have to compute it.
     #[doc(hidden)]
     fn supersede_logged_changes(&mut self) {}

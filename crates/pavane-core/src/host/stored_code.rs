@@ -107,19 +107,21 @@ impl Host {
             fields.extend(
                 field
                     .is_replay_verified()
-                    .map(|is_verified| (name, is_verified)),
+                    .map(|is_verified| (name, is_verified, field.get_replay_reordering())),
             );
         });
         self.stored_code.field_rows.clear();
-        for (name, is_verified) in fields {
-            let hashes =
-                (schema.replay_code.get(name).copied().unwrap_or_default()).compute_hashes();
+        for (name, is_verified, reordering_hash) in fields {
+            let code = schema.replay_code.get(name).copied().unwrap_or_default();
+            let hashes = code.compute_hashes();
             let targets = schema.targets.iter().filter(|target| target.name == name);
             let mut names =
                 std::iter::once(name).chain(targets.filter_map(|target| target.previous_name));
+            let stored = names.find_map(|name| self.stored_code.rows.get(name));
+            let edits = stored.and_then(|stored| describe_edits(&stored.hashes, &hashes));
             if !is_verified
-                && let Some(stored) = names.find_map(|name| self.stored_code.rows.get(name))
-                && let Some(cause) = describe_edits(&stored.hashes, &hashes)
+                && let Some(cause) =
+                    edits.or_else(|| code.describe_reordering(name, reordering_hash?))
             {
                 return Err(create_error(format!(
                     "cannot apply the logged changes of `{name}`: {cause}; or start the previous build and stop it gracefully, which logs the value whole"

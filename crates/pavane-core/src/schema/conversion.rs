@@ -89,6 +89,29 @@ impl Conversion {
         (self.roots.get(type_index)).is_none_or(|&root| matches!(self.steps[root], Step::Copy(_)))
     }
 
+    /// Hashes the new order of the fields and variants whose order has changed, if there are any.
+    pub(crate) fn hash_reordering(&self) -> Option<u32> {
+        let mut orders = Vec::new();
+        for step in &self.steps {
+            let order = match step {
+                Step::Record { sources, .. } => {
+                    Vec::from_iter(sources.iter().filter_map(|source| match source {
+                        &Source::Stored(index) => Some(index),
+                        Source::Default(..) => None,
+                    }))
+                }
+                Step::Variants(variants) => {
+                    let tags =
+                        BTreeSet::from_iter(variants.iter().map(|variant| (variant.1, variant.0)));
+                    Vec::from_iter(tags.into_iter().map(|(_, stored_tag)| stored_tag.into()))
+                }
+                _ => continue,
+            };
+            orders.extend((!order.is_sorted()).then_some(order));
+        }
+        (!orders.is_empty()).then(|| xxhash_rust::xxh3::xxh3_64(&encode(&orders)) as u32)
+    }
+
     /// Returns the decisions of the steps that can run.
     pub(crate) fn collect_decisions(&self) -> Decisions {
         let (mut pending, mut visited) = (self.roots.clone(), BTreeSet::new());

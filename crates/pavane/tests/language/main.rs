@@ -24,6 +24,7 @@ mod keys;
 mod known_issues;
 mod labels;
 mod large_rounds;
+mod logged_orders;
 mod logged_values;
 mod outside_code;
 mod redeployment;

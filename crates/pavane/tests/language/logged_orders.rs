@@ -1,0 +1,91 @@
+//! A derived `Ord` follows the order of variants and fields, so that order can change what a replay computes.
+
+use crate::cluster::{Cluster, Log};
+
+#[pavane::data]
+pub struct Jobs<K>(Vec<(K, u64)>);
+
+impl<K> Default for Jobs<K> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<K: pavane::Data + Ord> pavane::Changeable for Jobs<K> {
+    /// The new jobs, or `None` to take the least one.
+    type Change = Option<Vec<(K, u64)>>;
+
+    fn apply_change(&mut self, change: Self::Change) {
+        self.0.sort();
+        match change {
+            Some(jobs) => self.0 = jobs,
+            None => _ = self.0.remove(0),
+        }
+    }
+}
+
+macro_rules! define_build {
+    ($name:ident { $($variant:ident),* } $($attribute:tt)*) => {
+        mod $name {
+            use pavane::prelude::*;
+
+            #[pavane::data]
+            #[derive(PartialOrd, Ord)]
+            pub enum Kind { $($variant),* }
+
+            choreography! {
+                $($attribute)*
+                protocol Scheduling;
+                role Queue { durable jobs: Logged<super::Jobs<Kind>> }
+                node queue { Queue }
+
+                on request change(is_taken: bool) at a: Queue {
+                    let jobs = a.((0..500).flat_map(|id| [(Kind::Repair, id), (Kind::Backup, id)]).collect());
+                    a.{ self.jobs.apply_change((!is_taken).then_some(jobs)); }
+                }
+            }
+
+            pub fn count_repairs(logs: Vec<super::Log>) -> std::io::Result<usize> {
+                let mut cluster = super::Cluster::recover(describe_system(), nodes::queue(), logs)?;
+                let jobs = &cluster.nodes[0].get_role::<Queue>().unwrap().jobs;
+                Ok(jobs.0.iter().filter(|job| job.0 == Kind::Repair).count())
+            }
+        }
+    };
+}
+
+define_build!(original { Repair, Backup });
+define_build!(extended {
+    Audit,
+    Repair,
+    Backup
+});
+define_build!(reordered { Backup, Repair });
+define_build!(declared { Backup, Repair } #[compatible_edit("order in Queue.jobs", from = 0, to = 0x7abc0328)]);
+
+fn take_job(is_stopped_gracefully: bool) -> Vec<Log> {
+    let mut cluster = Cluster::start(original::describe_system(), original::nodes::queue(), 1);
+    for is_taken in [false, true] {
+        cluster.send_request(0, original::change::Request { is_taken });
+    }
+    if is_stopped_gracefully {
+        cluster.nodes[0].handle_stop_request();
+        cluster.advance_time(std::time::Duration::ZERO);
+    }
+    cluster.logs
+}
+
+#[test]
+fn changes_are_replayed_with_reordered_variants_only_after_a_declaration() {
+    let error = reordered::count_repairs(take_job(false)).expect_err("the build must refuse");
+    let attribute = r#"("order in Queue.jobs", from = 0x00000000, to = 0x7abc0328)"#;
+    assert!(error.to_string().contains(attribute), "{error}");
+    assert_eq!(declared::count_repairs(take_job(false)).unwrap(), 500);
+}
+
+#[test]
+fn a_graceful_stop_or_an_added_variant_needs_no_declaration() {
+    assert_eq!(reordered::count_repairs(take_job(true)).unwrap(), 499);
+    assert_eq!(extended::count_repairs(take_job(false)).unwrap(), 499);
+    assert_eq!(original::count_repairs(take_job(false)).unwrap(), 499);
+}

@@ -3,6 +3,10 @@
 use super::entry::Handle;
 use super::{Host, Surroundings};
 use crate::Wake;
+use std::collections::BTreeSet;
+
+/// A keyed instance drops its former callers once they are this fraction of all, for a constant cost for each.
+const UNLINKED_DIVISOR: usize = 16;
 
 impl Host {
     /// If `wake` interrupts the frame at `slot`, abandons its descendants, innermost first, so that
@@ -28,12 +32,41 @@ impl Host {
         };
         for &handle in self.list_descendants(slot)[1..].iter().rev() {
             if let Some(slot) = self.entries.resolve_handle(handle) {
+                self.unlink_children(slot);
                 self.run_frame(surroundings, slot, Wake::Abandon)
                     .expect("only a payload can fail to decode");
             }
         }
-        self.entries.slots[slot].children.clear();
+        self.unlink_children(slot);
         wake
+    }
+
+    /// Clears the children of the frame at `slot`. A keyed one outlives it, and must forget this caller.
+    fn unlink_children(&mut self, slot: usize) {
+        let entries = &mut self.entries;
+        for child in std::mem::take(&mut entries.slots[slot].children) {
+            let Some(slot) = entries
+                .resolve_handle(child.handle)
+                .filter(|_| !child.is_owned)
+            else {
+                continue;
+            };
+            let entry = &mut entries.slots[slot];
+            entry.get_extras().unlinked_count += 1;
+            if entry.get_extras().unlinked_count * UNLINKED_DIVISOR < entry.parents.len() {
+                continue;
+            }
+            entry.get_extras().unlinked_count = 0;
+            let (mut parents, mut linked_slots) =
+                (std::mem::take(&mut entry.parents), BTreeSet::new());
+            parents.retain(|&mut parent| {
+                entries.resolve_handle(parent).is_some_and(|slot| {
+                    let mut children = entries.slots[slot].children.iter();
+                    children.any(|other| other.handle == child.handle) && linked_slots.insert(slot)
+                })
+            });
+            entries.slots[slot].parents = parents;
+        }
     }
 
     /// Lists the frame at `slot` and the frames that it owns, outermost first.

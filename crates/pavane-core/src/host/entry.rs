@@ -39,6 +39,8 @@ pub(super) struct Extras {
     pub mailbox: Vec<Message>,
     pub key: Option<Vec<u8>>,
     pub lineage: Lineage,
+    /// The number of [`Entry::parents`] that no longer wait for this keyed instance.
+    pub unlinked_count: usize,
     /// The outermost caller, while the entry counts in [`Entries::count_pending_calls`].
     pending_root: Option<FrameId>,
 }

@@ -20,6 +20,7 @@ mod identifiers;
 mod interruptions;
 mod items;
 mod keepalives;
+mod keyed_retries;
 mod keys;
 mod known_issues;
 mod labels;

@@ -26,7 +26,9 @@ An unreplicated role splits its record in the same way, with one fragment in eac
 
 **Tests.** `a_large_migration_is_split_into_entries_and_takes_effect_once` in `crates/pavane/tests/storage/large_records.rs`, which failed before the
 fix, interrupts the fragments and compacts the log inside them. `record_above_the_limit_of_a_shared_batch_is_recovered` covers the write-ahead log.
-`a_large_migration_of_an_unreplicated_role_is_split_into_records`, which failed before its fix, crashes a node between two fragments of 24 MiB; no test writes 2 GiB.
+`a_large_migration_of_an_unreplicated_role_is_split_into_records`, which failed before its fix, crashes a node between two fragments of 24 MiB.
+`huge_migrations.rs` needs 9 GiB of memory, and runs only with `--ignored`. Both of its tests failed before their fix.
 `a_replica_that_a_slow_migration_has_deposed_waits_for_that_of_its_successor` covers the measured time.
 
-**Cost.** A leader that hangs during a migration is replaced later. A record is held in memory twice. The lengths in a record have 32 bits, so above 4 GiB in one field a node still exits at its start, with its data unchanged.
+**Cost.** A leader that hangs during a migration is replaced later. A record is held in memory twice. A section of 4 GiB or more has a length of 64 bits, which belongs to record format 4.
+A record that changes a `SpillSequence` is not split. Above 2 GiB its node exits before it writes, and names the remedy.

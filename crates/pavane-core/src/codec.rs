@@ -1,7 +1,7 @@
 //! The canonical encoding (Borsh), and type-erased access to it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::{fmt::Debug, io};
+use std::{any::Any, fmt::Debug, io};
 
 /// The bounds on every field, variable and message.
 #[diagnostic::on_unimplemented(
@@ -20,6 +20,16 @@ pub trait Value: Debug {
     fn try_encode_value(&self, output: &mut Vec<u8>) -> io::Result<()>;
     /// Replaces the value with the one at the start of `input`, and advances `input`.
     fn decode_value(&mut self, input: &mut &[u8]) -> io::Result<()>;
+    /// Returns the value, unless its type borrows.
+    #[doc(hidden)]
+    fn get_any(&mut self) -> Option<&mut dyn Any> {
+        None
+    }
+    /// Exchanges the value with `other`, if both have one type that does not borrow. Returns whether it has.
+    #[doc(hidden)]
+    fn swap_value(&mut self, _other: &mut dyn Value) -> bool {
+        false
+    }
 }
 
 impl<T: Data> Value for T {
@@ -34,6 +44,15 @@ impl<T: Data> Value for T {
     fn decode_value(&mut self, input: &mut &[u8]) -> io::Result<()> {
         *self = T::deserialize(input)?;
         Ok(())
+    }
+
+    fn get_any(&mut self) -> Option<&mut dyn Any> {
+        Some(self)
+    }
+
+    fn swap_value(&mut self, other: &mut dyn Value) -> bool {
+        let other = other.get_any().and_then(|other| other.downcast_mut());
+        other.map(|other| std::mem::swap(self, other)).is_some()
     }
 }
 
@@ -110,20 +129,30 @@ fn sort_items(text: &mut std::str::Chars) -> String {
     items.join(",")
 }
 
-/// Splits a slice that is preceded by its `u32` length off the start of `input`, without copying.
+/// In place of a length that does not fit below it. The length follows as a `u64`.
+const LONG_LENGTH_MARKER: u32 = u32::MAX;
+
+/// Splits a slice that [`write_slice`] wrote off the start of `input`, without copying.
 pub fn read_slice<'a>(input: &mut &'a [u8]) -> io::Result<&'a [u8]> {
-    let length = u32::deserialize(input)? as usize;
+    let length = match u32::deserialize(input)? {
+        LONG_LENGTH_MARKER => usize::deserialize(input)?,
+        length => length as usize,
+    };
     let slice = input.split_off(..length);
     slice.ok_or_else(|| create_error(format!("length {length} exceeds the remaining input")))
 }
 
-/// Appends what `write` produces, preceded by its `u32` length.
+/// Appends what `write` produces, preceded by its length, which is a `u32` below 4 GiB.
 pub fn write_slice<R>(output: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> R) -> R {
     output.extend_from_slice(&[0; 4]);
     let start = output.len();
     let result = write(output);
-    let length = u32::try_from(output.len() - start).expect("a section is shorter than 4 GiB");
-    output[start - 4..start].copy_from_slice(&length.to_le_bytes());
+    let length = output.len() - start;
+    let short_length = u32::try_from(length).unwrap_or(LONG_LENGTH_MARKER);
+    output[start - 4..start].copy_from_slice(&short_length.to_le_bytes());
+    if short_length == LONG_LENGTH_MARKER {
+        output.splice(start..start, encode(&length));
+    }
     result
 }
 

@@ -7,6 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::collections::VecDeque;
 
+/// The longest record of the write-ahead log.
+const MAXIMUM_UNSPLIT_BYTES: usize = 2 << 30;
+
 /// The outputs that wait for one record, or for one majority round.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct SealedBatch {
@@ -92,7 +95,14 @@ impl Host {
                 changed_names.extend(field.has_changes().then_some(name))
             });
             self.write_record(output, Some(offset), foreign_bytes);
-            if output.len() - start <= byte_limit || self.has_spilled_payloads(&changed_names) {
+            if output.len() - start <= byte_limit {
+                return;
+            } else if self.has_spilled_payloads(&changed_names) {
+                assert!(
+                    output.len() <= MAXIMUM_UNSPLIT_BYTES,
+                    "a migration or step changes {} bytes of {changed_names:?}, but one that changes a `SpillSequence` is limited to 2 GiB; none of it is stored, so start a build that keeps both fields, and move the payloads in several steps",
+                    output.len() - start
+                );
                 return;
             }
             self.split_last_batch(&output[start..]);

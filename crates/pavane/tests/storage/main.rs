@@ -10,6 +10,7 @@ mod migrations;
 mod ambiguities;
 mod changes;
 mod hidden_timers;
+mod huge_migrations;
 mod key_order;
 mod large_records;
 mod names;

@@ -60,6 +60,24 @@ fn a_gather_times_out_behind_a_label() {
 }
 
 #[test]
+fn a_gather_whose_members_wait_for_a_label_has_an_empty_result() {
+    let values = run_without_b! { case:
+        let group: [Peer] = a.(list_peers(context, &[2, 3]));
+        if b.(choose_bool(context)) { b.(1) -> group._: u32; }
+        group.(1) -> a.replies: u32 until count(2) or timeout (DELAY);
+        a.{ self.value = 1 + replies.len() as u32; }
+    };
+    assert_eq!(values, [1, 0, 0, 0]);
+    let values = run_without_b! { case:
+        let group: [Peer] = a.(list_peers(context, &[2, 3]));
+        if b.(choose_bool(context)) { b.(1) -> group._: u32; }
+        group.(Max(1)) -> a.peak: join Max<u32> until all or timeout (DELAY);
+        a.{ self.value = 1 + u32::from(peak.is_met()); }
+    };
+    assert_eq!(values, [1, 0, 0, 0]);
+}
+
+#[test]
 fn within_times_out_behind_a_label() {
     let values = run_without_b! { case:
         if b.(choose_bool(context)) { a.{ self.value = 1; } return; }

@@ -13,7 +13,21 @@ exclude the third.
 | Exempt them from the limit | Bounded memory. The node later refuses all requests at `frame_limit`. |
 | Keep them on disk only | Nothing until the disk is full. It needs a spilled table of unacknowledged messages, which was not built. |
 
-Only the last keeps all three for a useful time, and a replicated role has no storage outside memory.
+The last only delays the stop. The member's messages can all differ, so after n rounds the live nodes must store a number of bits that is
+linear in n, and any storage is finite. A replicated role also has none outside memory. `unacknowledged_limit` selects when the loop stops, and a
+volatile loop does not.
 
-One dead node also stops the collector, since a sweep needs a report of every role. A dead node that runs a part of the procedure may hold the address, so
-skipping it could lose a message. Skipping the roles without such a part is possible, and was not built: during a rolling restart that adds a caller, nodes disagree on them.
+## The collector
+
+One dead node also stops the collector, since a sweep needs a report of every role. `the_collector_continues_without_one_node` is expected to fail.
+
+Ending a round without the reports that are missing after `abandon_timeout` was tried. That test then passed, and
+`a_frame_is_kept_while_a_node_that_it_never_addressed_is_silent` failed: a frame was reclaimed, and the message of the returning node was lost.
+The live nodes have no frame or message that references the waiting frame in either test, so their reports cannot tell the two apart.
+
+| Skip the silent node only if | Loses a message when |
+|---|---|
+| Its roles have no part in the procedure or its callers | It runs a later build, which adds a caller or includes a role. |
+| No live role has a stored record of contact with it | The role that had the contact has lost its disk. |
+
+Both were rejected by these cases, without being built. Waiting costs only memory, until the node returns or is replaced.

@@ -14,9 +14,16 @@
 |---|---|
 | The evaluation of all `bool` conditions in each round | It is their meaning. A `Signal` avoids it. |
 | The callers of a keyed instance, the frames that an interruption cancels, and the spawns of one step | They belong to one atomic step. |
-| A report of the collector, the end of a sweep, the search for passed calls, and a change of leader | They scan the frames and run no user code. A report must describe one state. |
-| The mailbox of one frame, at each of its messages | Flow control bounds a durable one. A volatile one has no limit. |
+| The end of a sweep, and the search for passed calls | They run no user code. The former took 29 ms for a million frames. |
 
-**Test.** `crates/pavane/tests/language/large_rounds.rs`, which failed before the fix.
+Three more loops were bounded later. The times are of a million durable frames, in a test build on a loaded machine.
 
-**Cost.** Other input can run between the frames of one notification, as it always could in the checker.
+| Loop | Before | Now |
+|---|---|---|
+| A report of the collector | 620 ms of processor time in one turn | A round visits 4,096 frames or messages. The scan also visits what is stored or sent meanwhile, so it finds every reference that the role has at its end. No turn of the sweep took over 35 ms. |
+| A change of leader | 25 to 39 ms for each group | 0.6 ms, for 16,384 frames in each round. A frame that has sent since then keeps its timeout. |
+| The mailbox of a volatile frame, which each of its steps reads | No limit | It drops messages at `volatile_mailbox_limit`, as the network may. 64 buffered messages count as one more step of the round. |
+
+**Tests.** `large_rounds.rs`, `large_tables.rs` and `mailboxes.rs` in `crates/pavane/tests/language`. The first test of each failed before its fix.
+
+**Cost.** Other input can run between the frames of one notification, as it always could in the checker. A volatile sender that runs over 16,384 messages ahead loses the rest.

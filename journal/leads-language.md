@@ -6,7 +6,12 @@ Each was suspected by reading, by a model that wrote none of the code.
 |---|---|
 | A procedure that is durable only through `key` gets no collector | True in the checker, and [fixed](bug-keyed-call-search-never-ends.md). A node's collector goes by the address of a frame, which is durable. The test for [unreplicated data](bug-local-role-on-replica-loses-data.md) had the same mistake |
 | `retransmit_messages` can starve a channel | True, also within one channel, and [fixed](bug-retransmission-starves-message.md) |
-| A step of the host has loops whose length clients or faults control | True, and [partly fixed](bug-unbounded-round.md) |
+| A step of the host has loops whose length clients or faults control | True, and [fixed](bug-unbounded-round.md) |
+| A role's migration does not run if no record has changed its old field | True, and fixed. It gets the default value. `storage/default_values.rs` failed before |
+| A leader that steps down panics if the initial value of a volatile field is NaN | True, and fixed. It exchanges the values instead of encoding them. The same file failed before |
+| The discriminant in `Vote::Yes as u8` is not [hashed](bug-function-outside-block.md) | True, and fixed. Code with a cast reaches those of each enum that it names |
+| Identical timeout blocks with `continue` no longer compile, although 0.4.0 projected them rightly | False. Of 288 generated loops with such blocks, 0.4.0 compiles 208, and today's compiler refuses 60 of those. In an exhaustive search on 0.4.0, 54 of the 60 left a frame blocked for ever. In the other 6, whose global programs end, no execution ended within 100,000 states |
+| No test reads the result of a gather after an early timeout | True, but none of 145 generated programs that compile has such a read. `timeouts.rs` asserts the empty results where the members wait for the label |
 
 ## Exceptions of the manual that remain
 

@@ -118,6 +118,7 @@ static PROCEDURE: ProcedureInfo = ProcedureInfo {
     has_several_names: true,
     callees: &[],
     has_only_plain_receives: false,
+    first_points: &[],
     sites: &[SiteInfo {
         kind: SiteKind::Statement,
         line: line!(),

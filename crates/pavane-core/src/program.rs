@@ -104,6 +104,12 @@ pub trait Frame: Debug + 'static {
         false
     }
 
+    /// Returns whether the frame may start a call or `par` with other names after the loop or statement
+    /// that it is blocked in.
+    fn has_later_calls(&self) -> bool {
+        false
+    }
+
     /// Lists the names that the frame still addresses, with their parts, except those that act in each
     /// iteration of its loop.
     fn list_skipped_names(&self) -> Vec<(PartId, crate::Name)> {
@@ -200,6 +206,8 @@ pub struct ProcedureInfo {
     pub has_returns: bool,
     /// Whether it has no loop, and each name blocks at most in one receive without a guard or timeout.
     pub has_only_plain_receives: bool,
+    /// The index of a part and a point, for each message that can be the first which that part takes.
+    pub first_points: &'static [(u8, u16)],
     /// The statements and branches. [`Context::mark_site`] indexes this slice.
     pub sites: &'static [SiteInfo],
 }

@@ -18,6 +18,11 @@ impl<T> Slots<T> {
         self.values.len() - self.free_slots.len()
     }
 
+    /// Returns the number of slots, including the vacant ones.
+    pub fn get_slot_count(&self) -> usize {
+        self.values.len()
+    }
+
     /// Whether there are no values.
     pub fn is_empty(&self) -> bool {
         self.len() == 0

@@ -1,9 +1,11 @@
-//! The methods by which a frame tells its node which names need keepalives.
+//! The methods by which a frame tells its node which names need keepalives, and the points that
+//! need no earlier message.
 
 use super::naming::PartEmitter;
-use crate::program::{LoopId, NameId};
+use crate::program::{ActionKind, LoopId, NameId};
 use crate::project::{Fact, Local};
 use proc_macro2::TokenStream;
+use std::collections::BTreeSet;
 
 impl PartEmitter<'_> {
     /// Returns the innermost loop that can repeat `state`.
@@ -15,6 +17,50 @@ impl PartEmitter<'_> {
         loops
             .find(|id| self.graph.loops[id].is_on_cycle(node))
             .filter(|&id| self.graph.is_participant(self.part.name, id))
+    }
+
+    /// Lists the points that some path reaches without a receive of this part.
+    pub(super) fn list_first_points(&self) -> Vec<u16> {
+        let (mut visited, mut messages) = (BTreeSet::new(), BTreeSet::new());
+        let mut pending = vec![self.graph.scopes[&self.part.name].nodes.start];
+        while let Some(node) = pending.pop() {
+            let action = self.graph.get_action(node).map(|id| &self.procedure[id]);
+            let action = action.filter(|action| action.name == self.part.name);
+            match action.and_then(|action| action.kind.get_received_message()) {
+                Some(message) => _ = messages.insert(message),
+                None if visited.insert(node) => pending.extend(&self.graph.nodes[node].successors),
+                None => {}
+            }
+        }
+        let points = self.part.messages.iter().zip(0..);
+        Vec::from_iter(points.filter_map(|(id, point)| messages.contains(id).then_some(point)))
+    }
+
+    /// Lists the nodes at which this part starts a call with several names, or a `par`.
+    fn list_shared_calls(&self) -> Vec<usize> {
+        Vec::from_iter((0..self.graph.nodes.len()).filter(|&node| {
+            let action = self.graph.get_action(node).map(|id| &self.procedure[id]);
+            action.is_some_and(|action| match &action.kind {
+                _ if action.name != self.part.name => false,
+                ActionKind::Call(call) => call.participants.len() > 1,
+                kind => matches!(kind, ActionKind::Par(_)),
+            })
+        }))
+    }
+
+    /// Returns whether one of `calls` may follow the loop that repeats `state`, or one that it waits for.
+    fn has_later_calls(&self, state: usize, calls: &[usize]) -> bool {
+        let action = self.part.get_state(state).get_action();
+        let node = action.map_or(0, |action| self.graph.action_nodes[&action]);
+        let loops = self.graph.list_loops(node);
+        let start = loops.first().map_or(node, |id| self.graph.loops[id].start);
+        let own_loop = self.find_repeating_loop(state).filter(|_| {
+            calls.contains(&node)
+                || !action.is_some_and(|id| matches!(self.procedure[id].kind, ActionKind::Call(_)))
+        });
+        (calls.iter().rev()).any(|&call| {
+            call > start && own_loop.is_none_or(|id| !self.graph.loops[&id].is_on_cycle(call))
+        })
     }
 
     /// Adds the frames of `name` to `skipped_names`, if it has a part beside this one.
@@ -35,7 +81,8 @@ impl PartEmitter<'_> {
     }
 
     pub(super) fn emit_keepalive_methods(&self) -> TokenStream {
-        let (mut loop_states, mut arms) = (Vec::new(), Vec::new());
+        let (mut loop_states, mut calling_states, mut arms) = (Vec::new(), Vec::new(), Vec::new());
+        let calls = self.list_shared_calls();
         for &state in self
             .part
             .states
@@ -65,6 +112,7 @@ impl PartEmitter<'_> {
                 (!idents.is_empty())
                     .then(|| code!(#path { #(#idents,)* .. } => { #(#statements)* })),
             );
+            calling_states.extend(self.has_later_calls(state, &calls).then(|| path.clone()));
             loop_states.extend(repeating_loop.map(|_| path));
         }
         let is_in_loop = (!loop_states.is_empty()).then(|| {
@@ -81,6 +129,13 @@ impl PartEmitter<'_> {
                 skipped_names
             }
         });
-        code!(#is_in_loop #list_skipped_names)
+        let has_later_calls = (!calling_states.is_empty()).then(|| {
+            code!(
+                fn has_later_calls(&self) -> bool {
+                    ::core::matches!(self, #(#calling_states { .. })|*)
+                }
+            )
+        });
+        code!(#is_in_loop #has_later_calls #list_skipped_names)
     }
 }

@@ -300,7 +300,17 @@ impl<'a> ProcedureEmitter<'a> {
             let id = &items.id_constant;
             code!(const #id: pavane_core::PartId = pavane_core::PartId::new(#qualified_name, #layout_hash, #index);)
         });
-        let parts = (0..self.parts.len()).map(|index| PartEmitter::new(self, index).emit_part());
+        let (mut parts, mut first_points) = (Vec::new(), Vec::new());
+        for index in 0..self.parts.len() {
+            let (emitter, index) = (PartEmitter::new(self, index), index as u8);
+            first_points.extend(
+                emitter
+                    .list_first_points()
+                    .into_iter()
+                    .map(|point| code!((#index, #point))),
+            );
+            parts.push(emitter.emit_part());
+        }
         let callee = matches!(procedure.header.trigger, Trigger::Call).then(|| self.emit_callee());
         let (info_static, assertions) = (&self.info_static, self.emit_timeout_assertions());
         code! {
@@ -320,6 +330,7 @@ impl<'a> ProcedureEmitter<'a> {
                 region_callees: &[#(#region_callees),*],
                 has_returns: #has_returns,
                 has_only_plain_receives: #has_only_plain_receives,
+                first_points: &[#(#first_points),*],
                 sites: &[#(#sites),*],
             };
             #(#ids)*

@@ -10,6 +10,8 @@ pub(super) struct AwaitedGroups {
     groups: SmallVec<[(Member, Option<u8>); 2]>,
     /// The index of the part whose message the frame waits for with a timeout.
     sender: Option<u8>,
+    /// The number of changes of leader that the role had heard of when it set `groups`.
+    change_count: u32,
 }
 
 impl Context<'_> {
@@ -56,7 +58,19 @@ impl AwaitedGroups {
         self.sender = step.sender;
         if wait != Wait::Message || step.groups.iter().any(|entry| entry.1.is_some()) {
             std::mem::swap(&mut self.groups, &mut step.groups);
+            self.change_count = step.change_count;
         }
+    }
+
+    /// Counts a change of leader for the following steps, and returns its number.
+    pub fn count_leader_change(&mut self) -> u32 {
+        self.change_count = self.change_count.saturating_add(1);
+        self.change_count
+    }
+
+    /// Returns whether the frame began to await its groups before the change of leader with `number`.
+    pub fn precedes_change(&self, number: u32) -> bool {
+        self.change_count < number
     }
 
     /// Returns whether the frame has sent to `group`, and waits with a timeout for the receiver's answer.

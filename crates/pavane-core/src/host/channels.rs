@@ -101,8 +101,16 @@ impl Channels {
 
     /// Lists the unacknowledged messages that their receiver may not have stored.
     pub fn list_in_flight(&self) -> impl Iterator<Item = &Message> {
-        let entries = self.unacknowledged.iter();
-        entries.filter_map(|(key, message)| (!self.windows.is_deferred(key)).then_some(message))
+        self.select_in_flight(..).map(|(_, message)| message)
+    }
+
+    /// Like [`Self::list_in_flight`], for those among `keys`.
+    pub fn select_in_flight(
+        &self,
+        keys: impl std::ops::RangeBounds<MessageKey>,
+    ) -> impl Iterator<Item = (&MessageKey, &Message)> {
+        let entries = self.unacknowledged.range(keys);
+        entries.filter(|(key, _)| !self.windows.is_deferred(key))
     }
 
     /// Numbers `message`, and keeps it until it is acknowledged.

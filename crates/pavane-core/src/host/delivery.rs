@@ -13,7 +13,8 @@ pub enum Rejection {
     /// The message is for a replicated role that does not run here.
     #[error("this node does not lead its group")]
     NotLeader,
-    /// The message would start an instance, and the role is past `backlog_bytes` or `frame_limit`.
+    /// The message would start an instance, and the role is past `backlog_bytes` or `frame_limit`. Or the
+    /// mailbox of its frame is at `volatile_mailbox_limit`.
     #[error("the role is overloaded")]
     Overloaded,
     /// The node has another version of the procedure.
@@ -57,6 +58,11 @@ impl Host {
     /// Whether a message that would start a frame of `part` is dropped.
     fn is_shedding(&self, part: &PartInfo) -> bool {
         self.is_overloaded() && !part.procedure.is_never_shed
+    }
+
+    fn is_mailbox_full(&self, slot: usize) -> bool {
+        let entry = &self.entries.slots[slot];
+        !entry.id.is_durable() && entry.list_mailbox().len() >= self.settings.volatile_mailbox_limit
     }
 
     /// Returns whether delivering `message` now would run a step. Its point is valid for `part`.
@@ -194,6 +200,9 @@ impl Host {
             Readiness::Ready => self.consume_message(surroundings, slot, &message),
             Readiness::Never if existing_slot.is_some() => Ok(()),
             Readiness::Never => Err(io::Error::other("the message cannot start its part")),
+            Readiness::Later if existing_slot.is_some() && self.is_mailbox_full(slot) => {
+                return Err(Rejection::Overloaded);
+            }
             // The payload is validated now, while the message can still be rejected.
             Readiness::Later => (point.codec.canonicalize)(&message.payload).map(|payload| {
                 self.entries.slots[slot].get_extras().mailbox.push(Message {

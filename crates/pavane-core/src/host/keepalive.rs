@@ -36,7 +36,9 @@ impl Host {
         let entry = &mut self.entries.slots[slot];
         if entry.frame.as_ref().is_some_and(|frame| frame.is_in_loop()) {
             entry.keepalive_time = now;
-            for caller in Vec::from_iter(self.list_callers(slot)) {
+            let callers = Vec::from_iter(self.list_callers(slot));
+            self.note_running_loop(&callers, now);
+            for caller in callers {
                 self.send_keepalives(caller, 0);
             }
         }
@@ -84,6 +86,7 @@ impl Host {
         {
             self.entries.slots[slot].keepalive_time = now;
             slots.extend(self.list_callers(slot).skip(1));
+            self.note_running_loop(&slots, now);
             slots
                 .into_iter()
                 .for_each(|slot| self.send_keepalives(slot, hop_count + 1));

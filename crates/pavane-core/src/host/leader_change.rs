@@ -2,17 +2,33 @@
 
 use super::Host;
 use super::entry::{Entry, STATEMENT_SLOT};
-use crate::{Header, Member, Wait};
+use crate::{Header, Member, ProcedureInfo, Wait};
 use std::time::Duration;
 
+/// The slots that one round examines.
+const BATCH_SIZE: usize = 1 << 14;
+
+/// A change of leader for which some frames have not been examined.
+pub(super) struct LeaderChange {
+    group: Member,
+    /// The number of changes that the role has heard of, up to this one.
+    number: u32,
+    /// The requests that went to the new leader, sorted by counter.
+    requests: Vec<Header>,
+    slots: std::ops::Range<usize>,
+}
+
 /// Whether the message needs no earlier one, which the former leader may have received.
-fn is_first_message(header: &Header) -> bool {
-    header.point == 0 && header.iteration.iter().all(|&index| index == 0)
+fn is_first_message(header: &Header, procedure: &ProcedureInfo) -> bool {
+    procedure
+        .first_points
+        .contains(&(header.part.0 as u8, header.point))
+        && header.iteration.iter().all(|&index| index == 0)
 }
 
 /// Whether one of `requests`, which are sorted by counter, has the instance and procedure of `entry`.
 /// Callers of one procedure can share a counter. A false match only leaves a timeout its full duration.
-fn has_request_of(entry: &Entry, requests: &[&Header]) -> bool {
+fn has_request_of(entry: &Entry, requests: &[Header]) -> bool {
     let id = entry.id;
     let start = requests.partition_point(|header| header.frame.counter < id.counter);
     requests[start..]
@@ -21,6 +37,7 @@ fn has_request_of(entry: &Entry, requests: &[&Header]) -> bool {
         .any(|header| {
             (header.frame.origin, header.frame.nonce) == (id.origin, id.nonce)
                 && header.part.has_same_procedure(entry.part.id)
+                && is_first_message(header, entry.part.procedure)
         })
 }
 
@@ -34,24 +51,54 @@ impl Host {
         now: Duration,
     ) {
         self.services.channels.next_retransmission = Some(now);
-        let mut requests = Vec::from_iter(delivered_headers);
-        requests.retain(|header| is_first_message(header));
+        let mut requests = delivered_headers.to_vec();
         requests.sort_unstable_by_key(|header| header.frame.counter);
-        for (slot, entry) in self.entries.slots.iter_mut() {
-            let is_awaiting = match entry.wait {
-                Wait::Message => {
-                    entry.awaited_groups.awaits_answer(group) && !has_request_of(entry, &requests)
-                }
-                Wait::Condition => entry.awaited_groups.is_watched(group),
-                _ => false,
-            };
-            let mut timeouts = entry.timeouts.iter_mut();
-            if is_awaiting
+        self.leader_changes.push_back(LeaderChange {
+            group,
+            number: self.services.awaited_groups.count_leader_change(),
+            requests,
+            slots: 0..self.entries.slots.get_slot_count(),
+        });
+        self.advance_leader_changes(now);
+    }
+
+    /// Examines the next frames for the pending changes of leader. Returns when to call again.
+    pub(super) fn advance_leader_changes(&mut self, now: Duration) -> Duration {
+        let Some(change) = self.leader_changes.front_mut() else {
+            return Duration::MAX;
+        };
+        let slots = change.slots.clone().take(BATCH_SIZE);
+        change.slots.start += slots.len();
+        for slot in slots {
+            if self
+                .entries
+                .slots
+                .get(slot)
+                .is_some_and(|entry| change.affects_entry(entry))
+                && let mut timeouts = self.entries.slots[slot].timeouts.iter_mut()
                 && let Some(timeout) = timeouts.find(|timeout| timeout.slot == STATEMENT_SLOT)
             {
                 timeout.deadline = now;
                 self.deadlines.add_deadline(slot, now);
             }
         }
+        if change.slots.is_empty() {
+            self.leader_changes.pop_front();
+        }
+        now
+    }
+}
+
+impl LeaderChange {
+    fn affects_entry(&self, entry: &Entry) -> bool {
+        let groups = &entry.awaited_groups;
+        groups.precedes_change(self.number)
+            && match entry.wait {
+                Wait::Message => {
+                    groups.awaits_answer(self.group) && !has_request_of(entry, &self.requests)
+                }
+                Wait::Condition => groups.is_watched(self.group),
+                _ => false,
+            }
     }
 }

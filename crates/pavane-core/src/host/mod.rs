@@ -11,6 +11,7 @@ mod delivery;
 mod entry;
 mod flow;
 mod keepalive;
+mod later_calls;
 mod leader_change;
 mod outputs;
 mod responders;
@@ -120,6 +121,8 @@ pub(crate) struct Host {
     deadlines: deadlines::Deadlines,
     /// Frames are not scanned for expired timeouts before this time.
     next_scan: Duration,
+    later_calls: later_calls::LaterCalls,
+    leader_changes: VecDeque<leader_change::LeaderChange>,
 }
 
 /// The durable fields of a role, with those that the node adds to it.
@@ -191,6 +194,8 @@ impl Host {
             decoded: Default::default(),
             deadlines: Default::default(),
             next_scan: Duration::ZERO,
+            later_calls: Default::default(),
+            leader_changes: VecDeque::new(),
         }
     }
 
@@ -273,7 +278,7 @@ impl Host {
         self.verify_replayed_fields()?;
         let volatile_fields = &surroundings.environment.config.volatile_fields;
         if !volatile_fields.is_empty() {
-            self.restore_defaults(|name, _| volatile_fields.iter().any(|listed| listed == name));
+            self.restore_defaults(|name| volatile_fields.iter().any(|listed| listed == name));
         }
         self.uptime.start(surroundings.environment.read_clock());
         let outdated_slots = self.load_stored_frames(surroundings)?;
@@ -307,7 +312,7 @@ impl Host {
         self.is_running = false;
         self.refuse_held_requests();
         self.clear_volatile_state();
-        self.restore_defaults(|_, field| matches!(field, Field::Volatile(_)));
+        self.reset_volatile_fields();
     }
 
     fn clear_volatile_state(&mut self) {
@@ -316,24 +321,37 @@ impl Host {
         self.services.clear_volatile_state();
         self.triggers.iter_mut().for_each(triggers::Trigger::reset);
         self.tasks.clear();
+        self.leader_changes.clear();
         self.held = Default::default();
     }
 
     /// Sets the fields that satisfy `is_selected` to their initial values.
-    fn restore_defaults(&mut self, is_selected: impl Fn(&str, &Field) -> bool) {
+    fn restore_defaults(&mut self, is_selected: impl Fn(&str) -> bool) {
         let mut defaults = Vec::new();
         self.role.create_state().visit_fields(&mut |name, field| {
-            if is_selected(name, &field) {
+            if is_selected(name) {
                 field.into_value().encode_value(&mut defaults);
             }
         });
         let mut input = defaults.as_slice();
         self.role.state.visit_fields(&mut |name, field| {
-            if is_selected(name, &field) {
+            if is_selected(name) {
                 field
                     .into_value()
                     .decode_value(&mut input)
                     .expect("a field decodes its own encoding");
+            }
+        });
+    }
+
+    /// Like [`Self::restore_defaults`], for the volatile fields, whose initial values need no encoding.
+    fn reset_volatile_fields(&mut self) {
+        let mut initial_state = self.role.create_state();
+        self.role.state.visit_fields(&mut |name, field| {
+            if let Field::Volatile(value) = field {
+                initial_state.visit_fields(&mut |initial_name, initial| {
+                    assert!(initial_name != name || value.swap_value(initial.into_value()));
+                });
             }
         });
     }

@@ -4,6 +4,7 @@ use super::entry::Entry;
 use super::{Host, Surroundings};
 use crate::{Readiness, TriggerKind, Wait, Wake, prefetch_value};
 use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The least time between two scans for expired timeouts, per scanned frame. It
 /// keeps scans below a tenth of the time.
@@ -16,6 +17,11 @@ const TIMEOUT_BATCH_SIZE: usize = 1024;
 const WAKE_CHAIN_LIMIT: usize = 256;
 /// The number of steps of one drain of the queue, and of the frames that continue after a `yield` in one round.
 const STEP_BATCH_SIZE: usize = 4096;
+/// A step reads its frame's whole mailbox, in which this many messages count as one more step.
+const MESSAGES_PER_STEP: usize = 64;
+/// One in about this many rounds varies the order of its triggers, and postpones the frames after a `yield`.
+/// A fixed order could always make a guard false just before it is evaluated.
+const VARIED_ROUND_PERIOD: u64 = 32;
 /// The number of queued frames whose entries are loaded ahead.
 const PREFETCH_DISTANCE: usize = 6;
 
@@ -34,7 +40,7 @@ impl Host {
         let (mut entry_count, mut state_count, mut step_count) = (0, 0, 0);
         for _ in 0..self.services.waiters.ready.len() + WAKE_CHAIN_LIMIT {
             let (ready, slots) = (&mut self.services.waiters.ready, &self.entries.slots);
-            if ready.is_empty() || step_count == STEP_BATCH_SIZE {
+            if ready.is_empty() || step_count >= STEP_BATCH_SIZE {
                 return;
             }
             while entry_count < ready.len().min(PREFETCH_DISTANCE) {
@@ -64,8 +70,8 @@ impl Host {
                 .iter()
                 .position(|message| entry.classify(message) == Readiness::Ready)
             {
+                step_count += 1 + entry.list_mailbox().len() / MESSAGES_PER_STEP;
                 self.consume_buffered_message(surroundings, slot, index);
-                step_count += 1;
             }
         }
     }
@@ -78,29 +84,19 @@ impl Host {
         self.note_changes();
         self.clear_idle_backlog();
         self.apply_resolutions(surroundings);
-        let yielded = &mut self.services.waiters.yielded;
-        let later_slots = yielded.split_off(yielded.len().min(STEP_BATCH_SIZE));
-        for slot in std::mem::replace(yielded, later_slots) {
-            if self
-                .entries
-                .slots
-                .get(slot)
-                .is_some_and(|entry| entry.wait == Wait::Yield)
-                && !self.pause_if_congested(slot)
-            {
-                self.wake_frame(surroundings, slot, Wake::Continue);
-            }
+        self.services.waiters.round_count += 1;
+        let hash = xxh3_64(&self.services.waiters.round_count.to_le_bytes());
+        let rotation = hash
+            .is_multiple_of(VARIED_ROUND_PERIOD)
+            .then_some((hash >> 32) as usize);
+        if rotation.is_none() && !self.services.waiters.yielded.is_empty() {
+            self.continue_yielded_frames(surroundings);
         }
-        let waiters = &mut self.services.waiters;
-        // A queue that takes several rounds would otherwise grow in each of them.
-        let has_backlog = waiters.ready.len() > waiters.polled.len().max(STEP_BATCH_SIZE);
-        if !has_backlog {
-            waiters.ready.extend(&waiters.polled);
-        }
-        self.run_woken_frames(surroundings);
+        let has_backlog = !self.poll_conditions(surroundings);
         let deadlines = [
+            self.advance_leader_changes(surroundings.environment.now),
             self.fire_expired_timeouts(surroundings),
-            self.fire_due_triggers(surroundings),
+            self.fire_due_triggers(surroundings, rotation.unwrap_or(0)),
             self.retransmit_if_due(surroundings),
             self.run_collector(surroundings),
             self.record_uptime_if_due(surroundings),
@@ -119,6 +115,41 @@ impl Host {
             surroundings.environment.now
         } else {
             deadlines.into_iter().fold(Duration::MAX, Duration::min)
+        }
+    }
+
+    fn continue_yielded_frames(&mut self, surroundings: &mut Surroundings) {
+        let yielded = &mut self.services.waiters.yielded;
+        let later_slots = yielded.split_off(yielded.len().min(STEP_BATCH_SIZE));
+        let slots = std::mem::replace(yielded, later_slots);
+        self.poll_after_steps(surroundings);
+        for slot in slots {
+            let entry = self.entries.slots.get(slot);
+            if entry.is_some_and(|entry| entry.wait == Wait::Yield)
+                && !self.pause_if_congested(slot)
+            {
+                self.wake_frame(surroundings, slot, Wake::Continue);
+            }
+        }
+    }
+
+    /// Runs the woken frames, and those whose `bool` condition holds. Returns whether it has queued the latter.
+    fn poll_conditions(&mut self, surroundings: &mut Surroundings) -> bool {
+        let waiters = &mut self.services.waiters;
+        // A queue that takes several rounds would otherwise grow in each of them.
+        let has_room = waiters.ready.len() <= waiters.polled.len().max(STEP_BATCH_SIZE);
+        if has_room {
+            waiters.ready.extend(waiters.polled.values());
+            waiters.is_poll_due = false;
+        }
+        self.run_woken_frames(surroundings);
+        has_room
+    }
+
+    /// Evaluates the `bool` conditions if a step may have made one true, before another makes it false again.
+    fn poll_after_steps(&mut self, surroundings: &mut Surroundings) {
+        if self.services.waiters.is_poll_due && !self.services.waiters.polled.is_empty() {
+            self.poll_conditions(surroundings);
         }
     }
 
@@ -147,7 +178,11 @@ impl Host {
                     }
                 }
                 None if entry.id.is_durable() => self.add_suspect(slot, now),
-                None => self.wake_frame(surroundings, slot, Wake::Abandon),
+                None => {
+                    if !self.keep_for_later_call(slot, now) {
+                        self.wake_frame(surroundings, slot, Wake::Abandon);
+                    }
+                }
             }
         }
         now
@@ -170,9 +205,15 @@ impl Host {
             .sort_unstable_by(|left, right| right.cmp(left));
     }
 
-    fn fire_due_triggers(&mut self, surroundings: &mut Surroundings) -> Duration {
-        let mut next_deadline = Duration::MAX;
-        for index in 0..self.triggers.len() {
+    /// Begins with the trigger at the index `rotation`, modulo their number.
+    fn fire_due_triggers(&mut self, surroundings: &mut Surroundings, rotation: usize) -> Duration {
+        // In a varied round, a guard precedes the waits too.
+        let (mut next_deadline, mut follows_batch) = (Duration::MAX, rotation == 0);
+        let start = rotation.checked_rem(self.triggers.len()).unwrap_or(0);
+        for index in (start..self.triggers.len()).chain(0..start) {
+            if std::mem::take(&mut follows_batch) {
+                self.poll_after_steps(surroundings);
+            }
             let is_timer = matches!(self.triggers[index].info.kind, TriggerKind::Timer(_));
             for _ in 0..if is_timer { TIMER_BATCH_SIZE } else { 1 } {
                 // A trigger that cannot start before another one needs no evaluation of its guard.
@@ -188,6 +229,7 @@ impl Host {
                 }
                 for key in self.list_trigger_keys(index, 1) {
                     self.fire_trigger(surroundings, index, &key);
+                    follows_batch = true;
                 }
             }
         }

@@ -108,6 +108,7 @@ impl Services {
     #[inline]
     pub(super) fn begin_step(&mut self, token: Option<u64>) {
         self.token = token;
+        self.waiters.is_poll_due = true;
         self.awaited_groups.clear();
         if self.step_lineage.is_some() {
             self.step_lineage = None;

@@ -116,6 +116,7 @@ impl Host {
             let (procedure, lineage) = (entry.part.procedure.name, entry.get_lineage());
             let bytes = encode(&(FRAME_FORMAT_VERSION, procedure, saved, lineage));
             (self.stored_frames).insert(&self.entries, slot, bytes, is_canonical);
+            self.collector.note_stored_frame(slot);
             self.record_procedure(entry.part);
             self.has_stepped = true;
         }

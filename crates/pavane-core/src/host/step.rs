@@ -2,6 +2,7 @@
 
 use super::entry::{Child, Entry, Handle, Timeout};
 use super::services::StepLineage;
+use super::waiters::Registration;
 use super::{Effect, Host, Surroundings};
 use crate::{
     Condition, Frame, FrameId, Lineage, Output, PartInfo, Readiness, Refusal, RefusalKind, Wait,
@@ -525,6 +526,10 @@ impl Host {
         let condition = self.evaluate_condition(surroundings, slot);
         let (entry, waiters) = (&mut self.entries.slots[slot], &mut self.services.waiters);
         self.has_scoped_calls |= entry.wait == Wait::Children && condition != Condition::Never;
+        // The wait keeps its position among the others.
+        if condition == Condition::Polled && matches!(entry.registration, Registration::Polled) {
+            return false;
+        }
         waiters.remove(std::mem::take(&mut entry.registration), slot);
         match condition {
             Condition::Ready | Condition::Never => {}

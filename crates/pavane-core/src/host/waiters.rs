@@ -5,7 +5,7 @@
 use crate::{Signal, prefetch_value};
 use std::cmp::Reverse;
 use std::collections::hash_map::{Entry, HashMap};
-use std::collections::{BTreeSet, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 /// Emptied queues that are kept for reuse, and cancelled waits that are tolerated in any case.
 const SLACK_COUNT: usize = 256;
@@ -35,7 +35,11 @@ pub(crate) struct Waiters {
     /// The waits in `queues`, and how many of them are cancelled.
     queued_count: usize,
     cancelled_count: usize,
-    pub(super) polled: BTreeSet<usize>,
+    /// The slots of the frames that wait for a `bool`, by ticket.
+    pub(super) polled: BTreeMap<u64, usize>,
+    /// Whether a step has run since they were last queued.
+    pub(super) is_poll_due: bool,
+    pub(super) round_count: u64,
     pub(super) ready: VecDeque<usize>,
     pub(super) yielded: Vec<usize>,
 }
@@ -71,13 +75,18 @@ impl Waiters {
         }
     }
 
-    /// Adds a wait of the frame at `slot`, which has no other.
-    pub(super) fn add_indexed(&mut self, signal: Signal, level: u64, slot: usize) -> Registration {
+    #[inline]
+    fn assign_ticket(&mut self, slot: usize) {
         if slot >= self.tickets.len() {
             self.tickets.resize(slot + 1, 0);
         }
         self.last_ticket += 1;
         self.tickets[slot] = self.last_ticket;
+    }
+
+    /// Adds a wait of the frame at `slot`, which has no other.
+    pub(super) fn add_indexed(&mut self, signal: Signal, level: u64, slot: usize) -> Registration {
+        self.assign_ticket(slot);
         self.queued_count += 1;
         let queue = self
             .queues
@@ -101,14 +110,17 @@ impl Waiters {
     }
 
     pub(super) fn add_polled(&mut self, slot: usize) -> Registration {
-        self.polled.insert(slot);
+        self.assign_ticket(slot);
+        self.polled.insert(self.last_ticket, slot);
         Registration::Polled
     }
 
     #[inline]
     pub(super) fn remove(&mut self, registration: Registration, slot: usize) {
         match registration {
-            Registration::Polled => _ = self.polled.remove(&slot),
+            Registration::Polled => {
+                _ = self.polled.remove(&std::mem::take(&mut self.tickets[slot]))
+            }
             Registration::Indexed if self.tickets[slot] != 0 => self.cancel_wait(slot),
             _ => {}
         }

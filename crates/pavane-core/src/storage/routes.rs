@@ -345,7 +345,10 @@ impl Routes {
         for (index, target) in targets.enumerate() {
             if let Some(migration) = &target.migration
                 && let Some(route) = self.by_name.get_mut(target.name.as_bytes())
-                && let Some(value) = route.retired_value.take_if(|_| route.target == index)
+                && route.target == index
+                && !self.migrated_names.iter().any(|name| name == target.name)
+                // A stored schema shows that the field exists, even if no record has changed it.
+                && let Some(value) = (route.retired_value.take()).or_else(|| (!self.is_assumed).then(migration.create_value))
             {
                 let role = instance
                     .find_role(migration.role)

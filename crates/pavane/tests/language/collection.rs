@@ -308,6 +308,22 @@ fn a_frame_is_kept_while_its_message_is_unacknowledged() {
 }
 
 #[test]
+fn a_frame_is_kept_while_a_node_that_it_never_addressed_is_silent() {
+    let mut cluster = start_cluster();
+    (1..=2).for_each(|node_index| cluster.send_request(node_index, open_gate::Request {}));
+    cluster.send_request(0, relay::Request {});
+    cluster.deliver_messages(|_| true);
+    assert_eq!(cluster.count_frames(), [1, 0, 0, 1]);
+    for _ in 0..5 {
+        cluster.advance_time(ABANDON_TIMEOUT);
+        cluster.deliver_messages(|message| get_receiver(message) != 3);
+    }
+    cluster.send_request(3, open_gate::Request {});
+    cluster.deliver_messages(|_| true);
+    assert_eq!(cluster.responses[3], Ok(pavane::encode(&7_u32).into()));
+}
+
+#[test]
 fn a_frame_is_kept_if_its_address_moves_behind_the_probes() {
     let mut cluster = start_cluster();
     cluster.send_request(0, relay::Request {});

@@ -41,6 +41,30 @@ choreography! {
         b.(()) -> a._: ();
     }
 
+    /// The messages of `a` wait for frames that `b` starts after its loop, or after that of `c`.
+    on request scan_before_calls(variant: u8) at a: Peer {
+        let b: Peer = a.(get_peer(context, 1));
+        a.(variant) -> b.variant: u8;
+        match b.(variant) {
+            0 => { while b.(self.value < ITERATION_COUNT) { sleep b.(DELAY); b.{ self.value += 1; } } }
+            1 => { call run_loop() at b; }
+            _ => { let c: Peer = b.(get_peer(context, 2)); call run_loop() at c; c.(()) -> b._: (); }
+        }
+        call report() at a with b;
+        par { a.(()) -> b._: (); } and { call report() at a with b; }
+        b.(()) -> a._: ();
+    }
+
+    procedure time_out() at a: Peer with b: Peer {
+        sleep b.(DELAY * 2);
+        b.(()) -> a._: () timeout (DELAY) else {}
+    }
+
+    /// Each iteration leaves a message for a call that has ended.
+    on request leave_messages() at a: Peer {
+        loop { let b: Peer = a.(get_peer(context, 1)); call time_out() at a with b; sleep a.(DELAY); }
+    }
+
     /// `a` acts in each iteration, and waits for a message that is withheld.
     on request miss_iteration() at a: Peer {
         let b: Peer = a.(get_peer(context, 1));
@@ -89,4 +113,24 @@ fn a_name_whose_message_is_lost_is_still_abandoned() {
         [false]
     );
     assert_eq!(run_request(miss_iteration::Request {}), (vec![false], 0));
+}
+
+#[test]
+fn a_loop_keeps_the_messages_for_the_calls_that_follow_it() {
+    for variant in 0..3 {
+        assert_eq!(
+            run_request(scan_before_calls::Request { variant }).0,
+            [true],
+            "{variant}"
+        );
+    }
+}
+
+#[test]
+fn a_loop_keeps_no_late_message_of_its_own_calls() {
+    let mut cluster = Cluster::start(describe_system(), nodes::peer(), 2);
+    cluster.send_request(0, leave_messages::Request {});
+    cluster.run_for(10 * ABANDON_TIMEOUT);
+    let frame_count = cluster.count_frames()[0];
+    assert!((10..20).contains(&frame_count), "{frame_count}");
 }

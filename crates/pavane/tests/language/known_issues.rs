@@ -73,3 +73,30 @@ fn a_durable_quorum_loop_continues_without_one_member() {
     cluster.deliver_messages(|message| get_receiver(message) != 3);
     assert_eq!(cluster.responses.len(), 1, "the loop has stopped");
 }
+
+mod withheld {
+    use crate::case::*;
+
+    choreography! {
+        protocol Withheld;
+        use role crate::case::Peer;
+        node peer { Peer }
+
+        durable on request run() at a: Peer {
+            let b: Peer = a.(get_peer(context, 1));
+            b.(None)? -> a._: ();
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the frame is not reclaimed")]
+fn the_collector_continues_without_one_node() {
+    let mut cluster = Cluster::start(withheld::describe_system(), withheld::nodes::peer(), 3);
+    cluster.send_request(0, withheld::run::Request {});
+    for _ in 0..5 {
+        cluster.advance_time(crate::cluster::ABANDON_TIMEOUT);
+        cluster.deliver_messages(|message| get_receiver(message) != 2);
+    }
+    assert_eq!(cluster.count_frames(), [0; 3], "the frame is not reclaimed");
+}

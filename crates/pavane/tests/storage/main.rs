@@ -9,6 +9,7 @@ mod migrations;
 
 mod ambiguities;
 mod changes;
+mod default_values;
 mod hidden_timers;
 mod huge_migrations;
 mod key_order;

@@ -13,6 +13,7 @@
 //! and its messages may be lost, which only delays the collection. See `journal/durable-collection.md`.
 
 mod references;
+mod scan;
 mod sweep;
 
 use super::{Host, Surroundings};
@@ -21,7 +22,7 @@ use crate::{
     encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use references::{Watches, get_target, is_call_passed, list_message_references, list_references};
+use references::{Watches, get_target, is_call_passed, list_message_references};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, time::Duration};
 use sweep::{Progress, Sweep};
@@ -36,7 +37,7 @@ const BATCH_DIVISOR: usize = 16;
 const SWEEPS_PER_TIMEOUT: u32 = 4;
 
 /// One hosted role of one member.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 struct HostAddress {
     member: Member,
     role: RoleId,
@@ -93,6 +94,11 @@ pub(super) struct Collector {
     #[borsh(skip)]
     round_time: Option<Duration>,
     watches: Watches,
+    /// The last probe of each host, until a scan starts for it.
+    #[borsh(skip)]
+    probes: Vec<(HostAddress, Probe)>,
+    #[borsh(skip)]
+    scan: Option<Box<scan::Scan>>,
     counter: u64,
 }
 
@@ -102,6 +108,14 @@ impl Collector {
             counter: self.counter,
             ..Self::default()
         };
+    }
+
+    /// Records that the durable frame at `slot` has changed.
+    #[inline]
+    pub fn note_stored_frame(&mut self, slot: usize) {
+        if let Some(scan) = &mut self.scan {
+            scan.stored_slots.insert(slot);
+        }
     }
 
     /// Records that a durable message arrived, which may wake a passive entry or pass a reference on.
@@ -147,8 +161,16 @@ impl Host {
         self.collector.suspects.insert(entry.id);
     }
 
-    /// Starts a sweep if one is due. Returns when to call again.
+    /// Continues to answer probes, and starts a sweep if one is due. Returns when to call again.
     pub(super) fn run_collector(&mut self, surroundings: &mut Surroundings) -> Duration {
+        let deadline = self.start_sweep_if_due(surroundings);
+        match self.advance_scan(surroundings) {
+            true => surroundings.environment.now,
+            false => deadline,
+        }
+    }
+
+    fn start_sweep_if_due(&mut self, surroundings: &mut Surroundings) -> Duration {
         let (now, timeout) = (surroundings.environment.now, self.settings.abandon_timeout);
         let collector = &mut self.collector;
         let watch_deadline = collector.watches.remove_expired(now);
@@ -281,8 +303,12 @@ impl Host {
         match decode::<(RoleId, Body)>(&message.payload)?.1 {
             Body::Probe(probe) => {
                 let (member, role) = (message.header.sender, probe.reply_role);
-                let report = Body::Report(self.create_report(&probe, node_count, now));
-                self.send_collector_message(HostAddress { member, role }, &report);
+                let sender = HostAddress { member, role };
+                self.collector.probes.retain(|pair| pair.0 != sender);
+                self.collector.probes.push((sender, probe));
+                if self.collector.scan.is_none() {
+                    self.advance_scan(surroundings);
+                }
             }
             Body::Report(report) => {
                 // A node that the sweep does not ask may hold references. The suspects return later.
@@ -300,53 +326,6 @@ impl Host {
             }
         }
         Ok(())
-    }
-
-    fn create_report(&mut self, probe: &Probe, node_count: usize, now: Duration) -> Report {
-        let version = self.allocate_version();
-        let previous = probe.previous.filter(|last| last.nonce == version.nonce);
-        let changed = self.collector.watches.watch_targets(
-            &probe.targets,
-            previous.map_or(0, |last| last.counter),
-            version.counter,
-            now.saturating_add(self.settings.abandon_timeout),
-        );
-        let is_probed = |target: &FrameId| probe.targets.contains(target);
-        let messages = self.services.channels.list_in_flight();
-        let in_flight = messages.flat_map(list_message_references);
-        let mut rooted: BTreeSet<_> = in_flight.filter(is_probed).collect();
-        let mut edges = BTreeSet::new();
-        // Frames that wake each other can stay queued.
-        let queued_slots = BTreeSet::from_iter(&self.services.waiters.ready);
-        // A tombstone never runs, so its references lead to no message.
-        for (slot, entry) in self
-            .entries
-            .slots
-            .iter()
-            .filter(|(_, entry)| !entry.is_tombstone())
-        {
-            // A stored frame contains its own id, its links and its variables.
-            let Some(bytes) = self.stored_frames.get(&entry.id) else {
-                continue;
-            };
-            let other_bytes = self.encode_mailbox_and_parents(entry);
-            let referenced = list_references(bytes).chain(list_references(&other_bytes));
-            let referenced = referenced.filter(is_probed);
-            if entry.is_passive() && !queued_slots.contains(&slot) {
-                edges.extend(referenced.map(|target| (get_target(entry), target)));
-            } else {
-                rooted.extend(referenced);
-            }
-        }
-        Report {
-            round: probe.round,
-            host_index: probe.host_index,
-            version,
-            node_count,
-            rooted,
-            changed,
-            edges,
-        }
     }
 
     /// Ends the entries whose target is in `garbage`. Their callers end with them. No user code

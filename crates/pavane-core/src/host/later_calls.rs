@@ -1,0 +1,74 @@
+//! Keeps the volatile messages for a call or `par` that a frame will start after a running loop.
+//!
+//! Such a message has no frame yet, and its address shows only its instance. It may as well be late for a
+//! call that has ended, so an instance keeps a bounded number of them.
+
+use super::Host;
+use crate::FrameId;
+use std::{collections::BTreeMap, time::Duration};
+
+#[derive(Default)]
+struct Instance {
+    /// When `abandon_timeout` has passed since its loop last ran.
+    deadline: Duration,
+    /// The entries that it has kept since the last [`LaterCalls::period_end`].
+    kept_count: usize,
+}
+
+/// The instances with a frame that makes calls after a running loop, by an address with the path 0.
+#[derive(Default)]
+pub(super) struct LaterCalls {
+    instances: BTreeMap<FrameId, Instance>,
+    period_end: Duration,
+}
+
+impl Host {
+    /// Records that a loop runs in the frames at `slots`, or that they await the end of one.
+    pub(super) fn note_running_loop(&mut self, slots: &[usize], now: Duration) {
+        let (calls, deadline) = (
+            &mut self.later_calls,
+            now.saturating_add(self.settings.abandon_timeout),
+        );
+        if now >= calls.period_end {
+            calls.period_end = deadline;
+            calls.instances.retain(|_, instance| {
+                instance.kept_count = 0;
+                instance.deadline > now
+            });
+        }
+        for entry in slots.iter().map(|&slot| &self.entries.slots[slot]) {
+            if entry
+                .frame
+                .as_ref()
+                .is_some_and(|frame| frame.has_later_calls())
+            {
+                let instance = calls.instances.entry(FrameId {
+                    path: 0,
+                    ..entry.id
+                });
+                instance.or_default().deadline = deadline;
+            }
+        }
+    }
+
+    /// Restarts the `abandon_timeout` of the entry at `slot` if a later call may start its frame. Returns whether it has.
+    pub(super) fn keep_for_later_call(&mut self, slot: usize, now: Duration) -> bool {
+        let entry = &mut self.entries.slots[slot];
+        let Some(instance) = self.later_calls.instances.get_mut(&FrameId {
+            path: 0,
+            ..entry.id
+        }) else {
+            return false;
+        };
+        let is_kept = entry.frame.is_none()
+            && entry.part.create.is_none()
+            && instance.deadline > now
+            && instance.kept_count < self.settings.mailbox_limit;
+        if is_kept {
+            instance.kept_count += 1;
+            entry.abandon_deadline = now.saturating_add(self.settings.abandon_timeout);
+            self.deadlines.add_deadline(slot, entry.abandon_deadline);
+        }
+        is_kept
+    }
+}

@@ -114,6 +114,7 @@ fn main() {
         turns::{
             pipelined_status_requests_take_many_turns,
             more_responses_than_one_dispatch_takes_all_arrive,
+            connection_is_read_again_once_its_queue_drains_without_a_response,
         },
         unreplicated_data::{replica_with_the_only_copy_of_some_data_never_starts_empty},
     ];

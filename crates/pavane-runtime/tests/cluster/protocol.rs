@@ -72,6 +72,11 @@ choreography! {
         return front.(true);
     }
 
+    on request measure_after_gate(text: String) -> usize at front: Front {
+        wait front.(self.is_gate_open);
+        return front.(text.len());
+    }
+
     on request open_gate() -> bool at front: Front {
         front.{ self.is_gate_open = true; }
         return front.(true);

@@ -1,7 +1,7 @@
 //! No input makes one turn of the event loop long.
 
 use crate::fixture::*;
-use crate::protocol::{open_gate, pass_gate};
+use crate::protocol::{echo, measure_after_gate, open_gate, pass_gate};
 
 pub async fn pipelined_status_requests_take_many_turns() {
     const STATUS_COUNT: usize = 2_000;
@@ -38,5 +38,45 @@ pub async fn more_responses_than_one_dispatch_takes_all_arrive() {
     front.call(&open_gate::Request {}).await.unwrap();
     for call in calls {
         assert!(call.await.unwrap());
+    }
+}
+
+/// Beside another client, the large requests get a small window, so they fill the queue of their connection.
+pub async fn connection_is_read_again_once_its_queue_drains_without_a_response() {
+    let cluster = Cluster::start("", &[FRONT]).await;
+    let (client, other) = (
+        cluster.connect_client(FRONT).await,
+        cluster.connect_client(FRONT).await,
+    );
+    let send_small_requests = async || {
+        for call in [(); 100].map(|()| {
+            other.call(&echo::Request {
+                text: String::new(),
+            })
+        }) {
+            call.await.unwrap();
+        }
+    };
+    send_small_requests().await;
+    let (request, mut waiting_calls) = (
+        measure_after_gate::Request {
+            text: "x".repeat(1 << 20),
+        },
+        Vec::new(),
+    );
+    let send_large_requests = async {
+        for _ in 0..4 {
+            waiting_calls.extend([(); 8].map(|()| client.call(&request)));
+            client
+                .call(&echo::Request {
+                    text: String::new(),
+                })
+                .await
+                .unwrap();
+        }
+    };
+    tokio::select! {
+        () = send_large_requests => {}
+        () = async { loop { send_small_requests().await; } } => {}
     }
 }

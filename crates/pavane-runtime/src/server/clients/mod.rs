@@ -484,6 +484,13 @@ impl Server {
             } else {
                 self.clients.shed_request(&mut self.connections, request);
             }
+            // A response would resume a connection whose queue was full, but all of its requests may wait.
+            let id = request.destination.connection;
+            if (self.connections.find_connection(id)).is_some_and(|connection| {
+                connection.is_paused && !self.clients.should_pause(connection)
+            }) {
+                self.connections.queue_read(id);
+            }
             if unclocked_bytes >= BYTES_PER_CLOCK_READ {
                 unclocked_bytes = 0;
                 self.dispatch_outputs();

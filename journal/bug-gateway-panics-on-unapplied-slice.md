@@ -16,4 +16,6 @@ applied transactions.
 
 ## Test and cost
 
-`bounded_steps::a_page_of_the_log_has_the_entries_of_slices_that_were_not_yet_applied` in the store's simulation. Such a read takes another attempt.
+`bounded_steps::a_page_of_the_log_has_the_entries_of_slices_that_were_not_yet_applied` in the store's simulation covers the slices that a step leaves.
+It passes on 0.4.0, which has no such steps. `a_page_has_the_entry_of_a_slice_that_arrives_while_the_archive_loads` in archive.rs has the original trigger, and panics there. Both fail with the fix undone.
+Such a read takes another attempt.

@@ -2,8 +2,8 @@
 
 use metastore::{CommitResponse, LogEntry, Write, commit, describe_system, nodes, read_log};
 use pavane::{Call, Refusal, RefusalKind};
-use pavane_core::{Member, Membership, ParameterValue};
-use pavane_simulation::{Records, Simulation};
+use pavane_core::{Member, Membership, Message, ParameterValue};
+use pavane_simulation::{Records, Simulation, TICK};
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -14,6 +14,9 @@ const GATEWAY: usize = 9;
 struct Cluster {
     simulation: Simulation,
     expected: BTreeMap<u64, LogEntry>,
+    /// The nodes whose messages to the shards go to `withheld_messages`, each with the index of its receiver.
+    withheld_senders: Range<usize>,
+    withheld_messages: Vec<(usize, Message)>,
 }
 
 impl Cluster {
@@ -32,6 +35,8 @@ impl Cluster {
         let mut cluster = Self {
             simulation: Simulation::start(membership, get_kind, parameters, 0),
             expected: BTreeMap::new(),
+            withheld_senders: 0..0,
+            withheld_messages: Vec::new(),
         };
         cluster.run_for(2 * SECOND);
         cluster
@@ -46,15 +51,26 @@ impl Cluster {
 
     fn run_tick(&mut self) {
         self.simulation.advance_clock();
-        for (_, message) in self.simulation.run_machines() {
+        for (sender, message) in self.simulation.run_machines() {
             let receiver = message.header.receiver;
             let node_index = (receiver.get_node_index())
                 .or_else(|| self.find_leader(receiver.get_group_index()?));
-            if let Some(machine) = node_index.map(|index| &mut self.simulation.machines[index])
+            if let Some(index) = node_index.filter(|&index| index < GROUPS[2].start)
+                && self.withheld_senders.contains(&sender)
+            {
+                self.withheld_messages.push((index, message));
+            } else if let Some(machine) =
+                node_index.map(|index| &mut self.simulation.machines[index])
                 && machine.node.is_some()
             {
                 machine.inbox.push_back(message);
             }
+        }
+    }
+
+    fn deliver_messages(&mut self, messages: Vec<(usize, Message)>) {
+        for (index, message) in messages {
+            self.simulation.machines[index].inbox.push_back(message);
         }
     }
 
@@ -296,4 +312,57 @@ fn the_gauge_of_the_first_position_includes_the_log_on_disk() {
     let leader = cluster.find_leader(2).unwrap();
     let gauges = cluster.simulation.get_node(leader).list_gauges();
     assert_eq!(gauges["global_log_first_position"], 1);
+}
+
+/// The later reader's wait for a slice times out, so it applies none. It then waits for the spans that the
+/// earlier reader has requested, and the slice arrives in that time.
+#[test]
+fn a_page_has_the_entry_of_a_slice_that_arrives_while_the_archive_loads() {
+    const COMMIT_COUNT: u64 = 3001;
+    let wait_timeout = 50 * TICK;
+    let mut cluster = Cluster::start(&[
+        ("wait_timeout", ParameterValue::Duration(wait_timeout)),
+        ("inbox_timeout", ParameterValue::Duration(SECOND)),
+    ]);
+    let commit_puts = |cluster: &mut Cluster, request_ids: Range<u64>| {
+        for request_id in request_ids {
+            let request = commit::Request {
+                client_id: "client".into(),
+                request_id,
+                conditions: Vec::new(),
+                writes: vec![Write {
+                    key: "key".into(),
+                    value: Some("value".into()),
+                }],
+            };
+            cluster.simulation.send_request(GATEWAY, &request);
+        }
+        cluster.run_for(20 * TICK);
+    };
+    for start in (1..COMMIT_COUNT).step_by(100) {
+        commit_puts(&mut cluster, start..start + 100);
+        // Each second ends a span.
+        cluster.run_for(SECOND);
+    }
+    cluster.run_for(2 * SECOND);
+
+    let read = read_log::Request {
+        from: 1,
+        limit: 10_000,
+    };
+    cluster.withheld_senders = GATEWAY..GATEWAY + 1;
+    cluster.simulation.send_request(GATEWAY, &read);
+    cluster.run_for(20 * TICK);
+    cluster.withheld_senders = GROUPS[2].clone();
+    let earlier_query = std::mem::take(&mut cluster.withheld_messages);
+    commit_puts(&mut cluster, COMMIT_COUNT..COMMIT_COUNT + 1);
+    let token = cluster.simulation.send_request(GATEWAY, &read);
+    cluster.run_for(wait_timeout);
+    cluster.deliver_messages(earlier_query);
+    cluster.run_for(10 * TICK);
+    cluster.withheld_senders = 0..0;
+    let slices = std::mem::take(&mut cluster.withheld_messages);
+    cluster.deliver_messages(slices);
+    let page = cluster.wait_for_response::<read_log::Request>(token);
+    assert_eq!(page.unwrap().entries.len() as u64, COMMIT_COUNT);
 }

@@ -5,10 +5,11 @@
 //! one gets a small share.
 
 use crate::batch::Retry;
+use crate::large_commits::MIN_LARGE_BYTES;
 use crate::limits::{MAX_KEY_BYTES, validate_key};
 use crate::query::{Query, ShardQuery};
 use crate::routing::find_shard_index;
-use crate::{Gateway, Shard};
+use crate::{Gateway, ReadResponse, Shard};
 use pavane::prelude::*;
 use sequencer::Sequencer;
 use two_phase_commit::{Commit, Key};
@@ -41,6 +42,11 @@ const STALLED_SHARE: usize = 512;
 const OUTAGE_SHARE: usize = 1 << 14;
 /// The same for all shards. A request that is retried has three frames, which count toward `frame_limit`.
 const OUTAGE_TOTAL: usize = 1 << 17;
+/// While the sequencer is stalled, this fraction of `request_limit` may be retries of reads of one key.
+const OUTAGE_RETRY_DIVISOR: usize = 48;
+/// A large request is refused if it needs a stalled group for which those of its kind have this size. It is half
+/// of the least window of a connection.
+const STALLED_BYTES: usize = 2 << 20;
 /// The scans and log reads for stalled shards take at most this fraction of `page_limit`.
 const STALLED_PAGE_DIVISOR: usize = 8;
 
@@ -138,6 +144,10 @@ pub struct Backlog {
 impl Backlog {
     pub(crate) fn is_empty(&self) -> bool {
         self.total.count == 0
+    }
+
+    pub(crate) fn count_requests(&self) -> usize {
+        self.total.count
     }
 
     fn get_load(&self, shard_index: usize) -> Load {
@@ -246,6 +256,10 @@ impl Gateway {
         if shard_indices.len() > 1 && stalled.is_empty() {
             capacity.count_factor = WIDE_SHARE_FACTOR;
         }
+        let is_large = matches!(
+            kind,
+            Kind::Commit(MIN_LARGE_BYTES..) | Kind::SnapshotRead(MIN_LARGE_BYTES..)
+        );
         for &index in shard_indices {
             let load = backlog.get_load(index);
             let exceeds_capacity = backlog.exceeds_free_capacity(load, capacity);
@@ -255,12 +269,14 @@ impl Gateway {
                 (self.has_stalled_shard(&[index], context) || !matches!(kind, Kind::KeyRead(_)))
                     && (exceeds_capacity
                         || load.count >= OUTAGE_SHARE
-                        || backlog.total.count >= OUTAGE_TOTAL)
+                        || backlog.total.count >= OUTAGE_TOTAL
+                        || (is_large && backlog.total.byte_count >= STALLED_BYTES))
             } else {
                 // The load of another shard includes the requests that wait for both.
                 self.has_stalled_shard(&[index], context)
                     && (exceeds_capacity
-                        || load.count >= capacity.stalled_count.div_ceil(stalled.len()))
+                        || load.count >= capacity.stalled_count.div_ceil(stalled.len())
+                        || (is_large && load.byte_count >= STALLED_BYTES.div_ceil(stalled.len())))
             };
             if is_over_share {
                 return Err(refuse_as_overloaded(load, index));
@@ -321,6 +337,39 @@ impl Gateway {
                 || !stalled.contains(context.get_single_member::<Sequencer>()))
     }
 
+    /// Whether `retry` is refused. Without the sequencer the reads of one key are admitted beyond every share, so
+    /// those of an unordered key must not accumulate.
+    pub(crate) fn is_retry_refused(
+        &self,
+        shard_index: usize,
+        retry: &Retry,
+        context: &Context,
+    ) -> bool {
+        let stalled = &self.coordinator.subscriber.contact.stalled_members;
+        let share = self.request_limit.div_ceil(OUTAGE_RETRY_DIVISOR);
+        matches!(retry, Retry::Read(..))
+            && !stalled.is_empty()
+            && stalled.contains(context.get_single_member::<Sequencer>())
+            && (self.retried_read_count >= share
+                || (self.read_backlog.total.count >= share
+                    && !self.can_start_retry(shard_index, retry, context)))
+    }
+
+    /// Ends a read of `key` for which [`Self::is_retry_refused`] holds.
+    pub(crate) fn refuse_read(
+        &mut self,
+        shard_index: usize,
+        key: &Key,
+        responder: Responder<ReadResponse>,
+        context: &mut Context,
+    ) {
+        self.read_backlog.remove_request(&[shard_index], key.len());
+        responder.refuse(
+            refuse_as_overloaded(self.read_backlog.get_load(shard_index), shard_index),
+            context,
+        );
+    }
+
     /// Counts a request for the lease `key` in `lease_backlogs`, or refuses it. A stalled shard keeps its
     /// whole share, because a renewal takes effect there even without an answer.
     pub(crate) fn admit_lease_request(
@@ -377,15 +426,67 @@ impl Gateway {
             && !subscriber.are_responsive(&parts.list_members()).is_ready()
     }
 
-    /// Counts an attempt that `is_stalled` in `stalled_page_count`, or refuses it.
-    pub(crate) fn admit_page(&mut self, is_stalled: bool) -> Result<(), Refusal> {
+    /// Counts an attempt of a scan or a log read in `page_backlogs`, and in `stalled_page_count` if it
+    /// `is_stalled`, or refuses it.
+    pub(crate) fn admit_page(
+        &mut self,
+        query: &Query,
+        parts: &MemberMap<ShardQuery>,
+        is_stalled: bool,
+        context: &Context,
+    ) -> Result<(), Refusal> {
+        let Some((index, shard_indices)) = locate_page(query, parts, context) else {
+            return Ok(());
+        };
         let count = self.stalled_page_count;
         if is_stalled && count >= self.page_limit.div_ceil(STALLED_PAGE_DIVISOR) {
             let message =
                 format!("{count} scans or log reads wait for a shard that does not answer");
             return Err(Refusal::new(RefusalKind::Overloaded, message));
         }
+        let capacity = Capacity {
+            count: self.page_limit,
+            ..self.get_instance_capacity()
+        };
+        self.verify_shares(
+            (&self.page_backlogs[index], capacity),
+            Kind::SnapshotRead(0),
+            &shard_indices,
+            context,
+        )?;
+        self.page_backlogs[index].add_request(&shard_indices, 0);
         self.stalled_page_count += usize::from(is_stalled);
         Ok(())
     }
+
+    /// Ends an attempt that [`Self::admit_page`] has admitted.
+    pub(crate) fn end_page(
+        &mut self,
+        query: &Query,
+        parts: &MemberMap<ShardQuery>,
+        is_stalled: bool,
+        context: &Context,
+    ) {
+        if let Some((index, shard_indices)) = locate_page(query, parts, context) {
+            self.page_backlogs[index].remove_request(&shard_indices, 0);
+            self.stalled_page_count -= usize::from(is_stalled);
+        }
+    }
+}
+
+/// Returns the index in `page_backlogs` of a scan or a log read, and the indices of the shards of its `parts`.
+fn locate_page(
+    query: &Query,
+    parts: &MemberMap<ShardQuery>,
+    context: &Context,
+) -> Option<(usize, Vec<usize>)> {
+    let index = match query {
+        Query::Keys(_) => return None,
+        Query::Range { .. } => 0,
+        Query::Log { .. } => 1,
+    };
+    let shard_indices = parts
+        .iter_ordered::<Shard>()
+        .map(|(shard, _)| context.get_index::<Shard>(shard));
+    Some((index, shard_indices.collect()))
 }

@@ -8,6 +8,7 @@ mod backlog;
 mod batch;
 mod contended;
 mod generations;
+mod instructions;
 mod large_commits;
 pub mod limits;
 mod log_page;
@@ -51,7 +52,7 @@ use routing::{ReadRoute, Route, find_shard, plan_commit};
 use sequencer::{Snapshot, Transaction, Verdict};
 use snapshots::{Share, Snapshots};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use storage_node::{Instruction, Policy, StorageReply, Survey};
+use storage_node::{Instruction, Policy, Survey};
 use transactions::{RequestIds, Transactions};
 use two_phase_commit::{
     Action, Attempt, Batch, BatchReply, Commit, DirectPart, Failures, Mark, Outcome, Plan,
@@ -59,7 +60,7 @@ use two_phase_commit::{
 
 choreography! {
     protocol Metastore;
-    use protocol generations::GenerationRecording;
+    use protocol instructions::StorageInstructions;
     use protocol large_commits::LargeCommitAdmission;
     use protocol lease::Leasing;
     use protocol replicated_log::ReplicatedLog;
@@ -104,6 +105,10 @@ choreography! {
         assignment_bytes: usize,
         /// The same for the commits and reads that have frames of their own, and are not in a batch.
         instance_backlog: Backlog,
+        /// The same for the running attempts of scans, and of log reads.
+        page_backlogs: [Backlog; 2],
+        /// The running instances of `retry_read`.
+        retried_read_count: usize,
         /// The scans and log reads that wait for a stalled shard.
         stalled_page_count: usize,
         /// The requests in progress that are in no backlog.
@@ -301,10 +306,19 @@ choreography! {
     procedure retry_requests(shard_index: usize, retries: Vec<Retry>) at gateway: Gateway {
         let mut queue: VecDeque<Retry> = gateway.(retries.into());
         while gateway.(!queue.is_empty()) {
-            wait gateway.(self.can_start_retry(shard_index, &queue[0], context));
-            gateway.{ self.instance_backlog.add_request(&[shard_index], 0); }
+            wait gateway.(self.can_start_retry(shard_index, &queue[0], context)
+                || self.is_retry_refused(shard_index, &queue[0], context));
+            let is_refused: bool = gateway.(self.is_retry_refused(shard_index, &queue[0], context));
+            gateway.{ if !is_refused { self.instance_backlog.add_request(&[shard_index], 0); } }
             match gateway.(queue.pop_front().expect("the queue is not empty")) {
-                Retry::Read(key, responder) => { spawn retry_read(shard_index, key, responder) at gateway; }
+                Retry::Read(key, responder) => {
+                    if gateway.(is_refused) {
+                        gateway.{ self.refuse_read(shard_index, &key, responder, context); }
+                    } else {
+                        gateway.{ self.retried_read_count += 1; }
+                        spawn retry_read(shard_index, key, responder) at gateway;
+                    }
+                }
                 Retry::Commit(attempt, responder) => { spawn retry_commit(shard_index, *attempt, responder) at gateway; }
             }
         }
@@ -314,7 +328,7 @@ choreography! {
         let key_bytes: usize = gateway.(key.len());
         let item: Option<Item> =
             call two_phase_commit::read_key(context.get_member_at::<Shard>(shard_index), key) at gateway;
-        gateway.{ self.instance_backlog.remove_request(&[shard_index], 0); }
+        gateway.{ self.instance_backlog.remove_request(&[shard_index], 0); self.retried_read_count -= 1; }
         gateway.{ self.answer_read(shard_index, key_bytes, item, responder, context); }
     }
 
@@ -403,7 +417,7 @@ choreography! {
                 }
             }
             let is_stalled: bool = gateway.(self.is_stalled_page(&query, &parts));
-            if let Err(refusal) = gateway.(self.admit_page(is_stalled)) {
+            if let Err(refusal) = gateway.(self.admit_page(&query, &parts, is_stalled, context)) {
                 return gateway.(Err(refusal));
             }
             let shards: [Shard] = gateway.(parts.list_members());
@@ -421,7 +435,7 @@ choreography! {
             shards.(self.answer_query(&part)) -> gateway.replies: Option<Answer>
                 until all or timeout (self.coordinator.get_remaining_timeout(failures));
             gateway.{
-                self.stalled_page_count -= usize::from(is_stalled);
+                self.end_page(&query, &parts, is_stalled, context);
                 if replies.is_complete() { failures.count_failure() } else { failures.count_missing_reply() }
             }
             if let Some(answers) = gateway.(Answers::collect_replies(&snapshot, &parts, replies)) {
@@ -625,7 +639,7 @@ choreography! {
         match gateway.(Instruction::create_assignment(&names, ttl_ms, handoff_interval_ms, context)) {
             Ok(instruction) => {
                 if let Err(refusal) = gateway.(self.admit_assignment(byte_count)) { refuse gateway.(refusal); }
-                let result: Result<(HolderStatistics, u64), Refusal> = call change_assignment(instruction, generation) at gateway;
+                let result: Result<(HolderStatistics, u64), Refusal> = call instructions::change_assignment(instruction, generation) at gateway;
                 gateway.{ self.assignment_bytes -= byte_count; }
                 match gateway.(result) {
                     Ok((statistics, _)) => { return gateway.(statistics); }
@@ -640,7 +654,7 @@ choreography! {
     on request release_assigned_leases(generation: Option<u64>) -> HolderStatistics
         at gateway: Gateway limit (self.page_limit)
     {
-        let result: Result<(HolderStatistics, u64), Refusal> = call change_assignment(Instruction::Release, generation) at gateway;
+        let result: Result<(HolderStatistics, u64), Refusal> = call instructions::change_assignment(Instruction::Release, generation) at gateway;
         match gateway.(result) {
             Ok((statistics, _)) => { return gateway.(statistics); }
             Err(refusal) => { refuse gateway.(refusal); }
@@ -649,7 +663,7 @@ choreography! {
 
     /// Returns the lease activity of the storage nodes.
     on request get_holder_statistics() -> HolderStatistics at gateway: Gateway limit (self.page_limit) {
-        let survey: Survey = call instruct_storage(Instruction::Report.address_all(context), 0) at gateway;
+        let survey: Survey = call instructions::instruct_storage(Instruction::Report.address_all(context), 0) at gateway;
         match gateway.(survey.require_all(RefusalKind::Unavailable, context)) {
             Ok(complete) => { return gateway.(complete.statistics); }
             Err(refusal) => { refuse gateway.(refusal); }
@@ -659,51 +673,10 @@ choreography! {
     /// Returns a generation above that of every acknowledged `assign_leases` and `release_assigned_leases`.
     on request get_assignment_generation() -> u64 at gateway: Gateway limit (self.page_limit) {
         // Every later request must find its predecessor, or an attempt with the result would get a lower one.
-        let result: Result<(HolderStatistics, u64), Refusal> = call change_assignment(Instruction::Report, None) at gateway;
+        let result: Result<(HolderStatistics, u64), Refusal> = call instructions::change_assignment(Instruction::Report, None) at gateway;
         match gateway.(result) {
             Ok((_, generation)) => { return gateway.(generation + 1); }
             Err(refusal) => { refuse gateway.(refusal); }
         }
-    }
-
-    /// Gives `instruction` the next generation, or `max_generation` if that is lower, and sends it to the
-    /// storage nodes. A report gets the last generation. Returns that generation once all have applied it.
-    procedure change_assignment(instruction: Instruction, max_generation: Option<u64>)
-        -> Result<(HolderStatistics, u64), Refusal> at gateway: Gateway
-    {
-        let survey: Survey = call instruct_storage(instruction.create_survey().address_all(context), 0) at gateway;
-        let stored: Option<u64> =
-            call generations::find_last_generation(survey.has_stored_generations.then_some(survey.generation)) at gateway;
-        if gateway.(stored.is_none()) { return gateway.(Err(refuse_as_unavailable())); }
-        let has_effect: bool = gateway.(instruction != Instruction::Report);
-        let last: u64 = gateway.(survey.generation.max(stored.unwrap_or(0)));
-        let generation: u64 = gateway.(if has_effect { max_generation.unwrap_or(u64::MAX).min(last + 1) } else { last });
-        let kind: RefusalKind = gateway.(if has_effect { RefusalKind::Unknown } else { RefusalKind::Unavailable });
-        let is_stored: bool = call generations::store_generations(instruction.create_generations(generation)) at gateway;
-        if gateway.(!is_stored) {
-            return gateway.(Err(Refusal::new(kind, "neither the sequencer nor every shard answered; repeat the request")));
-        }
-        let result: Survey = call instruct_storage(instruction.split_shares(&survey, context), generation) at gateway;
-        return gateway.(result.require_all(kind, context).map(|complete| (complete.statistics, generation)));
-    }
-
-    /// Sends `instructions` to their storage nodes, and again to those that do not answer.
-    procedure instruct_storage(instructions: MemberMap<Instruction>, generation: u64) -> Survey at gateway: Gateway {
-        let mut pending: MemberMap<Instruction> = gateway.(instructions);
-        let mut survey: Survey = gateway.(Survey::default());
-        let mut timeouts: VecDeque<u32> = gateway.(self.list_instruction_timeouts());
-        gateway.{ self.other_request_count += 1; }
-        while gateway.(!pending.is_empty() && !timeouts.is_empty()) {
-            let nodes: [Storage] = gateway.(pending.list_members());
-            gateway.(|node| (pending[node].clone(), generation)) -> nodes.share: (Instruction, u64);
-            nodes.(self.apply_instruction(share.0, share.1, context)) -> gateway.replies: StorageReply
-                until all or timeout (self.coordinator.reply_timeout / 4 * timeouts[0]);
-            gateway.{
-                survey.add_replies(replies, &mut pending);
-                timeouts.pop_front();
-            }
-        }
-        gateway.{ self.other_request_count -= 1; }
-        return gateway.(survey);
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, GATEWAYS, SEQUENCER, SHARD_COUNT};
 use crate::{create_put, find_key};
-use metastore::{LeaseResponse, acquire_lease, get_lease, read, renew_lease};
+use metastore::{LeaseResponse, acquire_lease, get_lease, read, read_log, renew_lease, scan};
 use pavane::{Call, RefusalKind, encode};
 use std::time::Duration;
 
@@ -137,4 +137,64 @@ fn a_stopped_shard_takes_at_most_eight_ninths_of_the_request_limit() {
         }
     }
     assert_eq!(waiting_count, 320);
+}
+
+#[test]
+fn reads_of_an_unordered_key_do_not_fill_the_request_limit() {
+    let (mut cluster, _) = start_outage(&[("request_limit", 1000), ("instance_limit", 250)]);
+    cluster.send_request(&create_put(1, &[(&find_key("key", 0), "1")]));
+    for _ in 0..100 {
+        cluster.run_for(SECOND / 10);
+        for _ in 0..20 {
+            cluster.send_request(&create_read(&[0]));
+        }
+        assert_eq!(cluster.call(&create_read(&[1])).err(), None);
+    }
+}
+
+#[test]
+fn pages_for_a_stopped_shard_leave_a_share_before_the_probes_know() {
+    let mut cluster = Cluster::start(0, &[("page_limit", 90)]);
+    for shard_index in [0, 1] {
+        let put = create_put(shard_index as u64, &[(&find_key("key", shard_index), "1")]);
+        cluster.call(&put).unwrap();
+    }
+    cluster.isolated_nodes = vec![0, GATEWAYS[1]];
+    let create_scan = |prefix: &str| scan::Request {
+        prefix: prefix.into(),
+        after: None,
+        limit: 1,
+    };
+    let [stopped_tag, healthy_tag] = [0, 1].map(|index| format!("{{{}}}", find_key("tag", index)));
+    for prefix in ["", &stopped_tag] {
+        count_waiting(&mut cluster, 100, |_| create_scan(prefix));
+        assert_eq!(cluster.call(&create_scan(&healthy_tag)).err(), None);
+    }
+    count_waiting(&mut cluster, 100, |_| read_log::Request {
+        from: 1,
+        limit: 2,
+    });
+    assert_eq!(
+        cluster.call(&read_log::Request { from: 2, limit: 1 }).err(),
+        None
+    );
+}
+
+/// Otherwise they would fill the window of their connection, which holds 4 MiB.
+#[test]
+fn a_stalled_group_gets_few_large_commits() {
+    for node_index in [0, SEQUENCER] {
+        let mut cluster = Cluster::start(0, &[]);
+        cluster.isolated_nodes = vec![node_index, GATEWAYS[1]];
+        cluster.run_for(3 * SECOND);
+        let (key, value) = (find_key("key", 0), "x".repeat(1 << 20));
+        assert_eq!(
+            count_waiting(&mut cluster, 10, |id| create_put(id, &[(&key, &value)])),
+            2
+        );
+        assert_eq!(
+            count_waiting(&mut cluster, 10, |id| create_put(id, &[(&key, "1")])),
+            10
+        );
+    }
 }

@@ -98,7 +98,9 @@ fn requests_for_two_shards_take_no_share_of_the_healthy_one() {
 
 #[test]
 fn large_commits_for_one_shard_leave_bytes_for_the_others() {
-    let mut cluster = start_without(0, &[]);
+    // The probes have not yet found the shard silent.
+    let mut cluster = Cluster::start(0, &[]);
+    cluster.isolated_nodes = vec![0, GATEWAYS[1]];
     let (key, value) = (find_key("key", 0), "x".repeat(1 << 20));
     let puts = (0..240).map(|request_id| create_put(request_id, &[(&key, &value)]));
     assert_eq!(count_admitted(&mut cluster, puts), 228);
